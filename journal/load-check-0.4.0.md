@@ -58,7 +58,7 @@ Audits showed the three releases as delivered, and a merge used them. 18 s after
 An audit with a new state directory reported `usage-lost`. The version's weights survive, but it cannot be listed or recomputed.
 
 This repeated in four of four trials without load, in which only one shard replica had stored a delivery, and was down during `gate recover`. In two controls that replica returned first, and nothing was lost.
-With 0.3.0, the version stays unreadable too. There are two defects, both open at `4af9918`:
+With 0.3.0, the version stays unreadable too. There are two defects, both open at `4af9918` ([their later fix](bug-late_predecessor_entries_have_one_copy.md)):
 
 1. The gate never copies such late entries, not even in another `gate recover`. The shard holds their only copy from then on, although the recovery has succeeded.
 2. The gate's leader takes the longer mirror for another history, and abandons that generation (`gate/delivery.py`). It then refills an emptied shard with none of the predecessor log, not even the entries that it holds.

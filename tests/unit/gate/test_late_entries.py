@@ -153,3 +153,17 @@ def test_invalid_page_is_not_copied_and_is_read_again(tmp_path, defect: str) -> 
         assert list_delivered_sizes(site) == [8] * 3
 
     simulate_site()(run_scenario)()
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bug-late_predecessor_entries_have_one_copy.md"
+)
+@simulate_owner
+async def test_late_entries_survive_the_loss_of_the_shard_before_a_recheck(site, session) -> None:
+    await start_successor_without_last_delivery(site, session)
+    kill_hosts(site.gates)
+    await return_late_entries(site)
+    expected_size = get_mirror_size(site)
+    start_hosts(site.gates)
+    await empty_shard(site)
+    assert get_mirror_size(site) == expected_size

@@ -962,9 +962,6 @@ def test_successor_reads_no_release_if_the_last_command_is_delivered(tmp_path: P
     run_scenario()
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-late_predecessor_entries_have_one_copy.md"
-)
 @simulate_owner
 async def test_gate_refills_predecessor_entries_that_a_shard_replica_returned_late(site, session) -> None:
     await site.release_window(1)
