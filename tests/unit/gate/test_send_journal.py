@@ -1,18 +1,21 @@
 """Repeated requests share a record of the send journal, which never understates them."""
 
 import asyncio
+import hashlib
 import mmap
 import random
 
 import pytest
 
 from egressgate.api.gate import PROCESS_ID_HEADER, READ_JOURNAL, JournalRequest, SendRecord
+from egressgate.api.shard import DELIVER
 from egressgate.errors import UnavailableError
 from egressgate.signedlog.send_journal import JOURNAL_FILE_NAME, MAX_RECORD_AGE_SECONDS, SendJournal
 from egressgate.tlog.note import parse_note
-from egressgate.transport.interfaces import PeerIdentity
+from egressgate.transport.content_coding import inflate_body
+from egressgate.transport.interfaces import PeerIdentity, Request
 from egressgate.transport.rpc import Call
-from tests.simulation.runtime.disk import Drive
+from tests.simulation.runtime.disk import Drive, StoredFile
 from tests.simulation.runtime.loop import get_loop_seconds, run_simulation
 from tests.unit.gate.site import SimulatedSite, simulate_site
 
@@ -151,3 +154,28 @@ def test_concurrent_requests_share_a_sync_that_began_after_their_records() -> No
         assert await asyncio.gather(*map(record_request, (0, 1, 2, 3, 11))) == [10, 20, 20, 20, 30]
 
     run_simulation(sync_records())
+
+
+def read_durable_records(drive: Drive) -> list[SendRecord]:
+    """Return the records that remain if a power loss discards every unsynced write."""
+    copy = Drive(random.Random(0))
+    copy.files[JOURNAL_FILE_NAME] = StoredFile(drive.files[JOURNAL_FILE_NAME].durable.copy())
+    return SendJournal(copy.attach_disk(), random.Random(0)).read_page(0).records
+
+
+@simulate_site()
+async def test_record_of_a_delivery_is_durable_before_the_request_is_sent(site: SimulatedSite) -> None:
+    drives, durable_flags = {host.name: host.drive for host in site.gates}, []
+
+    def observe_request(source: str, destination: str, request: Request) -> None:
+        if request.path == DELIVER.path:
+            expected = (
+                f"https://{destination}{DELIVER.path}",
+                hashlib.sha256(inflate_body(request)).digest(),
+            )
+            records = read_durable_records(drives[source])
+            durable_flags.append(expected in [(record.url, record.sha256) for record in records])
+
+    site.world.network.request_observers.append(observe_request)
+    await site.release_window()
+    assert durable_flags and all(durable_flags)
