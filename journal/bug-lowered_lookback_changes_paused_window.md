@@ -7,6 +7,10 @@ and as `missing` after the site's next release. With a lookback of 0 throughout,
 
 **Cause.** If releases directly follow the night's end, `find_refusal` does not replay the log to that time unless the window's end has no lookback. So it misses a lookback that was lowered in between.
 
-**Fix.** None was tried.
+**Fix.** One rule: the state is the ledger's refusal at the deadline, which is the night's end, or the window's end if the budget at the night's end has no lookback.
+The shortcut no longer infers a lookback. It skips the replay only if neither deadline has a refusal, so it cannot change a result.
 
-**Test.** `tests/unit/aggregator/test_fleet_status.py`: `test_later_release_keeps_a_window_state_after_a_lowered_lookback` is expected to fail.
+**Test.** In `tests/unit/aggregator/test_fleet_status.py`, `test_later_release_keeps_a_window_state_after_a_lowered_lookback`, and
+`test_refusals_in_a_random_history_are_those_of_a_full_replay`, of whose four seeds three fail without the fix. Its histories have no successor log.
+
+**Cost.** One more replay for a window without releases that was refused at its own end and admitted at the night's end.

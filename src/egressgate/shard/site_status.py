@@ -148,19 +148,22 @@ class _SiteHistory:
         return await self._find_index(self._mirrors[0], self._start_seconds + SECONDS_PER_DAY) > 1
 
     async def find_refusal(self, queries: Sequence[str]) -> vendor.WindowState | None:
-        """Return the state for which the site's own ledger refused one of `queries` at the night's end."""
-        end_seconds = self._night_end_seconds
-        day_end_seconds = end_seconds - SECONDS_PER_DAY
+        """Return the state for which the site's own ledger refused one of `queries` at the deadline.
+
+        The deadline is the night's end, or the window's end if the budget at the night's end has no lookback.
+        """
+        window_end_seconds = self._night_end_seconds - SECONDS_PER_DAY
+        is_admitted = (await self.find_policy(queries)).ledger is None
+        if is_admitted and await self._find_refusal_at(queries, window_end_seconds) is None:
+            return None  # Neither deadline has a refusal, so no replay is needed to select one.
+        ledger = (await self.find_policy(None)).ledger
+        has_lookback = ledger is None or ledger.budget is None or ledger.budget.lookback_days > 0
+        return await self._find_refusal_at(
+            queries, self._night_end_seconds if has_lookback else window_end_seconds
+        )
+
+    async def _find_refusal_at(self, queries: Sequence[str], end_seconds: int) -> vendor.WindowState | None:
         if (ledger := (await self.find_policy(queries, end_seconds)).ledger) is None:
-            # Later releases show that the night's end admitted `queries`, but not its lookback.
-            day_ledger = (await self.find_policy(queries, day_end_seconds)).ledger
-            if day_ledger is None or _has_lookback(day_ledger):
-                return None
-            ledger = (await self.find_policy(None, end_seconds)).ledger
-        if ledger is not None and not _has_lookback(ledger):
-            end_seconds = day_end_seconds  # Without lookback, no release is admitted after the window's end.
-            ledger = (await self.find_policy(queries, end_seconds)).ledger
-        if ledger is None:
             return None
         for query in queries:
             try:
@@ -246,7 +249,3 @@ class _SiteHistory:
         if not log.is_loaded or log.derived.rebuild_count != self._rebuild_count:
             raise UnavailableError("this replica has rebuilt its state during the request")
         return self._replica.store.segments.read_segment(next(segments))
-
-
-def _has_lookback(ledger: SiteLedger) -> bool:
-    return ledger.budget is None or ledger.budget.lookback_days > 0

@@ -1,6 +1,7 @@
 """The fleet's status judges each window by the policy of its own night."""
 
 import asyncio
+import contextlib
 import datetime
 import random
 from unittest import mock
@@ -10,8 +11,10 @@ import pytest
 from egressgate.aggregator.fleet import FleetSite, fetch_fleet_status, summarize_arrivals
 from egressgate.aggregator.mirror_heads import HeadReader, SiteRead
 from egressgate.api.vendor import READ_STATUS, StatusRequest
+from egressgate.errors import ExhaustedError, VerificationError
 from egressgate.ledger.commands import Close, Pause, Resume, SetBudget, Withdraw
 from egressgate.ledger.period import SECONDS_PER_DAY
+from egressgate.ledger.site_ledger import SiteLedger
 from egressgate.shard.missing_sites import COUNT_INTERVAL_SECONDS
 from egressgate.transport.rpc import call_endpoint
 from tests.support.site_log import PLAN_TOML, START_DATE, START_TIME_SECONDS, SiteLogBuilder
@@ -279,9 +282,6 @@ async def test_later_release_keeps_a_window_missing_after_a_raised_lookback(vend
     assert await fetch_states(vendor, range(1, 2)) == ["missing"]
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-lowered_lookback_changes_paused_window.md"
-)
 @simulate_vendor(site_count=1)
 async def test_later_release_keeps_a_window_state_after_a_lowered_lookback(vendor: SimulatedVendor) -> None:
     (site,) = vendor.sites
@@ -296,3 +296,67 @@ async def test_later_release_keeps_a_window_state_after_a_lowered_lookback(vendo
     site.append_night(get_window(3))
     await vendor.deliver_log(site)
     assert await fetch_states(vendor, range(1, 2)) == earlier_states
+
+
+def append_random_entries(site: SiteLogBuilder, day: int, generator: random.Random) -> None:
+    """Append some commands and runs. Those that the ledger refuses are skipped."""
+    if site.ledger.needs_period(site.time_seconds):
+        site.open_period()
+    kinds = [kind for kind in ("run", "budget", "pause", "plan", "run") if generator.random() < 0.6]
+    for kind in kinds:
+        with contextlib.suppress(VerificationError):
+            if kind == "budget":
+                budget = SetBudget(
+                    epsilon=generator.choice(["8", str(9 + day)]),
+                    delta="1e-6",
+                    runs_per_period=2 if 35 <= day < 45 else 200,
+                    lookback_days=generator.choice([0, 0, 1, 7]),
+                )
+                site.append_command(budget)
+            elif kind == "pause":
+                site.append_command(Resume() if site.ledger.is_paused else Pause())
+            elif kind == "plan":
+                site.approve_plan(generator.choice([PLAN_TOML, WIDER_PLAN_TOML]))
+            else:
+                window = get_window(day - generator.choice([0, 0, 1, 2]))
+                for query in list(site.ledger.get_schedule().charges)[: generator.choice([1, 3, 3])]:
+                    site.append_leaf(site.build_release(query, window))
+
+
+def find_refusal_by_full_replay(site: SiteLogBuilder, day: int, queries: list[str]) -> str | None:
+    for day_count in (2, 1):  # The night's end, and without lookback the window's end.
+        end_seconds = (START_TIME_SECONDS // SECONDS_PER_DAY + day + day_count) * SECONDS_PER_DAY
+        ledger = SiteLedger()
+        for leaf in site.leaves:
+            if SiteLedger.decode_entry(leaf.entry).time < end_seconds:
+                ledger.apply_leaf(leaf)
+        if ledger.budget.lookback_days > 0:
+            break
+    for query in queries:
+        try:
+            ledger.verify_admission(get_window(day), query, min(site.time_seconds, end_seconds - 1))
+        except ExhaustedError:
+            return "out-of-budget"
+        except VerificationError as error:
+            if error.check == "paused":
+                return "paused"
+    return None
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_refusals_in_a_random_history_are_those_of_a_full_replay(seed: int) -> None:
+    async def check_history(vendor: SimulatedVendor) -> None:
+        generator = random.Random(seed)
+        for today in range(60):
+            set_day(vendor, today)
+            for site in vendor.sites:
+                append_random_entries(site, today, generator)
+                if today % 20 == 19 or generator.random() < 0.3:
+                    await vendor.deliver_log(site)
+            for day in range(today + 1) if today % 20 == 19 else ():
+                statuses = await fetch_fleet_status(vendor.session, get_window(day))
+                for site, status in zip(vendor.sites, statuses, strict=True):
+                    refusal = None if status.state in ("delivered", "partial", "missing") else status.state
+                    assert refusal == find_refusal_by_full_replay(site, day, status.missing_queries), day
+
+    run_scenario(check_history, site_count=4)
