@@ -14,6 +14,7 @@ from egressgate.gate import delivery
 from egressgate.ledger.canonical import compute_digest
 from egressgate.ledger.commands import ApprovePlan
 from egressgate.shard import replica
+from egressgate.shard.refused_chains import format_file_name
 from egressgate.tlog.keys import SigningKey, parse_verifier_key
 from egressgate.transport.rpc import call_endpoint
 from egressgate.transport.signed import Credentials
@@ -21,7 +22,14 @@ from egressgate.transport.timing import MAX_PAUSE_SECONDS
 from tests.simulation.runtime.disk import EMPTY_BACKUP
 from tests.support.site_log import derive_key
 from tests.unit.gate.site import SimulatedSite, list_statuses, simulate_site
-from tests.unit.gate.test_owner_recovery import change_roster, move_to_new_shard, simulate_owner
+from tests.unit.gate.test_mirror_check import replace_replica_keys, take_backups
+from tests.unit.gate.test_owner_recovery import (
+    change_roster,
+    move_to_new_shard,
+    recover_site,
+    restore_hosts,
+    simulate_owner,
+)
 
 
 @pytest.fixture(autouse=True)
@@ -126,3 +134,33 @@ async def test_refused_range_is_sent_once_a_minute_until_the_quota_is_raised(sit
         host.start_process()
     await asyncio.sleep(MAX_PAUSE_SECONDS)
     assert list_statuses(await site.release_window()) == ["delivered"] * 2
+
+
+ABANDONED_CHAIN_FAILURE = pytest.mark.xfail(
+    strict=True, raises=AuthorizationError, reason="journal/bug-abandoned_refused_chain_blocks_recovery.md"
+)
+
+
+@pytest.mark.parametrize("is_file_deleted", [True, pytest.param(False, marks=ABANDONED_CHAIN_FAILURE)])
+@mock.patch.object(delivery, "MAX_RANGE_BYTES", 1)
+def test_site_that_is_restored_from_before_a_refused_rotation_recovers(
+    tmp_path: Path, is_file_deleted: bool
+) -> None:
+    @simulate_owner
+    async def run_scenario(site, session):
+        hosts, old_keys = site.gates + site.witnesses, site.keys.replica_keys.copy()
+        backups = take_backups(hosts)
+        for _ in range(4):
+            await exceed_quota(site)
+        await replace_replica_keys(site, member_count=3)
+        await asyncio.sleep(2 * MAX_PAUSE_SECONDS)
+        assert list_mirrored_epochs(site) == [0] * 3
+        site.keys.replica_keys = old_keys
+        restore_hosts(hosts, backups)
+        for host in site.shards if is_file_deleted else ():
+            host.kill_process()
+            del host.drive.files[format_file_name(site.keys.ledger.chain.enrolment.origin)]
+            host.start_process()
+        assert (await recover_site(site, session)).successor is None
+
+    run_scenario(tmp_path)
