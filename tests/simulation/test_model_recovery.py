@@ -6,7 +6,7 @@ from typing import Any
 
 import pytest
 
-from egressgate.api import vendor
+from egressgate.api import proposals, vendor
 from egressgate.api.log import CHANGE_ROSTER, RosterChange
 from egressgate.errors import RefusedError, UnavailableError
 from egressgate.transport.group_client import GroupClient
@@ -149,3 +149,42 @@ async def test_loss_of_both_copies_asks_for_a_backup(deployment: Deployment, cli
         await operator.recover_log()
     restore_hosts(operator.hosts, backups)
     assert await operator.recover_log() == (0, 1)
+
+
+async def check_proposal_reads_fail(operator: Operator, message_pattern: str) -> None:
+    for endpoint, request in (
+        (proposals.READ_SERVICE_PROPOSAL, proposals.SiteProposalRequest(slot=0, origin="origin")),
+        (proposals.READ_PROPOSAL_PAGE, proposals.ProposalPageRequest(index=0)),
+    ):
+        with pytest.raises(UnavailableError, match=message_pattern):
+            await operator.group.call(endpoint, request, 20)
+
+
+@simulate_deployment
+async def test_emptied_log_answers_no_proposal_read_before_its_refill(
+    deployment: Deployment, clients: SiteClients
+) -> None:
+    operator = await start_with_one_version(deployment, clients)
+    other_hosts = [*deployment.witness_hosts, *deployment.shard_hosts]
+    for host in other_hosts:
+        host.kill_process()
+    restore_hosts(operator.hosts)
+    await check_proposal_reads_fail(operator, "rollback check")
+    for host in other_hosts:
+        host.start_process()
+    await wait_until(lambda: any(host.program.log.halt_reason for host in operator.hosts), 120)
+    await check_proposal_reads_fail(operator, "model recover")
+    await operator.recover_log()
+    await operator.group.call(proposals.READ_PROPOSAL_PAGE, proposals.ProposalPageRequest(index=0), 20)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="journal/bug-emptied_model_log_denies_proposal.md"
+)
+@simulate_deployment
+async def test_emptied_log_without_versions_answers_no_proposal_read(
+    deployment: Deployment, _clients: SiteClients
+) -> None:
+    await wait_until_ready(deployment)
+    restore_hosts(deployment.model_log.hosts)
+    await check_proposal_reads_fail(Operator(deployment), "model recover")

@@ -89,7 +89,10 @@ def accept_proposal(config_file: Path, sha256: str, timeout_seconds: float) -> A
         ),
     )
     if note is None:
-        raise NotFoundError(f"the vendor has no service proposal for {config.site}")
+        raise NotFoundError(
+            f"the model log holds no service proposal for {config.site}; if it was emptied or restored, "
+            "the vendor must complete `egressgate model recover`"
+        )
     proposal = verify_service_proposal(note, chain)
     if proposal.compute_sha256() != sha256:
         raise ConflictError(f"the vendor's newest proposal is not {sha256}; see `egressgate policy show`")

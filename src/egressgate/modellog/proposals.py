@@ -65,5 +65,6 @@ class ProposalEndpoints:
 
     async def _load_notes(self, page_index: int) -> dict[int, str]:
         await self._log.confirm_leadership()
+        self._log.require_complete_log()
         value = self._log.store.settings.get(_PAGE_SETTING.format(page_index))
         return msgspec.msgpack.decode(zlib.decompress(value), type=dict[int, str]) if value else {}
