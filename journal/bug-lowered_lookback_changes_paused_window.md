@@ -11,6 +11,8 @@ and as `missing` after the site's next release. With a lookback of 0 throughout,
 The shortcut no longer infers a lookback. It skips the replay only if neither deadline has a refusal, so it cannot change a result.
 
 **Test.** In `tests/unit/aggregator/test_fleet_status.py`, `test_later_release_keeps_a_window_state_after_a_lowered_lookback`, and
-`test_refusals_in_a_random_history_are_those_of_a_full_replay`, of whose four seeds three fail without the fix. Its histories have no successor log.
+`test_refusals_in_a_random_history_are_those_of_a_full_replay`, of whose four seeds three fail without the fix. With it, 50 seeds passed. Its histories have no successor log.
 
 **Cost.** One more replay for a window without releases that was refused at its own end and admitted at the night's end.
+With 340 simulated sites of 40 days, all in that case, `fleet status` took 1.63 to 1.74 s of CPU time instead of 1.17 to 1.47 s, in three alternating runs on a busy machine.
+A paused window took 1.25 to 1.28 s instead of 1.16 to 1.23 s, and a plainly missing one 0.77 to 0.86 s instead of 0.73 to 0.81 s.

@@ -4,12 +4,10 @@ Independent testers (models) read these in the code, or saw them once, and had n
 
 | Part | Lead |
 | --- | --- |
-| Proposals | `accept-proposal` said "no service proposal" once, after the model log was emptied and before `model recover` had finished |
 | Raft | Beyond the fault bound, a rebooted intact member beside an old backup and an empty disk has its log overwritten without a copy. That was seen only in the simulator |
 | Releaser | A releaser of 0.3.0 that has no request at the gate at any time during a pause may send its old totals afterwards, as with gates of 0.3.0 |
 | Keys | The hint to copy a key also appears if `key_file` wrongly names another role's key |
 | Recovery | `policy show` may miss a lost command whose sequence number the gate has reused. Only `gate recover` compares them |
-| Audits | No test confirms that the send journal is synced before a delivery |
 | Shards | A revoked owner key may regain access to a shard that refuses the site for its quota, by signing a diverging chain |
 | Audits | `replica_notes` may be stale after a downgrade |
 | Witnesses | A proxy that holds token exchanges without a reply may block a catch-up |
@@ -32,7 +30,6 @@ These were seen, but have neither a fix nor a test:
 
 | Part | Observation |
 | --- | --- |
-| Shards | A refused roster chain that a restored site has abandoned [blocks its recovery](bug-abandoned_refused_chain_blocks_recovery.md) until the vendor deletes the file that the error names |
 | Transport | With 512 KiB at 1.5 Mbit/s between releaser and gate, about one release in four sends 3.8 copies, and takes 11 s instead of 3.7 s. The cause was not traced |
 
 Apart from [two units in a container](../docs/deployment.md#what-was-validated), nothing has run under real systemd. Nobody has run the Kubernetes
