@@ -644,6 +644,22 @@ def test_writer_spells_a_unit_the_same_in_rows_and_tables(
     assert compute_totals(PLAN, writer.directory).diagnostics.null_unit_row_count == 0
 
 
+def test_equal_sets_are_one_unit(tmp_path: Path) -> None:
+    first, second = frozenset([0, 8]), frozenset([8, 0])
+    assert list(first) != list(second)  # The members collide, so they keep their insertion order.
+    writer = OutcomeWriter(tmp_path, TIMESTAMP.date())
+    writer.write_rows({"unit": unit} for unit in (first, second, {"id": first}, {"id": second}))
+    assert count_units(writer.directory) == 2
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-write_rows_float32_unit_splits.md")
+def test_float32_unit_of_write_rows_counts_at_most_once_beside_text(tmp_path: Path) -> None:
+    writer = OutcomeWriter(tmp_path, TIMESTAMP.date())
+    writer.write_rows([{"unit": np.float32(0.1)}])
+    (writer.directory / "b.csv").write_text("unit\n0.1\n")
+    assert count_units(writer.directory) == 1
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-write_rows_splits_nested_unit.md")
 def test_timestamp_in_a_nested_unit_equals_its_json_string(tmp_path: Path) -> None:
     write_table(tmp_path / "a.egrows", {"unit": [{"id": TIMESTAMP}]})

@@ -81,7 +81,8 @@ def _encode_irregular_value(value: Any, ancestor_ids: set[int]) -> bytes:
         return b"null"
     ids = ancestor_ids | {id(value)}
     if not isinstance(value, Mapping):
-        return b"[%s]" % b",".join(_encode_irregular_value(item, ids) for item in value)
+        items = (_encode_irregular_value(item, ids) for item in value)
+        return b"[%s]" % b",".join(sorted(items) if isinstance(value, set | frozenset) else items)
     members = ((_encode_key(key), _encode_irregular_value(item, ids)) for key, item in value.items())
     return b"{%s}" % b",".join(map(b":".join, members))
 
