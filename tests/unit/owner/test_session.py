@@ -1,9 +1,12 @@
 """The owner's operations against a simulated gate, where they overlap with other commands."""
 
+import calendar
+
 import pytest
+from msgspec.structs import replace
 
 from egressgate.errors import ConflictError, RefusedError, UnavailableError
-from egressgate.ledger.commands import Pause, Withdraw
+from egressgate.ledger.commands import Pause, SetBudget, Withdraw
 from egressgate.ledger.period import SECONDS_PER_DAY
 from egressgate.owner.recovery import select_restored_actions
 from egressgate.owner.session import LogSession, fetch_current_ledger, submit_action
@@ -36,6 +39,21 @@ async def test_successor_repeats_a_lost_withdrawal_only_up_to_its_date(
     copies = session.archive.list_commands(0, ledger.next_sequence)
     actions, _ = select_restored_actions(ledger, [], copies, ledger.time + 5 * SECONDS_PER_DAY)
     assert [action.last_window for action, _ in actions[-2:]] == [START_DATE] * 2
+
+
+@simulate_owner
+async def test_successor_does_not_grant_a_quarterly_epsilon_weekly(
+    site: SimulatedSite, session: LogSession
+) -> None:
+    weekly = SetBudget(epsilon="1", delta="1e-7", period_length="week")
+    quarterly = SetBudget(epsilon="8", delta="1e-6")
+    time_seconds = calendar.timegm((2027, 3, 30, 0, 0, 0))  # This week ends after its quarter.
+    ledger = replace(await fetch_current_ledger(session), budget=weekly, next_budget=quarterly)
+    actions, next_budget = select_restored_actions(ledger, [], [], time_seconds)
+    assert (actions[0][0], next_budget) == (weekly, quarterly)
+    # The result is the same if only another branch has the weekly budget.
+    ledger = replace(ledger, budget=quarterly, next_budget=None)
+    assert select_restored_actions(ledger, [], [], time_seconds, (), [weekly]) == (actions, next_budget)
 
 
 @simulate_owner
