@@ -107,6 +107,9 @@ class Deliverer:
 
     def _is_moving(self) -> bool:
         """Whether no witnessed roster names the shard yet, so that no client could verify its receipt."""
+        if self._log.halt_reason is not None:
+            # A halted log gets no checkpoint. Its successor will name the shard, and waits for this delivery.
+            return False
         chain, checkpoint = self._log.store.state.chain, self._log.store.head.checkpoint
         return checkpoint is not None and chain.rosters[checkpoint.epoch].enrolment != chain.roster.enrolment
 

@@ -143,7 +143,8 @@ class Refiller:
         for generation in range(first_generation, chain.roster.generation + 1):
             refilled_count += await self._refill_generation(chain, generation)
             for epoch in () if skips_former_shard else list_move_epochs(chain.rosters):
-                if epoch < len(store.state.roster_notes):
+                # After an error, this shard's next genesis entry would end the generation that was not read.
+                if epoch in errors or epoch < len(store.state.roster_notes):
                     continue
                 try:
                     refilled_count += await self._refill_from_former_mirror(chain, epoch, generation)

@@ -96,7 +96,8 @@ async def change_roster(site: SimulatedSite, session: LogSession, **changes: obj
     await session.submit_roster(roster.sign_note(site.keys.owner_key))
 
 
-async def move_to_new_shard(site: SimulatedSite, session: LogSession) -> None:
+def start_new_shard(site: SimulatedSite) -> tuple[list[Host], str]:
+    """Return the hosts of `shard-1`, and the enrolment note that names it."""
     key, names = derive_key("shard-1", KeyType.ED25519), [f"new-shard-{index}" for index in range(3)]
 
     def create_shard(member_id: int, environment, peers) -> ShardService:
@@ -110,7 +111,11 @@ async def move_to_new_shard(site: SimulatedSite, session: LogSession) -> None:
     start_hosts(hosts)
     mirror = Mirror("shard-1", key.verifier.encode(), tuple(host.url for host in hosts))
     enrolment = replace(site.keys.ledger.chain.enrolment, mirror=mirror)
-    await change_roster(site, session, enrolment=enrolment.sign_note(VENDOR_KEY))
+    return hosts, enrolment.sign_note(VENDOR_KEY)
+
+
+async def move_to_new_shard(site: SimulatedSite, session: LogSession) -> None:
+    await change_roster(site, session, enrolment=start_new_shard(site)[1])
 
 
 async def recover_site(site: SimulatedSite, session: LogSession, **options: bool) -> Recovery:
