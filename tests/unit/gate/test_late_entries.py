@@ -1,17 +1,24 @@
 """Entries of an ended generation that a shard replica returns after the successor has started."""
 
 import asyncio
+import contextlib
+import sqlite3
+from pathlib import Path
 from unittest import mock
 
+import msgspec
 import pytest
 from msgspec.structs import replace
 
 from egressgate.api import gate, shard
+from egressgate.errors import CorruptStateError
 from egressgate.gate import late_entries
 from egressgate.ledger.commands import SetBudget
 from egressgate.ledger.log_state import Leaf
+from egressgate.ledger.site_ledger import SiteLedger
 from egressgate.owner.session import LogSession, submit_action
 from egressgate.signedlog.outbound import Outbound
+from egressgate.signedlog.store import LogStore
 from tests.unit.gate.site import SimulatedSite, list_statuses, simulate_site
 from tests.unit.gate.test_mirror_check import take_backups
 from tests.unit.gate.test_owner_recovery import (
@@ -126,6 +133,23 @@ async def test_mirror_of_another_branch_is_not_copied(site, session) -> None:
     assert (get_mirror_size(site), list_delivered_sizes(site)) == (8, [4] * 3)
     await empty_shard(site)
     assert get_mirror_size(site) == 4
+
+
+def test_stored_extension_record_of_version_1_is_applied() -> None:
+    """The fixture holds a gate's Raft records from `return_late_entries`, up to `extend-ended/1`."""
+    data = (Path(__file__).parents[2] / "fixtures" / "extend-ended-1-records.json").read_bytes()
+    records = msgspec.json.decode(data, type=list[bytes])
+    assert b"extend-ended/1" in records[-1]
+    store = LogStore(SiteLedger, records.__getitem__, lambda: None, CorruptStateError)
+    with contextlib.closing(sqlite3.connect(":memory:")) as database:
+        store.load_state(database)
+        for index, record in enumerate(records):
+            assert store.apply_record(index, record) is None
+        head, ledger = store.heads[0], SiteLedger()
+        assert (store.generation, head.size, head.witnessed_size, head.delivered_size) == (1, 8, 8, 8)
+        ledger.apply_leaves(store.read_leaves(0, 0, head.size))
+    ledger.verify_checkpoint(head.checkpoint.note)
+    assert ledger.chain.verify_receipt(head.receipt.note).root == ledger.frontier.compute_root().hex()
 
 
 INVALID_PAGE_FIELDS = {
