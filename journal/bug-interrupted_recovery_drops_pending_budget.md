@@ -8,14 +8,11 @@
 
 **Fix.** That attempt is undone. No release had it.
 
-A pending *shorter* period needs that later step in any case, because the longer period must open first. The successor now starts with the former length,
-[the lower epsilon and delta](bug-interrupted_recovery_grants_quarterly_epsilon_weekly.md) of both budgets, and the newest one's other limits.
+**Still open.** A pending *shorter* period still needs that later step, so such a recovery must be repeated before the forfeited period ends. `policy show` does not report it.
+A second attempt started the successor with the newest limits and the former length. It [granted a quarterly epsilon weekly](bug-interrupted_recovery_grants_quarterly_epsilon_weekly.md).
+A third took the lower of both epsilons. Both [hid lost spend](bug-pending_shorter_period_hides_lost_spend.md) without any interruption, and were undone.
 
-**Still open.** Until the recovery is repeated, those limits apply to the longer period: epsilon 2 a quarter instead of 2 a week, so releases have more noise.
-`policy show` does not report it. The gate would have to hold the signed command until its first period opens, which needs a new request. That was not tried.
+**Test.** `test_interrupted_recovery_keeps_a_pending_lower_yearly_budget`. `test_interrupted_recovery_keeps_a_pending_shorter_period` and
+`test_interrupted_recovery_keeps_the_limits_of_a_pending_shorter_period` are expected to fail.
 
-**Test.** `test_interrupted_recovery_keeps_a_pending_lower_yearly_budget` and `test_interrupted_recovery_keeps_the_limits_of_a_pending_shorter_period`.
-`test_interrupted_recovery_keeps_a_pending_shorter_period` is expected to fail.
-
-**Cost.** The earlier bug is open again. The forfeited period shows the lower epsilon. So an audit's lower bound omits a lost,
-higher budget that the newest one replaced. A lifetime cap still counts that from the archive.
+**Cost.** The earlier bug is open again.

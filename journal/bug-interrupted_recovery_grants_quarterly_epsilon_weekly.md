@@ -6,8 +6,9 @@
 
 **Cause.** The first budget had the newest limits, and the length of the period that ends last. A week can end after its quarter.
 
-**Fix.** The first budget has the lower epsilon and delta of the newest budget and the one whose length it takes. That includes another branch's budget.
+**Fix.** That change is undone. A weekly length that only another branch had also got the newest limits, and is now ignored. That adds no budget:
+on that branch, a longer period would have followed the week with its full cap.
 
 **Test.** `test_successor_does_not_grant_a_quarterly_epsilon_weekly` in `tests/unit/owner/test_session.py`.
 
-**Cost.** Until an interrupted recovery is repeated, a pending higher epsilon with another period length does not apply.
+**Cost.** The earlier bug is open again.

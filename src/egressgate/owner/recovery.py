@@ -17,7 +17,7 @@ from egressgate.api.withdrawals import LIST_WITHDRAWALS
 from egressgate.errors import NotFoundError, UnavailableError
 from egressgate.ledger import commands
 from egressgate.ledger.chain import RosterChain
-from egressgate.ledger.commands import Action, SetBudget
+from egressgate.ledger.commands import Action, PeriodLength, SetBudget
 from egressgate.ledger.period import compute_period_bounds
 from egressgate.ledger.roster import Roster, TreeHead
 from egressgate.ledger.site_ledger import SiteLedger
@@ -30,11 +30,7 @@ from egressgate.owner.lifetime import fetch_delivered_ledger, fetch_successor_ac
 from egressgate.owner.policy import build_approval, summarize_policy
 from egressgate.owner.session import LogSession, fetch_policy, find_diverged_sequence, submit_action
 from egressgate.owner.stop import fetch_command_base
-from egressgate.owner.unacknowledged import (
-    combine_guarantees,
-    compute_conflict_restrictions,
-    compute_restrictions,
-)
+from egressgate.owner.unacknowledged import compute_conflict_restrictions, compute_restrictions
 from egressgate.privacy.plan import decode_plan
 from egressgate.tlog.keys import parse_verifier_key
 from egressgate.transport.group_client import GroupClient
@@ -147,12 +143,12 @@ async def _start_successor(session: LogSession, reply: gate.RecoveryReply, time_
     chain = session.archive.extend_chain(reply.roster_notes)
     diverged_sequence = await find_diverged_sequence(session, ledger)
     withdrawals = await _fetch_withdrawals(session, ledger)
-    conflicting_sequence, branch_budgets = None, []
+    conflicting_sequence, branch_lengths = None, []
     if not await is_last_command_shared(session, ledger):  # Both calls download every delivered payload.
         conflicting_sequence = await find_conflicting_sequence(
             session, ledger, withdrawals, diverged_sequence
         )
-        branch_budgets = await _fetch_branch_budgets(session, ledger.chain.roster.generation, time_seconds)
+        branch_lengths = await _fetch_branch_lengths(session, ledger.chain.roster.generation, time_seconds)
     sequences = (ledger.next_sequence, diverged_sequence, conflicting_sequence)
     lost_sequence = min(sequence for sequence in sequences if sequence is not None)
     lost_copies = _list_copies(session.archive, ledger, chain, lost_sequence)
@@ -167,7 +163,7 @@ async def _start_successor(session: LogSession, reply: gate.RecoveryReply, time_
         copies = _list_copies(session.archive, ledger, chain, 0)
         restrictions |= compute_conflict_restrictions(ledger, copies, time_seconds)
     actions, next_budget = select_restored_actions(
-        ledger, withdrawals, lost_copies, time_seconds, restrictions.values(), branch_budgets
+        ledger, withdrawals, lost_copies, time_seconds, restrictions.values(), branch_lengths
     )
     lost_commands = [copy.command for copy in lost_copies]
     lost_commands += [
@@ -256,14 +252,16 @@ def _find_unfinished_budget(archive: Archive) -> SetBudget | None:
     return read_json_file(path, _UnfinishedRecovery).next_budget if path.exists() else None
 
 
-async def _fetch_branch_budgets(session: LogSession, generation: int, time_seconds: int) -> list[SetBudget]:
-    """Return the budgets with which a branch after the last receipt can have opened a new period."""
+async def _fetch_branch_lengths(
+    session: LogSession, generation: int, time_seconds: int
+) -> list[PeriodLength]:
+    """Return the lengths with which a branch after the last receipt can have opened a new period."""
     delivered = await fetch_delivered_ledger(session, generation)
     if delivered.period is not None and time_seconds < delivered.period.end:
         return []
     copies = session.archive.list_commands(generation, delivered.next_sequence)
     actions = (delivered.next_budget or delivered.budget, *(copy.command.action for copy in copies))
-    return [action for action in actions if isinstance(action, SetBudget)]
+    return [action.period_length for action in actions if isinstance(action, SetBudget)]
 
 
 def select_restored_actions(
@@ -272,7 +270,7 @@ def select_restored_actions(
     lost_copies: Sequence[CommandCopy],
     time_seconds: int,
     restrictions: Iterable[Action] = (),
-    branch_budgets: Iterable[SetBudget] = (),
+    branch_lengths: Iterable[PeriodLength] = (),
 ) -> tuple[list[tuple[Action, bytes]], SetBudget | None]:
     """Return the successor's first actions, and the budget to set once its first period is open, if any."""
     budgets = [budget for budget in (ledger.budget, ledger.next_budget) if budget is not None]
@@ -294,20 +292,18 @@ def select_restored_actions(
             case commands.Close():
                 is_closed = True
 
-    actions: list[tuple[Action, bytes]] = []
-    first_budget = None
-    if budgets:
-        # Any of these budgets may have opened the period whose spend is unknown. The successor forfeits the
-        # period that ends last; a shorter one would hand out new budget within the old period.
-        forfeited = max(
-            reversed([*branch_budgets, *budgets]),
-            key=lambda budget: compute_period_bounds(time_seconds, budget.period_length)[1],
-        )
-        # `first_budget` stays in force if the recovery is interrupted, so its guarantee exceeds neither.
-        first_budget = msgspec.structs.replace(
-            combine_guarantees(forfeited, budgets[-1]), period_length=forfeited.period_length
-        )
-        actions.append((first_budget, b""))
+    if budgets:  # `ledger` may have cancelled one of `branch_lengths`. The newest limits apply to it.
+        # A week can end last, but must not get a longer period's limits.
+        lengths = [each for each in branch_lengths if each != "week"]
+        budgets[:0] = [msgspec.structs.replace(budgets[-1], period_length=each) for each in lengths]
+    # Any of these budgets may have opened the period whose spend is unknown. The successor forfeits the
+    # period that ends last; a shorter one would hand out new budget within the old period.
+    first_budget = max(
+        reversed(budgets),
+        key=lambda budget: compute_period_bounds(time_seconds, budget.period_length)[1],
+        default=None,
+    )
+    actions: list[tuple[Action, bytes]] = [(first_budget, b"")] if first_budget else []
     actions += [build_approval(decode_plan(plan))] if plan else []
     actions += [(withdrawal, b"") for withdrawal in dict.fromkeys(withdrawals)]
     actions += [(commands.Pause(), b"")] if is_paused else []

@@ -50,7 +50,7 @@ def compute_restrictions(
                 )
                 is_restricted = budget != action
             case SetLifetimeCap():
-                cap = combine_guarantees(cap, action) if is_unknown and cap else action
+                cap = _combine_guarantees(cap, action) if is_unknown and cap else action
                 is_restricted = cap != action
             case ApprovePlan():  # Neither of two plans need be the stricter one, so the owner decides.
                 is_restricted, plan = is_unknown and plan != copy.payload, copy.payload
@@ -90,7 +90,7 @@ def compute_conflict_restrictions(
     for other_budget in budgets:
         budget = _combine_budgets(budget or other_budget, other_budget, plan, time_seconds)
     for other_cap in caps:
-        cap = combine_guarantees(cap or other_cap, other_cap)
+        cap = _combine_guarantees(cap or other_cap, other_cap)
     actions: dict[str, Action | None] = {"set-budget": budget, "set-lifetime-cap": cap, "resume": Pause()}
     return {name: each for name, each in actions.items() if each}
 
@@ -112,7 +112,7 @@ def _count_confirmed_copies(
     return confirmed_count
 
 
-def combine_guarantees(old: Limit, new: Limit) -> Limit:
+def _combine_guarantees(old: Limit, new: Limit) -> Limit:
     return replace(
         new, epsilon=min(new.epsilon, old.epsilon, key=Decimal), delta=min(new.delta, old.delta, key=Decimal)
     )
@@ -124,7 +124,7 @@ def _combine_budgets(old: SetBudget, new: SetBudget, plan: bytes | None, time_se
     start, end = compute_period_bounds(time_seconds, length)
     day_count = (end - start) // SECONDS_PER_DAY
     budget = replace(
-        combine_guarantees(old, new),
+        _combine_guarantees(old, new),
         period_length=length,
         lookback_days=min(new.lookback_days, old.lookback_days),
         runs_per_period=min(new.runs_per_period, old.runs_per_period, key=lambda count: count or day_count),

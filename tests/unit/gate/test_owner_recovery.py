@@ -668,6 +668,9 @@ async def test_interrupted_recovery_keeps_a_pending_lower_yearly_budget(site, se
     assert await interrupt_recovery(site, session, budget) == budget
 
 
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bug-interrupted_recovery_drops_pending_budget.md"
+)
 @simulate_owner
 async def test_interrupted_recovery_keeps_the_limits_of_a_pending_shorter_period(site, session) -> None:
     budget = SetBudget(epsilon="0.1", delta="1e-7", period_length="week", lookback_days=3)

@@ -1,5 +1,6 @@
 """The owner's operations against a simulated gate, where they overlap with other commands."""
 
+import asyncio
 import calendar
 
 import pytest
@@ -13,7 +14,13 @@ from egressgate.owner.session import LogSession, fetch_current_ledger, submit_ac
 from egressgate.owner.stop import submit_pause, submit_resume, submit_stop
 from tests.support.site_log import START_DATE
 from tests.unit.gate.site import SimulatedSite
-from tests.unit.gate.test_owner_recovery import kill_hosts, simulate_owner
+from tests.unit.gate.test_owner_recovery import (
+    kill_hosts,
+    recover_site,
+    restore_hosts,
+    simulate_owner,
+    take_backups,
+)
 
 
 @simulate_owner
@@ -51,9 +58,20 @@ async def test_successor_does_not_grant_a_quarterly_epsilon_weekly(
     ledger = replace(await fetch_current_ledger(session), budget=weekly, next_budget=quarterly)
     actions, next_budget = select_restored_actions(ledger, [], [], time_seconds)
     assert (actions[0][0], next_budget) == (weekly, quarterly)
-    # The result is the same if only another branch has the weekly budget.
     ledger = replace(ledger, budget=quarterly, next_budget=None)
-    assert select_restored_actions(ledger, [], [], time_seconds, (), [weekly]) == (actions, next_budget)
+    actions, next_budget = select_restored_actions(ledger, [], [], time_seconds, branch_lengths=["week"])
+    assert (actions[0][0], next_budget) == (quarterly, None)
+
+
+@simulate_owner
+async def test_successor_forfeits_the_former_epsilon_if_a_shorter_period_is_pending(
+    site: SimulatedSite, session: LogSession
+) -> None:
+    quarterly = SetBudget(epsilon="50", delta="1e-6")
+    weekly = SetBudget(epsilon="2", delta="1e-6", period_length="week")
+    ledger = replace(await fetch_current_ledger(session), budget=quarterly, next_budget=weekly)
+    actions, next_budget = select_restored_actions(ledger, [], [], ledger.time)
+    assert (actions[0][0], next_budget) == (quarterly, weekly)
 
 
 @simulate_owner
@@ -66,3 +84,28 @@ async def test_resume_that_waited_does_not_end_a_later_pause(
     with pytest.raises(RefusedError, match="after this resume began"):
         await submit_resume(session, stop_id)
     assert (await site.fetch_ledger()).is_paused
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bug-shared_last_command_hides_stale_archive.md"
+)
+@simulate_owner
+async def test_restored_archive_does_not_repeat_an_abandoned_command(
+    site: SimulatedSite, session: LogSession
+) -> None:
+    await asyncio.sleep(5)
+    hosts = site.gates + site.witnesses + site.shards
+    backups = take_backups(hosts)
+    # Deleting this command's copy and restoring the archive leaves the archive unchanged.
+    await submit_action(session, await site.fetch_ledger(), SetBudget(epsilon="50", delta="1e-6"))
+    restore_hosts(hosts, backups)
+    await asyncio.sleep(5)
+    await site.release_window(1)
+    hosts = site.gates + site.shards
+    backups = take_backups(hosts)
+    await site.release_window()
+    restore_hosts(hosts, backups)
+    if (await recover_site(site, session)).successor is None:
+        pytest.fail("the recovery started no successor")
+    ledger = await site.fetch_ledger()
+    assert ledger.is_paused or ledger.budget.epsilon != "50"
