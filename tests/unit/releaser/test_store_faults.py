@@ -552,3 +552,22 @@ def test_partition_value_with_two_slashes_is_read(root: Path) -> None:
     (directory := root / "bucket/day/x=a/b").mkdir(parents=True)
     (directory / "b.csv").write_bytes(DATA + b"c\n")
     assert count_rows(root, replace_listing(objects)) == 5
+
+
+@pytest.mark.parametrize("name", ["k=a%2520b", "k=a%2520b/", "k=a%2520b/a.csv"])
+def test_marker_above_a_partition_applies_if_it_is_readable(root: Path, name: str) -> None:
+    def forbid_other_keys(request: StoreRequest) -> StoreResponse | None:
+        is_permitted = not is_restricted or "day/k=a" in request.query.get("prefix", request.path)
+        return None if is_permitted else StoreResponse(403)
+
+    (partition := root / "bucket/day/k=a%20b").mkdir()
+    (partition / "a.csv").write_bytes(DATA)
+    (root / "bucket/day/_SUCCESS").write_text('{"egressgate_parts": ["k=a%20b/a.csv", "b.csv"]}')
+    with serve_object_store(root, forbid_other_keys) as template:
+        url, is_restricted = template.format(f"bucket/day/{name}"), True
+        assert compute_totals(PLAN, url).diagnostics.row_count == 2
+        is_restricted = False
+        with pytest.raises(InputError, match=r"b\.csv: the marker lists this file, but it is missing"):
+            compute_totals(PLAN, url)
+        (root / "bucket/day/b.csv").write_bytes(DATA)
+        assert compute_totals(PLAN, url).diagnostics.row_count == 2

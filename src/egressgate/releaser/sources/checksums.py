@@ -103,13 +103,14 @@ def find_adjacent_checksums(
     candidates = [
         (store, directory, name)
         for (store, directory), entries in entries_by_directory.items()
-        for name in _list_checksum_names(store, directory, list(map(posixpath.basename, entries)))
+        for name in _list_checksum_names(store, directory, entries)
     ]
     is_local = all(store.is_local for store, _ in entries_by_directory)
     return [each for found in map_requests(read_checksums, candidates, is_local) for each in found]
 
 
-def _list_checksum_names(store: Store, directory: str, file_names: list[str]) -> list[str]:
+def _list_checksum_names(store: Store, directory: str, paths: Collection[str]) -> list[str]:
+    file_names = [name for parent, name in map(posixpath.split, paths) if parent == directory]
     names = {f".{name}.crc" for name in file_names}
     for algorithm in _ALGORITHMS:
         names.update(f"{name}.{algorithm}" for name in file_names)

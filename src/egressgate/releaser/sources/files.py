@@ -9,8 +9,10 @@ from collections import defaultdict
 from collections.abc import Callable, Hashable, Iterable, Iterator, Sequence
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass, field
-from functools import partial
+from functools import cached_property, partial
+from itertools import compress
 from os import PathLike
+from pathlib import PurePosixPath
 
 from egressgate.errors import FileChangedError, InputError, NotFoundError
 from egressgate.releaser.sources import file_names, table_formats
@@ -21,7 +23,13 @@ from egressgate.releaser.sources.copies import check_copy_names
 from egressgate.releaser.sources.file_names import FileFormat
 from egressgate.releaser.sources.local_store import LOCAL_STORE
 from egressgate.releaser.sources.locations import Location, is_url, list_unresolved_paths, resolve_location
-from egressgate.releaser.sources.marker import MARKER_FILE_NAME, Marker, find_late_parts, read_listed_marker
+from egressgate.releaser.sources.marker import (
+    MARKER_FILE_NAME,
+    Marker,
+    find_late_parts,
+    read_listed_marker,
+    resolve_listed_paths,
+)
 from egressgate.releaser.sources.outcome_file import OutcomeFile
 from egressgate.releaser.sources.store import FileEntry, Store, convert_file_errors
 from egressgate.transport.redaction import redact_url
@@ -77,10 +85,10 @@ def find_outcome_files(
     ]
     _run_lookups(lookups, requests)
     builder = _ListingBuilder(lookups)
+    builder.apply_enclosing_markers(lookups)
     for lookup in lookups:
-        # In a hierarchical namespace, Azure answers for a directory as for an empty file.
-        if lookup.file is not None and (lookup.file.size_bytes or not lookup.entries):
-            builder.add_file(lookup, lookup.file)
+        if (entry := lookup.get_named_file()) is not None:
+            builder.add_file(lookup, entry)
         elif builder.add_directory(lookup) == 0 and lookup.marker is None:
             with convert_file_errors(lookup.name):
                 if lookup.store.is_directory(lookup.path):
@@ -123,6 +131,19 @@ class _Lookup:
         with self._defer_denial():
             self.entries = self.store.list_files(self.path)
 
+    def get_named_file(self) -> FileEntry | None:
+        """In a hierarchical namespace, Azure answers for a directory as for an empty file."""
+        return self.file if self.file is not None and (self.file.size_bytes or not self.entries) else None
+
+    @cached_property
+    def enclosed_path(self) -> str:
+        """The path by which the markers and checksum lists of enclosing directories refer to the location."""
+        is_named = self.get_named_file() is not None or _is_partition(self.named_path)
+        return str(PurePosixPath(self.named_path if is_named else self.path))
+
+    def get_enclosed_path(self, entry: FileEntry) -> str:
+        return self.enclosed_path + entry.path.removeprefix(self.path)
+
     def check_permission(self) -> None:
         """Credentials may cover only the file, or only the keys under the directory."""
         if self.denial is not None and not self.entries and not (self.file and self.file.size_bytes):
@@ -135,6 +156,16 @@ class _Lookup:
                 yield
             except PermissionError as error:
                 self.denial = error
+
+
+def _is_partition(directory: str) -> bool:
+    return "=" in posixpath.basename(directory)
+
+
+def _may_exist(store: Store, path: str) -> bool:
+    with suppress(PermissionError):  # Credentials may be limited to the arguments.
+        return store.find_file(path) is not None
+    return True
 
 
 def _find_marker(store: Store, directory: str) -> FileEntry | None:
@@ -173,17 +204,29 @@ class _ListingBuilder:
     def __init__(self, lookups: list[_Lookup]) -> None:
         self.listing = FileListing()
         self._files_by_identity: dict[Hashable, OutcomeFile] = {}
+        # By each directory that encloses an argument, and then by `_Lookup.get_enclosed_path`.
         self._named_files_by_directory: dict[tuple[Store, str], dict[str, FileEntry]] = defaultdict(dict)
         self._unresolved_paths: dict[str, set[str]] = defaultdict(set)  # Of those directories.
+        self._late_paths: set[str] = set()  # The parts that the markers of those directories exclude.
         self._magic_formats = _read_magic_formats(lookups)
 
+    def apply_enclosing_markers(self, lookups: list[_Lookup]) -> None:
+        """Apply the marker beside each named file, and those above each partition. Call this first."""
+        for lookup in lookups:
+            self._record_enclosing_directories(lookup)
+        directories = list(self._named_files_by_directory)
+        is_local = all(store.is_local for store, _ in directories)
+        self._late_paths.update(*map_requests(self._read_adjacent_marker, directories, is_local))
+        for entries in self._named_files_by_directory.values():
+            for path in self._late_paths.intersection(entries):
+                del entries[path]
+
     def add_file(self, lookup: _Lookup, entry: FileEntry) -> None:
-        store, named_path, directory = lookup.store, lookup.named_path, posixpath.dirname(lookup.named_path)
-        self._record_entry(entry, named_path)
-        self._named_files_by_directory[store, directory][named_path] = entry
-        self._unresolved_paths[directory].update(map(posixpath.dirname, lookup.unresolved_paths))
+        self._record_entry(entry, lookup.named_path)
+        if self._ignore_late_part(lookup, entry):
+            return
         try:
-            self._add_entry(store, entry, named_path)
+            self._add_entry(lookup.store, entry, lookup.named_path)
         except InputError as error:
             raise InputError(f"{entry.path}: {error}") from None
 
@@ -210,6 +253,8 @@ class _ListingBuilder:
         # The partitions in the name of a link to the directory override those of its target.
         named_directory = lookup.path if lookup.named_path == lookup.path else lookup.path + lookup.named_path
         for path, entry in entries.items():
+            if self._ignore_late_part(lookup, entry):
+                continue
             try:
                 file_names.check_published_path(relative_path := path.removeprefix(lookup.path).strip("/"))
                 self._add_entry(lookup.store, entry, f"{named_directory}/{relative_path}")
@@ -218,11 +263,14 @@ class _ListingBuilder:
         return len(entries)
 
     def finish_listing(self) -> FileListing:
+        if self._late_paths and not self.listing:
+            raise InputError(
+                f"{min(self._late_paths)}: the marker lists none of the named parts; "
+                f"name the day's directory, or edit egressgate_parts in {MARKER_FILE_NAME}"
+            )
         read_paths = {file.path for file in self.listing}
         self.listing.ignored_paths = sorted(set(self.listing.ignored_paths) - read_paths)
         check_copy_names(self.listing)
-        directories = list(self._named_files_by_directory)
-        map_requests(self._read_adjacent_marker, directories, all(store.is_local for store, _ in directories))
         self.listing.checksums += find_adjacent_checksums(
             self._named_files_by_directory, self._unresolved_paths
         )
@@ -232,10 +280,34 @@ class _ListingBuilder:
         is_resolved = named_path != entry.path
         self.listing.entries.append(entry._replace(named_path=named_path) if is_resolved else entry)
 
-    def _read_adjacent_marker(self, directory: tuple[Store, str]) -> None:
+    def _record_enclosing_directories(self, lookup: _Lookup) -> None:
+        file, path, unresolved_paths = lookup.get_named_file(), lookup.enclosed_path, lookup.unresolved_paths
+        if file is None and not _is_partition(path):
+            return
+        outcome_entries = (each for each in lookup.entries if not file_names.is_ignored_path(each.path))
+        entries = {lookup.get_enclosed_path(each): each for each in ([file] if file else outcome_entries)}
+        while True:
+            path, unresolved_paths = posixpath.dirname(path), list(map(posixpath.dirname, unresolved_paths))
+            self._named_files_by_directory[lookup.store, path].update(entries)
+            self._unresolved_paths[path].update(unresolved_paths)
+            if not _is_partition(path):
+                return
+
+    def _ignore_late_part(self, lookup: _Lookup, entry: FileEntry) -> bool:
+        if is_late := lookup.get_enclosed_path(entry) in self._late_paths:
+            self.listing.ignored_paths.append(entry.path)
+        return is_late
+
+    def _read_adjacent_marker(self, directory: tuple[Store, str]) -> set[str]:
+        """Return the parts that the marker excludes. A listed file must exist, but need not be named."""
+        store, entries = directory[0], self._named_files_by_directory[directory]
         if (entry := _find_marker(*directory)) is not None:
             with convert_file_errors(entry.path), suppress(PermissionError):
-                self._record_marker(directory[0], entry, self._named_files_by_directory[directory])
+                marker = self._record_marker(store, entry, entries)
+                other_paths = list(resolve_listed_paths(entry.path, marker).difference(entries))
+                results = map_requests(partial(_may_exist, store), other_paths, store.is_local)
+                return find_late_parts(entry.path, marker, [*entries, *compress(other_paths, results)])
+        return set()
 
     def _apply_marker(self, store: Store, marker_entry: FileEntry, entries: dict[str, FileEntry]) -> None:
         """Record what the marker states, and move the parts that it excludes out of `entries`."""

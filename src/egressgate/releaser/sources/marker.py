@@ -55,7 +55,7 @@ def parse_marker(data: bytes) -> Marker:
             marker = msgspec.json.decode(data.decode("utf-8-sig").strip() or "{}", type=Marker)
     except (ValueError, RecursionError):
         example = f'{{"base_version": 3, "{_PARTS_FIELD}": ["a.csv"]}}'
-        raise InputError(f"{MARKER_FILE_NAME} must be empty, or JSON such as {example}") from None
+        raise InputError(f"{MARKER_FILE_NAME} must be empty, or JSON such as {example}, in UTF-8") from None
     if marker.egressgate_format > MARKER_FORMAT:
         raise UpgradeNeededError(f"upgrade needed: {MARKER_FILE_NAME} has format {marker.egressgate_format}")
     return marker
@@ -75,7 +75,13 @@ def _read_marker_bytes(store: Store, entry: FileEntry) -> bytes:
 def read_listed_marker(store: Store, entry: FileEntry) -> Marker:
     """Without a field of `Marker`, the marker of another tool need not be JSON for `egressgate release`."""
     data = _read_marker_bytes(store, entry)
-    return parse_marker(data) if b'"egressgate_' in data or b'"base_version"' in data else Marker()
+    text = data.replace(b"\0", b"")  # In UTF-16 and UTF-32, zero bytes separate the ASCII characters.
+    return parse_marker(data) if b'"egressgate_' in text or b'"base_version"' in text else Marker()
+
+
+def resolve_listed_paths(marker_path: str, marker: Marker) -> set[str]:
+    prefix = marker_path.removesuffix(MARKER_FILE_NAME)
+    return {prefix + posixpath.normpath(name) for name in (*(marker.parts or ()), *marker.sha256_digests)}
 
 
 def find_late_parts(marker_path: str, marker: Marker, outcome_paths: Collection[str]) -> set[str]:
@@ -84,9 +90,7 @@ def find_late_parts(marker_path: str, marker: Marker, outcome_paths: Collection[
     Raises InputError for any other difference between the list and the files under the marker's directory.
     """
     prefix = marker_path.removesuffix(MARKER_FILE_NAME)
-    listed_paths = {
-        prefix + posixpath.normpath(name) for name in (*(marker.parts or ()), *marker.sha256_digests)
-    }
+    listed_paths = resolve_listed_paths(marker_path, marker)
     remedy = f"or edit {_PARTS_FIELD} and {_DIGESTS_FIELD} in {MARKER_FILE_NAME}"
     if missing_paths := listed_paths.difference(outcome_paths):
         raise InputError(
