@@ -2,7 +2,7 @@
 
 import datetime
 from pathlib import Path
-from typing import Annotated
+from typing import Annotated, Literal
 
 from msgspec import Meta
 
@@ -24,6 +24,8 @@ class ScheduleConfig(Config, frozen=True, kw_only=True):
 
     directory: Path | None = None
     uri: str | None = None  # Of an object store, such as s3://bucket/prefix.
+    # With "success-file", a marker that lists no files also completes a day.
+    completion: Literal["manifest", "success-file"] = "manifest"
     send_time: Annotated[datetime.time, Meta(tz=False)] = datetime.time(2)  # UTC, on the following day.
     # A day that is late, slow to read or not acknowledged is sent a whole number of intervals later.
     retry_interval_seconds: Annotated[int, Meta(ge=1, le=86_400)] = 3600
