@@ -27,6 +27,7 @@ from egressgate.transport.interfaces import PeerIdentity, Request, Response
 from egressgate.transport.timing import MIN_OVERDUE_SECONDS
 from tests.simulation.path_faults import Fault, inject_faults, list_path_faults
 from tests.simulation.runtime.loop import get_loop_seconds, run_simulation
+from tests.support.policy_version import FixedVersionClient
 from tests.unit.gate import site as site_module
 
 CLIENT_MEMORY_SECONDS = 2.0  # A report names the clients that reached the member within this time.
@@ -197,7 +198,7 @@ async def run_trial(faults: list[Fault], trial_index: int) -> tuple[float, int]:
     await site.start_hosts()
 
     def create_client(role: str) -> GroupClient:
-        http = site.world.create_client(role, PeerIdentity(role, role))
+        http = FixedVersionClient(site.world.create_client(role, PeerIdentity(role, role)))
         return GroupClient(
             refuse_replaced_replicas(http, lambda: site.keys.ledger.chain), [host.url for host in site.gates]
         )

@@ -13,6 +13,7 @@ from egressgate.transport.rpc import call_endpoint
 from tests.faults.scenario import GATE, OTHER_SITE, SUCCESS_TIMEOUT_SECONDS, Scenario, get_statuses
 from tests.history.proxy import ProxiedRequest
 from tests.support.cluster import SITE, wait_until
+from tests.support.policy_version import FixedVersionClient
 
 
 def test_slow_witnesses_delay_a_burst_of_requests_and_lose_none(
@@ -50,7 +51,9 @@ def test_full_queue_refuses_requests_before_anything_is_charged(
         config = scenario.clients[SITE].releaser.config
         async with contextlib.AsyncExitStack() as stack:
             clients = [
-                await stack.enter_async_context(create_internal_client(config.tls, ["gate"]))
+                FixedVersionClient(
+                    await stack.enter_async_context(create_internal_client(config.tls, ["gate"]))
+                )
                 for _ in range(8)
             ]
             calls = [

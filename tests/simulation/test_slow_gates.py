@@ -18,6 +18,7 @@ from egressgate.transport.timing import MIN_OVERDUE_SECONDS
 from tests.simulation.path_faults import Fault, FaultKind, inject_faults
 from tests.simulation.runtime.host import Host
 from tests.simulation.runtime.loop import get_loop_seconds, run_simulation, wait_until
+from tests.support.policy_version import FixedVersionClient
 from tests.unit.gate.site import SimulatedSite, list_statuses
 
 FAULT_FREE_SECONDS = 0.03
@@ -32,7 +33,7 @@ class Night:
         self.site = site = SimulatedSite()
         http = site.world.create_client("releaser", PeerIdentity("releaser", "releaser"))
         http = refuse_replaced_replicas(http, lambda: site.keys.ledger.chain)
-        self._client = GroupClient(http, [host.url for host in site.gates])
+        self._client = GroupClient(FixedVersionClient(http), [host.url for host in site.gates])
         self._release_count = 0
 
     async def measure_added_seconds(self) -> float:

@@ -2,7 +2,7 @@
 
 A paused replica cannot see how long a request waited in its socket. So a gate states its policy version in
 every reply, and a client repeats it in each request that changes state. The gate rejects an outdated one,
-which only a client that is still running sends again. Programs up to 0.3.0 ignore the header.
+which only a client that is still running sends again. It refuses totals without a version.
 """
 
 import re

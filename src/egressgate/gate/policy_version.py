@@ -1,4 +1,4 @@
-"""The gate's side of `api/policy_version.py`. A request without a version is never outdated."""
+"""The gate's side of `api/policy_version.py`. A command without a version is never outdated."""
 
 import datetime
 

@@ -50,7 +50,7 @@ async def run_release(
     sequencer: Sequencer,
     deliverer: Deliverer,
     request: ReleaseRequest,
-    version: PolicyVersion | None,
+    version: PolicyVersion,
     send_heartbeat: Callable[[float], None] | None,
     *,
     requires_new_window: bool,

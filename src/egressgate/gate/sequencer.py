@@ -19,10 +19,7 @@ from egressgate.gate.noise_supply import NoiseSupply
 from egressgate.gate.periods import GateLog, is_period_due, update_time
 from egressgate.gate.policy_version import OutdatedRequestError, check_policy_version
 from egressgate.gate.stop import (
-    PAUSED_ATTEMPT_REFUSAL,
     STOP_REFUSAL,
-    PausedAttempts,
-    are_releases_paused,
     get_stop,
     repeat_lost_stop,
 )
@@ -44,7 +41,7 @@ _PARTIAL_WINDOW_REFUSAL = "partly-released: another request has released other q
 class _Submission:
     request: ReleaseRequest
     queries: list[str]  # The request's keys that had no release when it arrived.
-    version: PolicyVersion | None
+    version: PolicyVersion
     requires_new_window: bool
     refusals: dict[str, str] = field(default_factory=dict)  # The reason, by query.
     error: EgressGateError | None = None
@@ -62,7 +59,6 @@ class Sequencer:
         self._log = log
         self._noise_supply = noise_supply
         self._withdrawals = WithdrawalIndex(log)
-        self._paused_attempts = PausedAttempts(log)
         self._queue: collections.deque[_Submission] = collections.deque()
         self.is_waiting_for_noise = False
 
@@ -78,18 +74,13 @@ class Sequencer:
         self,
         request: ReleaseRequest,
         queries: list[str],
-        version: PolicyVersion | None,
+        version: PolicyVersion,
         requires_new_window: bool,
     ) -> dict[str, str]:
         """Wait until each of `queries` is committed or refused, or time runs out. Return the refusals."""
         loop = asyncio.get_running_loop()
         deadline = loop.time() + request.wait_seconds
         mirror = self._log.get_mirror()
-        if version is None:
-            await self._log.wait_as_leader(
-                lambda: mirror.is_checked or are_releases_paused(self._log), request.wait_seconds
-            )
-            await self._paused_attempts.record_request(request)
         # A log restored together with its witnesses would noise a delivered release again, or refuse it.
         if not await self._log.wait_as_leader(lambda: mirror.is_checked, deadline - loop.time()):
             return {}
@@ -152,9 +143,6 @@ class Sequencer:
         queries = _list_new_queries(draft, submission)
         if get_stop(self._log) is not None:
             submission.refusals = dict.fromkeys(queries, STOP_REFUSAL)
-            return
-        if not draft.state.is_paused and self._paused_attempts.has_attempt(request.attempt_id):
-            submission.refusals = dict.fromkeys(queries, PAUSED_ATTEMPT_REFUSAL)
             return
         withdrawn = self._withdrawals.find_refusals(request.window, queries, time_seconds)
         charges, refusals = _admit_queries(

@@ -11,6 +11,7 @@ from egressgate.api.log import CHANGE_ROSTER, Acknowledgement, Empty
 from egressgate.api.long_chains import EXTEND_LONG_CHAIN, LONG_CHAIN_FEATURE
 from egressgate.api.policy_version import (
     NEW_WINDOW_HEADER,
+    POLICY_VERSION_HEADER,
     RELEASE_PATHS,
     UNCHECKED_HEADER,
     parse_policy_version,
@@ -20,7 +21,7 @@ from egressgate.api.serial_reports import REPORT_SERIALS
 from egressgate.api.shard import Proposal
 from egressgate.api.stop import GET_STOP, STOP, StopReply
 from egressgate.api.withdrawals import GET_WITHDRAWN, LIST_WITHDRAWALS
-from egressgate.errors import InputError
+from egressgate.errors import InputError, UpgradeNeededError
 from egressgate.gate import recovery
 from egressgate.gate.access import check_client_certificate, get_roster_view
 from egressgate.gate.commands import (
@@ -229,7 +230,11 @@ class GateService:
         return gate.PlanReply(plan=ledger.next_plan if ledger.next_plan and is_period_due else ledger.plan)
 
     async def _run_release(self, message: gate.ReleaseRequest, request: Request) -> gate.ReleaseReply:
-        version = parse_policy_version(request.headers)
+        if (version := parse_policy_version(request.headers)) is None:
+            raise UpgradeNeededError(
+                f"upgrade needed: a release must have a valid {POLICY_VERSION_HEADER} header, which "
+                "releasers send from version 0.4.0 on. Nothing was charged"
+            )
         return await run_release(
             self.log,
             self._sequencer,

@@ -8,15 +8,12 @@ A resume is refused during a stop, and the pause uses up the next sequence numbe
 signed before the stop can end it. Nor can one whose client began earlier, and so states a lower stop count.
 """
 
-import asyncio
-import datetime
 import itertools
 import logging
 from collections.abc import Iterator
 
 import msgspec
 
-from egressgate.api.gate import ReleaseRequest
 from egressgate.api.policy_version import PolicyVersion
 from egressgate.api.stop import (
     MAX_LISTED_RELEASE_COUNT,
@@ -28,9 +25,8 @@ from egressgate.api.stop import (
 from egressgate.errors import ConflictError, RefusedError
 from egressgate.gate.periods import GateLog
 from egressgate.gate.policy_version import STOP_COUNT_SETTING, OutdatedRequestError, get_policy_version
-from egressgate.ledger.commands import MAX_LOOKBACK_DAYS, Command
+from egressgate.ledger.commands import Command
 from egressgate.ledger.entries import ReleaseEntry
-from egressgate.ledger.period import convert_to_date
 from egressgate.ledger.site_ledger import SiteLedger
 from egressgate.ledger.statement import parse_statement
 from egressgate.signedlog.log import refuse_invalid_entry
@@ -38,66 +34,8 @@ from egressgate.signedlog.records import STOP_SETTING
 
 STOP_FEATURE = "stop"
 STOP_REFUSAL = "paused: the owner stopped releases"
-PAUSED_ATTEMPT_REFUSAL = "paused: this run sent its totals during a pause; run the release again"
-_PAUSED_ATTEMPTS_SETTING = "paused-attempts/1"
-_MAX_PAUSED_ITEM_COUNT = 1024
-_ATTEMPT_IDS_DECODER = msgspec.msgpack.Decoder(list[bytes])
 
 logger = logging.getLogger(__name__)
-
-
-class PausedAttempts:
-    """The newest attempt IDs that arrived without a policy version during a stop or a pause.
-
-    A releaser up to 0.3.0 repeats the totals of a pending request, which a resume must not admit. Its `serve`
-    then sends the later windows that it has already read, each under a new ID and with `wait_for="logged"`.
-    So the list also holds those windows as ISO dates, and the next such attempt for each replaces its date.
-    """
-
-    def __init__(self, log: GateLog) -> None:
-        self._log = log
-        self._lock = asyncio.Lock()
-        self._local_items: list[bytes] = []  # Used until every replica can decode a setting.
-
-    def has_attempt(self, attempt_id: bytes) -> bool:
-        return attempt_id in self._read_items()
-
-    async def record_request(self, request: ReleaseRequest) -> None:
-        """Store the attempt of `request`, which has no policy version, if its totals may predate a resume."""
-        window_item, is_scheduled = request.window.isoformat().encode(), request.wait_for == "logged"
-        is_paused = are_releases_paused(self._log)
-        is_pending = not self._log.get_mirror().is_checked
-        async with self._lock:
-            if request.attempt_id in (items := self._read_items()):
-                return
-            if is_scheduled and window_item in items:
-                items.remove(window_item)
-            elif not is_paused:
-                return
-            elif is_scheduled and is_pending:
-                items += self._list_later_windows(request.window)
-            items = [*items, request.attempt_id][-_MAX_PAUSED_ITEM_COUNT:]
-            if not self._log.store.settings:
-                self._local_items = items
-                return
-            await self._log.commit_setting(_PAUSED_ATTEMPTS_SETTING, msgspec.msgpack.encode(items))
-            self._local_items = []
-
-    def _list_later_windows(self, window: datetime.date) -> list[bytes]:
-        """Return the windows between `window` and today, both exclusive."""
-        today = convert_to_date(
-            max(self._log.store.state.time, int(self._log.environment.get_time_seconds()))
-        )
-        ages = range(1, min((today - window).days, MAX_LOOKBACK_DAYS + 1))
-        return [(today - datetime.timedelta(days=age)).isoformat().encode() for age in ages]
-
-    def _read_items(self) -> list[bytes]:
-        value = self._log.store.settings.get(_PAUSED_ATTEMPTS_SETTING)
-        return self._local_items + (_ATTEMPT_IDS_DECODER.decode(value) if value else [])
-
-
-def are_releases_paused(log: GateLog) -> bool:
-    return log.store.state.is_paused or get_stop(log) is not None
 
 
 def get_stop(log: GateLog) -> Stop | None:
@@ -137,12 +75,12 @@ async def stop_releases(log: GateLog, requester: str, version: PolicyVersion | N
     )
 
 
-async def repeat_lost_stop(log: GateLog, version: PolicyVersion | None) -> None:
+async def repeat_lost_stop(log: GateLog, version: PolicyVersion) -> None:
     """Stop releases if the releaser has seen a stop or a pause that a restore of the replicas has lost.
 
     The log has passed the rollback check, so no resume that followed `version` can be missing from it.
     """
-    if version is None or not version.is_paused or log.store.state.is_closed:
+    if not version.is_paused or log.store.state.is_closed:
         return
     current = get_policy_version(log)
     if (

@@ -19,7 +19,6 @@ from egressgate.api.replica_serials import parse_minimum_serials
 from egressgate.errors import EgressGateError, NotLeaderError, UnavailableError
 from egressgate.node.waiting import open_task_scope
 from egressgate.signedlog.replica import LogReplica
-from egressgate.signedlog.transfer_fallback import ClientPathMonitor
 from egressgate.transport.error_body import OverloadedError, encode_error
 from egressgate.transport.interfaces import PeerIdentity, Request, Response
 from egressgate.transport.rpc import Endpoint
@@ -49,7 +48,6 @@ class Forwarder:
     def __init__(
         self,
         replica: LogReplica[Any],
-        is_halted: Callable[[], bool],
         handle_request: Callable[[Request], Awaitable[Response]],
         write_endpoints: Collection[Endpoint[Any, Any]],
         secret_endpoint: Endpoint[Any, Any],
@@ -66,7 +64,6 @@ class Forwarder:
         self._secret_path = secret_endpoint.path
         self._is_computing = is_computing
         self._running_writes: dict[tuple[object, ...], asyncio.Task[Response]] = {}
-        self._client_paths = ClientPathMonitor(replica, is_halted)
         self._forwarded_large_bodies: set[bytes] = set()
         # A former leader may have slow links, so it redirects one request above `MAX_HEDGED_BYTES`.
         self._is_redirect_due = False
@@ -106,7 +103,6 @@ class Forwarder:
             if has_needed_serials and node.is_verified and loop.time() < deadline:
                 async with asyncio.timeout_at(deadline):
                     return await self._send_to_leader(request, minimum_serials or [0] * node.member_count)
-        self._client_paths.record_redirect(_get_role(request))
         return encode_error(NotLeaderError(node.leader_id))
 
     @contextlib.contextmanager
@@ -182,8 +178,7 @@ class Forwarder:
 
     async def _run_handler(self, request: Request) -> Response:
         try:
-            with self._client_paths.track_request(_get_role(request)):
-                return await self._handle_request(request)
+            return await self._handle_request(request)
         except EgressGateError as error:
             return encode_error(error)
 
@@ -196,7 +191,3 @@ async def _send_heartbeats_forever(
         await asyncio.sleep(MIN_OVERDUE_SECONDS / 2)
         if index == 0 or not is_computing():
             send_heartbeat(LIVE_SERVER_OVERDUE_SECONDS)
-
-
-def _get_role(request: Request) -> str:
-    return request.peer.role if request.peer else ""

@@ -42,7 +42,6 @@ from egressgate.signedlog.refill import Refiller
 from egressgate.signedlog.replica import LogReplica, ReplicaSettings
 from egressgate.signedlog.rollback_check import describe_recovery
 from egressgate.signedlog.roster_check import changes_only_witness_urls
-from egressgate.signedlog.transfer_fallback import monitor_vendor_path
 from egressgate.signedlog.view import LogView
 from egressgate.tlog.keys import SigningKey, VerifierKey, parse_verifier_key
 from egressgate.tlog.merkle import build_inclusion_proof
@@ -77,7 +76,7 @@ class SignedLog(Generic[State]):
         self.features = FeatureNegotiator(replica, feature_names)
         self.refiller = Refiller(replica, self._get_publisher, self.get_mirror)
         self.fresh_cosignatures = FreshCosignatures(replica, self._get_publisher)
-        self.create_forwarder = functools.partial(Forwarder, replica, self._is_halted)
+        self.create_forwarder = functools.partial(Forwarder, replica)
         self._bootstrap = settings.bootstrap
         self._publisher: Publisher[State] | None = None
         self._append_lock = asyncio.Lock()
@@ -120,7 +119,6 @@ class SignedLog(Generic[State]):
                 own_tasks: Sequence[LeaderTask] = (
                     self._publisher.publish_forever,
                     self.features.enable_features,
-                    functools.partial(monitor_vendor_path, replica, self._publisher, self._is_halted),
                 )
                 for leader_task in (*own_tasks, *leader_tasks):
                     spawn_task(leader_task())

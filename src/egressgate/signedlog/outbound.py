@@ -127,10 +127,6 @@ class Outbound:
     def count_hedges(self) -> int:
         return self._history.hedge_count
 
-    def get_progress_end_time(self) -> float:
-        """Return the loop time until which a transfer counts as making progress."""
-        return self._history.progress_end_time
-
     def create_relay_client(
         self, base_url: str, path: str, via: int | None, description: dict[str, Any]
     ) -> HttpClient:

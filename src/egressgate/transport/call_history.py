@@ -1,7 +1,6 @@
 """What a client remembers between calls. It changes the order and the time of attempts, never a result."""
 
 import itertools
-import math
 import random
 from collections import Counter, defaultdict
 from collections.abc import Hashable, Iterable
@@ -29,7 +28,6 @@ class CallHistory:
         self.throttle = Throttle(random_source)
         self.hedge_count = 0  # Attempts that started while another was overdue.
         self.last_latency_seconds = 0.0  # Of any operation, so it is the first to show a fleet's burst.
-        self.progress_end_time = -math.inf  # Until this loop time, some call's transfer counts as moving.
         # Candidates whose last attempt failed or was overdue, with the sequence number of that failure.
         self.suspects: dict[Candidate[Any], int] = {}
         self.silent_targets: set[Hashable] = set()  # Since their last response, on any path.

@@ -278,7 +278,6 @@ class CallSchedule(Generic[Target]):
                 attempt.counted_transfer_seconds = transfer_seconds
                 end_time = max(self._progress_end_time, now) + new_bytes / MIN_SHARED_BYTES_PER_SECOND
                 self._progress_end_time = min(end_time, now + LIVE_SERVER_OVERDUE_SECONDS)
-                self._history.progress_end_time = self._progress_end_time
 
     def _select_candidate(self, now: float) -> int | None:
         """Return the index of the best candidate that is needed and may start."""

@@ -6,13 +6,10 @@ from collections.abc import Callable, Coroutine, Mapping, Sequence
 from dataclasses import dataclass
 from typing import Any
 
-from msgspec.structs import replace
-
 from egressgate.errors import (
     AuthorizationError,
     EgressGateError,
     InputError,
-    NotLeaderError,
     UnavailableError,
     UnreachableError,
 )
@@ -27,9 +24,6 @@ from egressgate.transport.timing import MAX_CALL_SECONDS, MAX_DOWNLOAD_SECONDS, 
 
 # The client of each path, by `Candidate.via`, in the order of preference.
 Paths = Mapping[int | None, HttpClient]
-
-# In a retry: the leader to which the receiver has redirected. A follower of 0.2.0 then reports the client.
-_OVERDUE_MEMBER_HEADER = "egressgate-overdue-member"
 
 # The event loop holds only weak references to tasks.
 _probe_tasks: set[asyncio.Task[None]] = set()
@@ -166,17 +160,11 @@ async def _call_group(
     if timeout_seconds <= 0:
         raise UnavailableError(f"{path} was not sent, because its timeout had expired")
 
-    redirect_ids: dict[str, int | None] = {}  # By URL.
-
     async def send_request(attempt: Attempt[str]) -> Reply | _Refusal:
         http = attempt.bind_client(paths[attempt.via])
         if negotiator is None:
-            sent_call, request = call, call.request
-            if (leader_id := redirect_ids.get(attempt.target)) is not None:
-                request = replace(
-                    request, headers={**request.headers, _OVERDUE_MEMBER_HEADER: str(leader_id)}
-                )
-            response = await http.send_request(attempt.target, request, attempt.timeout_seconds)
+            sent_call = call
+            response = await http.send_request(attempt.target, call.request, attempt.timeout_seconds)
         else:
             sent_call, response = await negotiator.send_call(
                 http, attempt.target, call, attempt.timeout_seconds
@@ -184,8 +172,6 @@ async def _call_group(
         try:
             reply = sent_call.decode_reply(response)
         except EgressGateError as error:
-            if isinstance(error, NotLeaderError):
-                redirect_ids[attempt.target] = error.leader_id
             if isinstance(error, UnavailableError) and not (
                 raises_key_error and isinstance(error, ReplyKeyError)
             ):

@@ -26,6 +26,7 @@ from egressgate.witness.config import WitnessConfig
 from egressgate.witness.service import WitnessService
 from tests.simulation.runtime.host import Host, World
 from tests.simulation.runtime.loop import run_simulation, wait_until
+from tests.support.policy_version import FixedVersionClient
 from tests.support.site_log import (
     PLAN_TOML,
     SHARD_KEY,
@@ -119,13 +120,13 @@ class SimulatedSite:
         return max(host.program.replica.store.totals.leaf_count for host in self.shards)
 
     async def call_gate(self, role: str, endpoint, message, timeout_seconds: float = 30):
-        http = self.world.create_client(role, PeerIdentity(role, role))
+        http = FixedVersionClient(self.world.create_client(role, PeerIdentity(role, role)))
         return await GroupClient(http, [host.url for host in self.gates]).call(
             endpoint, message, timeout_seconds
         )
 
     async def call_member(self, host: Host, role: str, endpoint, message):
-        http = self.world.create_client(role, PeerIdentity(role, role))
+        http = FixedVersionClient(self.world.create_client(role, PeerIdentity(role, role)))
         return await call_endpoint(http, host.url, endpoint, message, 30)
 
     async def fetch_ledger(self):

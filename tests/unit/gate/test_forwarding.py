@@ -22,6 +22,7 @@ from egressgate.transport.interfaces import PeerIdentity, RequestProgress
 from egressgate.transport.rpc import Call
 from egressgate.transport.timing import MAX_CALL_SECONDS
 from tests.simulation.runtime.loop import get_loop_seconds, wait_until
+from tests.support.policy_version import FixedVersionClient, add_policy_version
 from tests.unit.gate.site import SimulatedSite, list_statuses, simulate_site
 
 TOTALS = {"tasks": (0x1234567).to_bytes(8, "little")}
@@ -31,7 +32,7 @@ async def call_member(site, member_id, role, endpoint, message, serials="0,0,0",
     call = Call(endpoint, message, None)
     headers = {**call.request.headers, **({} if serials is None else {MINIMUM_SERIALS_HEADER: serials})}
     http = site.world.create_client(role, PeerIdentity(role, role, client_serial))
-    request = replace(call.request, headers=headers)
+    request = add_policy_version(replace(call.request, headers=headers))
     return call.decode_reply(await http.send_request(site.gates[member_id].url, request, 100))
 
 
@@ -213,7 +214,7 @@ def test_only_a_commit_of_a_slow_release_causes_a_heartbeat(sync_seconds, expect
             host.drive.wait_for_sync = lambda: asyncio.sleep(sync_seconds)
         heartbeats, call = [], Call(gate.RELEASE, site.build_request(wait_seconds=1), None)
         peer = PeerIdentity("releaser", "releaser")
-        request = replace(call.request, peer=peer, send_heartbeat=heartbeats.append)
+        request = replace(add_policy_version(call.request), peer=peer, send_heartbeat=heartbeats.append)
         reply = call.decode_reply(await site.gates[0].program.handle_request(request))
         assert set(list_statuses(reply.outcomes)) == {"delivered" if sync_seconds < 1 else "pending"}
         assert len(heartbeats) == expected_count
@@ -225,7 +226,7 @@ def test_only_a_commit_of_a_slow_release_causes_a_heartbeat(sync_seconds, expect
 async def test_only_the_client_of_a_large_request_gets_heartbeats_while_it_waits(site):
     for host in site.gates:
         host.drive.wait_for_sync = functools.partial(asyncio.sleep, 5)
-    request = Call(gate.RELEASE, site.build_request(wait_seconds=1), None).request
+    request = add_policy_version(Call(gate.RELEASE, site.build_request(wait_seconds=1), None).request)
     for max_hedged_bytes, has_heartbeats in ((len(request.body), False), (len(request.body) - 1, True)):
         request = replace(request, peer=PeerIdentity("releaser", "releaser"), send_heartbeat=mock.Mock())
         with mock.patch.object(forwarding, "MAX_HEDGED_BYTES", max_hedged_bytes):
@@ -283,7 +284,7 @@ def test_release_is_delivered_although_the_leader_lacks_cpu_time(max_hedged_byte
         original_method = getattr(*slow_method)
         create_task = functools.partial(asyncio.create_task, context=site.world.network.context)
         monkeypatch.setattr(*slow_method, call_slowly)
-        client = GroupClient(HeartbeatClient(site), [host.url for host in site.gates])
+        client = GroupClient(FixedVersionClient(HeartbeatClient(site)), [host.url for host in site.gates])
         async with asyncio.timeout(15):
             reply = await client.call(gate.RELEASE, site.build_request(wait_seconds=10), 60)
         assert set(list_statuses(reply.outcomes)) == {"delivered"}

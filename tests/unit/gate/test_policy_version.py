@@ -11,7 +11,7 @@ from egressgate.api import gate
 from egressgate.api.log import CHANGE_ROSTER, Empty, RosterChange
 from egressgate.api.policy_version import PolicyVersionClient
 from egressgate.api.stop import STOP
-from egressgate.errors import InputError, RefusedError, UnavailableError
+from egressgate.errors import InputError, RefusedError, UnavailableError, UpgradeNeededError
 from egressgate.gate import service
 from egressgate.ledger.chain import Trust
 from egressgate.ledger.commands import Pause, Resume, Withdraw
@@ -59,6 +59,16 @@ async def replay_requests(site: SimulatedSite, role: str, requests: list[Request
     http = site.world.create_client(role, PeerIdentity(role, role))
     for request in requests:
         await http.send_request(site.find_leader().url, request, 30)
+
+
+@simulate_site()
+async def test_totals_without_a_policy_version_are_refused_before_any_charge(site: SimulatedSite) -> None:
+    http = site.world.create_client("releaser", PeerIdentity("releaser", "releaser"))
+    with pytest.raises(UpgradeNeededError, match="egressgate-policy-version"):
+        await GroupClient(http, [host.url for host in site.gates]).call(
+            gate.RELEASE, site.build_request(), 10
+        )
+    assert (await site.fetch_ledger()).lifetime_rho == 0
 
 
 @pytest.mark.parametrize("cause", ["pause", "budget", "future-window"])

@@ -15,6 +15,7 @@ from egressgate.tlog.note import NoteSignature, parse_note
 from egressgate.transport.interfaces import PeerIdentity
 from egressgate.transport.rpc import call_endpoint
 from tests.simulation.runtime.loop import wait_until
+from tests.support.policy_version import FixedVersionClient
 from tests.support.site_log import PLAN_TOML
 from tests.unit.gate.site import list_statuses, simulate_site
 
@@ -134,7 +135,7 @@ async def test_full_queue_refuses_before_anything_is_charged(site):
         host.clock_skew_seconds = QUARTER_SECONDS
     http, url = site.world.create_client("releaser", PeerIdentity("releaser", "r")), site.find_leader().url
     calls = [
-        call_endpoint(http, url, gate.RELEASE, site.build_request(), 10)
+        call_endpoint(FixedVersionClient(http), url, gate.RELEASE, site.build_request(), 10)
         for _ in range(MAX_QUEUED_REQUEST_COUNT + 9)
     ]
     results = await asyncio.gather(*calls, return_exceptions=True)
