@@ -14,6 +14,7 @@ from egressgate.owner.files import hold_lock
 from egressgate.provision.organisation import OUTBOUND_CA_FILE_NAME, Organisation
 from egressgate.provision.site import load_site_record
 from egressgate.provision.vendor import load_vendor_record
+from tests.fixtures.create_stored_cluster import NEXT_PERIOD_TIME
 from tests.support.cluster import SITE, START_TIME, RunningCluster, run_cli
 
 FIXTURE_DIRECTORY = Path(__file__).parents[1] / "fixtures"
@@ -31,7 +32,7 @@ def adapt_to_this_machine(directory: Path, old_runtime_root: str) -> None:
         ca_file.write_bytes((vendor / "authority" / "ca.pem").read_bytes())
 
 
-@pytest.fixture(params=["format-1", "format-2", "release-0.3.0"])
+@pytest.fixture(params=["format-1", "format-2", "release-0.3.0", "release-0.4.0"])
 def stored_cluster(request, tmp_path):
     with tarfile.open(FIXTURE_DIRECTORY / f"{request.param}.tar.xz") as archive:
         archive.extractall(tmp_path, filter="data")
@@ -55,6 +56,16 @@ def select_keys(actual, expected):
     return actual
 
 
+def verify_stored_bundle(cluster: RunningCluster, expected: dict[str, Any]) -> dict[str, Any]:
+    """Check the bundle, and return the fields that an audit must report too."""
+    fields = {key: expected["audit"][key] for key in ("ok", "tree_size", "root_hash", "periods", "releases")}
+    bundle_report = run_cli(
+        "verify", cluster.directory / "bundle", "--trust", cluster.get_config("trust"), "--json"
+    )
+    assert select_keys(bundle_report.json, fields) == fields
+    return fields
+
+
 def check_format_2_state(cluster: RunningCluster, expected: dict[str, Any]) -> None:
     """Check the revocation, the lifetime cap, the stop and the auditor's files, and end the stop."""
     for name in ("roster", "policy"):
@@ -69,11 +80,7 @@ def check_format_2_state(cluster: RunningCluster, expected: dict[str, Any]) -> N
 
 def test_stored_cluster_keeps_its_history_and_continues(stored_cluster):
     cluster, expected = stored_cluster
-    fields = {key: expected["audit"][key] for key in ("ok", "tree_size", "root_hash", "periods", "releases")}
-    bundle_report = run_cli(
-        "verify", cluster.directory / "bundle", "--trust", cluster.get_config("trust"), "--json"
-    )
-    assert select_keys(bundle_report.json, fields) == fields
+    fields = verify_stored_bundle(cluster, expected)
 
     # Each kind of node starts before any that could refill it, so what it reports came from its own disk.
     witnesses = [node.name for node in cluster.nodes if node.role == "witness"]
@@ -110,4 +117,32 @@ def test_stored_cluster_keeps_its_history_and_continues(stored_cluster):
     assert (
         cluster.run_as("operator", "model", "verify", 2)["model_sha256"] == expected["model"]["model_sha256"]
     )
+    assert cluster.run_as("auditor", "audit")["ok"]
+
+
+@pytest.mark.parametrize("stored_cluster", ["release-0.4.0-recovered"], indirect=True)
+def test_stored_successor_with_wide_releases_continues_on_its_new_shard(stored_cluster):
+    cluster, expected = stored_cluster
+    cluster.set_clock(NEXT_PERIOD_TIME + datetime.timedelta(hours=1))
+    fields = verify_stored_bundle(cluster, expected)
+    cluster.restart_nodes()
+    assert select_keys(cluster.run_as("auditor", "audit"), fields) == fields
+    for name in ("roster", "policy"):
+        assert select_keys(cluster.run_as("owner", name, "show"), expected[name]) == expected[name]
+
+    def release_day(age_days: int, expected_exit_code: int = 0) -> Any:
+        window = str(NEXT_PERIOD_TIME.date() - datetime.timedelta(days=age_days))
+        arguments = ("release", cluster.directory / "days" / window, "--window", window)
+        return cluster.run_as("releaser", *arguments, expected_exit_code=expected_exit_code)["releases"]
+
+    releases = [release | {"duplicate": True} for release in expected["release"]["releases"]]
+    assert {release["status"] for release in release_day(0, expected_exit_code=3)} == {"refused"}
+    cluster.run_as("owner", "policy", "resume")
+    assert select_keys(release_day(1), releases) == releases
+    assert {release["status"] for release in release_day(0)} == {"delivered"}
+    assert cluster.run_as("operator", "model", "merge", "--label", "third")["release_count"] == 6
+    digests = [
+        cluster.run_as("operator", "model", "verify", version)["model_sha256"] for version in (1, 2, 3)
+    ]
+    assert digests[1] == expected["model"]["model_sha256"]
     assert cluster.run_as("auditor", "audit")["ok"]
