@@ -1,19 +1,11 @@
 """Brings back a log that halted because most of its replicas lost acknowledged entries."""
 
 from egressgate.api.gate import ChainRecoveryReply, ChainRecoveryRequest, RecoveryReply
-from egressgate.api.log import Acknowledgement, Bootstrap
 from egressgate.errors import AuthorizationError, ConflictError, RefusedError, UnavailableError
 from egressgate.gate.periods import GateLog
-from egressgate.gate.withdrawals import read_withdrawals
 from egressgate.ledger.canonical import MAX_COUNT
 from egressgate.ledger.chain import RosterChain, RosterNotes, verify_chain
-from egressgate.ledger.commands import Command
-from egressgate.ledger.entries import CommandEntry
-from egressgate.ledger.log_state import build_genesis_leaf
 from egressgate.ledger.roster import UNKNOWN_ROOT, TreeHead
-from egressgate.ledger.site_ledger import SiteLedger
-from egressgate.ledger.statement import parse_statement
-from egressgate.signedlog.draft import Draft
 from egressgate.signedlog.log import refuse_invalid_entry
 from egressgate.signedlog.rollback_check import (
     MIRROR_SOURCE,
@@ -71,50 +63,26 @@ def _accept_archive(log: GateLog, roster_notes: RosterNotes) -> RosterChain:
     return archived
 
 
-async def start_successor(log: GateLog, bootstrap: Bootstrap) -> Acknowledgement:
-    """Start the next generation. Its ledger counts the open period as spent and closes earlier windows."""
-    await log.confirm_leadership()
-    if log.store.state.roster_notes[: len(bootstrap.roster_notes)] != bootstrap.roster_notes:
-        archived = _accept_archive(log, bootstrap.roster_notes[:-1])
-        await log.refiller.survey_witnesses(archived)
-        await log.refiller.inspect_mirror(archived)
-        if (rollback := await log.refiller.recheck_log()) is None:
-            raise RefusedError("the log is complete, so it needs no successor")
-        chain = log.refiller.select_chain(archived)
-        last_witnessed = _select_last_witnessed(log, chain, rollback)
-        draft = Draft(SiteLedger())
-        with refuse_invalid_entry():
-            roster = verify_chain(bootstrap.roster_notes).roster
-            draft.add_leaves([build_genesis_leaf(bootstrap.roster_notes)])
-            for command_note, payload in bootstrap.commands:
-                draft.add_entry(CommandEntry(time=draft.time_seconds, command=command_note), payload)
-        is_extension = bootstrap.roster_notes[: len(chain.notes)] == chain.notes
-        is_next = roster.generation == chain.roster.generation + 1
-        if not is_extension or not is_next or roster.last_witnessed != last_witnessed:
-            raise ConflictError(
-                "the successor does not name the newest roster and the last witnessed checkpoint"
-            )
-        await log.admit_chain(bootstrap.roster_notes, roster)
-        # A log that has lost the roster of a move knows only the former shard, which may be removed.
-        if not rollback.blocks_delivery and chain.roster.mirror == log.store.state.chain.roster.mirror:
-            await _wait_for_delivery(log)
-        _require_undelivered_withdrawals(log, bootstrap)
-        await log.start_generation(draft)
-    # The forfeited period is the first to open, so the recovery is not finished until it has.
-    if not await log.wait_as_leader(lambda: not log.store.state.needs_period(0), CALL_TIMEOUT_SECONDS):
-        raise UnavailableError(log.delay_reason or "the successor log has not opened its period yet")
-    return await log.acknowledge_leaf(0)
-
-
-def _require_undelivered_withdrawals(log: GateLog, bootstrap: Bootstrap) -> None:
-    """Raise unless `bootstrap` repeats each withdrawal without a receipt, which no merge would ever see."""
-    actions = {parse_statement(note, Command).body.action for note, _ in bootstrap.commands}
-    for index, withdrawal in read_withdrawals(log).items():
-        if index >= log.store.head.delivered_size and withdrawal not in actions:
-            raise RefusedError(
-                f"the successor omits the undelivered withdrawal in entry {index}; "
-                "run `egressgate gate recover` of version 0.3.0 or later"
-            )
+async def prepare_successor(log: GateLog, successor: RosterChain) -> None:
+    """Raise unless the log is halted, and the last roster of `successor` may end it now."""
+    archived, roster = _accept_archive(log, successor.notes[:-1]), successor.roster
+    await log.refiller.survey_witnesses(archived)
+    await log.refiller.inspect_mirror(archived)
+    if (rollback := await log.refiller.recheck_log()) is None:
+        raise RefusedError("the log is complete, so it needs no successor")
+    chain = log.refiller.select_chain(archived)
+    is_extension = successor.notes[: len(chain.notes)] == chain.notes
+    is_next = roster.generation == chain.roster.generation + 1
+    if (
+        not is_extension
+        or not is_next
+        or roster.last_witnessed != _select_last_witnessed(log, chain, rollback)
+    ):
+        raise ConflictError("the successor does not name the newest roster and the last witnessed checkpoint")
+    await log.admit_chain(successor.notes, roster)
+    # A log that has lost the roster of a move knows only the former shard, which may be removed.
+    if not rollback.blocks_delivery and chain.roster.mirror == log.store.state.chain.roster.mirror:
+        await _wait_for_delivery(log)
 
 
 async def _wait_for_delivery(log: GateLog) -> None:

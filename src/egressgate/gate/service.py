@@ -22,7 +22,7 @@ from egressgate.api.shard import Proposal
 from egressgate.api.stop import GET_STOP, STOP, StopReply
 from egressgate.api.withdrawals import GET_WITHDRAWN, LIST_WITHDRAWALS
 from egressgate.errors import InputError, UpgradeNeededError
-from egressgate.gate import recovery
+from egressgate.gate import recovery, successor
 from egressgate.gate.access import check_client_certificate, get_roster_view
 from egressgate.gate.commands import (
     FORMAT_2_FEATURE,
@@ -129,7 +129,7 @@ class GateService:
             owner,
         )
         router.add_endpoint(
-            gate.START_SUCCESSOR, lambda message, _: recovery.start_successor(log, message), owner
+            gate.START_SUCCESSOR, lambda message, _: successor.start_successor(log, message), owner
         )
         ReadEndpoints(log).add_routes(router)
 
