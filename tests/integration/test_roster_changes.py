@@ -1,19 +1,13 @@
 """Key rotation, replica replacement and witness changes, while releases run."""
 
-import asyncio
-import dataclasses
 import shutil
 import signal
 import tomllib
 
 import pytest
 import tomli_w
-from msgspec.structs import replace
 
-from egressgate.admin import long_chains
-from egressgate.errors import UpgradeNeededError
 from egressgate.gate.config import GateConfig
-from egressgate.owner.client import Owner
 from egressgate.tlog.note import parse_note
 from egressgate.tlog.policy import parse_policy
 from egressgate.tlog.proof import parse_tlog_proof
@@ -208,21 +202,3 @@ def test_new_authority_revokes_a_leaked_releaser_certificate(cluster, tmp_path):
         shutil.copy(tmp_path / "leaked" / "tls" / name, site_directory / "releaser" / "tls")
     assert cluster.run_release(1, expected_exit_code=2)["error"]["code"] == "forbidden"
     assert len(cluster.run_as("auditor", "audit")["releases"]) == 2
-
-
-def test_first_long_chain_needs_every_service_to_confirm_it(cluster, monkeypatch):
-    config_file = cluster.get_config("owner")
-    chain = Owner(config_file).archive.read_chain()
-
-    def check_epoch(epoch):
-        asyncio.run(
-            long_chains.require_long_chain_support(config_file, chain, replace(chain.roster, epoch=epoch))
-        )
-
-    check_epoch(256)
-    unknown_endpoint = dataclasses.replace(long_chains.PROBE_LONG_CHAINS, path="/v1/unknown")
-    monkeypatch.setattr(long_chains, "PROBE_LONG_CHAINS", unknown_endpoint)
-    for epoch in (255, 257):
-        check_epoch(epoch)
-    with pytest.raises(UpgradeNeededError):
-        check_epoch(256)

@@ -170,7 +170,7 @@ async def store_conflicting_branches(shard: SimulatedShard) -> int:
 
 async def list_refused_checkpoints(shard: SimulatedShard, member_id: int) -> list[bytes]:
     request = vendor.StatusRequest(origins=[build_branches(0)[0].origin], window=START_DATE)
-    reply = await shard.call_as_operator(member_id, vendor.READ_STATUS, request)
+    reply = await shard.call_as_operator(member_id, vendor.READ_WINDOW_STATUS, request)
     return [conflict.refused_checkpoint.encode() for conflict in reply.sites[0].conflicts]
 
 

@@ -17,7 +17,7 @@ from egressgate.api.model_log import READ_MODEL_HEAD, ModelHeadRequest
 from egressgate.api.replica_serials import refuse_replaced_replicas
 from egressgate.audit.config import AuditorConfig
 from egressgate.audit.sources.model_reader import get_model_witness_url
-from egressgate.errors import EgressGateError, NotFoundError
+from egressgate.errors import EgressGateError
 from egressgate.gate.config import GateConfig
 from egressgate.ledger.chain import RosterChain, Trust, verify_chain
 from egressgate.owner.client import Owner
@@ -267,8 +267,6 @@ async def _check_delivery(http: HttpClient, url: str) -> list[Check]:
     """Report a leader's failing deliveries. An empty probe would pass a proxy that limits size or rate."""
     try:
         state = await call_endpoint(http, url, gate.GET_DELIVERY, Empty(), PROBE_TIMEOUT_SECONDS)
-    except NotFoundError:
-        return []
     except EgressGateError as error:
         return [Check("gate", url, "warning", f"the state of its deliveries is unknown: {error}")]
     return [Check("gate", url, "failed", state.delay_reason)] if state.delay_reason else []

@@ -10,7 +10,7 @@ from egressgate.aggregator.proposals import restore_service_proposals
 from egressgate.aggregator.session import Session, run_operation
 from egressgate.api import vendor
 from egressgate.api.model_log import READ_MODEL_HEAD, ModelHeadRequest
-from egressgate.errors import InputError, NotFoundError, UpgradeNeededError
+from egressgate.errors import InputError
 from egressgate.ledger.chain import RosterChain, verify_chain
 from egressgate.ledger.roster import Mirror
 from egressgate.owner.archive import Archive
@@ -35,10 +35,7 @@ def recover_model_log(
 
     async def request_recovery(session: Session) -> vendor.RecoveryResult:
         group = GroupClient(session.http, session.model_log_urls)
-        try:
-            result = await group.call(vendor.RECOVER_MODEL_LOG, request, timeout_seconds)
-        except NotFoundError:
-            raise UpgradeNeededError("upgrade needed: the model log's leader has no recovery") from None
+        result = await group.call(vendor.RECOVER_MODEL_LOG, request, timeout_seconds)
         await restore_service_proposals(session)
         return result
 

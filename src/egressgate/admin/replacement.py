@@ -10,7 +10,7 @@ from typing import Any
 from msgspec.structs import replace
 
 from egressgate.api.serial_reports import REPORT_SERIALS, StoredSerials, list_unreported_members
-from egressgate.errors import NotFoundError, RefusedError, UnavailableError
+from egressgate.errors import RefusedError, UnavailableError
 from egressgate.ledger.roster import Replica, Roster
 from egressgate.node.disk import lock_directory
 from egressgate.owner.session import LogSession
@@ -124,17 +124,16 @@ async def check_reported_serials(session: LogSession, organisation: Organisation
     roster = session.archive.read_chain().roster
     member_ids = list_unreported_members(roster, ())
     if len(member_ids) >= roster.replica_majority:
-        with contextlib.suppress(NotFoundError):  # Replicas of 0.2.0 keep no reports.
-            reply = await session.call_endpoint(REPORT_SERIALS, StoredSerials())
-            member_ids = list_unreported_members(roster, reply.minimum_serials)
+        reply = await session.call_endpoint(REPORT_SERIALS, StoredSerials())
+        member_ids = list_unreported_members(roster, reply.minimum_serials)
     if len(member_ids) >= roster.replica_majority:
         client, command = ("releaser", "release") if node.role == "gate" else ("operator", "model merge")
         raise UnavailableError(
             f"{node.name} is replaced, and its old certificate is revoked: start the new replica from "
             f"{organisation.get_config_file(node).parent}. But no {client} has reported the replacements of "
             f"members {', '.join(map(str, member_ids))}, whose old certificates form a majority. Copy "
-            f"{organisation.serials_file} to the {client}'s machine. Its next `{command}` reports them, "
-            "if it and the replicas run 0.3.0 or later. Then run this command again; it replaces nothing"
+            f"{organisation.serials_file} to the {client}'s machine. Its next `{command}` reports them. "
+            "Then run this command again; it replaces nothing"
         )
 
 

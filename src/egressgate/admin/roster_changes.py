@@ -17,7 +17,6 @@ from typing import Literal
 import msgspec
 from msgspec.structs import replace
 
-from egressgate.admin.long_chains import require_long_chain_support
 from egressgate.admin.owner_audit import load_auditor_config
 from egressgate.admin.replacement import (
     check_reported_serials,
@@ -35,7 +34,6 @@ from egressgate.errors import (
     AuthorizationError,
     ConflictError,
     InputError,
-    NotFoundError,
     RefusedError,
     UnavailableError,
     VerificationError,
@@ -373,8 +371,6 @@ class RosterEditor:
         if roster in chain.rosters:  # The key that signed it may be deleted by now.
             note = chain.notes[roster.epoch]
         else:
-            if not self._is_model_log:
-                await require_long_chain_support(self._config_file, chain, roster)
             (note,) = session.signer.sign_statements([roster], chain.rosters[: roster.epoch][-1].owner_key)
         # Only these are safe to make twice. A second replacement could revoke a healthy replica.
         if pending.description.startswith(_KEY_CHANGES):
@@ -403,10 +399,9 @@ class RosterEditor:
             request = ModelHeadRequest(origin=session.archive.anchor.origin, is_linearizable=True)
             head = await session.call_endpoint(READ_MODEL_HEAD, request)
             chain = session.archive.extend_chain(head.roster_notes)
-            with contextlib.suppress(NotFoundError):  # A replica of 0.3.0 shows only witnessed rosters.
-                committed = await session.call_endpoint(READ_COMMITTED_CHAIN, Empty())
-                # It is not archived, because `model recover` requires every archived roster from the mirror.
-                chain = chain.select_longer(verify_chain(committed.roster_notes))
+            committed = await session.call_endpoint(READ_COMMITTED_CHAIN, Empty())
+            # It is not archived, because `model recover` requires every archived roster from the mirror.
+            chain = chain.select_longer(verify_chain(committed.roster_notes))
             checkpoint = parse_checkpoint(parse_note(head.checkpoint).text)
             return chain, TreeHead(checkpoint.size, checkpoint.root.hex())
         return session.archive.read_chain(), None

@@ -26,7 +26,6 @@ from egressgate.errors import (
     EgressGateError,
     NotFoundError,
     UnavailableError,
-    UpgradeNeededError,
 )
 from egressgate.ledger.chain import RosterChain, Trust
 from egressgate.ledger.roster import Roster, Witness
@@ -166,11 +165,7 @@ async def _probe_targets(
 
 def _probe_from_gate(config_file: Path, note: str, timeout_seconds: float) -> list[str]:
     owner, request = Owner(config_file, timeout_seconds), ProbeRequest(proposal=note)
-    try:
-        return owner.run_operation(lambda session: session.call_endpoint(PROBE_PROPOSAL, request)).failures
-    except NotFoundError:
-        # Such a gate would not tell its former shard of a move either.
-        raise UpgradeNeededError("upgrade needed: a gate of 0.2.0 cannot accept a service proposal") from None
+    return owner.run_operation(lambda session: session.call_endpoint(PROBE_PROPOSAL, request)).failures
 
 
 def _edit_configs(roster_editor: RosterEditor, proposal: ServiceProposal) -> list[Path]:

@@ -21,7 +21,7 @@ from egressgate.aggregator.mirror_heads import HeadReader, SiteRead, batch_by_sh
 from egressgate.aggregator.proposal_archive import ProposalArchive
 from egressgate.aggregator.session import Session
 from egressgate.api import vendor
-from egressgate.errors import InputError, NotFoundError, UnavailableError
+from egressgate.errors import InputError, UnavailableError
 from egressgate.ledger.canonical import compute_digest
 from egressgate.ledger.commands import PlanProposal
 from egressgate.ledger.entries import ReleaseEntry
@@ -96,11 +96,7 @@ async def fetch_fleet_status(session: Session, window: datetime.date) -> list[Fl
             group = ShardClient(session.http, session.get_shard_urls(mirror))
             head_reader = HeadReader(group, witnesses, timeout_seconds)
             await head_reader.fetch_heads(reads)
-            statuses: Sequence[vendor.WindowStatus | vendor.SiteStatus]
-            try:
-                statuses = (await group.call(vendor.READ_WINDOW_STATUS, request, timeout_seconds)).sites
-            except NotFoundError:  # A replica of 0.2.0.
-                statuses = (await group.call(vendor.READ_STATUS, request, timeout_seconds)).sites
+            statuses = (await group.call(vendor.READ_WINDOW_STATUS, request, timeout_seconds)).sites
             # A restore between the two requests would make a delivered window appear incomplete.
             await head_reader.detect_lost_entries(
                 [read for index, read in enumerate(reads) if statuses[index].state != "delivered"]

@@ -199,7 +199,7 @@ async def _read_listed_ranges(
 async def _check_lost_entries(session: Session, read: SiteRead) -> None:
     """Raise NotFoundError if the mirror lacks entries of `read` and holds a later generation.
 
-    A gate of 0.3.0 or later refills each ended generation as far as it can before it delivers the next one.
+    A gate refills each ended generation as far as it can before it delivers the next one.
     """
     if read.missing_position is None or read.enrolment.mirror is None:
         return
@@ -211,8 +211,7 @@ async def _check_lost_entries(session: Session, read: SiteRead) -> None:
     if generation < len(heads) - 1 and (size := heads[generation][0]) < end:
         raise NotFoundError(
             f"{read.enrolment.site}: this version needs {end} entries of generation {generation}, but the "
-            f"mirror has {size}, and the gate has delivered a successor log without the rest. If the site's "
-            "gates are older than 0.3.0, restart or upgrade them, and repeat this command; otherwise the "
+            f"mirror has {size}, and the gate has delivered a successor log without the rest. The "
             "entries are probably lost, unless a backup of the shard holds them"
         )
 

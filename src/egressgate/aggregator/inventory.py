@@ -11,7 +11,7 @@ from egressgate.aggregator.proposal_archive import ProposalArchive
 from egressgate.aggregator.session import Session
 from egressgate.api import vendor
 from egressgate.api.log import Empty
-from egressgate.errors import EgressGateError, NotFoundError, UnavailableError, UpgradeNeededError
+from egressgate.errors import EgressGateError, UnavailableError
 from egressgate.ledger.chain import RosterChain, verify_chain
 from egressgate.ledger.commands import PlanProposal
 from egressgate.ledger.roster import Enrolment, Mirror
@@ -22,22 +22,14 @@ from egressgate.transport.group_client import ShardClient
 from egressgate.transport.rpc import call_endpoint
 
 
-async def fetch_inventory(
-    session: Session, shard: Mirror, timeout_seconds: float, *, is_required: bool = False
-) -> vendor.Inventory:
-    """Return the union of a replica majority's inventories, which has every site that holds a receipt.
+async def fetch_inventory(session: Session, shard: Mirror, timeout_seconds: float) -> vendor.Inventory:
+    """Return the union of a replica majority's inventories, which has every site that holds a receipt."""
 
-    A replica of 0.2.0 lists nothing, which is an error if the inventory `is_required`.
-    """
-
-    async def ask_replica(attempt: Attempt[str]) -> vendor.Inventory | None:
+    async def ask_replica(attempt: Attempt[str]) -> vendor.Inventory:
         http = attempt.bind_client(session.http)
-        try:
-            return await call_endpoint(
-                http, attempt.target, vendor.READ_INVENTORY, Empty(), attempt.timeout_seconds
-            )
-        except NotFoundError:
-            return None
+        return await call_endpoint(
+            http, attempt.target, vendor.READ_INVENTORY, Empty(), attempt.timeout_seconds
+        )
 
     candidates, majority_count = [Candidate(url) for url in shard.urls], len(shard.urls) // 2 + 1
     answers = await run_call(
@@ -45,9 +37,7 @@ async def fetch_inventory(
     )
     if len(answers.replies) < majority_count:
         raise UnavailableError(f"no majority of {shard.shard} listed its sites: {answers.describe_errors()}")
-    replies = [reply for reply in answers.replies.values() if reply is not None]
-    if is_required and len(replies) < majority_count:
-        raise UpgradeNeededError(f"upgrade needed: {shard.shard} has a replica that cannot list its sites")
+    replies = list(answers.replies.values())
     return vendor.Inventory(
         enrolments=merge_epochs(replies),
         proposal=find_newest_proposal(replies),

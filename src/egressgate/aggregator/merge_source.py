@@ -1,6 +1,5 @@
 """Selects and reads the releases of the next version: everything new, or what a dry run used."""
 
-import contextlib
 import datetime
 from collections.abc import Collection, Iterable, Mapping, Sequence
 
@@ -15,7 +14,7 @@ from egressgate.aggregator.release_reader import open_release_store, read_releas
 from egressgate.aggregator.session import Session
 from egressgate.aggregator.version_attempt import VersionAttempt
 from egressgate.api.merge_state import RegisteredWithdrawal
-from egressgate.errors import InputError, RefusedError, UnavailableError, UpgradeNeededError
+from egressgate.errors import InputError, RefusedError, UnavailableError
 from egressgate.lineage.manifest import compute_staleness
 from egressgate.lineage.preview import MergePin
 from egressgate.lineage.recipe import MERGE_ALGORITHM, SEPARATE_CLIP_ALGORITHM, Recipe
@@ -152,10 +151,9 @@ async def _fail_unconfirmed_moves(
     unchecked = {
         slot: read for slot, read in reads.items() if read.releases and not read.witnessed.is_conclusive
     }
-    configured_shards, records = {each.shard for each in session.config.shards}, {}
-    with contextlib.suppress(UpgradeNeededError):  # A model log of 0.2.0 has no proposals.
-        # A damaged archive must not stop an ordinary merge.
-        records = await fetch_service_proposals(session, unchecked, reads_archive=bool(attempt.shard_errors))
+    configured_shards = {each.shard for each in session.config.shards}
+    # A damaged archive must not stop an ordinary merge.
+    records = await fetch_service_proposals(session, unchecked, reads_archive=bool(attempt.shard_errors))
     for slot, read in unchecked.items():
         reasons, mirror = list(attempt.shard_errors), read.enrolment.mirror
         if slot in records and mirror is not None:

@@ -8,7 +8,7 @@ from dataclasses import dataclass, field
 from egressgate.aggregator.witness_reader import LogPosition, MirroredSite, WitnessReader, WitnessVerdict
 from egressgate.api import vendor
 from egressgate.api.merge_state import RegisteredWithdrawal
-from egressgate.errors import EgressGateError, NotFoundError, UnavailableError, VerificationError
+from egressgate.errors import EgressGateError, UnavailableError, VerificationError
 from egressgate.ledger.chain import TrustAnchor, verify_chain
 from egressgate.ledger.roster import Enrolment, Mirror, Roster
 from egressgate.lineage.model_ledger import RosterHead
@@ -84,12 +84,7 @@ def batch_by_shard(enrolments: Mapping[int, Enrolment]) -> dict[Mirror, list[lis
 
 
 async def fetch_site_logs(group: ShardClient, origins: list[str], timeout_seconds: float) -> vendor.SiteLogs:
-    request = vendor.SitesRequest(origins=origins)
-    try:
-        return await group.call(vendor.READ_SITE_LOGS, request, timeout_seconds)
-    except NotFoundError:  # A replica of 0.3.0.
-        reply = await group.call(vendor.READ_MIRRORED_LOGS, request, timeout_seconds)
-        return vendor.SiteLogs(logs=reply.logs, unavailable_sites={})
+    return await group.call(vendor.READ_SITE_LOGS, vendor.SitesRequest(origins=origins), timeout_seconds)
 
 
 class HeadReader:

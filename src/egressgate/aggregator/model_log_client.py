@@ -1,6 +1,5 @@
 """The operator's client of the model log. It verifies every reply against a witnessed checkpoint."""
 
-import contextlib
 from collections.abc import Sequence
 from dataclasses import dataclass
 
@@ -18,7 +17,7 @@ from egressgate.api.merge_state import (
 )
 from egressgate.api.replica_serials import ReplicaSerials
 from egressgate.api.vouching import VouchedGroupClient
-from egressgate.errors import InputError, NotFoundError, UpgradeNeededError, VerificationError
+from egressgate.errors import InputError, NotFoundError, VerificationError
 from egressgate.ledger.canonical import compute_digest, decode_canonical
 from egressgate.ledger.chain import TrustAnchor
 from egressgate.lineage.manifest import Manifest, VersionEntry
@@ -123,22 +122,13 @@ class ModelLogClient:
     async def reserve_slot(self, origin: str, min_slot: int) -> int:
         """Return a slot from `min_slot` on that the model log has reserved for `origin` alone."""
         request = vendor.SlotReservation(origin=origin, slot=min_slot)
-        try:
-            return (await self._group.call(vendor.RESERVE_SLOT, request, self._timeout_seconds)).slot
-        except NotFoundError:
-            raise UpgradeNeededError("upgrade needed: the model log cannot reserve a slot") from None
+        return (await self._group.call(vendor.RESERVE_SLOT, request, self._timeout_seconds)).slot
 
     async def fetch_withdrawal_positions(self) -> dict[str, RegisteredWithdrawal]:
-        try:
-            return (
-                await self._group.call(READ_WITHDRAWAL_POSITIONS, Empty(), self._timeout_seconds)
-            ).positions
-        except NotFoundError:  # A replica of 0.3.0 stores none.
-            return {}
+        return (await self._group.call(READ_WITHDRAWAL_POSITIONS, Empty(), self._timeout_seconds)).positions
 
     async def store_merge_report(self, report: MergeReport) -> None:
-        with contextlib.suppress(NotFoundError):  # A replica of 0.3.0 stores none.
-            await self._group.call(STORE_MERGE_REPORT, report, self._timeout_seconds)
+        await self._group.call(STORE_MERGE_REPORT, report, self._timeout_seconds)
 
     async def fetch_merge_report(self, version: LoggedVersion) -> MergeReport | None:
         """Return None for a merge by release 0.3.0, and for a version that `model recover` has refilled."""

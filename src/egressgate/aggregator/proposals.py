@@ -23,7 +23,7 @@ from egressgate.aggregator.model_log_client import ModelLogClient
 from egressgate.aggregator.proposal_archive import ArchivedServiceProposal, ProposalArchive
 from egressgate.aggregator.session import Session
 from egressgate.api import proposals
-from egressgate.errors import NotFoundError, UnavailableError, UpgradeNeededError, VerificationError
+from egressgate.errors import UnavailableError, VerificationError
 from egressgate.ledger.canonical import compute_digest
 from egressgate.ledger.chain import RosterChain
 from egressgate.ledger.roster import Enrolment, Mirror
@@ -79,10 +79,7 @@ async def _reconcile_page(
 ) -> dict[int, ArchivedServiceProposal]:
     """Overwrite a replaced note only if `is_recovery`, and if it was not proposed again after a backup."""
     client, request = session.model_log_client, proposals.ProposalPageRequest(index=index)
-    try:
-        notes = (await client.call_leader(proposals.READ_PROPOSAL_PAGE, request)).proposals
-    except NotFoundError:
-        raise UpgradeNeededError("upgrade needed: the model log does not store proposals") from None
+    notes = (await client.call_leader(proposals.READ_PROPOSAL_PAGE, request)).proposals
     records = archive.read_page(index)
     serials: Mapping[int, int] = {}
     if is_recovery:
@@ -125,10 +122,7 @@ async def publish_service_proposals(session: Session, records: Mapping[int, Arch
 
 async def _raise_serials(client: ModelLogClient, index: int, serials: dict[int, int]) -> dict[int, int]:
     request = proposals.ProposalSerials(index=index, serials=serials)
-    try:
-        return (await client.call_leader(proposals.RAISE_PROPOSAL_SERIALS, request)).serials
-    except NotFoundError:  # A replica of 0.3.0.
-        return {}
+    return (await client.call_leader(proposals.RAISE_PROPOSAL_SERIALS, request)).serials
 
 
 async def fetch_acceptances(

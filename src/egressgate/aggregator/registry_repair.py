@@ -120,11 +120,9 @@ async def _fetch_inventories(
 ) -> list[vendor.Inventory]:
     async def fetch_from_shard(shard: Mirror) -> vendor.Inventory:
         if shard not in optional_shards:
-            return await fetch_inventory(session, shard, session.timeout_seconds, is_required=True)
+            return await fetch_inventory(session, shard, session.timeout_seconds)
         try:  # The service may never have been started.
-            return await fetch_inventory(
-                session, shard, min(session.timeout_seconds, CALL_TIMEOUT_SECONDS), is_required=True
-            )
+            return await fetch_inventory(session, shard, min(session.timeout_seconds, CALL_TIMEOUT_SECONDS))
         except UnavailableError:
             return _NO_REPLY
 

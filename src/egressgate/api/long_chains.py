@@ -1,7 +1,4 @@
-"""Negotiates a site's roster chain of more links than version 0.3.0 verifies.
-
-The owner first probes the vendor's services, and the gate requires `LONG_CHAIN_FEATURE` of its replicas.
-"""
+"""The endpoints for a site's roster chain of more than `MAX_SHORT_EPOCH_COUNT` links."""
 
 from egressgate.api.log import CHANGE_ROSTER, Acknowledgement, Empty, RosterChange
 from egressgate.transport.interfaces import Request
@@ -10,7 +7,7 @@ from egressgate.transport.rpc import Endpoint
 MAX_SHORT_EPOCH_COUNT = 256
 LONG_CHAIN_FEATURE = "long-roster-chain"
 
-# Open, on each witness, shard replica and model log replica. Versions up to 0.3.0 answer 404.
+# Open, on each witness, shard replica and model log replica. Only owners of 0.4.0 call it.
 PROBE_LONG_CHAINS = Endpoint("/v1/long-chains", Empty, Empty)
 # Role owner, on a gate. Like `CHANGE_ROSTER`, which refuses a link beyond `MAX_SHORT_EPOCH_COUNT`.
 EXTEND_LONG_CHAIN = Endpoint(

@@ -1,6 +1,6 @@
 """What the model log stores for merges outside its tree: sites' newest withdrawals, and merge reports.
 
-A replica of 0.3.0 answers `NotFoundError` to each of these endpoints. Only the leader serves them.
+Only the leader serves these endpoints.
 """
 
 from egressgate.api.log import MAX_BATCH_BYTES, MAX_ROSTER_CHAIN_BYTES, Acknowledgement, Empty, Message

@@ -1,6 +1,6 @@
 """The endpoints inside the vendor. They need a client certificate with the role operator.
 
-Except for `READ_VERSION`, `READ_FEATURES` and `READ_INVENTORY`, a reply reflects every earlier
+Except for `READ_VERSION` and `READ_INVENTORY`, a reply reflects every earlier
 acknowledgement. Any replica of a shard answers, and the leader of the model log.
 """
 
@@ -27,11 +27,11 @@ from egressgate.transport.rpc import Endpoint
 
 OPERATOR_ROLES = ("operator",)
 MAX_BATCH_SITE_COUNT = 32
-MODEL_MIRROR_FEATURE = "model-mirror"
 
 Origins = Annotated[list[str], msgspec.Meta(max_length=MAX_BATCH_SITE_COUNT)]  # Each is `Enrolment.origin`.
-SiteState = Literal["delivered", "partial", "missing", "paused", "out-of-budget", "closed", "not-joined"]
-WindowState = SiteState | Literal["withdrawn"]
+WindowState = Literal[
+    "delivered", "partial", "missing", "paused", "out-of-budget", "closed", "not-joined", "withdrawn"
+]
 
 
 class SitesRequest(Message, frozen=True, kw_only=True):
@@ -90,20 +90,13 @@ class MirrorConflict(Message, frozen=True, kw_only=True):
     mirror_checkpoint: str
 
 
-class _StatusFields(Message, frozen=True, kw_only=True):
+class WindowStatus(Message, frozen=True, kw_only=True):
     delivered_count: int = 0  # Releases of the window.
     query_count: int = 0  # In the window's plan.
     plan_sha256: str | None = None  # Of the plan that is approved now.
     rho_remaining: int | None = None
     last_delivery_time: int | None = None
     conflicts: list[MirrorConflict] = msgspec.field(default_factory=list)
-
-
-class SiteStatus(_StatusFields, frozen=True, kw_only=True):
-    state: SiteState
-
-
-class WindowStatus(_StatusFields, frozen=True, kw_only=True):
     state: WindowState
     arrival_time: int | None = None  # Of the receipt for the window's last release.
     missing_queries: list[str] = msgspec.field(default_factory=list)  # Neither released nor withdrawn.
@@ -112,10 +105,6 @@ class WindowStatus(_StatusFields, frozen=True, kw_only=True):
 
 class WindowStatuses(Message, frozen=True, kw_only=True):
     sites: list[WindowStatus]  # In the order of `origins`.
-
-
-class StatusReply(Message, frozen=True, kw_only=True):
-    sites: list[SiteStatus]  # In the order of `origins`.
 
 
 class ProposalRequest(Message, frozen=True, kw_only=True):
@@ -132,10 +121,6 @@ class Inventory(Message, frozen=True, kw_only=True):
 class SlotReservation(Message, frozen=True, kw_only=True):
     origin: str  # Of the new site. A repeated request gets the same slot.
     slot: Count  # In a request, the lowest one that the operator knows to be free.
-
-
-class Features(Message, frozen=True, kw_only=True):
-    names: tuple[str, ...]  # What this member's program can store.
 
 
 class VersionList(Message, frozen=True, kw_only=True):
@@ -164,15 +149,12 @@ class EncodedVersion(Message, frozen=True, kw_only=True):
 
 # A shard.
 READ_SITE_LOGS = Endpoint("/v1/site-logs", SitesRequest, SiteLogs)
-# Between operators and shards of which one has release 0.3.0. It omits the unavailable sites.
+# The same without the unavailable sites.
 READ_MIRRORED_LOGS = Endpoint("/v1/mirrored-logs", SitesRequest, MirroredLogs)
 READ_RANGES = Endpoint("/v1/ranges", RangesRequest, RangesPage, 2**20)
 READ_PLAN = Endpoint("/v1/stored-plan", PlanRequest, StoredPlan)
 READ_WINDOW_STATUS = Endpoint("/v1/window-status", StatusRequest, WindowStatuses)
-# Between operators and shards of which one has release 0.2.0.
-READ_STATUS = Endpoint("/v1/site-status", StatusRequest, StatusReply)
 READ_INVENTORY = Endpoint("/v1/inventory", Empty, Inventory)
-READ_FEATURES = Endpoint("/v1/features", Empty, Features)  # Only operators of version 0.2.0 ask.
 # Idempotent. ConflictError if the shard holds a proposal with a later time.
 PUBLISH_PROPOSAL = Endpoint("/v1/publish-proposal", ProposalRequest, Empty, 2 * MAX_PLAN_SIZE_BYTES)
 

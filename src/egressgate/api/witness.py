@@ -93,9 +93,9 @@ REPORT_LOG = Endpoint("/v1/report", LogQuery, LogReport)
 # Unsigned, for a witness that is catching up. Every witness and every shard replica answers from whatever
 # it holds, verified or not, because the caller verifies the contents.
 READ_KNOWN_CHECKPOINTS = Endpoint("/v1/known-checkpoints", LogQuery, KnownCheckpoints)
-# The same for several logs. Servers of 0.2.0 answer 404.
+# The same for several logs.
 READ_KNOWN_CHECKPOINTS_BATCH = Endpoint("/v1/known-checkpoints-batch", LogQueryBatch, KnownCheckpointsBatch)
 # Unsigned, for the vendor's operator, which then gets the proof for each from `READ_KNOWN_CHECKPOINTS`.
 FIND_LONGER_LOGS = Endpoint("/v1/longer-logs", LogSizes, LongerLogs)
-# Unsigned, between witnesses. The reply has every token that the server holds. Servers of 0.3.0 answer 404.
+# Unsigned, between witnesses. The reply has every token that the server holds.
 EXCHANGE_FENCING_TOKENS = Endpoint("/v1/fencing-tokens", FencingTokens, FencingTokens)

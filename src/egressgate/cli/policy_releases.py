@@ -117,11 +117,6 @@ def withdraw_releases(
     owner, deadline = Owner(config, timeout_seconds), time.monotonic() + timeout_seconds
     acknowledgement = owner.withdraw_releases(selection)
     date = convert_to_date(SiteLedger.decode_entry(acknowledgement.entry).time)
-    if (selection.last_window or date) > date:  # Only a gate of version 0.3.0 or earlier logs such a range.
-        raise InputError(
-            f"the withdrawal is entry {acknowledgement.index}, but the gate may admit windows after {date}; "
-            f"run this command again on {selection.last_window} (UTC), or use `egressgate policy pause`"
-        )
     selection = selection.limit_range(date)
     effect = audit_withdrawal(config, selection, acknowledgement, deadline - time.monotonic())
     result, text = describe_change(owner, acknowledgement, "The withdrawal")

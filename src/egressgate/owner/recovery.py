@@ -1,20 +1,16 @@
 """Recovery of a gate that halted because a witness or its mirror holds entries that its replicas lack."""
 
 import asyncio
-import dataclasses
 import datetime
 import statistics
 from collections.abc import Iterable, Sequence
-from http import HTTPStatus
 from typing import Literal
 
 import msgspec
 
 from egressgate.api import gate
-from egressgate.api.log import LEADER_HEADER, Empty
-from egressgate.api.policy_version import POLICY_VERSION_HEADER
+from egressgate.api.log import Empty
 from egressgate.api.withdrawals import LIST_WITHDRAWALS
-from egressgate.errors import NotFoundError, UnavailableError
 from egressgate.ledger import commands
 from egressgate.ledger.chain import RosterChain
 from egressgate.ledger.commands import Action, PeriodLength, SetBudget
@@ -33,9 +29,6 @@ from egressgate.owner.stop import fetch_command_base
 from egressgate.owner.unacknowledged import compute_conflict_restrictions, compute_restrictions
 from egressgate.privacy.plan import decode_plan
 from egressgate.tlog.keys import parse_verifier_key
-from egressgate.transport.group_client import GroupClient
-from egressgate.transport.interfaces import HttpClient, Request, Response
-from egressgate.transport.rpc import Call
 from egressgate.transport.timing import POLL_INTERVAL_SECONDS
 
 _UNFINISHED_FILE_NAME = "unfinished-recovery.json"
@@ -70,24 +63,6 @@ class _UnfinishedRecovery(msgspec.Struct, frozen=True, kw_only=True):
     next_budget: SetBudget | None
 
 
-class _LeaderEndpointClient:
-    """An `HttpClient` that returns 404 only if the leader lacks the endpoint, which version 0.4.0 added."""
-
-    def __init__(self, http: HttpClient) -> None:
-        self._http = http
-
-    async def send_request(self, base_url: str, request: Request, timeout_seconds: float) -> Response:
-        response = await self._http.send_request(base_url, request, timeout_seconds)
-        if response.status != HTTPStatus.NOT_FOUND:
-            return response
-        # An older follower forwards this request, and the reply's headers show the leader's version.
-        probe = Call(gate.GET_POLICY, Empty(), None).request
-        reply = await self._http.send_request(base_url, probe, timeout_seconds)
-        if LEADER_HEADER in reply.headers and POLICY_VERSION_HEADER in reply.headers:
-            raise UnavailableError(f"this follower is older than 0.4.0, and cannot forward {request.path}")
-        return response if reply.status == HTTPStatus.OK else reply
-
-
 async def recover_log(
     session: LogSession,
     time_seconds: int,
@@ -119,21 +94,7 @@ async def _request_refill(
         skips_former_shard=skips_former_shard,
         skips_lost_witnesses=skips_lost_witnesses,
     )
-    client = GroupClient(_LeaderEndpointClient(session.client.http), session.client.urls)
-    try:
-        return await dataclasses.replace(session, client=client).call_endpoint(
-            gate.RECOVER_FROM_CHAIN, request
-        )
-    except NotFoundError:
-        endpoint = gate.RECOVER_WITHOUT_FORMER_SHARD if skips_former_shard else gate.RECOVER
-    try:
-        recovery = await session.call_endpoint(endpoint, Empty())
-    except UnavailableError as error:
-        raise UnavailableError(
-            "the leader is older than 0.4.0, so the owner's archived rosters and --skip-lost-witnesses have "
-            f"no effect; upgrade every replica if the recovery needs them: {error}"
-        ) from error
-    return gate.ChainRecoveryReply(recovery=recovery, times_seconds=[])
+    return await session.call_endpoint(gate.RECOVER_FROM_CHAIN, request)
 
 
 async def _start_successor(session: LogSession, reply: gate.RecoveryReply, time_seconds: int) -> None:
@@ -142,7 +103,7 @@ async def _start_successor(session: LogSession, reply: gate.RecoveryReply, time_
     time_seconds = max(time_seconds, ledger.time)
     chain = session.archive.extend_chain(reply.roster_notes)
     diverged_sequence = await find_diverged_sequence(session, ledger)
-    withdrawals = await _fetch_withdrawals(session, ledger)
+    withdrawals = await _fetch_withdrawals(session)
     conflicting_sequence, branch_lengths = None, []
     if not await is_last_command_shared(session, ledger):  # Both calls download every delivered payload.
         conflicting_sequence = await find_conflicting_sequence(
@@ -236,15 +197,9 @@ async def _finish_successor(session: LogSession) -> Recovery | None:
     return recovery
 
 
-async def _fetch_withdrawals(session: LogSession, ledger: SiteLedger) -> list[commands.Withdraw]:
-    """Return the withdrawals of `ledger`. A merge reads only the mirror, which may lack any of them."""
-    try:
-        return (await session.call_endpoint(LIST_WITHDRAWALS, Empty())).withdrawals
-    except NotFoundError:  # A gate of 0.2.0 does not show its unwitnessed entries.
-        generation = ledger.chain.roster.generation
-        delivered = await fetch_delivered_ledger(session, generation)
-        copies = session.archive.list_commands(generation, delivered.next_sequence)
-        return list(filter(None, map(CommandCopy.find_withdrawal, copies)))
+async def _fetch_withdrawals(session: LogSession) -> list[commands.Withdraw]:
+    """Return the gate's withdrawals. A merge reads only the mirror, which may lack any of them."""
+    return (await session.call_endpoint(LIST_WITHDRAWALS, Empty())).withdrawals
 
 
 def _find_unfinished_budget(archive: Archive) -> SetBudget | None:

@@ -12,10 +12,8 @@ from egressgate.api.long_chains import EXTEND_LONG_CHAIN, MAX_SHORT_EPOCH_COUNT
 from egressgate.errors import (
     AuthorizationError,
     InputError,
-    NotFoundError,
     RefusedError,
     UnavailableError,
-    UpgradeNeededError,
     VerificationError,
 )
 from egressgate.ledger.canonical import compute_digest
@@ -55,12 +53,7 @@ class LogSession:
         if epoch < MAX_SHORT_EPOCH_COUNT or self.archive.read_chain().enrolment.is_model_log:
             acknowledgement = await self.call_endpoint(CHANGE_ROSTER, change)
         else:
-            try:
-                acknowledgement = await self.call_endpoint(EXTEND_LONG_CHAIN, change)
-            except NotFoundError:
-                raise UpgradeNeededError(
-                    f"upgrade needed: roster epoch {epoch} needs version 0.4.0 or later on every replica"
-                ) from None
+            acknowledgement = await self.call_endpoint(EXTEND_LONG_CHAIN, change)
         verify_acknowledgement(acknowledgement, self.archive, roster_note)
         return acknowledgement
 

@@ -8,7 +8,6 @@ from egressgate.api.log import Acknowledgement, Empty
 from egressgate.api.stop import GET_STOP, STOP, Stop, StopReply
 from egressgate.errors import (
     ConflictError,
-    NotFoundError,
     RefusedError,
     UnavailableError,
     UpgradeNeededError,
@@ -39,7 +38,7 @@ async def submit_stop(session: LogSession) -> StopReply | None:
     """Stop releases with the certificate alone. Return None if not every replica is upgraded."""
     try:
         reply = await session.call_endpoint(STOP, Empty())
-    except (NotFoundError, UpgradeNeededError):
+    except UpgradeNeededError:
         return None
     except UnavailableError:
         session.archive.store_stop()  # The outcome is unknown.
@@ -50,8 +49,7 @@ async def submit_stop(session: LogSession) -> StopReply | None:
 
 async def fetch_stop(session: LogSession, ledger: SiteLedger) -> Stop | None:
     if ledger.is_paused:  # The gate reports a stop as a pause too.
-        with contextlib.suppress(NotFoundError):  # A replica that predates the stop.
-            return (await session.call_endpoint(GET_STOP, Empty())).stop
+        return (await session.call_endpoint(GET_STOP, Empty())).stop
     return None
 
 
@@ -108,7 +106,7 @@ async def restore_stop(session: LogSession) -> bool:
     if not is_lost and not session.archive.has_stop():
         return False
     # A gate that has lost data may show an earlier pause, which its refill would end.
-    with contextlib.suppress(NotFoundError, RefusedError):
+    with contextlib.suppress(RefusedError):
         is_healthy = not is_lost and (await session.call_endpoint(GET_STOP, Empty())).delay_reason is None
         if not (is_healthy and (await fetch_policy(session)).ledger.is_paused):
             return await submit_stop(session) is not None

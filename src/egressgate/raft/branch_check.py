@@ -19,7 +19,7 @@ from egressgate.transport.call_history import CallHistory, Candidate
 from egressgate.transport.calls import Attempt, run_call
 from egressgate.transport.timing import CALL_TIMEOUT_SECONDS
 
-# A repair request for this digest asks for an `_EntryReport`. Version 0.3.0 answers that it lacks the entry.
+# A repair request for this digest asks for an `_EntryReport`.
 REPORT_DIGEST = EMPTY_LOG_POSITION.digest
 
 

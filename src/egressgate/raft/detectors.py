@@ -106,7 +106,5 @@ class LeaderFaultDetector:
             return False
         if driver.replica.commit_index > driver.replica.log.durable_index:
             return True
-        # The silent followers may be down, and a successor of version 0.3.0 starts its election regardless.
         successor_ids = role.list_current_followers(applicable_index + 1)
-        responsive_ids = [member_id for member_id in successor_ids if not role.is_follower_silent(member_id)]
-        return bool(responsive_ids) and await driver.are_upgraded(responsive_ids) and not has_progress()
+        return not all(map(role.is_follower_silent, successor_ids))  # The silent followers may be down.

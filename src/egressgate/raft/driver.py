@@ -7,7 +7,7 @@ from typing import Any, TypeVarTuple
 
 from egressgate.errors import FormatError, UnavailableError, UpgradeNeededError
 from egressgate.node.environment import Environment
-from egressgate.raft.branch_check import fetch_reports, find_abandoned_index
+from egressgate.raft.branch_check import find_abandoned_index
 from egressgate.raft.calls import CallChannel
 from egressgate.raft.core import RaftCore
 from egressgate.raft.follower import BranchConflictError
@@ -140,13 +140,6 @@ class RaftDriver:
 
     def suspect_leader(self, member_id: int) -> None:
         self._run_step(self.core.handle_disconnect, member_id, self._loop.time())
-
-    async def are_upgraded(self, member_ids: list[int]) -> bool:
-        """Return whether all of `member_ids` report an entry, which version 0.3.0 cannot do."""
-        try:
-            return len(await fetch_reports(self._calls, member_ids, 1)) == len(member_ids)
-        except UnavailableError:
-            return False
 
     def schedule_flush(self) -> None:
         """Flush once the callbacks that are ready have run, so that their changes share one write."""

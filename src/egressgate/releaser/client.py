@@ -34,10 +34,8 @@ from egressgate.errors import (
     ConflictError,
     EgressGateError,
     InputError,
-    NotFoundError,
     RefusedError,
     UnavailableError,
-    UpgradeNeededError,
 )
 from egressgate.ledger.canonical import compute_digest
 from egressgate.ledger.chain import Trust
@@ -150,9 +148,8 @@ class ReleaseClient:
     ) -> set[str]:
         """Return the queries, of any plan, that `ledger` or a predecessor log has released for `window`."""
         if ledger.chain.roster.generation > 0 and not ledger.remembers_window(window):
-            with contextlib.suppress(NotFoundError):  # A replica of 0.3.0.
-                request = WindowRequest(window=window)
-                return set((await self._get_gate().call(FIND_RELEASED, request, timeout_seconds)).queries)
+            request = WindowRequest(window=window)
+            return set((await self._get_gate().call(FIND_RELEASED, request, timeout_seconds)).queries)
         return {name for name in ledger.query_bits if ledger.is_released(window, name)}
 
     async def fetch_withdrawn_queries(
@@ -518,14 +515,7 @@ def release_outcomes(
 
 
 async def _fetch_roster_view(http: HttpClient, url: str, timeout_seconds: float) -> RosterView:
-    try:
-        return await call_endpoint(http, url, GET_ROSTER, Empty(), timeout_seconds)
-    except NotFoundError:
-        # There is no fallback: a replaced replica could select it by claiming to be of version 0.1.0.
-        raise UpgradeNeededError(
-            f"upgrade needed: the gate replica at {url} lacks {GET_ROSTER.path}; upgrade the gate's replicas "
-            "before the releaser. No totals were sent to it"
-        ) from None
+    return await call_endpoint(http, url, GET_ROSTER, Empty(), timeout_seconds)
 
 
 def _require_plan(encoded_plan: bytes | None) -> bytes:

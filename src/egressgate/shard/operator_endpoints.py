@@ -38,9 +38,7 @@ class OperatorEndpoints:
         router.add_endpoint(vendor.READ_RANGES, self._read_ranges, vendor.OPERATOR_ROLES)
         router.add_endpoint(vendor.READ_PLAN, self._read_plan, vendor.OPERATOR_ROLES)
         router.add_endpoint(vendor.READ_WINDOW_STATUS, self._read_window_status, vendor.OPERATOR_ROLES)
-        router.add_endpoint(vendor.READ_STATUS, self._read_status, vendor.OPERATOR_ROLES)
         router.add_endpoint(vendor.PUBLISH_PROPOSAL, self._publish_proposal, vendor.OPERATOR_ROLES)
-        router.add_endpoint(vendor.READ_FEATURES, self._read_features, vendor.OPERATOR_ROLES)
         router.add_endpoint(vendor.READ_INVENTORY, self._read_inventory, vendor.OPERATOR_ROLES)
 
     async def _read_inventory(self, request: Empty, _: Request) -> vendor.Inventory:
@@ -57,9 +55,6 @@ class OperatorEndpoints:
             enrolments={roster.enrolment: roster.epoch for roster in rosters},
             proposal=vendor.ProposalRequest(proposal=stored.proposal, plan=stored.plan) if stored else None,
         )
-
-    async def _read_features(self, request: Empty, _: Request) -> vendor.Features:
-        return vendor.Features(names=(vendor.MODEL_MIRROR_FEATURE,))
 
     async def _read_logs(self, message: vendor.SitesRequest, request: Request) -> vendor.MirroredLogs:
         reply = await self._read_site_logs(message, request)
@@ -128,15 +123,6 @@ class OperatorEndpoints:
             conflicts = [conflict for mirror in mirrors for conflict in self._list_conflicts(mirror.origin)]
             sites.append(replace(status, conflicts=conflicts[-MAX_CONFLICT_COUNT:]))
         return vendor.WindowStatuses(sites=sites)
-
-    async def _read_status(self, message: vendor.StatusRequest, request: Request) -> vendor.StatusReply:
-        """This reply lacks the state `withdrawn`, and reports `paused`, which is also the owner's choice."""
-        sites = []
-        for status in (await self._read_window_status(message, request)).sites:
-            fields = {name: getattr(status, name) for name in vendor.SiteStatus.__struct_fields__}
-            fields["state"] = "paused" if status.state == "withdrawn" else status.state
-            sites.append(vendor.SiteStatus(**fields))
-        return vendor.StatusReply(sites=sites)
 
     async def _confirm_sites(self, origins: list[str]) -> dict[str, Snapshot]:
         """Return the majority's state of each site. One whose replicas have diverged is left out."""

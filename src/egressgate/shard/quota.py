@@ -77,10 +77,8 @@ class SiteQuota:
         """
         own_usage, estimates = self.measure_disk(), []
         for peer in self._quorum.group.peers.values():
-            free_bytes = own_usage.free_bytes  # Release 0.3.0 reports none.
             if isinstance(usage := peer.disk_usage, DiskUsage):
                 free_bytes = usage.free_bytes - max(0, own_usage.log_size_bytes - usage.log_size_bytes)
-            if usage is not None:
                 estimates.append((peer not in self._quorum.silent_peers, free_bytes))
         if len(estimates) < (peer_count := self._quorum.group.majority - 1):
             raise UnavailableError("no majority of the shard's replicas has reported its free space")

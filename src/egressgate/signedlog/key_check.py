@@ -55,12 +55,9 @@ class KeyCheck:
             return
         follower_ids = list(filter(self._node.has_link, self._node.list_current_followers()))
         missing_keys = await asyncio.gather(*map(self._fetch_missing_key, follower_ids))
-        # A member of version 0.3.0 refuses the call. It never transfers back, so trying it causes no cycle.
-        for reply in (b"", None):
-            if reply in missing_keys:
-                logger.warning("transferring leadership: key_directory of this member lacks %s", vkey)
-                await self._node.transfer_leadership(follower_ids[missing_keys.index(reply)])
-                return
+        if b"" in missing_keys:
+            logger.warning("transferring leadership: key_directory of this member lacks %s", vkey)
+            await self._node.transfer_leadership(follower_ids[missing_keys.index(b"")])
 
     async def transfer_to_key_holder(self, roster: Roster) -> None:
         """Raise `UnavailableError` after trying a transfer, if only a follower has its key of `roster`."""
@@ -90,7 +87,7 @@ class KeyCheck:
                     return await self._node.call_member(
                         member_id, msgspec.msgpack.encode(request), PEER_TIMEOUT_SECONDS
                     )
-            # A member of 0.3.0 may have both keys. An absent one cannot lead, but may be a replacement.
+            # A slow member may have both keys. An absent one cannot lead, but may be a replacement.
             is_running = self._node.has_link(member_id) and not self._node.is_follower_silent(member_id)
             return bytes([is_running, True])
 
@@ -124,5 +121,5 @@ class KeyCheck:
 
     async def _report_missing_key(self, _leader_id: int, _request: _MissingKeyRequest) -> bytes:
         if not self._node.is_verified or self._store.state.size == 0:
-            return _CATCHING_UP  # The leader takes an error for a member of version 0.3.0.
+            return _CATCHING_UP
         return (self.find_missing_key() or "").encode()

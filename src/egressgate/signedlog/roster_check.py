@@ -66,7 +66,7 @@ class ConnectionCheck:
             request = msgspec.msgpack.encode(_ConnectionRequest(chain.notes[-1]))
             try:
                 reply = await node.call_member(member_id, request, 2 * CALL_TIMEOUT_SECONDS)
-            except UnavailableError:  # A member of 0.3.0 refuses the call, and may be able to relay.
+            except UnavailableError:  # A slow member may be able to relay.
                 return {} if node.has_link(member_id) and not node.is_follower_silent(member_id) else errors
             if has_quorums(member_errors := msgspec.msgpack.decode(reply, type=dict[str, str])):
                 connected_ids.append(member_id)

@@ -73,12 +73,12 @@ class FencedWitnessService(WitnessService):
         response = await self._http.send_request(base_url, request, timeout_seconds)
         if base_url in self._unchecked_urls:
             exchange = replace(request, path=self._call.request.path, body=self._call.request.body)
-            with contextlib.suppress(UnavailableError):  # A proxy may allow only the paths of 0.3.0.
+            with contextlib.suppress(UnavailableError):  # A proxy may block this path.
                 await self._exchange_tokens(base_url, exchange, timeout_seconds)
         return response
 
     async def _exchange_tokens(self, peer_url: str, request: Request, timeout_seconds: float) -> None:
-        """Raise `InputError` if the peer has this copy's token. A peer of 0.3.0 answers 404."""
+        """Raise `InputError` if the peer has this copy's token. A proxy that blocks it answers 404."""
         response, tokens = await self._http.send_request(peer_url, request, timeout_seconds), []
         with contextlib.suppress(EgressGateError):
             tokens = self._call.decode_reply(response).tokens

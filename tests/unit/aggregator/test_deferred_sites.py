@@ -15,15 +15,15 @@ from msgspec.structs import replace
 from egressgate.aggregator.fleet import fetch_fleet_status
 from egressgate.aggregator.inspection import list_versions
 from egressgate.aggregator.inventory import locate_sites
+from egressgate.aggregator.model_log_client import ModelLogClient
 from egressgate.aggregator.proposal_archive import ArchivedServiceProposal
 from egressgate.aggregator.proposals import publish_service_proposals
 from egressgate.aggregator.session import Session
 from egressgate.aggregator.statistics_export import export_statistics
 from egressgate.aggregator.versions import merge_preview, merge_releases, preview_merge
 from egressgate.aggregator.witness_reader import WitnessReader
-from egressgate.api.merge_state import STORE_MERGE_REPORT
 from egressgate.api.proposals import READ_PROPOSAL_PAGE, ProposalPage
-from egressgate.api.vendor import READ_INVENTORY, READ_RANGES, READ_SITE_LOGS
+from egressgate.api.vendor import READ_INVENTORY, READ_RANGES
 from egressgate.errors import ConflictError, InputError, NotFoundError, UnavailableError
 from egressgate.ledger.commands import Withdraw
 from egressgate.ledger.roster import Mirror, TreeHead, Witness
@@ -57,13 +57,6 @@ async def test_pin_and_repeated_label_report_the_deferred_sites(vendor: Simulate
     assert list(preview.deferred_sites) == ["site-0001"]
     assert (await merge_preview(vendor.session, "week", file)).deferred_sites == preview.deferred_sites
     assert (await merge_releases(vendor.session, "week")).deferred_sites == preview.deferred_sites
-
-
-@simulate_vendor()
-async def test_shard_that_cannot_name_unavailable_sites_is_merged(vendor: SimulatedVendor) -> None:
-    await vendor.deliver_updates()
-    session = fail_requests(vendor.session, READ_SITE_LOGS.path, NotFoundError)
-    assert (await merge_releases(session, "week")).release_count == 4
 
 
 @simulate_vendor(site_count=1, shard_count=2)
@@ -264,8 +257,8 @@ async def test_label_from_before_an_upgrade_repeats_with_unknown_deferred_sites(
     vendor: SimulatedVendor,
 ) -> None:
     await vendor.deliver_updates()
-    session = fail_requests(vendor.session, STORE_MERGE_REPORT.path, NotFoundError)
-    assert (await merge_releases(session, "week", Recipe(algorithm=2))).deferred_sites == {}
+    with mock.patch.object(ModelLogClient, "store_merge_report"):  # A merge by 0.3.0 stored no report.
+        assert (await merge_releases(vendor.session, "week", Recipe(algorithm=2))).deferred_sites == {}
     repeat = await merge_releases(vendor.session, "week", Recipe())
     assert (repeat.duplicate, repeat.deferred_sites, repeat.unchecked_sites) == (True, None, None)
 

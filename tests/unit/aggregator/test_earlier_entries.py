@@ -129,25 +129,6 @@ async def test_version_with_lost_entries_is_not_found_once_the_mirror_has_a_succ
     assert (await export_statistics(session, 1, 1)).release_count > 0
 
 
-@pytest.mark.xfail(
-    strict=True, raises=NotFoundError, reason="journal/bug-old_gate_refill_is_reported_as_lost.md"
-)
-@simulate_vendor(site_count=1)
-async def test_entries_that_a_gate_of_0_2_0_still_holds_are_unavailable(vendor: SimulatedVendor) -> None:
-    (site,), hosts = vendor.sites, vendor.shards[0]
-    empty_backups = [host.drive.take_backup() for host in hosts]
-    append_update(site)
-    await vendor.deliver_log(site)
-    await merge_releases(vendor.session, "first")
-    start_successor(site)
-    for host, backup in zip(hosts, empty_backups, strict=True):
-        host.restore_backup(backup)
-    await vendor.start_hosts(hosts)
-    await vendor.deliver_log(site)  # A gate of 0.2.0 delivers the successor before it refills generation 0.
-    with pytest.raises(UnavailableError):
-        await describe_version(vendor.session, 1, include_releases=True)
-
-
 @simulate_vendor(site_count=1)
 async def test_predecessor_stays_unused_while_its_mirror_lacks_a_successor_that_a_version_read(
     vendor: SimulatedVendor,

@@ -10,13 +10,11 @@ import pytest
 
 from egressgate.aggregator.fleet import FleetSite, fetch_fleet_status, summarize_arrivals
 from egressgate.aggregator.mirror_heads import HeadReader, SiteRead
-from egressgate.api.vendor import READ_STATUS, StatusRequest
 from egressgate.errors import ExhaustedError, VerificationError
 from egressgate.ledger.commands import Close, Pause, Resume, SetBudget, Withdraw
 from egressgate.ledger.period import SECONDS_PER_DAY
 from egressgate.ledger.site_ledger import SiteLedger
 from egressgate.shard.missing_sites import COUNT_INTERVAL_SECONDS
-from egressgate.transport.rpc import call_endpoint
 from tests.support.site_log import PLAN_TOML, START_DATE, START_TIME_SECONDS, SiteLogBuilder
 from tests.unit.aggregator.vendor import SimulatedVendor, run_scenario, simulate_vendor
 
@@ -92,9 +90,6 @@ async def test_withdrawal_covers_only_its_queries_and_the_windows_up_to_its_date
     set_day(vendor, 9)
     assert await fetch_states(vendor, range(5)) == ["missing", *["withdrawn"] * 3, "missing"]
     assert (await fetch_fleet_status(vendor.session, START_DATE))[0].missing_queries == ["tasks"]
-    request = StatusRequest(origins=[site.ledger.chain.enrolment.origin], window=get_window(1))
-    reply = await call_endpoint(vendor.session.http, vendor.shards[0][0].url, READ_STATUS, request, 5)
-    assert reply.sites[0].state == "paused"
 
 
 @simulate_vendor(site_count=1)

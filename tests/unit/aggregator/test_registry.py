@@ -1,17 +1,13 @@
 """The registry's signatures, its repair, and the reservation of slots."""
 
 from pathlib import Path
-from types import SimpleNamespace
 
 import pytest
 
 from egressgate.aggregator.registry import get_enrolment_path, load_enrolments
-from egressgate.aggregator.registry_repair import rebuild_registry
-from egressgate.api.vendor import READ_INVENTORY, RESERVE_SLOT
-from egressgate.errors import InputError, NotFoundError, UpgradeNeededError
+from egressgate.errors import InputError
 from tests.support.site_log import VENDOR_KEY, SiteLogBuilder, derive_key
-from tests.unit.aggregator.test_deferred_sites import fail_requests
-from tests.unit.aggregator.vendor import SimulatedVendor, run_scenario, simulate_vendor
+from tests.unit.aggregator.vendor import SimulatedVendor, simulate_vendor
 
 SITE_COUNT = 9
 
@@ -27,20 +23,6 @@ def test_enrolment_of_another_key_is_named(tmp_path: Path, slot: int) -> None:
     get_enrolment_path(tmp_path, f"site-{slot}").write_text(enrolments[slot].sign_note(derive_key("other")))
     with pytest.raises(InputError, match=rf"invalid enrolment .*site-{slot}\.enrolment"):
         load_enrolments(tmp_path, VENDOR_KEY.verifier.encode())
-
-
-def test_services_without_an_inventory_or_reservations_need_an_upgrade(tmp_path: Path) -> None:
-    async def ask_older_services(vendor: SimulatedVendor) -> None:
-        config = SimpleNamespace(
-            registry_directory=tmp_path, vendor_key=VENDOR_KEY.verifier.encode(), shards=vendor.mirrors
-        )
-        with pytest.raises(UpgradeNeededError, match="shard-0"):
-            await rebuild_registry(fail_requests(vendor.session, READ_INVENTORY.path, NotFoundError), config)
-        session = fail_requests(vendor.session, RESERVE_SLOT.path, NotFoundError)
-        with pytest.raises(UpgradeNeededError, match="model log"):
-            await session.model_log_client.reserve_slot("origin", 0)
-
-    run_scenario(ask_older_services)
 
 
 @simulate_vendor()

@@ -40,7 +40,7 @@ from egressgate.tlog.keys import KeyType
 from egressgate.tlog.note import Note, parse_note
 from egressgate.transport.group_client import GroupClient
 from egressgate.transport.interfaces import PeerIdentity
-from egressgate.transport.rpc import Endpoint, call_endpoint
+from egressgate.transport.rpc import call_endpoint
 from tests.simulation.runtime.disk import EMPTY_BACKUP
 from tests.simulation.runtime.host import Host
 from tests.support.site_log import START_DATE, START_TIME_SECONDS, VENDOR_KEY, derive_key
@@ -283,45 +283,6 @@ async def test_reads_under_an_archived_roster_are_journalled_with_its_epoch(site
     )
     urls = {record.url for record in page.records if record.epoch == roster.epoch}
     assert urls >= {witnesses[0].url + "/v1/report", site.shards[0].url + "/v1/mirror-head"}
-
-
-@simulate_owner
-async def test_failed_recovery_names_a_replica_without_the_endpoint(site, session):
-    kill_hosts(site.shards)
-    with (
-        pytest.MonkeyPatch.context() as patch,
-        pytest.raises(UnavailableError, match="upgrade every replica"),
-    ):
-        patch.setattr(
-            gate,
-            "RECOVER_FROM_CHAIN",
-            Endpoint("/v1/unknown", gate.ChainRecoveryRequest, gate.ChainRecoveryReply),
-        )
-        await recover_site(site, session.limit_time(60))
-
-
-@simulate_owner
-async def test_follower_without_the_endpoint_does_not_drop_the_option_to_skip_witnesses(site, session):
-    kill_hosts(site.shards)
-    await site.release_window()
-    kill_hosts(site.witnesses[:2])
-    restore_hosts(site.gates)
-    start_hosts(site.shards)
-    send_request = session.client.http.send_request
-
-    async def reject_on_followers(url, request, timeout_seconds):
-        if request.path == gate.RECOVER_FROM_CHAIN.path:
-            if url == site.find_leader().url:
-                await asyncio.sleep(1)  # A hedged request reaches a follower first.
-            else:
-                request = replace(request, path="/v1/unknown")
-        return await send_request(url, request, timeout_seconds)
-
-    await asyncio.sleep(10)
-    session.client.http.send_request = reject_on_followers
-    with pytest.raises(UnavailableError):  # The successor awaits the override of its witnesses.
-        await recover_site(site, session.limit_time(60), skips_lost_witnesses=True)
-    assert (await site.fetch_ledger()).chain.roster.generation == 1
 
 
 @pytest.mark.parametrize("is_emptied", [False, True])

@@ -10,12 +10,11 @@ from egressgate.api import gate
 from egressgate.api.log import CHANGE_ROSTER, Bootstrap, Empty, RosterChange
 from egressgate.api.withdrawals import LIST_WITHDRAWALS
 from egressgate.api.witness import ADD_ROSTER, REPORT_LOG, AddRoster, LogReport
-from egressgate.errors import ConflictError, RefusedError, UnavailableError, UpgradeNeededError
+from egressgate.errors import ConflictError, RefusedError, UnavailableError
 from egressgate.ledger.chain import verify_chain
 from egressgate.ledger.commands import Command, SetBudget, Withdraw
 from egressgate.ledger.roster import Replica, Witness
 from egressgate.owner.recovery import build_next_roster
-from egressgate.signedlog.roster_check import _ConnectionRequest
 from egressgate.tlog.checkpoint import Checkpoint
 from egressgate.tlog.keys import KeyType
 from egressgate.tlog.note import Note, cosign_text, sign_text
@@ -445,19 +444,6 @@ async def check_move_without_leader_path(site):
 
 @simulate_site()
 async def test_new_witness_url_that_only_followers_reach_completes_the_previous_handover(site):
-    await check_move_without_leader_path(site)
-
-
-@pytest.mark.xfail(
-    strict=True, raises=UnavailableError, reason="journal/bug-old_followers_block_relayed_move.md"
-)
-@simulate_site()
-async def test_new_witness_url_that_only_followers_of_0_3_0_reach_completes_the_previous_handover(site):
-    async def refuse_call(sender_id, _request):
-        raise UpgradeNeededError(f"upgrade needed: unknown request from member {sender_id}")
-
-    for host in site.gates:
-        host.program.log._replica.calls.add_handler(_ConnectionRequest, refuse_call)
     await check_move_without_leader_path(site)
 
 

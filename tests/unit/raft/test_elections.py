@@ -8,9 +8,7 @@ from collections import Counter
 import pytest
 
 from egressgate.errors import NotLeaderError
-from egressgate.raft import repair
 from egressgate.raft.calls import CallChannel
-from egressgate.raft.core import RaftCore
 from egressgate.raft.messages import LargeEntryNotice, TransferRequest, VoteRequest
 from tests.simulation.raft.core_simulator import CoreSimulator
 from tests.simulation.raft.group import RaftGroup
@@ -245,23 +243,6 @@ async def test_leader_whose_quorum_needs_a_slow_follower_is_replaced_only_by_a_f
     await asyncio.sleep(30 if is_down else 3)
     load.cancel()
     assert group.find_leader().term == (1 if is_down else 2)
-
-
-@pytest.mark.parametrize(("member_count", "slow_id", "down_ids"), [(3, 0, [2]), (5, 2, [3, 4]), (3, 0, [])])
-async def test_follower_of_0_3_0_succeeds_a_slow_leader_only_after_a_commit_without_it(
-    member_count: int, slow_id: int, down_ids: list[int], monkeypatch: pytest.MonkeyPatch
-) -> None:
-    monkeypatch.setattr(RaftCore, "_probe_voters", RaftCore._start_election)
-    monkeypatch.setattr(repair, "encode_entry_report", lambda *_: b"")
-    group = RaftGroup(member_count)
-    leader = await group.start_members()
-    for member_id in down_ids:
-        group.hosts[member_id].kill_process()
-    group.hosts[slow_id].drive.wait_for_sync = functools.partial(asyncio.sleep, 4)
-    load = asyncio.create_task(propose_forever(group))
-    await asyncio.sleep(30 if down_ids else 3)
-    load.cancel()
-    assert leader.term == (1 if down_ids else 2)
 
 
 def test_leader_probe_that_crosses_the_last_transfer_request_starts_no_election() -> None:

@@ -145,13 +145,6 @@ async def test_one_full_disk_refuses_a_site_only_while_the_majority_needs_it(ven
 
 
 @simulate_vendor()
-async def test_peers_that_report_no_disk_usage_form_a_majority(vendor: SimulatedVendor) -> None:
-    with mock.patch.object(replica, "DISK_USAGE_REQUEST", None):  # Each replica replies as 0.3.0 does.
-        await restart_shard(vendor)
-        assert (await vendor.deliver_log(vendor.sites[0])).size == len(vendor.sites[0].leaves)
-
-
-@simulate_vendor()
 async def test_replica_stores_no_delivery_before_a_peer_reports_its_disk(vendor: SimulatedVendor) -> None:
     for host in vendor.shards[0]:
         host.kill_process()

@@ -1,7 +1,6 @@
 """What one site stores must not make a frame between replicas, or a reply to the operator, too large."""
 
 import asyncio
-from contextlib import suppress
 from unittest import mock
 
 import pytest
@@ -10,7 +9,7 @@ from egressgate.aggregator.fleet import fetch_fleet_status
 from egressgate.aggregator.versions import merge_releases
 from egressgate.api import shard
 from egressgate.api import vendor as vendor_api
-from egressgate.errors import UnavailableError, VerificationError
+from egressgate.errors import VerificationError
 from egressgate.shard import operator_endpoints, site_endpoints
 from egressgate.shard.quorum import DivergedError
 from egressgate.shard.replica import ShardReplica
@@ -85,19 +84,6 @@ async def test_status_shows_no_unconfirmed_branch_and_hides_no_other_site(vendor
     with mock.patch.object(replica, "confirm_state", mock.AsyncMock(side_effect=results)):
         diverged, other = (await call_as_operator(vendor, vendor_api.READ_WINDOW_STATUS, request)).sites
     assert (diverged.state, diverged.delivered_count, other.state) == ("missing", 0, "delivered")
-
-
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-diverged_site_is_read_without_majority.md"
-)
-@simulate_vendor(site_count=1)
-async def test_endpoint_of_0_3_0_distinguishes_a_diverged_site_from_one_without_a_log(vendor):
-    request = vendor_api.SitesRequest(origins=[vendor.enrolments[0].origin])
-    empty_reply = await call_as_operator(vendor, vendor_api.READ_MIRRORED_LOGS, request)
-    await vendor.deliver_updates()
-    error = DivergedError("conflicting branches")
-    with mock.patch.object(ShardReplica, "confirm_state", side_effect=error), suppress(UnavailableError):
-        assert await call_as_operator(vendor, vendor_api.READ_MIRRORED_LOGS, request) != empty_reply
 
 
 @simulate_vendor()
