@@ -8,17 +8,19 @@ checkpoint reached its quorum.
 """
 
 from collections.abc import Iterable
-from typing import Annotated
+from typing import Annotated, Self
 
 import msgspec
 
 from egressgate.api.log import MAX_ROSTER_CHAIN_BYTES, Empty, Message
 from egressgate.ledger.canonical import Count
 from egressgate.ledger.chain import MAX_EPOCH_COUNT, RosterNotes
+from egressgate.tlog.checkpoint import Checkpoint
 from egressgate.transport.rpc import Endpoint
 
 ADD_CHECKPOINT_PATH = "/add-checkpoint"
 ROSTER_EPOCH_HEADER = "egressgate-roster-epoch"
+ROOT_PREFIX_BYTES = 12
 MAX_LOG_SIZE_COUNT = 32
 MAX_BATCHED_LOG_COUNT = 256
 MAX_FENCING_TOKEN_COUNT = 256
@@ -29,13 +31,28 @@ class AddRoster(Message, frozen=True, kw_only=True):
     roster_notes: Annotated[RosterNotes, msgspec.Meta(max_length=MAX_EPOCH_COUNT)]
 
 
-class LogQuery(Message, frozen=True, kw_only=True):
+class LogQuery(Message, frozen=True, kw_only=True, omit_defaults=True):
     origin: str  # Of any generation. Its random suffix is the capability to read the checkpoint.
+    lists_trees: bool = False  # Whether a `LogReport` has `trees`. Only a recovery needs them.
 
 
-class LogReport(Message, frozen=True, kw_only=True):
+class CosignedTree(msgspec.Struct, frozen=True, array_like=True):
+    """It distinguishes the branches that restores create. No verifier of the log relies on it."""
+
+    size: Count
+    root_prefix: bytes
+
+    @classmethod
+    def from_checkpoint(cls, checkpoint: Checkpoint) -> Self:
+        return cls(checkpoint.size, checkpoint.root[:ROOT_PREFIX_BYTES])
+
+
+class LogReport(Message, frozen=True, kw_only=True, omit_defaults=True):
     roster_notes: RosterNotes  # The site's longest known chain, later generations included; empty if unknown.
     checkpoint: bytes | None  # The newest checkpoint held for the origin, with the log's signatures.
+    trees: tuple[
+        CosignedTree, ...
+    ] = ()  # The last cosigned trees, oldest first. Each extends the one before.
 
 
 class KnownCheckpoints(Message, frozen=True, kw_only=True):
@@ -51,7 +68,7 @@ class LogQueryBatch(Message, frozen=True, kw_only=True):
 
     def __post_init__(self) -> None:
         # Otherwise a client that knows one origin could obtain the largest reply.
-        if len(set(self.queries)) != len(self.queries):
+        if len({query.origin for query in self.queries}) != len(self.queries):
             raise ValueError("queries lists an origin twice")
 
 

@@ -40,6 +40,17 @@ class ExtendEndedLog(AppendLeaves, frozen=True, array_like=True, tag="extend-end
     receipts: list[StoreReceipt]
 
 
+class DiscardLeaves(msgspec.Struct, frozen=True, array_like=True, tag="discard/1"):
+    """Truncates `generation` to `size`, on condition that it still has `previous_size` leaves.
+
+    Size 0 removes the newest generation, so that its predecessor continues.
+    """
+
+    generation: int
+    size: int
+    previous_size: int
+
+
 class StoreSetting(msgspec.Struct, frozen=True, array_like=True, tag="setting/1"):
     """Replaces a value outside the tree, on condition that it is still `previous`. None means absent.
 
@@ -51,5 +62,5 @@ class StoreSetting(msgspec.Struct, frozen=True, array_like=True, tag="setting/1"
     value: bytes | None
 
 
-Record = AppendLeaves | ExtendEndedLog | StoreCheckpoint | StoreReceipt | StoreSetting
+Record = AppendLeaves | ExtendEndedLog | DiscardLeaves | StoreCheckpoint | StoreReceipt | StoreSetting
 decode_record: Callable[[bytes], Record] = create_record_decoder(Record)

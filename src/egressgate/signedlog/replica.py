@@ -97,7 +97,7 @@ class LogReplica(Generic[State]):
         self.ended_run_count = 0
         self._peers = peers
         self._timing = settings.timing
-        self._enforced_epoch_count = 1
+        self._enforced_roster_note = ""
 
     @property
     def may_have_lost_entries(self) -> bool:
@@ -157,8 +157,8 @@ class LogReplica(Generic[State]):
         elif self._was_verified and witnessed_size > self._witnessed_size:
             self._weak_quorum_count = self.node.weak_quorum_count
         self._was_verified, self._witnessed_size = self.node.is_verified, witnessed_size
-        if len(state.roster_notes) > self._enforced_epoch_count:
-            self._enforced_epoch_count = len(state.roster_notes)
+        if len(state.roster_notes) > 1 and state.roster_notes[-1] != self._enforced_roster_note:
+            self._enforced_roster_note = state.roster_notes[-1]
             for member_id, member in enumerate(state.chain.roster.replicas):
                 self._peers.set_minimum_serial(member_id, member.serial)
         self.changes.notify_waiters()

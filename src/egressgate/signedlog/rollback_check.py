@@ -11,6 +11,7 @@ from dataclasses import dataclass
 from typing import Any
 
 from egressgate.errors import UnavailableError, VerificationError
+from egressgate.ledger.abandoned_branches import intersects_every_quorum, is_abandoned
 from egressgate.ledger.chain import RosterChain, verify_chain
 from egressgate.ledger.roster import Roster, Witness
 from egressgate.node.waiting import Spawn
@@ -38,6 +39,8 @@ class Report:
     claimed_size: int = 0  # From a standard witness, which proves nothing.
     is_mandatory: bool = False  # Its claim alone denies every quorum.
     time_seconds: int | None = None  # The witness's clock when it replied.
+    witness_key: VerifierKey | None = None  # None for other sources, and for a standard witness.
+    note: Note | None = None  # Of `checkpoint`, from a witness.
 
     @property
     def generation(self) -> int:
@@ -136,7 +139,7 @@ def find_rollback(store: LogStore[Any], reports: list[Report]) -> Rollback | Non
 
     A deposed leader is behind too, so the caller confirms its leadership after the reports have arrived.
     """
-    state = store.state
+    state, reports = store.state, drop_stale_reports(store, reports)
     findings = [
         f"{report.source} holds {difference}"
         for report in reports
@@ -198,6 +201,26 @@ def _blocks_delivery(report: Report, store: LogStore[Any]) -> bool:
     )
 
 
+def drop_stale_reports(store: LogStore[Any], reports: list[Report]) -> list[Report]:
+    """Return `reports` without those of a minority of witnesses that holds an abandoned branch."""
+    if (witnessed := store.head.checkpoint) is None:
+        return reports
+    differing = [report for report in reports if describe_difference(report, store) is not None]
+    if not differing:
+        return reports
+    chain, note = store.get_witnessed_chain(), parse_note(witnessed.note)
+    if intersects_every_quorum(chain.roster, [report.witness_key for report in differing]):
+        return reports
+    return [
+        report
+        for report in reports
+        if report not in differing
+        or report.witness_key is None
+        or (report.checkpoint is not None and report.generation != store.generation)
+        or not is_abandoned(chain, note, store.has_prefix, report.witness_key, report.chain, report.note)
+    ]
+
+
 def find_own_checkpoint(store: LogStore[Any], chain: RosterChain, note: Note) -> Checkpoint | None:
     """Return the checkpoint if a replica majority signed it under the roster in force at its size, or later.
 
@@ -224,12 +247,14 @@ async def _fetch_report(
     chain = (
         verify_chain(reply.roster_notes).verify_anchor(own_chain.anchor) if reply.roster_notes else own_chain
     )
+    key = parse_verifier_key(witness.key)
     if reply.checkpoint is None:
-        return Report(source, chain, None)
-    note, key = parse_note(reply.checkpoint), parse_verifier_key(witness.key)
+        return Report(source, chain, None, witness_key=key)
+    note = parse_note(reply.checkpoint)
     if (checkpoint := find_own_checkpoint(store, chain, note)) is None:
         raise UnavailableError("it reported a checkpoint that no replica majority signed")
-    return Report(source, chain, checkpoint, time_seconds=verify_signatures(note, [key]).get(key))
+    time_seconds = verify_signatures(note, [key]).get(key)
+    return Report(source, chain, checkpoint, time_seconds=time_seconds, witness_key=key, note=note)
 
 
 async def _probe_standard_witness(

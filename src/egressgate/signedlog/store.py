@@ -10,11 +10,13 @@ from msgspec.structs import replace
 
 from egressgate.api.log import PAGE_SIZE_BYTES
 from egressgate.errors import CorruptStateError, NotFoundError, VerificationError
+from egressgate.ledger.chain import RosterChain, verify_chain
 from egressgate.ledger.log_state import Leaf, format_roster_key
 from egressgate.signedlog.draft import Draft, State
 from egressgate.signedlog.records import (
     STOP_SETTING,
     AppendLeaves,
+    DiscardLeaves,
     ExtendEndedLog,
     StoreCheckpoint,
     StoreReceipt,
@@ -31,13 +33,14 @@ _PAGE_ROW_COUNT = 2048
 
 
 class Head(msgspec.Struct, frozen=True):
-    """How far one generation has progressed. Each size only grows."""
+    """How far one generation has progressed. Only `DiscardLeaves` decreases a size."""
 
     size: int = 0
     checkpoint: StoreCheckpoint | None = None
     receipt: StoreReceipt | None = None
     unwitnessed_size_bytes: int = 0  # An upper bound: the leaves added since all were last witnessed.
     settings: dict[str, bytes] = {}  # A successor inherits them. Stored here, they cannot go missing alone.
+    forked_note: bytes | None = None  # A witnessed checkpoint of discarded leaves, which audits report.
 
     @property
     def witnessed_size(self) -> int:
@@ -100,6 +103,11 @@ class LogStore(Generic[State]):
             raise NotFoundError(f"this replica has no log of generation {generation}")
         return self.heads[generation]
 
+    def get_witnessed_chain(self) -> RosterChain:
+        """Return the rosters up to the newest witnessed checkpoint, or the first without one."""
+        epoch = max((head.checkpoint.epoch for head in self.heads if head.checkpoint), default=0)
+        return verify_chain(self.state.roster_notes[: epoch + 1])
+
     def load_state(self, database: sqlite3.Connection) -> None:
         create_table = functools.partial(Table, database, self._schedule_rebuild)
         self._states: Table[State] = create_table("states", self._state_type)
@@ -126,6 +134,8 @@ class LogStore(Generic[State]):
                 self._extend_ended_log(index, record)
             elif isinstance(record, AppendLeaves):
                 self._append_leaves(index, record)
+            elif isinstance(record, DiscardLeaves):
+                self._discard_leaves(record)
             elif isinstance(record, StoreCheckpoint):
                 self._store_checkpoint(record)
             elif isinstance(record, StoreSetting):
@@ -201,6 +211,49 @@ class LogStore(Generic[State]):
         for receipt in record.receipts:
             self._store_receipt(receipt)
 
+    def _discard_leaves(self, record: DiscardLeaves) -> None:
+        generation, size = record.generation, record.size
+        head = self.heads[generation] if generation <= self.generation else Head()
+        removes_generation = generation == self.generation and size == 0
+        if not head.delivered_size <= size < head.size == record.previous_size or (
+            removes_generation and not any(each.size for each in self.heads[:-1])
+        ):
+            raise VerificationError("discard-position", f"entry {size} has a receipt, or the log has changed")
+        is_newest, state = generation == self.generation, self._truncate_generation(generation, size)
+        if removes_generation:
+            while not self.heads[-1].size:
+                self.heads.pop()
+            self.heads[-1] = replace(self.head, settings=head.settings)
+            state = self._truncate_generation(self.generation, self.head.size)
+        if is_newest:
+            self.state = state
+
+    def _truncate_generation(self, generation: int, size: int) -> State:
+        """Keep the rows of the first `size` leaves, and return the state after them."""
+        draft, indexes, last_segment = Draft(self._state_type()), {}, None
+        while (start := draft.state.size) < size:
+            segment, draft = self._find_segment(generation, start), Draft(draft.state)
+            draft.add_leaves(self._read_append_record(generation, start).leaves[: size - start])
+            indexes.update(draft.indexes)
+            last_segment = replace(segment, end=draft.state.size, hashes=b"".join(draft.hashes))
+        head, checkpoint, after_size = self.heads[generation], None, 0
+        while checkpoints := [
+            each for each in self.list_checkpoints(generation, after_size) if each.size <= size
+        ]:
+            checkpoint, after_size = checkpoints[-1], checkpoints[-1].size
+        forked_notes = (each.note for each in self.list_checkpoints(generation, size))
+        self.heads[generation] = replace(
+            head, size=size, checkpoint=checkpoint, forked_note=head.forked_note or next(forked_notes, None)
+        )
+        self._segments.delete_values_after(generation, size)
+        self._checkpoints.delete_values_after(generation, size)
+        self._indexes.delete_values_after(generation, "")
+        self._segments.buffer_values(generation, [(size, last_segment)] if last_segment else [])
+        self._indexes.buffer_values(generation, indexes.items())
+        self._read_subtree.cache_clear()
+        self._recent_segment, self._recent_indexes, self._recent_record = None, (0, {}), None
+        return draft.state
+
     def _store_checkpoint(self, record: StoreCheckpoint) -> None:
         # The leader verified the signatures. Each replica checks the checkpoint against its own tree.
         if (
@@ -235,6 +288,10 @@ class LogStore(Generic[State]):
             return self.state.build_checkpoint()
         root = compute_root(size, self.get_subtree_reader(self.generation))
         return Checkpoint(self.state.chain.roster.origin, size, root)
+
+    def has_prefix(self, checkpoint: Checkpoint) -> bool:
+        """Return whether the newest generation's committed leaves extend `checkpoint`."""
+        return checkpoint.size <= self.state.size and checkpoint == self.build_checkpoint(checkpoint.size)
 
     def get_subtree_reader(self, generation: int) -> SubtreeReader:
         return functools.partial(self._read_subtree, generation)
@@ -319,11 +376,14 @@ class LogStore(Generic[State]):
         return segments[0]
 
     def _read_append_record(self, generation: int, index: int) -> AppendLeaves:
-        record_index = self._find_segment(generation, index).record_index
+        segment = self._find_segment(generation, index)
+        record_index = segment.record_index
         if self._recent_record is None or self._recent_record[0] != record_index:
             record = decode_record(self._read_record(record_index))
             if not isinstance(record, AppendLeaves):
                 raise self._schedule_rebuild(f"the segment of leaf {index} names the wrong record")
+            if len(record.leaves) > segment.end - segment.start:  # The others were discarded.
+                record = replace(record, leaves=record.leaves[: segment.end - segment.start])
             self._recent_record = (record_index, record)
         return self._recent_record[1]
 

@@ -2,6 +2,7 @@
 
 import asyncio
 import collections
+import contextlib
 from typing import Any, NamedTuple
 
 from egressgate.errors import UnavailableError, UnreachableError, VerificationError
@@ -19,8 +20,8 @@ from egressgate.transport.error_body import decode_error
 from egressgate.transport.interfaces import Response
 from egressgate.transport.timing import DATE_STRAGGLER_SECONDS
 
-# One attempt to learn that the roster is missing, one to learn the size, and one spare for a lost reply.
-_MAX_ATTEMPT_COUNT = 4
+# Attempts can find a missing roster, another size and an abandoned branch. One is spare, for a lost reply.
+_MAX_ATTEMPT_COUNT = 5
 
 
 def read_conflict_size(response: Response) -> int | None:
@@ -127,12 +128,21 @@ class WitnessClient:
         stored_note = parse_note(stored.note)
         return stored_note if state.outgoing_epoch is None else stored_note.add_signatures(note.signatures)
 
+    async def _send_witnessed_branch(self, attempt: WitnessAttempt, witness_size: int) -> None:
+        """Show a quorum's cosignatures to a witness whose own tree may be on an abandoned branch."""
+        if (stored := self._store.head.checkpoint) is not None:
+            read_subtree = self._store.get_subtree_reader(stored.generation)
+            proof = build_consistency_proof(witness_size, stored.size, read_subtree)
+            with contextlib.suppress(VerificationError):  # Its keys are being rotated, or the chains diverge.
+                await self._outbound.send_checkpoint(attempt, parse_note(stored.note), witness_size, proof)
+                await self._outbound.send_roster(attempt)
+
     async def _add_checkpoint(
         self, witness: Witness, attempt: WitnessAttempt, request: _WitnessSubmission
     ) -> bytes:
         state, note, size = request
         generation = state.chain.roster.generation
-        size_key = (witness.key, generation)
+        size_key, may_follow_quorum = (witness.key, generation), not witness.is_standard
         for _ in range(_MAX_ATTEMPT_COUNT):
             old_size = min(self._sizes.get(size_key, self._store.head.witnessed_size), size)
             proof = build_consistency_proof(old_size, size, self._store.get_subtree_reader(generation))
@@ -149,6 +159,10 @@ class WitnessClient:
                 self._sizes[size_key] = witness_size
                 if witness_size > size:
                     break
+            elif response.status == 422 and may_follow_quorum and old_size <= self._store.head.witnessed_size:
+                self.has_conflict, may_follow_quorum = True, False
+                await self._send_witnessed_branch(attempt, old_size)
+                self._sizes.pop(size_key, None)
             else:
                 self.has_conflict |= response.status in (409, 422)
                 self._claimed_sizes[generation][witness.key] = witness_size or 0

@@ -53,6 +53,12 @@ class Table(Generic[Value]):
             self._database.executemany(f"INSERT OR REPLACE INTO {self._name} VALUES (?, ?, ?)", rows)
             self._unwritten = []
 
+    def delete_values_after(self, generation: int, key: Key) -> None:
+        self.flush_values()
+        self._database.execute(
+            f"DELETE FROM {self._name} WHERE generation = ? AND key > ?", (generation, key)
+        )
+
     def find_value(self, generation: int, key: Key) -> Value | None:
         items = self._select_items("=", generation, key, 1)
         return items[0][1] if items else None

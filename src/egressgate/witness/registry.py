@@ -15,11 +15,12 @@ from egressgate.ledger.roster import Enrolment
 from egressgate.ledger.unverified import parse_unverified_enrolment
 from egressgate.node.environment import Environment
 from egressgate.tlog.keys import SigningKey
-from egressgate.tlog.note import NoteSignature, cosign_text, parse_note
+from egressgate.tlog.note import NoteSignature, cosign_text
 from egressgate.tlog.witness_protocol import hash_origin
 from egressgate.transport.error_body import OverloadedError
 from egressgate.transport.timing import LONG_OUTAGE_FAILURE_COUNT, MIN_REPEAT_SECONDS, draw_backoff_seconds
 from egressgate.witness import rules
+from egressgate.witness.abandoned_rosters import is_replaced_by_quorum
 from egressgate.witness.config import WitnessConfig
 from egressgate.witness.peers import PeerClient
 from egressgate.witness.store import ChainRecord, LogRecord, WitnessStore
@@ -55,7 +56,7 @@ class LogRegistry:
             if isinstance(record, ChainRecord):
                 self._index_site(Site(verify_chain(record.roster_notes)))
             else:
-                self.records[record.origin] = record
+                self.records[record.origin] = replace(record, format=2)
 
     def get_record(self, origin: str) -> LogRecord:
         return self.records.get(origin) or LogRecord(origin=origin)
@@ -89,8 +90,17 @@ class LogRegistry:
             self._check_admission(parse_unverified_enrolment(roster_notes[0]))
         return verify_chain(roster_notes)
 
-    def add_chain(self, roster_notes: RosterNotes) -> RosterChain:
-        """Keep the longer of `roster_notes` and the site's stored chain, and return it."""
+    async def find_abandoned_chain(self, roster_notes: RosterNotes) -> RosterChain | None:
+        """Return the stored chain if it diverges from `roster_notes`, and a witness quorum holds those."""
+        chain = self.verify_admitted_chain(roster_notes)
+        if (site := self.sites.get(chain.enrolment.origin)) is None:
+            return None
+        own_chain, peer_urls = site.chain, self._config.peer_urls
+        is_replaced = await is_replaced_by_quorum(own_chain, chain, peer_urls, self._key, self._environment)
+        return own_chain if is_replaced else None
+
+    def add_chain(self, roster_notes: RosterNotes, abandoned_chain: RosterChain | None = None) -> RosterChain:
+        """Keep the longer of `roster_notes` and the site's stored chain, unless that is `abandoned_chain`."""
         chain = self.verify_admitted_chain(roster_notes)
         enrolment = chain.enrolment
         site = self.sites.get(enrolment.origin)
@@ -98,7 +108,7 @@ class LogRegistry:
             raise VerificationError("roster", f"an origin of site {enrolment.site} belongs to another site")
         if site is None:
             site = Site(chain)
-        elif site.chain.select_longer(chain).notes == site.chain.notes:
+        elif site.chain is not abandoned_chain and site.chain.select_longer(chain).notes == site.chain.notes:
             return site.chain
         site.chain = chain
         site.sequence_number = self.store.put_record(
@@ -203,16 +213,8 @@ class LogRegistry:
         notes = [note for reply in replies.values() for note in reply.checkpoints[:MAX_NOTES_PER_REPLY]]
         record = rules.merge_peer_notes(self.get_record(origin), notes, self.sites[origin].chain)
 
-        # 3. Adopt it if it is ahead. The witness never moves back, or to another tree of the same size.
-        if record.witnessed is not None:
-            note = parse_note(record.witnessed.encode())
-            witnessed = rules.read_checkpoint(origin, record.witnessed)
-            cosigned = rules.read_checkpoint(origin, record.cosigned)
-            if witnessed.size > cosigned.size:
-                note = note.add_signatures([self.create_cosignature(note.text)])
-                record = replace(record, cosigned=note.encode().decode())
-            elif witnessed.size == cosigned.size and witnessed != cosigned:
-                record = rules.record_conflict(record, note)
+        # 3. Adopt it. The witness never moves to a smaller tree.
+        record = rules.adopt_witnessed(record, self.create_cosignature)
         self.put_record(replace(record, marker_id=self.store.marker_id))
 
     def _get_shard_urls(self, origin: str) -> tuple[str, ...]:

@@ -1,10 +1,11 @@
 """What a witness cosigns, remembers and adopts. Pure: each function maps a `LogRecord` to its successor."""
 
 import contextlib
-from collections.abc import Collection, Iterable
+from collections.abc import Callable, Collection, Iterable
 
 from msgspec.structs import replace
 
+from egressgate.api.witness import CosignedTree
 from egressgate.errors import VerificationError
 from egressgate.ledger.chain import RosterChain
 from egressgate.ledger.roster import Roster
@@ -16,6 +17,7 @@ from egressgate.witness.store import Conflict, LogRecord
 
 # Counted separately for equal and unequal sizes, so that invalid proofs cannot displace a proven fork.
 MAX_CONFLICT_COUNT = 4
+MAX_EARLIER_TREE_COUNT = 32
 
 
 def read_checkpoint(origin: str, note: str | None) -> Checkpoint:
@@ -74,12 +76,58 @@ def record_conflict(record: LogRecord, note: Note) -> LogRecord:
     known = [
         read_checkpoint(record.origin, conflict.refused)
         for conflict in record.conflicts
-        if conflict.is_same_size == is_same_size
+        if conflict.is_same_size == is_same_size and not conflict.is_abandoned
     ]
     if checkpoint in known or len(known) >= MAX_CONFLICT_COUNT:
         return record
     conflict = Conflict(is_same_size, record.cosigned, note.encode().decode())
-    return replace(record, conflicts=(*record.conflicts, conflict))
+    abandoned = [each for each in record.conflicts if each.is_abandoned][:MAX_CONFLICT_COUNT]
+    unresolved = [each for each in record.conflicts if not each.is_abandoned]
+    return replace(record, conflicts=(*abandoned, *unresolved, conflict))
+
+
+def list_cosigned_trees(record: LogRecord) -> tuple[CosignedTree, ...]:
+    if record.cosigned is None:
+        return ()
+    return (
+        *record.earlier_trees,
+        CosignedTree.from_checkpoint(read_checkpoint(record.origin, record.cosigned)),
+    )
+
+
+def record_extension(record: LogRecord, note: Note) -> LogRecord:
+    """Remember the cosigned `note`, whose tree extends that of `record`."""
+    earlier_trees = list_cosigned_trees(record)[-MAX_EARLIER_TREE_COUNT:]
+    return replace(record, cosigned=note.encode().decode(), earlier_trees=earlier_trees)
+
+
+def has_known_quorum(record: LogRecord) -> bool:
+    """Return whether the cosigned checkpoint is known to have reached its witness quorum."""
+    cosigned, witnessed = record.cosigned, record.witnessed
+    return bool(cosigned and witnessed and witnessed.startswith(cosigned[: cosigned.index("\n\n") + 2]))
+
+
+def adopt_witnessed(record: LogRecord, create_cosignature: Callable[[bytes], NoteSignature]) -> LogRecord:
+    """Move to the witnessed checkpoint without a consistency proof, unless it is the smaller tree.
+
+    A tree that conflicts with it can get no quorum. A larger tree may extend it, and may still get one.
+    """
+    witnessed = read_checkpoint(record.origin, record.witnessed)
+    cosigned = read_checkpoint(record.origin, record.cosigned)
+    if record.witnessed is None or witnessed.size < cosigned.size or witnessed == cosigned:
+        return record
+    note = parse_note(record.witnessed.encode())
+    if witnessed.size == cosigned.size:
+        record = record_conflict(record, note)
+    return replace(
+        record,
+        cosigned=note.add_signatures([create_cosignature(note.text)]).encode().decode(),
+        earlier_trees=(),
+        conflicts=tuple(
+            replace(each, is_abandoned=True) if each.accepted == record.cosigned else each
+            for each in record.conflicts
+        ),
+    )
 
 
 def merge_peer_notes(record: LogRecord, peer_notes: Iterable[bytes], chain: RosterChain) -> LogRecord:

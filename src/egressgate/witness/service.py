@@ -89,7 +89,9 @@ class WitnessService:
         return {
             "witness_logs": sum(origin == site.chain.roster.origin for origin, site in logs.sites.items()),
             "witness_unverified_logs": len(logs.list_unverified_origins()),
-            "witness_conflicts": sum(len(record.conflicts) for record in logs.records.values()),
+            "witness_conflicts": sum(
+                not each.is_abandoned for record in logs.records.values() for each in record.conflicts
+            ),
             "witness_cosignatures_total": self._cosignature_count,
             "witness_syncs_total": logs.store.sync_count,
             "witness_damaged_records": logs.store.damaged_line_count,
@@ -115,8 +117,14 @@ class WitnessService:
                 _authorize_checkpoint(note, newest_chain, request.headers)
 
             # 3. It extends the cosigned tree (400, 409, 422). No await separates that check from the write.
-            record = rules.record_if_witnessed(self._logs.get_record(origin), note, newest_chain)
+            previous = self._logs.get_record(origin)
+            record = rules.record_if_witnessed(previous, note, newest_chain)
             record, response = self._extend_tree(record, submission, note, checkpoint, newest_chain)
+            if response.status != 200 and rules.has_known_quorum(previous):
+                record = replace(record, witnessed=previous.witnessed)  # It may be the evidence of a fork.
+            elif response.status == 422 and _is_witnessed(note, newest_chain):
+                # The cosigned tree may be on an abandoned branch.
+                record = rules.adopt_witnessed(record, self._logs.create_cosignature)
             self._logs.put_record(record)
 
             # 4. The reply is sent only once its tree is durable, whichever request wrote it.
@@ -166,7 +174,7 @@ class WitnessService:
         self._cosignature_count += 1
         if record.cosigned is None or checkpoint != cosigned:
             valid_note = rules.select_valid_signatures(note, chain, chain.roster.internal_keys)
-            record = replace(record, cosigned=valid_note.add_signatures([cosignature]).encode().decode())
+            record = rules.record_extension(record, valid_note.add_signatures([cosignature]))
         return record, Response(200, cosignature.encode(), _TEXT_HEADERS)
 
     async def _serve_monitoring(self, request: Request) -> Response:
@@ -185,7 +193,9 @@ class WitnessService:
 
     async def _add_roster(self, message: messages.AddRoster, request: Request) -> Empty:
         async def store_chain() -> None:
-            await self._logs.wait_until_durable(self._logs.add_chain(message.roster_notes).roster.origin)
+            abandoned_chain = await self._logs.find_abandoned_chain(message.roster_notes)
+            chain = self._logs.add_chain(message.roster_notes, abandoned_chain)
+            await self._logs.wait_until_durable(chain.roster.origin)
 
         origin = self._logs.verify_admitted_chain(message.roster_notes[:1]).enrolment.origin
         await self._share.run_in_turn((origin, "roster"), len(request.body), store_chain)
@@ -199,14 +209,21 @@ class WitnessService:
         if query.origin not in self._logs.sites:
             return messages.LogReport(roster_notes=(), checkpoint=None)
         chain = self._logs.sites[query.origin].chain
-        note = self._logs.get_record(query.origin).cosigned
+        record = self._logs.get_record(query.origin)
+        note = record.cosigned
         if note is not None and query.origin == chain.roster.origin:
             # The new timestamp lets an auditor prove that the log had not grown by this time. An ended
             # generation gets none, because the site's releases continue in its successor.
             held = parse_note(note.encode())
+            if record.witnessed is not None and rules.has_known_quorum(record):  # Then no report is stale.
+                held = parse_note(record.witnessed.encode()).add_signatures(held.signatures)
             note = held.add_signatures([self._logs.create_cosignature(held.text)]).encode().decode()
         await self._logs.wait_until_durable(query.origin)
-        return messages.LogReport(roster_notes=chain.notes, checkpoint=note.encode() if note else None)
+        return messages.LogReport(
+            roster_notes=chain.notes,
+            checkpoint=note.encode() if note else None,
+            trees=rules.list_cosigned_trees(record) if query.lists_trees else (),
+        )
 
     async def _read_known_checkpoints(
         self, query: messages.LogQuery, _request: Request
@@ -262,6 +279,15 @@ def _authorize_checkpoint(note: Note, chain: RosterChain, headers: Mapping[str, 
         chain.roster.verify_replica_signatures(note)
     except VerificationError as error:
         raise AuthorizationError(f"under roster epoch {chain.roster.epoch}: {error}") from error
+
+
+def _is_witnessed(note: Note, chain: RosterChain) -> bool:
+    """Only the newest roster counts, so that retired witnesses cannot move this one to another branch."""
+    try:
+        chain.roster.verify_checkpoint(note)
+    except VerificationError:
+        return False
+    return True
 
 
 def _is_extension(record: LogRecord, submission: AddCheckpoint, checkpoint: Checkpoint) -> bool:

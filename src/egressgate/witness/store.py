@@ -17,6 +17,7 @@ from typing import Literal
 
 import msgspec
 
+from egressgate.api.witness import CosignedTree
 from egressgate.errors import UnavailableError, UpgradeNeededError
 from egressgate.ledger.chain import RosterNotes
 from egressgate.node.environment import Environment
@@ -35,7 +36,7 @@ logger = logging.getLogger(__name__)
 
 
 class _JournalRecord(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True, tag_field="type"):
-    format: Literal[1] = 1
+    format: Literal[1, 2] = 1
     origin: str
 
 
@@ -45,7 +46,7 @@ class ChainRecord(_JournalRecord, frozen=True, kw_only=True, tag="chain"):
     roster_notes: RosterNotes
 
 
-class Conflict(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+class Conflict(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
     """Two signed checkpoints of one log that the witness could not reconcile.
 
     With equal sizes, the two notes prove a fork. Otherwise `refused` came with an invalid consistency proof,
@@ -55,13 +56,16 @@ class Conflict(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     is_same_size: bool
     accepted: str
     refused: str
+    is_abandoned: bool = False  # `accepted` had no known quorum, and a witnessed checkpoint has replaced it.
 
 
 class LogRecord(_JournalRecord, frozen=True, kw_only=True, tag="log"):
+    format: Literal[1, 2] = 2
     marker_id: str | None = None  # The marker under which the witness last caught up on this log.
     cosigned: str | None = None  # The note of the largest tree that this witness cosigned.
     witnessed: str | None = None  # The note of the largest tree known to have reached its witness quorum.
     conflicts: tuple[Conflict, ...] = ()
+    earlier_trees: tuple[CosignedTree, ...] = ()  # The last ones that `cosigned` extends, oldest first.
 
 
 Record = ChainRecord | LogRecord

@@ -1,4 +1,5 @@
 import asyncio
+import json
 
 import msgspec
 import pytest
@@ -189,14 +190,15 @@ def test_request_skips_a_peer_only_while_background_passes_find_it_silent() -> N
 
 
 @with_fleet
-async def test_quorum_for_another_tree_of_the_same_size_is_kept_as_a_conflict(
+async def test_quorum_for_another_tree_of_the_same_size_is_adopted_and_kept_as_a_conflict(
     fleet: Fleet, log: SubmittingLog
 ) -> None:
     await fleet.cosign_tree(log, [0], 0, 5)
-    await fleet.cosign_tree(SubmittingLog(branch=b"fork"), [1, 2, 3], 0, 5)
+    await fleet.cosign_tree(other_log := SubmittingLog(branch=b"fork"), [1, 2, 3], 0, 5)
     await fleet.restart_witness(0, fleet.disks[0].lose_power)
-    assert (await fleet.read_monitoring(0, log.origin)).body == log.sign_note(5, [0])
-    assert fleet.services[0].collect_metrics()["witness_conflicts"] == 1
+    assert (await fleet.read_monitoring(0, log.origin)).body.startswith(other_log.sign_note(5))
+    (conflict,) = json.loads((await fleet.read_monitoring(0, log.origin, "conflicts")).body)
+    assert (conflict["accepted"].encode(), conflict["is_abandoned"]) == (log.sign_note(5, [0]), True)
 
 
 def test_request_behind_many_catch_ups_is_told_when_its_log_will_be_ready(monkeypatch) -> None:

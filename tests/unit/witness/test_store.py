@@ -99,11 +99,24 @@ def test_torn_unacknowledged_write_is_dropped_and_later_writes_survive() -> None
 def test_record_of_a_newer_format_stops_the_start_and_is_kept() -> None:
     async def run_test() -> None:
         disk = MemoryDisk()
-        body = b'{"type":"log","format":2,"origin":"log-0"}'
+        body = b'{"type":"log","format":3,"origin":"log-0"}'
         line = b"%b %b\n" % (sha256(body).hexdigest().encode(), body)
         disk.open_file(STATE_FILE_NAME).append(line)
         with pytest.raises(UpgradeNeededError):
             await load_store(disk)
         assert disk.files[STATE_FILE_NAME].data == line
+
+    asyncio.run(run_test())
+
+
+@pytest.mark.parametrize(
+    ("fields", "expected_sizes"), [(b'"format":1', []), (b'"format":2,"earlier_trees":[[4,"AAEC"]]', [4])]
+)
+def test_log_record_of_each_format_is_loaded(fields: bytes, expected_sizes: list[int]) -> None:
+    async def run_test() -> None:
+        disk, body = MemoryDisk(), b'{"type":"log",%b,"origin":"log-0"}' % fields
+        disk.open_file(STATE_FILE_NAME).append(b"%b %b\n" % (sha256(body).hexdigest().encode(), body))
+        (record,) = await WitnessStore(build_environment(disk)).load_records()
+        assert [tree.size for tree in record.earlier_trees] == expected_sizes
 
     asyncio.run(run_test())

@@ -13,12 +13,14 @@ from msgspec.structs import replace
 from egressgate.audit.checks.tiles import TILE_SIZE, EntryStorage, TiledEntries, TileSource
 from egressgate.audit.findings import LogName
 from egressgate.errors import VerificationError
+from egressgate.ledger.abandoned_branches import find_fork_epoch, is_abandoned
 from egressgate.ledger.chain import RosterChain, TrustAnchor
 from egressgate.ledger.entries import PeriodEntry, ReleaseEntry
 from egressgate.ledger.log_state import Entry, Leaf, LogState
 from egressgate.ledger.period import Period
 from egressgate.ledger.site_ledger import SiteLedger
 from egressgate.tlog.checkpoint import Checkpoint
+from egressgate.tlog.keys import VerifierKey
 from egressgate.tlog.merkle import Frontier, compute_root
 from egressgate.tlog.note import parse_note, verify_signatures
 
@@ -97,6 +99,17 @@ class LogCopy(ABC, Generic[State]):
     def has_prefix(self, size: int, root: bytes) -> bool:
         return size <= self.size and self.compute_root(size) == root
 
+    def has_abandoned(self, witness_key: VerifierKey, chain: RosterChain, note: bytes | None) -> bool:
+        """Return whether `checkpoint` has abandoned what one witness holds beyond this copy."""
+        return is_abandoned(
+            self.state.chain,
+            parse_note(self.checkpoint),
+            lambda checkpoint: self.has_prefix(checkpoint.size, checkpoint.root),
+            witness_key,
+            chain,
+            parse_note(note) if note else None,
+        )
+
     def read_witness_time(self) -> int:
         """Return the latest time that a witness quorum had reached when it cosigned `checkpoint`."""
         roster = self.state.chain.roster
@@ -142,8 +155,14 @@ class LogHistory(Generic[Copy]):
         return log.has_prefix(checkpoint.size, checkpoint.root)
 
     def add_chain(self, chain: RosterChain) -> RosterChain:
-        """Check that `chain` is this log's and agrees with every chain seen. Return the longest."""
+        """Check that `chain` is this log's and agrees with the witnessed rosters. Return the longest.
+
+        It replaces any other rosters from which it diverges, because a restore can lose those.
+        """
         chain.verify_anchor(self.anchor)
+        if self.chain is not None and find_fork_epoch(self.chain.notes, chain.notes) is not None:
+            log = self.newest_copy
+            self.chain = log.state.chain.select_longer(chain) if log else chain
         self.chain = chain if self.chain is None else self.chain.select_longer(chain)
         return self.chain
 

@@ -15,7 +15,8 @@ from egressgate.audit.checks.fork_evidence import (
 from egressgate.audit.checks.log_copy import Copy, LogHistory, Position
 from egressgate.audit.store import AuditStore, RecordKind, StoreUnavailableError
 from egressgate.errors import UnavailableError, VerificationError
-from egressgate.ledger.chain import RosterNotes, verify_chain
+from egressgate.ledger.abandoned_branches import find_fork_epoch, has_quorum_cosignatures
+from egressgate.ledger.chain import RosterChain, RosterNotes, verify_chain
 from egressgate.ledger.log_state import Leaf
 from egressgate.tlog.checkpoint import Checkpoint
 from egressgate.tlog.keys import VerifierKey
@@ -84,8 +85,8 @@ class LogFollower(Generic[Copy]):
     def find_known_position(self) -> Position:
         """Return the largest position that any audit with this state directory has proven to exist.
 
-        A stored checkpoint is deleted once the copy covers it, refutes it or revokes its keys. A refuted one
-        becomes fork evidence.
+        A stored checkpoint is deleted once the copy covers it, abandons it or revokes its keys. A refuted one
+        becomes fork evidence if a quorum witnessed it.
         """
         known = self.history.position
         for generation, size, data in reversed(self._store.list_records(self._unread_kind)):
@@ -95,6 +96,9 @@ class LogFollower(Generic[Copy]):
                 verify_log_signatures(chain, unread.note)
             except (msgspec.DecodeError, VerificationError) as error:
                 raise self._store.create_corruption_error(error) from error
+            if self._is_abandoned(generation, chain, unread.note):
+                self._store.delete_record(self._unread_kind, generation, size)
+                continue
             self.history.add_chain(chain)
             try:
                 if (position := (generation, self.compare_checkpoint(generation, unread.note).size)) > known:
@@ -106,6 +110,15 @@ class LogFollower(Generic[Copy]):
                 pass  # The copy has revoked the keys that signed it.
             self._store.delete_record(self._unread_kind, generation, size)
         return known
+
+    def _is_abandoned(self, generation: int, chain: RosterChain, note_bytes: bytes) -> bool:
+        note, newest_log = parse_note(note_bytes), self.history.newest_copy
+        if newest_log is None or has_quorum_cosignatures(chain, note):
+            return False
+        if (log := self.history.copies.get(generation)) is None:
+            return find_fork_epoch(newest_log.state.roster_notes, chain.notes) is not None
+        keys = [key for key in chain.roster.list_witness_keys() if select_signatures(note.signatures, [key])]
+        return bool(keys) and all(log.has_abandoned(key, chain, note_bytes) for key in keys)
 
     async def follow_checkpoint(self, generation: int, note: bytes, read_page: PageReader) -> int:
         """Make the copy cover the checkpoint `note`, and return its size."""

@@ -7,13 +7,14 @@ from dataclasses import dataclass
 from typing import Any
 
 from egressgate.api.witness import ADD_CHECKPOINT_PATH, REPORT_LOG, LogQuery, LogReport
-from egressgate.audit.checks.fork_evidence import ForkError
-from egressgate.audit.checks.log_copy import LogCopy
+from egressgate.audit.checks.fork_evidence import ForkError, read_checkpoint, verify_log_signatures
+from egressgate.audit.checks.log_copy import LogCopy, LogHistory
 from egressgate.audit.findings import Assessment, Finding, View
 from egressgate.audit.sources.follower import LogFollower
 from egressgate.audit.sources.peers import Peers, record_failure
 from egressgate.audit.store import AuditStore
 from egressgate.errors import UnavailableError, UpgradeNeededError, VerificationError
+from egressgate.ledger.abandoned_branches import find_fork_epoch, intersects_every_quorum
 from egressgate.ledger.chain import RosterChain, verify_chain
 from egressgate.ledger.roster import Roster, Witness
 from egressgate.tlog.keys import VerifierKey, parse_verifier_key
@@ -45,6 +46,17 @@ class WitnessReports:
                 return size
         return 0
 
+    def merge_cosignatures(self, note_bytes: bytes) -> bytes:
+        """Add each witness's own cosignature of the same checkpoint, so that the note can show a quorum."""
+        note = parse_note(note_bytes)
+        for key, reply in zip(self.roster.list_witness_keys(), self.replies, strict=True):
+            if isinstance(reply, LogReport) and reply.checkpoint and reply.checkpoint.startswith(note.text):
+                with suppress(VerificationError):
+                    lines = select_signatures(parse_note(reply.checkpoint).signatures, [key])
+                    verify_signatures(Note(note.text, lines), [key])
+                    note = note.add_signatures(lines)
+        return note.encode()
+
     def find_largest_claim(self) -> int:
         return max((reply for reply in self.replies if isinstance(reply, int)), default=0)
 
@@ -68,14 +80,18 @@ async def read_witnesses(
 ) -> WitnessReports | None:
     """Ask the newest roster's witnesses that have no known report. Ask again if they know a newer roster."""
     history, reports = follower.history, None
-    # A chain is bounded, and each further iteration has a longer one.
-    while history.chain is not None and (reports is None or reports.roster != history.chain.roster):
-        roster = history.chain.roster
+    asked_rosters: list[Roster] = []
+    while history.chain is not None and (roster := history.chain.roster) not in asked_rosters:
+        asked_rosters.append(roster)
         log = history.copies.get(roster.generation)
         replies = await _fetch_reports(peers, roster, log, known_reports or {}, get_url, timeout_seconds)
         reports = WitnessReports(roster, replies)
-        for index, reply in enumerate(replies):
-            if isinstance(reply, LogReport) and reply.roster_notes:
+        stale_keys = _find_stale_keys(reports, history)
+        for index, (key, reply) in enumerate(zip(roster.list_witness_keys(), replies, strict=True)):
+            if isinstance(reply, LogReport) and key in stale_keys:
+                if log is not None and history.chain.notes == reply.roster_notes:  # From an earlier report.
+                    history.chain = log.state.chain
+            elif isinstance(reply, LogReport) and reply.roster_notes:
                 try:
                     chain = verify_chain(reply.roster_notes).verify_anchor(history.anchor)
                     if not _has_diverged(reply, history.chain):  # Its checkpoint may still prove a fork.
@@ -85,9 +101,29 @@ async def read_witnesses(
     return reports
 
 
+def _find_stale_keys(reports: WitnessReports, history: LogHistory[Any]) -> set[VerifierKey]:
+    """Return the keys of a minority of witnesses that holds a branch which the copy has abandoned."""
+    roster, log = reports.roster, history.newest_copy
+    differing_keys, stale_keys = set(), set()
+    if log is None or log.state.chain.roster.generation != roster.generation:
+        return set()
+    for key, reply in zip(roster.list_witness_keys(), reports.replies, strict=True):
+        if isinstance(reply, LogReport) and reply.roster_notes:
+            with suppress(VerificationError, UpgradeNeededError):  # The report is then invalid.
+                notes, note = reply.roster_notes, reply.checkpoint
+                is_prefix = not note or history.has_checkpoint(roster.generation, read_checkpoint(note))
+                if not is_prefix or notes != log.state.roster_notes[: len(notes)]:
+                    chain = verify_chain(notes).verify_anchor(history.anchor)
+                    if note:
+                        verify_log_signatures(chain, note)
+                    differing_keys.add(key)
+                    if log.has_abandoned(key, chain, note):
+                        stale_keys.add(key)
+    return set() if intersects_every_quorum(roster, differing_keys) else stale_keys
+
+
 def _has_diverged(report: LogReport, chain: RosterChain | None) -> bool:
-    notes = chain.notes if chain else ()
-    return any(own != other for own, other in zip(notes, report.roster_notes, strict=False))
+    return chain is not None and find_fork_epoch(chain.notes, report.roster_notes) is not None
 
 
 async def _resubmit_checkpoint(
@@ -164,14 +200,22 @@ def compare_witnesses(
     roster, log_name = reports.roster, follower.history.name
     sizes: dict[VerifierKey, int] = {}
     log, diverged_keys = follower.history.newest_copy, []
+    stale_keys = _find_stale_keys(reports, follower.history)
     for witness, reply in zip(roster.witnesses, reports.replies, strict=True):
         key = parse_verifier_key(witness.key)
         detail = reply if isinstance(reply, str) else "its checkpoint conflicts with the verified log"
-        if isinstance(reply, LogReport):
+        if isinstance(reply, LogReport) and key in stale_keys:
+            detail = "it holds entries that no quorum witnessed, and that the log has abandoned"
+            checkpoint = read_checkpoint(reply.checkpoint) if reply.checkpoint else None
+            if checkpoint is not None and follower.history.has_checkpoint(roster.generation, checkpoint):
+                sizes[key] = checkpoint.size
+        elif isinstance(reply, LogReport):
             with record_failure(assessment, key.name, store):
                 try:
                     if note := reply.checkpoint:
                         follower.add_cosignature(roster.generation, note, key)
+                        if read_checkpoint(note).size > follower.history.get_size(roster.generation):
+                            note = reports.merge_cosignatures(note)
                     sizes[key] = follower.compare_checkpoint(roster.generation, note).size if note else 0
                 except ForkError:
                     raise

@@ -1,0 +1,78 @@
+"""Only what a quorum witnessed is history. A log and its auditors judge a witness's report by these rules.
+
+A checkpoint can reach a minority of the witnesses before a restore loses its entries. If a quorum then
+cosigns another checkpoint, that minority holds an abandoned branch.
+"""
+
+import itertools
+from collections.abc import Callable, Collection
+
+from egressgate.errors import VerificationError
+from egressgate.ledger.chain import RosterChain, RosterNotes
+from egressgate.ledger.roster import Roster, TreeHead
+from egressgate.tlog.checkpoint import Checkpoint, parse_checkpoint
+from egressgate.tlog.keys import VerifierKey
+from egressgate.tlog.note import Note, verify_signatures
+
+
+def find_fork_epoch(notes: RosterNotes, other_notes: RosterNotes) -> int | None:
+    """Return the first epoch at which two chains have different rosters."""
+    pairs = enumerate(zip(notes, other_notes, strict=False))
+    return next((epoch for epoch, (note, other_note) in pairs if note != other_note), None)
+
+
+def map_final_heads(chain: RosterChain) -> dict[int, TreeHead]:
+    """Return the checkpoint at which the owner ended each generation that has a successor."""
+    return {
+        previous.generation: roster.last_witnessed
+        for previous, roster in itertools.pairwise(chain.rosters)
+        if roster.generation > previous.generation and roster.last_witnessed is not None
+    }
+
+
+def has_quorum_cosignatures(chain: RosterChain, note: Note) -> bool:
+    """Return whether the witness quorum of any roster of `chain` cosigned `note`."""
+    try:
+        keys = verify_signatures(
+            note, list({key for each in chain.rosters for key in each.list_witness_keys()})
+        )
+    except VerificationError:  # A faulty witness has added an invalid line.
+        return False
+    return any(roster.has_witness_quorum(keys) for roster in chain.rosters)
+
+
+def intersects_every_quorum(roster: Roster, witness_keys: Collection[VerifierKey | None]) -> bool:
+    """Return whether no quorum can form without one of `witness_keys`. Their reports are never stale."""
+    return not roster.has_witness_quorum(
+        [key for key in roster.list_witness_keys() if key not in witness_keys]
+    )
+
+
+def is_abandoned(
+    witnessed_chain: RosterChain,
+    witnessed_note: Note,
+    is_prefix: Callable[[Checkpoint], bool],
+    witness_key: VerifierKey,
+    reported_chain: RosterChain,
+    reported_note: Note | None,
+) -> bool:
+    """Return whether whatever one witness reports beyond the log's `witnessed_note` is no part of history.
+
+    The caller has verified the log's signatures on both notes, which are of one generation.
+    """
+    has_replaced_roster = find_fork_epoch(witnessed_chain.notes, reported_chain.notes) is not None
+    # 1. It holds only rosters whose entries it never cosigned. A successor's entries have another origin.
+    if reported_note is None or is_prefix(checkpoint := parse_checkpoint(reported_note.text)):
+        return has_replaced_roster or reported_chain.roster.generation <= witnessed_chain.roster.generation
+    # 2. A checkpoint with a quorum is history, whoever shows it.
+    if has_quorum_cosignatures(witnessed_chain, reported_note):
+        return False
+    # 3. The witnessed log has other entries at the same indexes.
+    if has_replaced_roster or checkpoint.size <= parse_checkpoint(witnessed_note.text).size:
+        return True
+    # 4. Its tree is larger, and the other witnesses cosigned the smaller one later.
+    timestamps = witnessed_chain.roster.read_cosignatures(witnessed_note)
+    replica_keys = {key for roster in reported_chain.rosters for key in roster.list_replica_keys()}
+    reported_seconds = max(verify_signatures(reported_note, list(replica_keys)).values())
+    witnessed_seconds = witnessed_chain.roster.find_reached_time(timestamps)
+    return witness_key not in timestamps and reported_seconds < witnessed_seconds

@@ -1,0 +1,78 @@
+"""What an audit concludes from a branch that only some witnesses have cosigned."""
+
+import asyncio
+
+import pytest
+
+from tests.support.audit_site import TIMEOUT_SECONDS, WITNESS_URLS, FakeSite, LogView, list_checks
+from tests.support.site_log import derive_key
+
+
+def append_auditor_key(site: FakeSite, name: str) -> None:
+    keys = site.log.ledger.chain.roster.auditor_keys
+    site.log.append_roster(auditor_keys=(*keys, derive_key(name).verifier.encode()))
+
+
+def build_branch_views(site: FakeSite, tail: str) -> list[LogView]:
+    """Return, by witness, an extension of the log of `site` with only that witness's cosignature."""
+    branch = FakeSite(site.config.state_directory.parent).run_nights(2)
+    if tail == "roster":
+        append_auditor_key(branch, "abandoned")
+    else:
+        branch.log.append_night()
+    view, names = LogView.capture(branch.log), {key.verifier.name for key in branch.log.witness_keys}
+    views = []
+    for key in branch.log.witness_keys:
+        other_prefixes = tuple(f"\N{EM DASH} {name} " for name in names - {key.verifier.name})
+        lines = view.checkpoint.decode().splitlines(keepends=True)
+        note = "".join(line for line in lines if not line.startswith(other_prefixes))
+        views.append(LogView(view.leaves, note.encode(), view.roster_notes))
+    return views
+
+
+def witness_other_branch(site: FakeSite, entries: str) -> None:
+    site.log.time_seconds += 60
+    site.log.witness_keys = site.log.witness_keys[:3]
+    if entries == "releases":
+        site.run_nights()
+        return
+    append_auditor_key(site, "witnessed")
+    if entries == "roster-and-handover":
+        site.log.append_handover()
+    site.publish_checkpoint()
+
+
+@pytest.mark.parametrize("entries", ["releases", "roster", "roster-and-handover"])
+@pytest.mark.parametrize("tail", ["releases", "roster"])
+def test_branch_of_one_witness_is_no_fork_once_a_quorum_has_abandoned_it(
+    site: FakeSite, tail: str, entries: str
+) -> None:
+    site.witnesses[3] = stale_view = build_branch_views(site, tail)[3]
+    with site.open_auditor() as auditor:
+
+        async def audit_twice() -> None:
+            assert (await auditor.run_audit(TIMEOUT_SECONDS)).verdict == "incomplete"
+            witness_other_branch(site, entries)
+            site.witnesses[3] = stale_view
+            report = await auditor.run_audit(TIMEOUT_SECONDS)
+            assert report.verdict == "proven", [*report.violations, *report.warnings]
+
+        asyncio.run(audit_twice())
+    report = site.run_audit()
+    assert report.verdict == "proven" and "witness-report" in list_checks(report.warnings)
+    site.stopped_urls = {WITNESS_URLS[0]}
+    assert site.run_audit().verdict == "incomplete"
+
+
+def test_branch_of_two_witnesses_is_a_fork(site: FakeSite) -> None:
+    views = build_branch_views(site, "releases")
+    witness_other_branch(site, "releases")
+    site.witnesses[2:] = views[2:]
+    assert list_checks(site.run_audit().violations) == ["fork"]
+
+
+def test_quorum_that_an_earlier_audit_saw_in_separate_reports_proves_a_fork(site: FakeSite) -> None:
+    site.witnesses[1:] = build_branch_views(site, "releases")[1:]
+    assert site.run_audit().verdict == "incomplete"
+    witness_other_branch(site, "releases")
+    assert list_checks(site.run_audit().violations) == ["fork"]

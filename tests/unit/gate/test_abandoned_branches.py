@@ -1,0 +1,151 @@
+"""A branch that no witness quorum cosigned, held by one witness or by a backup of the gate."""
+
+import asyncio
+from pathlib import Path
+
+import pytest
+from msgspec.structs import replace
+
+from egressgate.api.witness import ADD_ROSTER, AddRoster
+from egressgate.errors import VerificationError
+from egressgate.ledger.commands import SetBudget
+from egressgate.ledger.roster import Replica
+from egressgate.owner.recovery import build_next_roster
+from egressgate.owner.session import LogSession
+from egressgate.tlog.keys import KeyType
+from egressgate.transport.interfaces import PeerIdentity
+from egressgate.transport.rpc import call_endpoint
+from egressgate.witness.registry import LogRegistry
+from tests.support.site_log import derive_key
+from tests.unit.gate.site import SimulatedSite, list_statuses, simulate_site
+from tests.unit.gate.test_mirror_check import get_halt_reason, take_backups
+from tests.unit.gate.test_owner_recovery import (
+    change_roster,
+    kill_hosts,
+    open_session,
+    restore_hosts,
+    simulate_owner,
+    start_hosts,
+)
+
+
+@pytest.fixture(autouse=True)
+def configure_witness_peers(monkeypatch: pytest.MonkeyPatch) -> None:
+    initialize_registry = LogRegistry.__init__
+
+    def initialize_with_peers(registry: LogRegistry, config, *arguments) -> None:
+        names = (config.name[:-1] + str(index) for index in range(4))
+        peer_urls = tuple(f"https://{name}.example" for name in names if name != config.name)
+        initialize_registry(registry, replace(config, peer_urls=peer_urls), *arguments)
+
+    monkeypatch.setattr(LogRegistry, "__init__", initialize_with_peers)
+
+
+async def rotate_auditor_key(site: SimulatedSite, session: LogSession, name: str) -> None:
+    await change_roster(site, session, auditor_keys=(derive_key(name).verifier.encode(),))
+
+
+async def commit_unwitnessed_tail(site: SimulatedSite, session: LogSession, tail: str) -> None:
+    """The caller has stopped a witness quorum."""
+    if tail == "releases":
+        assert list_statuses(await site.release_window(5)) == ["pending"] * 2
+        return
+    changes: dict[str, object] = {"auditor_keys": (derive_key("abandoned").verifier.encode(),)}
+    if tail == "replica-keys":
+        site.retired_keys = [derive_key(f"abandoned-{index}", KeyType.COSIGNATURE) for index in range(3)]
+        changes = {"replicas": tuple(Replica(key.verifier.encode()) for key in site.retired_keys)}
+    with pytest.raises(TimeoutError):
+        await asyncio.wait_for(change_roster(site, session, **changes), 10)
+
+
+async def abandon_tail_at_one_witness(site: SimulatedSite, session: LogSession, tail: str) -> None:
+    """Only `site.witnesses[3]`, which is down afterwards, has cosigned the tail that the gate has lost."""
+    backups = take_backups(site.gates)
+    kill_hosts(site.witnesses[:3])
+    await commit_unwitnessed_tail(site, session, tail)
+    assert get_witness_size(site, 3) > site.get_mirror_size()
+    kill_hosts(site.witnesses[3:])
+    restore_hosts(site.gates, backups)
+    start_hosts(site.witnesses[:3])
+    await asyncio.sleep(10)
+
+
+def get_witness_size(site: SimulatedSite, index: int) -> int:
+    record = site.witnesses[index].program._logs.get_record(site.keys.ledger.chain.enrolment.origin)
+    return int(record.cosigned.splitlines()[1])
+
+
+async def restart_gates(site: SimulatedSite) -> None:
+    kill_hosts(site.gates)
+    start_hosts(site.gates)
+    await asyncio.sleep(10)
+
+
+@pytest.mark.parametrize("tail", ["releases", "auditor-key", "replica-keys"])
+def test_returning_witness_halts_nothing_and_rejoins_the_quorum(tmp_path: Path, tail: str) -> None:
+    async def run_scenario(site: SimulatedSite) -> None:
+        await abandon_tail_at_one_witness(site, session := open_session(site, tmp_path), tail)
+        await rotate_auditor_key(site, session, "first")
+        assert list_statuses(await site.release_window(3)) == ["delivered"] * 2
+        start_hosts(site.witnesses[3:])
+        await restart_gates(site)
+        assert list_statuses(await site.release_window(2)) == ["delivered"] * 2
+        await asyncio.sleep(10)
+        kill_hosts(site.witnesses[:1])
+        await rotate_auditor_key(site, session, "second")
+        assert list_statuses(await site.release_window(1)) == ["delivered"] * 2
+        assert site.witnesses[3].program.collect_metrics()["witness_conflicts"] == 0
+
+    simulate_site()(run_scenario)()
+
+
+@simulate_owner
+async def test_longer_report_is_stale_after_a_later_checkpoint_of_a_smaller_tree(site, session) -> None:
+    await abandon_tail_at_one_witness(site, session, "releases")
+    await site.submit_action(SetBudget(epsilon="7", delta="1e-6"))
+    start_hosts(site.witnesses[3:])
+    await restart_gates(site)
+    assert get_halt_reason(site) is None
+    assert (get_witness_size(site, 0), get_witness_size(site, 3)) == (5, 6)  # It never moves back.
+    assert list_statuses(await site.release_window(2)) == ["delivered"] * 2
+    kill_hosts(site.witnesses[:1])
+    assert list_statuses(await site.release_window(1)) == ["delivered"] * 2
+
+
+@simulate_owner
+async def test_abandoned_roster_that_nothing_replaces_halts_no_later_leader(site, session) -> None:
+    await abandon_tail_at_one_witness(site, session, "auditor-key")
+    assert list_statuses(await site.release_window(3)) == ["delivered"] * 2
+    start_hosts(site.witnesses[3:])
+    for age_days in (2, 1):
+        await restart_gates(site)
+        assert list_statuses(await site.release_window(age_days)) == ["delivered"] * 2
+
+
+@simulate_owner
+async def test_longer_report_halts_the_gate_until_a_later_checkpoint_exists(site, session) -> None:
+    await abandon_tail_at_one_witness(site, session, "releases")
+    start_hosts(site.witnesses[3:])
+    await restart_gates(site)
+    assert "a checkpoint of size 6" in str(get_halt_reason(site))
+
+
+@simulate_owner
+async def test_witness_keeps_a_roster_that_no_quorum_of_its_peers_has_replaced(site, session) -> None:
+    chain, http = (
+        session.archive.read_chain(),
+        site.world.create_client("any", PeerIdentity("owner", "owner")),
+    )
+
+    async def add_roster(witness_index: int, key_name: str) -> None:
+        roster = build_next_roster(chain, auditor_keys=(derive_key(key_name).verifier.encode(),))
+        message = AddRoster(roster_notes=(*chain.notes, roster.sign_note(site.keys.owner_key)))
+        await call_endpoint(http, site.witnesses[witness_index].url, ADD_ROSTER, message, 30)
+
+    kill_hosts(site.gates)
+    for witness_index, key_name in ((0, "second"), (1, "second"), (3, "first")):
+        await add_roster(witness_index, key_name)
+    with pytest.raises(VerificationError, match="roster-fork"):
+        await add_roster(3, "second")
+    await add_roster(2, "second")
+    await add_roster(3, "second")
