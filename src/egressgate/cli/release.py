@@ -182,6 +182,8 @@ def _format_row_counts(diagnostics: Diagnostics) -> str:
     )
     if diagnostics.unregistered_unit_row_count:
         counts += f" For an unregistered unit: {diagnostics.unregistered_unit_row_count:,}."
+    if diagnostics.duplicate_row_count:
+        counts += f" As duplicates: {diagnostics.duplicate_row_count:,}."
     return "\n".join([counts, *(f"Ignored: {escape_text(path)}" for path in diagnostics.ignored_files)])
 
 

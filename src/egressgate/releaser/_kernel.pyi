@@ -19,6 +19,19 @@ def build_hash_set(hashes: bytes, /) -> bytes:
 def mark_absent_rows(hash_set: bytes, hashes: bytes, statuses: bytes, absent_status: int, /) -> bytes:
     """Return `statuses`, with `absent_status` for each used row whose hash is not in `hash_set`."""
 
+def hash_rows(
+    salt: bytes,
+    row_ids: Rows,
+    batch: tuple[Rows, bytes, bytes, tuple[Labels, ...], tuple[tuple[Rows, ...], ...]],
+    label_column_count: int,
+    max_lengths: tuple[int, ...],
+    /,
+) -> tuple[bytes, int]:
+    """Return each row's RowKeys of row_keys.h, and the number of rows with a usable unit and no row ID.
+
+    `batch` has the arguments of `Kernel.add_batch`. A cell longer than its column's maximum is unusable.
+    """
+
 def is_plain_json(value: object, /) -> bool:
     """Return true only if `value` holds nothing but exact dict, list, tuple, str, int, float, bool and None.
 
@@ -48,6 +61,7 @@ def read_units(
     has_typed_nulls: bool,
     fold_table: bytes,
     normalize_text: Callable[[str], str],
+    unit_type: int = 0,
     /,
 ) -> tuple[tuple[bytes, bytes] | None, bytes, bytes, bytes, tuple[int, ...], int]:
     """Apply unit_text.h to each label. A key is the spelling if `is_exact`, and otherwise is normalized.
@@ -100,6 +114,28 @@ def split_json_lines(
 
     `find_column` is called for each distinct key that is not one of `quoted_names`.
     """
+
+class DuplicateFilter:
+    """Finds repeated rows, in passes over the same rows in the same order. Calls must not overlap."""
+
+    def __new__(cls, memory_limit_bytes: int, /) -> DuplicateFilter: ...
+    def mark_duplicates(self, row_keys: bytes, statuses: bytes, duplicate_status: int, /) -> bytes:
+        """Return `statuses`, with `duplicate_status` for each used row that is known to repeat another."""
+
+    def finish_pass(self) -> None:
+        """Free the keys. The next call of `mark_duplicates` starts at the first row again."""
+
+    def get_size_bytes(self) -> int:
+        """Return the size of the keys that this pass holds."""
+
+    def has_deferred_keys(self) -> bool:
+        """Return whether this pass has left keys to a later one, and so may miss repeated rows."""
+
+    def is_complete(self) -> bool:
+        """Return whether the finished passes have found every repeated row."""
+
+    def get_counts(self) -> tuple[int, int]:
+        """Once complete, return the numbers of repeated rows, and of distinct rows beyond one for each ID."""
 
 class Kernel:
     """The sums of a partition of the units. Methods release the GIL; calls on one kernel must not overlap."""

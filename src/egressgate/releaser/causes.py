@@ -31,10 +31,23 @@ class Cause(Enum):
         "a unit is a floating-point number that may have lost digits; save units as text or integers, "
         'or set unit_matching to "exact" in releaser.toml if they are exact decimals with a fraction of zeros'
     )
+    VARYING_TEXT_UNIT = (
+        "a unit has no single text, such as a duration, a geometry, a VARIANT, an inexact float32, or 7,000 "
+        "between semicolons; save units as text or integers, or for 7,000 set decimal_mark in releaser.toml"
+    )
+    WRONG_TYPE_UNIT = "a unit does not parse as the unit_type of releaser.toml"
+    UNMATCHED_UNIT = "a unit does not match the unit_pattern of releaser.toml"
     MIXED_FORMAT_UNIT = (
-        "exporters write different texts for the type of a unit column, so its units may count again in the "
-        "day's text files; save units as text or integers, save the whole day as Parquet or Arrow, or for "
-        "decimal units set decimal_mark in releaser.toml"
+        "exporters write different texts for a nested unit, so it may count again in the day's text files; "
+        "save units as text or integers, or save the whole day as Parquet or Arrow"
+    )
+    MISSING_ROW_ID = (
+        "a row has a null or unusable value in the row_id_column, so its repetitions cannot be recognized; "
+        "give each row an integer or a text as its ID"
+    )
+    CONFLICTING_ROW_ID = (
+        "rows of one unit share a value of the row_id_column but differ in a column that the plan reads, so "
+        "each would count; remove the outdated rows, or set row_id_column to a column that identifies a row"
     )
     NESTED_UNIT = (
         "the only row of a file has several values as its unit, so it may be a whole table; write one JSON "

@@ -13,6 +13,7 @@ from egressgate.releaser.options import (
     FieldQuoting,
     ReadOptions,
     UnitMatching,
+    UnitType,
 )
 from egressgate.releaser.sources.locations import Location, has_url_component
 from egressgate.transport.config import Config, parse_address
@@ -50,6 +51,9 @@ class ScheduleConfig(Config, frozen=True, kw_only=True):
 
 
 class ReleaserConfig(SiteClientConfig, frozen=True, kw_only=True):
+    row_id_column: str | None = None
+    unit_type: UnitType = "string"
+    unit_pattern: str | None = None
     unit_matching: UnitMatching | None = None
     field_quoting: FieldQuoting | None = None
     decimal_mark: DecimalMark | None = None
@@ -64,6 +68,9 @@ class ReleaserConfig(SiteClientConfig, frozen=True, kw_only=True):
 
     def get_read_options(self) -> ReadOptions:
         return ReadOptions(
+            row_id_column=self.row_id_column,
+            unit_type=self.unit_type,
+            unit_pattern=self.unit_pattern,
             unit_matching=self.unit_matching,
             field_quoting=self.field_quoting,
             decimal_mark=self.decimal_mark,

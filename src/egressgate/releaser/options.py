@@ -7,6 +7,7 @@ from typing import Literal, get_args
 from egressgate.errors import InputError
 
 UnitMatching = Literal["exact", "normalized"]
+UnitType = Literal["string", "integer", "uuid"]  # In the order of native/unit_text.h.
 FieldQuoting = Literal["rfc4180", "backslash", "escaped", "none"]
 DecimalMark = Literal[".", ","]
 
@@ -19,10 +20,15 @@ class ReadOptions:
 
     Without `unit_matching`, unit labels such as C-17 and c-17, or 1.1 and 1.10, are ambiguous.
     `field_quoting` and `decimal_mark` are the dialect of delimited files. With `unit_register`, a table that
-    lists the site's units, the rows of any other unit are skipped.
+    lists the site's units, the rows of any other unit are skipped. So is a row whose unit does not parse as
+    `unit_type`, or does not wholly match the RE2 `unit_pattern`.
+    With `row_id_column`, a repeated row counts once.
     """
 
     is_unattended: bool = False
+    row_id_column: str | None = None
+    unit_type: UnitType = "string"
+    unit_pattern: str | None = None
     unit_matching: UnitMatching | None = None
     field_quoting: FieldQuoting | None = None
     decimal_mark: DecimalMark | None = None
@@ -30,6 +36,16 @@ class ReadOptions:
     memory_limit_mib: int = DEFAULT_MEMORY_LIMIT_MIB
 
     def __post_init__(self) -> None:
+        if self.row_id_column is not None and not (
+            isinstance(self.row_id_column, str) and self.row_id_column.strip()
+        ):
+            raise InputError(f"row_id_column must be the name of a column, not {self.row_id_column!r}")
+        if self.unit_type not in get_args(UnitType):
+            raise InputError(f'unit_type must be "string", "integer" or "uuid", not {self.unit_type!r}')
+        if self.unit_pattern is not None:
+            from egressgate.releaser.sums.unit_pattern import check_unit_pattern  # It imports pyarrow.
+
+            check_unit_pattern(self.unit_pattern)
         if self.unit_matching not in (None, *get_args(UnitMatching)):
             raise InputError(f'unit_matching must be "exact" or "normalized", not {self.unit_matching!r}')
         if self.field_quoting not in (None, *get_args(FieldQuoting)):

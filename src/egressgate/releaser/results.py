@@ -42,6 +42,7 @@ class Diagnostics(msgspec.Struct, frozen=True):
     causes: dict[str, int] = {}
     ignored_files: list[str] = []  # Markers, checksums, and further links to a file that was read.
     unregistered_unit_row_count: int = 0
+    duplicate_row_count: int = 0  # Repetitions under `row_id_column`, which `row_count` includes.
 
     def list_warnings(self) -> list[str]:
         """Describe each cause and query whose input looks wrong. No text holds a count or a cell."""

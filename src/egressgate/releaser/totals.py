@@ -4,12 +4,9 @@ import asyncio
 import threading
 import zlib
 from collections import Counter
-from collections.abc import Iterable, Iterator
+from collections.abc import Generator, Iterable, Iterator
 from contextlib import closing
-from functools import cache, partial
 from itertools import count
-
-import pyarrow as pa
 
 from egressgate.privacy.plan import Plan, encode_plan
 from egressgate.releaser.causes import Anomaly, Cause, CauseCounter
@@ -20,8 +17,9 @@ from egressgate.releaser.options import (
     FieldQuoting,
     ReadOptions,
     UnitMatching,
+    UnitType,
 )
-from egressgate.releaser.readers.segments import has_semicolon_file, list_segments, read_segments
+from egressgate.releaser.readers.segments import list_segments, read_segments
 from egressgate.releaser.results import Diagnostics, QueryDiagnostics, RowStatus, Totals
 from egressgate.releaser.sources.checksums import verify_checksums
 from egressgate.releaser.sources.concurrency import check_cancellation
@@ -33,12 +31,12 @@ from egressgate.releaser.sources.files import (
     convert_file_errors,
     find_outcome_files,
 )
-from egressgate.releaser.sums.accumulator import Accumulator
 from egressgate.releaser.sums.batches import EncodedBatch
 from egressgate.releaser.sums.layout import Layout, compile_layout
+from egressgate.releaser.sums.passes import Sums, sum_rows
 from egressgate.releaser.sums.register import UNREGISTERED_STATUS, load_register
 from egressgate.releaser.sums.resources import choose_thread_count, divide_memory, estimate_overhead
-from egressgate.releaser.sums.units import skip_varying_units
+from egressgate.releaser.sums.units import find_mixed_format_units
 
 
 def compute_totals(
@@ -47,6 +45,9 @@ def compute_totals(
     query_names: Iterable[str] = (),
     thread_count: int | None = None,
     *,
+    row_id_column: str | None = None,
+    unit_type: UnitType = "string",
+    unit_pattern: str | None = None,
     unit_matching: UnitMatching | None = None,
     field_quoting: FieldQuoting | None = None,
     decimal_mark: DecimalMark | None = None,
@@ -61,6 +62,9 @@ def compute_totals(
     """
     options = ReadOptions(
         is_unattended=is_unattended,
+        row_id_column=row_id_column,
+        unit_type=unit_type,
+        unit_pattern=unit_pattern,
         unit_matching=unit_matching,
         field_quoting=field_quoting,
         decimal_mark=decimal_mark,
@@ -118,52 +122,43 @@ def compute_file_totals(
     )
     budget = divide_memory(options.memory_limit_mib, thread_count, overhead_bytes, is_prefetching)
 
-    text_formats = {file.format for file in files} & {"csv", "jsonl"}
-    has_semicolons = cache(partial(has_semicolon_file, files, layout))
-
-    def skip_unusable_units(batch: EncodedBatch) -> EncodedBatch:
-        if text_formats:
-            units, anomalies = skip_varying_units(
-                batch.units, batch.unit_type, text_formats, has_semicolons, layout
-            )
-            batch = batch._replace(units=units, anomalies=batch.anomalies + anomalies)
+    def skip_unregistered_units(batch: EncodedBatch) -> EncodedBatch:
         return register.skip_other_units(batch) if register else batch
 
     def read_unit_hashes(file: OutcomeFile, limit: int) -> set[int]:
         hashes: set[int] = set()
         with closing(read_segments(list_segments([file], layout), 1, budget)) as batches:
             for batch, _ in batches:
-                hashes.update(skip_unusable_units(batch).units.list_key_hashes())
+                hashes.update(skip_unregistered_units(batch).units.list_key_hashes())
                 if len(hashes) >= limit:
                     break
         return hashes
 
-    # Batches arrive in file order, so each unit's rows are added in the same order in every run.
-    counts = _RowCounts()
-    with closing(Accumulator(layout, max(1, thread_count), budget.sums_bytes)) as accumulator:
-        for pass_index in count():
-            with closing(read_segments(segments, thread_count, budget)) as batches:
-                for read_batch, sources in batches:
-                    check_cancellation(cancellation)
-                    batch, path = skip_unusable_units(read_batch), sources[0][0].path
-                    if pass_index == 0:
-                        causes.add_anomalies(batch.anomalies, path)
-                        counts.add_batch(batch, sources)
-                    accumulator.add_batch(batch)
-            if not accumulator.finish_pass():
-                break
-            pa.default_memory_pool().release_unused()  # The next pass has new threads, with new buffers.
-    results = accumulator.get_results()
+    def read_batches() -> Generator[EncodedBatch, None, None]:
+        """Batches arrive in file order, so each unit's rows are added in the same order in every run."""
+        is_first_pass = next(pass_indexes) == 0
+        with closing(read_segments(segments, thread_count, budget)) as batches:
+            for read_batch, sources in batches:
+                check_cancellation(cancellation)
+                batch = skip_unregistered_units(read_batch)
+                if is_first_pass:
+                    anomalies = find_mixed_format_units(batch.units, batch.unit_column_type, formats, layout)
+                    causes.add_anomalies(batch.anomalies + anomalies, sources[0][0].path)
+                    counts.add_batch(batch, sources)
+                yield batch
+
+    counts, pass_indexes, formats = _RowCounts(), count(), {file.format for file in files}
+    sums = sum_rows(read_batches, layout, max(1, thread_count), budget.sums_bytes)
     with convert_file_errors("cannot compare the outcome files"):
         column_names = compile_layout(encoded_plan, frozenset(), options).column_names
         causes.add_anomalies(
             find_equal_files(counts.by_file, counts.boundary_unit_hashes, read_unit_hashes, column_names)
         )
         check_reordered_files(counts.by_file, counts.unit_checksums, read_unit_hashes, column_names)
-    query_diagnostics = {query.name: results[query.name][1] for query in layout.queries}
-    causes.add_anomalies(_list_table_anomalies(layout, accumulator.ambiguous_unit_count, query_diagnostics))
+    query_diagnostics = {query.name: sums.results[query.name][1] for query in layout.queries}
+    causes.add_anomalies(_list_table_anomalies(layout, sums, query_diagnostics))
     return Totals(
-        payloads={query.name: results[query.name][0] for query in layout.queries},
+        payloads={query.name: sums.results[query.name][0] for query in layout.queries},
         diagnostics=Diagnostics(
             len(files),
             counts.by_file.total(),
@@ -172,6 +167,7 @@ def compute_file_totals(
             causes.get_counts(),
             files.ignored_paths,
             counts.unregistered_unit_count,
+            sums.duplicate_row_count,
         ),
     )
 
@@ -204,11 +200,15 @@ class _RowCounts:
 
 
 def _list_table_anomalies(
-    layout: Layout, ambiguous_unit_count: int, query_diagnostics: dict[str, QueryDiagnostics]
+    layout: Layout, sums: Sums, query_diagnostics: dict[str, QueryDiagnostics]
 ) -> Iterator[Anomaly]:
     """Yield the causes that only the whole table shows."""
-    if ambiguous_unit_count:
-        yield Anomaly(Cause.AMBIGUOUS_UNIT, f"column {layout.unit_column!r}", ambiguous_unit_count)
+    if sums.ambiguous_unit_count:
+        yield Anomaly(Cause.AMBIGUOUS_UNIT, f"column {layout.unit_column!r}", sums.ambiguous_unit_count)
+    if sums.conflicting_row_count:
+        yield Anomaly(
+            Cause.CONFLICTING_ROW_ID, f"column {layout.row_id_column!r}", sums.conflicting_row_count
+        )
     for query in layout.queries:
         diagnostics = query_diagnostics[query.name]
         if diagnostics.used_row_count == 0 and "not_a_number" in diagnostics.skipped_rows:

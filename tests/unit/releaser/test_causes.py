@@ -38,6 +38,8 @@ def build_jsonl(rows: str) -> bytes:
 CASES = [
     (Cause.AMBIGUOUS_UNIT, "csv", build_csv(f"{SECRET},4,\n{SECRET.lower()},8,\n{SECRET},16,"), 3),
     (Cause.NULL_MARKER_UNIT, "csv", build_csv("\\N,4,\nNA,8,\n NULL,16,"), 3),
+    (Cause.NULL_MARKER_UNIT, "csv", build_csv('\\\\N,4,\n"c",\\\\N,'), 3),  # As Snowflake writes it.
+    (Cause.VARYING_TEXT_UNIT, "csv", b"unit;x\na;3\n7,000;4\n", 3),
     (Cause.ROUNDED_UNIT, "csv", build_csv("1.23457E+11,4,\n1.2345678901234568e+17,8,"), 3),
     (Cause.ROUNDED_UNIT, "jsonl", build_jsonl('{"unit": 9007199254740993.0, "x": 4}'), 3),
     (
@@ -67,8 +69,14 @@ CASES = [
 
 
 def test_every_cause_has_a_case() -> None:
-    """test_discovery.py, test_framing.py and test_units.py have the others."""
+    """The tests of discovery, framing, units, declared units and duplicates have the others."""
     other_causes = {Cause.EQUAL_FILES, Cause.UNQUOTED_DELIMITER, Cause.MIXED_FORMAT_UNIT}
+    other_causes |= {
+        Cause.WRONG_TYPE_UNIT,
+        Cause.UNMATCHED_UNIT,
+        Cause.MISSING_ROW_ID,
+        Cause.CONFLICTING_ROW_ID,
+    }
     assert {case[0] for case in CASES} == set(Cause) - other_causes
 
 

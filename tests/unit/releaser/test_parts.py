@@ -60,7 +60,7 @@ OTHER_CELLS = [
         [0.5] * 200,
     ),
     *([*VECTOR[1:], cell] for cell in (None, 1, "1", float("inf"), float("nan"), -0.0, 5e-324, 1.7e308)),
-    *(np.float32(VECTOR) / 3, np.ones((2, 4)), Decimal("0.1"), WINDOW, b"\xff", msgspec.Raw(b"[\t8]")),
+    *(np.float32(VECTOR) / 3, np.ones((1, 8)), Decimal("0.1"), WINDOW, b"\xff", msgspec.Raw(b"[\t8]")),
 ]
 
 

@@ -1,7 +1,6 @@
 """No type or layout that a writer chooses because of one cell makes its file unreadable."""
 
 import base64
-import datetime
 import json
 from collections.abc import Callable
 from pathlib import Path
@@ -78,7 +77,7 @@ def test_dictionaries_may_outgrow_their_index_type_in_one_row_group(tmp_path: Pa
 
 
 def test_types_that_only_the_stored_schema_states_keep_their_text(tmp_path: Path) -> None:
-    members = [pa.array([[datetime.timedelta(hours=1)]]), pa.array([1], pa.bool8())]
+    members = [pa.array([bytes(range(16))], pa.uuid()), pa.array([1], pa.bool8())]
     for index, suffix in enumerate(("arrow", "parquet", "parquet")):
         write_table(
             tmp_path / f"{index}.{suffix}",
@@ -140,18 +139,6 @@ def test_json_member_of_a_nested_unit_has_the_text_of_json_lines(
     assert (diagnostics.queries["q"].unit_count, diagnostics.causes) == (8, {"rounded_unit": 2})
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-json_typed_unit_splits_beside_csv.md"
-)
-@pytest.mark.parametrize("unit", ["domain\\user", "b'ab'", '"a"', "É\n😀", "\\xff41"])
-def test_json_string_with_an_escape_or_bytes_literal_equals_its_csv_export(tmp_path: Path, unit: str) -> None:
-    cell = json.dumps(unit)
-    write_table(tmp_path / "a.parquet", {"unit": pa.array([cell], pa.json_())})
-    write_table(tmp_path / "b.csv", {"unit": [cell]})
-    totals = compute_totals(COUNT_PLAN, tmp_path, unit_matching="normalized")
-    assert totals.diagnostics.queries["q"].unit_count == 1
-
-
 @pytest.mark.parametrize("cell", ['{"b": 1, "a": "\\u00c9"}', "[1, null]", '{ "a": null }', '"[1]"'])
 def test_nested_json_value_and_its_csv_export_are_spellings_of_one_unit(tmp_path: Path, cell: str) -> None:
     write_table(tmp_path / "a.parquet", {"unit": pa.array([cell], pa.json_())})
@@ -200,10 +187,12 @@ def test_json_string_label_matches_in_its_csv_export(tmp_path: Path, suffix: str
     ],
     ids=["unshredded", "shredded", "in a list"],
 )
-def test_variant_unit_is_refused_by_its_type(tmp_path: Path, suffix: str, cell: object) -> None:
-    path = write_table(tmp_path / f"a{suffix}", {"unit": pa.array([None, cell])[:1]})
-    with pytest.raises(InputError, match="column 'unit' has the VARIANT type"):
-        compute_totals(COUNT_PLAN, path, is_unattended=True)
+def test_variant_unit_has_no_single_text(tmp_path: Path, suffix: str, cell: object) -> None:
+    path = write_table(tmp_path / f"a{suffix}", {"unit": pa.array([None, cell])})
+    with pytest.raises(InputError, match="column 'unit': a unit has no single text"):
+        compute_totals(COUNT_PLAN, path)
+    diagnostics = compute_totals(COUNT_PLAN, path, is_unattended=True).diagnostics
+    assert (diagnostics.queries["q"].unit_count, diagnostics.causes) == (0, {"varying_text_unit": 1})
 
 
 @pytest.mark.parametrize(

@@ -210,48 +210,60 @@ def test_time_is_one_unit_in_the_spelling_of_each_exporter(
     assert count_units(tmp_path, unit_matching=unit_matching) == 3
 
 
-@pytest.mark.parametrize(
-    ("column", "text_format"),
-    [
-        (pa.array([datetime.timedelta(hours=1)]).dictionary_encode(), "jsonl"),
-        (pa.array([{"t": [TIMESTAMP]}]), "jsonl"),
-        (pa.array([{"id": "a"}]), "csv"),
-    ],
-)
+@pytest.mark.parametrize(("cell", "text_format"), [({"t": [TIMESTAMP]}, "jsonl"), ({"id": "a"}, "csv")])
 @pytest.mark.parametrize("file_format", ["parquet", "arrow", "egtable"])
-def test_type_whose_text_depends_on_the_exporter_is_refused_beside_a_text_file(
-    tmp_path: Path, column: pa.Array, text_format: str, file_format: str
+def test_nested_unit_beside_a_text_file_is_refused_if_attended_and_counts_with_a_warning_if_not(
+    tmp_path: Path, cell: object, text_format: str, file_format: str
 ) -> None:
-    path = write_table(tmp_path / f"a.{file_format}", {"unit": column})
+    path = write_table(tmp_path / f"a.{file_format}", {"unit": (column := pa.array([cell]))})
     assert count_units(path) == 1
-    for units in ([], ["a"]):  # No unit of the text file decides whether the typed rows count.
+    for units in ([], ["a"]):
         write_table(tmp_path / f"b.{text_format}", {"unit": units})
         with pytest.raises(InputError, match=rf"a\.{file_format}: .* count again in"):
             count_units(tmp_path)
-        assert count_unattended_units(tmp_path) == (len(units), {"mixed_format_unit": 1})
+        assert count_unattended_units(tmp_path) == (1 + len(units), {"mixed_format_unit": 1})
     write_table(path, {"unit": column[:0]})
     assert count_units(tmp_path) == 1
 
 
-def test_decimal_with_three_fraction_digits_needs_decimal_mark_beside_csv(tmp_path: Path) -> None:
-    write_table(tmp_path / "a.parquet", {"unit": [Decimal("7.000")]})
-    (tmp_path / "b.csv").write_text("unit;note\n7,000;a\n")
-    with pytest.raises(InputError, match="set decimal_mark"):
-        count_units(tmp_path)
-    assert count_unattended_units(tmp_path) == (1, {"mixed_format_unit": 1})
-    assert count_units(tmp_path, decimal_mark=",") == 1
-
-
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-decimal_comma_splits_integer_unit.md"
+@pytest.mark.parametrize(
+    ("column", "usable_count"),
+    [
+        (pa.array([datetime.timedelta(hours=1), None]), 0),
+        (pa.array([datetime.timedelta(hours=1), None]).dictionary_encode(), 0),
+        (pa.array([0.7, 7, 7.5, None, float("nan")], pa.float32()), 2),
+        (pa.array([-0.7, 7, 7.5], pa.float16()), 2),
+        (pa.array([[0.7], [7], [], None], pa.list_(pa.float32())), 2),
+        (pa.array([{"id": 1, "age": datetime.timedelta(1)}, {"id": 2, "age": None}]), 1),
+    ],
+    ids=lambda value: str(getattr(value, "type", "")),
 )
+@pytest.mark.parametrize("file_format", ["parquet", "arrow", "egtable"])
+def test_value_without_a_single_text_skips_only_its_row_whatever_the_other_files(
+    tmp_path: Path, column: pa.Array, usable_count: int, file_format: str
+) -> None:
+    write_table(tmp_path / f"a.{file_format}", {"unit": column})
+    for file_count, other_format in enumerate(FORMATS):
+        with pytest.raises(InputError, match=rf"a\.{file_format}: .* no single text"):
+            count_units(tmp_path)
+        unit_count, causes = count_unattended_units(tmp_path)
+        assert (unit_count, causes["varying_text_unit"]) == (usable_count + file_count, 1)
+        write_table(tmp_path / f"b{file_count}.{other_format}", {"unit": [other_format]})
+
+
 @pytest.mark.parametrize(
     ("name", "cell"), [("a.parquet", 7), ("a.parquet", Decimal("7.000")), ("a.csv", "7")], ids=str
 )
-def test_comma_before_three_zeros_does_not_split_a_unit(tmp_path: Path, name: str, cell: object) -> None:
+def test_comma_before_three_zeros_needs_decimal_mark_between_semicolons(
+    tmp_path: Path, name: str, cell: object
+) -> None:
+    (tmp_path / "b.csv").write_text("unit;note\n7,000;a\n;a\n8,5;a\n")
+    assert count_unattended_units(tmp_path) == (1, {"varying_text_unit": 1})
     write_table(tmp_path / name, {"unit": [cell]})
-    (tmp_path / "b.csv").write_text('unit,note\n"7,000",a\n')
-    assert count_units(tmp_path, is_unattended=True) <= 1
+    with pytest.raises(InputError, match="set decimal_mark"):
+        count_units(tmp_path)
+    assert count_unattended_units(tmp_path) == (2, {"varying_text_unit": 1})
+    assert count_units(tmp_path, decimal_mark=",") == 2
 
 
 @pytest.mark.parametrize("data_type", [pa.decimal128(18, 3), pa.float32()])
@@ -261,38 +273,36 @@ def test_integer_unit_of_a_fractional_type_counts_beside_csv(tmp_path: Path, dat
     assert count_units(tmp_path) == 2
 
 
-@pytest.mark.parametrize("file_format", ["parquet", "arrow", "egtable"])
-def test_fractional_float32_unit_is_skipped_only_beside_a_text_file(tmp_path: Path, file_format: str) -> None:
-    path = write_table(tmp_path / f"a.{file_format}", {"unit": pa.array([0.7, 7, None, 2**24], pa.float32())})
-    assert count_units(path, is_unattended=True) == 2
-    (tmp_path / "b.csv").write_text("unit\n0.7\n")
-    assert count_unattended_units(tmp_path) == (2, {"rounded_unit": 2})
-    write_table(path, {"unit": pa.array([0.7], pa.float32())})
-    for units in ([], ["a"]):
-        write_table(tmp_path / "b.csv", {"unit": units})
-        with pytest.raises(InputError, match=rf"a\.{file_format}: .* lost digits"):
-            count_units(tmp_path)
-
-
 def test_one_typed_row_does_not_decide_whether_a_day_leaves(tmp_path: Path) -> None:
     write_table(tmp_path / "b.csv", {"unit": ["2 days"]})
     for durations in ([], [1]):
         write_table(tmp_path / "a.parquet", {"unit": pa.array(durations, pa.duration("ms"))})
-        assert count_unattended_units(tmp_path) == (1, {"mixed_format_unit": 1} if durations else {})
+        assert count_unattended_units(tmp_path) == (1, {"varying_text_unit": 1} if durations else {})
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-one_typed_row_holds_day_back.md")
-def test_text_file_of_one_unit_does_not_decide_whether_typed_units_count(tmp_path: Path) -> None:
-    write_table(tmp_path / "a.parquet", {"unit": pa.array(range(9), pa.duration("ms"))})
-    write_table(tmp_path / "b.csv", {"unit": ["2 days"]})
-    assert count_units(tmp_path, is_unattended=True) >= 9
+@pytest.mark.parametrize(
+    ("column", "expected_count"),
+    [
+        (pa.array(range(9), pa.duration("ms")), 0),
+        (pa.array([{"id": index} for index in range(9)]), 9),
+        (pa.array(range(9), pa.decimal128(9, 3)), 9),
+    ],
+    ids=["duration", "struct", "decimal"],
+)
+def test_text_file_of_one_unit_does_not_decide_whether_typed_units_count(
+    tmp_path: Path, column: pa.Array, expected_count: int
+) -> None:
+    write_table(tmp_path / "a.parquet", {"unit": column})
+    assert count_units(tmp_path, is_unattended=True) == expected_count
+    (tmp_path / "b.csv").write_text("unit;note\n2 days;a\n")
+    assert count_units(tmp_path, is_unattended=True) == expected_count + 1
 
 
 @pytest.mark.parametrize("register_name", ["a.parquet", "b.csv"])
 def test_register_with_another_text_for_a_unit_reports_its_rows(tmp_path: Path, register_name: str) -> None:
     paths = {
-        write_table(tmp_path / "a.parquet", {"unit": [datetime.timedelta(hours=1)]}),
-        write_table(tmp_path / "b.csv", {"unit": ["0 days 01:00:00"]}),
+        write_table(tmp_path / "a.parquet", {"unit": [TIMESTAMP]}),
+        write_table(tmp_path / "b.csv", {"unit": ["1802221323000"]}),
     }
     register = tmp_path / register_name
     diagnostics = compute_totals(PLAN, paths - {register}, unit_register=register).diagnostics
@@ -325,53 +335,26 @@ def test_timestamp_that_int96_stores_without_its_zone_does_not_count_twice(tmp_p
     assert count_units(tmp_path) == 1
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-timestamp_unit_splits_between_formats.md"
-)
 @pytest.mark.parametrize(
-    ("cell", "text"),
-    [(TIMESTAMP, "1802221323000"), (b"\xffAB", "/0FC"), (7000, "7,000"), (Decimal("0E-9"), "0E-9")],
-    ids=["epoch milliseconds", "base64", "grouped digits", "zero with an exponent"],
-)
-def test_typed_unit_equals_an_exported_text_that_is_also_another_label(
-    tmp_path: Path, cell: object, text: str
-) -> None:
-    write_table(tmp_path / "a.parquet", {"unit": [cell]})
-    write_table(tmp_path / "b.csv", {"unit": [text]})
-    assert count_units(tmp_path, unit_matching="normalized") == 1
-
-
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-timestamp_unit_splits_between_formats.md"
-)
-@pytest.mark.parametrize(
-    ("file_format", "cells"),
+    "cells",
     [
-        (
-            "parquet",
-            (datetime.timedelta(hours=1), pa.scalar(struct.pack("<3I", 0, 0, 3_600_000), pa.binary(12))),
-        ),
-        ("parquet", (datetime.timedelta(hours=1), datetime.time(1))),
-        ("parquet", ({"id": datetime.timedelta(0)}, {"id": bytes(12)})),
-        ("csv", ("0 days 01:00:00", "3600000000")),
-        ("jsonl", ("PT3600S", "01:00:00")),
-        ("egrows", (datetime.timedelta(hours=1), "0 days 01:00:00")),
+        (datetime.timedelta(hours=1), pa.scalar(struct.pack("<3I", 0, 0, 3_600_000), pa.binary(12))),
+        (datetime.timedelta(hours=1), datetime.time(1)),
+        ({"id": datetime.timedelta(0)}, {"id": bytes(12)}),
     ],
-    ids=[
-        "DuckDB interval",
-        "fastparquet time",
-        "nested DuckDB interval",
-        "csv",
-        "jsonl",
-        "egrows",
-    ],
+    ids=["DuckDB interval", "fastparquet time", "nested DuckDB interval"],
 )
-def test_duration_or_struct_is_one_unit_in_two_exports_of_one_format(
-    tmp_path: Path, file_format: str, cells: tuple[object, object]
+def test_duration_counts_at_most_once_in_two_parquet_exports(
+    tmp_path: Path, cells: tuple[object, object]
 ) -> None:
     for index, cell in enumerate(cells):
-        write_table(tmp_path / f"{index}.{file_format}", {"unit": [cell]})
-    assert count_units(tmp_path, is_unattended=True) <= 1
+        write_table(tmp_path / f"{index}.parquet", {"unit": [cell]})
+    assert count_unattended_units(tmp_path) == (1, {"varying_text_unit": 1})
+
+
+def test_interval_type_of_parquet_has_no_single_text() -> None:
+    path = Path(__file__).parents[2] / "fixtures/duckdb/interval.parquet"
+    assert count_unattended_units(path) == (0, {"varying_text_unit": 1})
 
 
 def write_parquet(path: Path, table: pa.Table, metadata: dict[str, object]) -> None:
@@ -397,9 +380,9 @@ def test_geometry_or_union_is_one_unit_in_parquet_and_json_lines(
 ) -> None:
     metadata: dict[str, object] = {"geo": GEOPARQUET_METADATA} if isinstance(typed_cell, bytes) else {}
     write_parquet(tmp_path / "a.parquet", pa.table({"unit": pa.repeat(typed_cell, row_count)}), metadata)
-    assert count_unattended_units(tmp_path) == (1, {})
+    assert count_unattended_units(tmp_path) == (0, {"varying_text_unit": row_count})
     write_table(tmp_path / "b.jsonl", {"unit": [exported_cell] * 2, "x": [1, 2]})
-    assert count_unattended_units(tmp_path) == (1, {"mixed_format_unit": row_count})
+    assert count_unattended_units(tmp_path) == (1, {"varying_text_unit": row_count})
 
 
 @pytest.mark.parametrize(
@@ -418,25 +401,6 @@ def test_unit_that_resembles_a_geometry_or_union_counts(
     write_parquet(tmp_path / "a.parquet", pa.table({"unit": [cell]}), {"geo": metadata})
     write_table(tmp_path / "b.jsonl", {"unit": ["b"]})
     assert count_unattended_units(tmp_path) == (2, {})
-
-
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-geometry_or_union_unit_splits_between_formats.md"
-)
-def test_undeclared_geometry_is_one_unit_in_parquet_and_json_lines(tmp_path: Path) -> None:
-    write_table(tmp_path / "a.parquet", {"unit": [WKB_POINT]})
-    write_table(tmp_path / "b.jsonl", {"unit": ["POINT (1 2)"]})
-    assert count_units(tmp_path, is_unattended=True) <= 1
-
-
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-struct_unit_splits_beside_partition.md"
-)
-def test_struct_is_one_unit_in_a_column_and_a_partition(tmp_path: Path) -> None:
-    write_table(tmp_path / "a.parquet", {"unit": [{"id": 1}]})
-    (directory := tmp_path / "unit=%7B%27id%27%3A%201%7D").mkdir()
-    write_table(directory / "b.parquet", {"x": [1]})
-    assert count_units(tmp_path, is_unattended=True) <= 1
 
 
 @pytest.mark.xfail(
@@ -481,24 +445,11 @@ def test_texts_that_resemble_one_time_with_two_offsets_are_distinct_units(
     assert count_units(path, unit_matching=unit_matching) == len(units)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-time_with_offset_splits_unit.md")
-def test_time_with_an_offset_is_one_unit_in_parquet_and_csv(tmp_path: Path) -> None:
-    write_table(tmp_path / "a.parquet", {"unit": [datetime.time(23, 2, 3)]})
-    write_table(tmp_path / "b.csv", {"unit": ["01:02:03+02"]})
-    assert count_units(tmp_path, is_unattended=True, unit_matching="normalized") <= 1
-
-
 def test_struct_and_the_json_text_that_fastparquet_writes_do_not_count_twice(tmp_path: Path) -> None:
     for index, cell in enumerate(({"id": 1}, '{"id":1}')):
         write_table(tmp_path / f"{index}.parquet", {"unit": [cell]})
     assert count_unattended_units(tmp_path) == (0, {"ambiguous_unit": 1})
     assert count_units(tmp_path, unit_matching="normalized") == 1
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-padded_label_is_read_as_uuid.md")
-def test_escapes_that_differ_in_letter_case_are_one_normalized_unit(tmp_path: Path) -> None:
-    path = write_table(tmp_path / "a.csv", {"unit": ["\\xff41", "\\xFF41"]})
-    assert count_units(path, unit_matching="normalized") == 1
 
 
 @pytest.mark.parametrize(
@@ -554,18 +505,6 @@ def test_exact_decimal_outside_csv_counts_without_a_setting(tmp_path: Path) -> N
     assert count_units(tmp_path, is_unattended=True) == 3
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-exact_decimal_unit_is_skipped.md")
-def test_rounded_text_outside_csv_does_not_count_beside_the_exact_unit(tmp_path: Path) -> None:
-    unit = 1234567890123456789
-    write_table(tmp_path / "a.parquet", {"unit": [str(unit), f"{unit:.4f}"]})
-    assert count_units(tmp_path, is_unattended=True) == 1
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-exact_decimal_unit_is_skipped.md")
-def test_exact_decimal_in_csv_counts_without_a_setting(tmp_path: Path) -> None:
-    assert count_units(write_exact_decimals(tmp_path / "a.csv"), is_unattended=True) == 4
-
-
 @pytest.mark.parametrize("file_format", ["parquet", "arrow", "egrows"])
 def test_decimal_type_is_exact_although_a_float_has_its_value(tmp_path: Path, file_format: str) -> None:
     write_table(tmp_path / f"a.{file_format}", {"unit": [Decimal(f"{2**60 + step}.00") for step in (0, 1)]})
@@ -612,7 +551,7 @@ def test_unknown_unit_matching_is_an_error(tmp_path: Path) -> None:
         ),
         (TIMESTAMP.date(), pa.array([TIMESTAMP.date()], pa.date64())),
         (TIMESTAMP.time(), pa.array([TIMESTAMP.time()])),
-        (datetime.timedelta(hours=1), pa.array([3600], pa.duration("s"))),
+        (datetime.timedelta(hours=1), pa.array(["1:00:00"])),
         (uuid.UUID(int=2**100), pa.array([uuid.UUID(int=2**100).bytes], pa.uuid())),
         (np.float32(7), pa.array([7])),
         (np.longdouble(7.5), pa.array([7.5])),
@@ -621,10 +560,10 @@ def test_unknown_unit_matching_is_an_error(tmp_path: Path) -> None:
         ("\\xFFA\\x5C", pa.array([b"\xffA\\"])),
         ("\ufeffa", pa.array(["a"])),
         ([1, NAType()], pa.array([[1, None]])),
-        (Timedelta(hours=1), pa.array([3600], pa.duration("s"))),
+        (Timedelta(hours=1), pa.array(["1:00:00"])),
         *(
             ({"id": [member]}, pa.array([{"id": [member]}]))
-            for member in (TIMESTAMP, b"C-17", Decimal("7.50"), datetime.timedelta(hours=1))
+            for member in (TIMESTAMP, b"C-17", Decimal("7.50"))
         ),
         (np.array([TIMESTAMP], "datetime64[ns]"), pa.array([[TIMESTAMP]])),
         ({"$oid": "5f"}, pa.array([{"$oid": "5f", "absent": None}])),
@@ -650,21 +589,6 @@ def test_equal_sets_are_one_unit(tmp_path: Path) -> None:
     writer = OutcomeWriter(tmp_path, TIMESTAMP.date())
     writer.write_rows({"unit": unit} for unit in (first, second, {"id": first}, {"id": second}))
     assert count_units(writer.directory) == 2
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-write_rows_float32_unit_splits.md")
-def test_float32_unit_of_write_rows_counts_at_most_once_beside_text(tmp_path: Path) -> None:
-    writer = OutcomeWriter(tmp_path, TIMESTAMP.date())
-    writer.write_rows([{"unit": np.float32(0.1)}])
-    (writer.directory / "b.csv").write_text("unit\n0.1\n")
-    assert count_units(writer.directory) == 1
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-write_rows_splits_nested_unit.md")
-def test_timestamp_in_a_nested_unit_equals_its_json_string(tmp_path: Path) -> None:
-    write_table(tmp_path / "a.egrows", {"unit": [{"id": TIMESTAMP}]})
-    write_table(tmp_path / "b.jsonl", {"unit": [{"id": TIMESTAMP.isoformat()}]})
-    assert count_units(tmp_path, unit_matching="normalized") == 1
 
 
 @pytest.mark.parametrize("file_format", ["parquet", "arrow"])

@@ -8,7 +8,7 @@ from egressgate.releaser.sums.cell_text import format_cell, spell_bytes
 
 NULL_MARKERS = frozenset(
     ("NA", "N/A", "n/a", "#N/A", "<NA>", "\\N", "NULL", "Null", "null", "(null)", "<null>")
-) | {"NONE", "None", "none", "NAN", "NaN", "nan", "NaT"}
+) | {"NONE", "None", "none", "NAN", "NaN", "nan", "NaT", "\\\\N"}
 SUMMARY_LABELS = frozenset(("total", "totals", "subtotal", "grand total"))
 
 

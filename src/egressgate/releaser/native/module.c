@@ -1,6 +1,8 @@
 /* The Python module (see _kernel.pyi). It checks every argument, then runs the kernel without the GIL. */
+#include "duplicate_filter.h"
 #include "hash_set.h"
 #include "part_io.h"
+#include "row_keys.h"
 #include "text_functions.h"
 #include "unit_keys.h"
 #include "number_text.h"
@@ -242,6 +244,7 @@ static PyTypeObject kernel_type = {
 static PyMethodDef module_functions[] = {
     {"build_hash_set", build_hash_set, METH_VARARGS, NULL},
     {"mark_absent_rows", mark_absent_rows, METH_VARARGS, NULL},
+    {"hash_rows", hash_rows, METH_VARARGS, NULL},
     {"parse_numbers", parse_numbers, METH_VARARGS, NULL},
     {"is_plain_json", is_plain_json, METH_O, NULL},
     {"pack_vectors", (PyCFunction)(void (*)(void))pack_vectors, METH_FASTCALL, NULL},
@@ -264,5 +267,6 @@ static PyModuleDef module_definition = {
 PyMODINIT_FUNC PyInit__kernel(void) {
     PyObject *module = PyModule_Create(&module_definition);
     if (module != NULL && PyModule_AddType(module, &kernel_type) < 0) Py_CLEAR(module);
+    if (module != NULL && PyModule_AddType(module, &duplicate_filter_type) < 0) Py_CLEAR(module);
     return module;
 }

@@ -129,7 +129,7 @@ static const struct {
     {SPAN("infinity"), ROW_NON_FINITE, 0}, {SPAN("na"), ROW_NULL_VALUE, 0},
     {SPAN("n/a"), ROW_NULL_VALUE, 0}, {SPAN("none"), ROW_NULL_VALUE, 0},
     {SPAN("\\n"), ROW_NULL_VALUE, 0}, {SPAN("<na>"), ROW_NULL_VALUE, 0},
-    {SPAN("#n/a"), ROW_NULL_VALUE, 0},
+    {SPAN("#n/a"), ROW_NULL_VALUE, 0}, {SPAN("\\\\n"), ROW_NULL_VALUE, 0},
 };
 
 static bool is_whitespace(char character) {

@@ -14,6 +14,7 @@ enum { MAX_KEY_SIZE_BYTES = 4096 };
 typedef struct {
     Rows labels;
     int is_exact, has_typed_nulls; /* Only delimited text has no typed nulls. */
+    int unit_type;                 /* A UnitType. */
     const uint16_t *fold_table; /* NULL, or each code point's folded form of the same UTF-8 size, or 0. */
     PyObject *normalize_text;
     PyThreadState *thread_state; /* NULL while this thread holds the GIL. */
@@ -22,8 +23,8 @@ typedef struct {
     Arena result_texts;
     bool is_ascii, has_upper_case, has_backslash; /* Of the CLASSIFIED_ROW_COUNT rows around the current one. */
     bool has_failed;
-    ByteVector blob, normalized, spelling, key; /* Capacity for the current row. */
-    TextColumn keys;                            /* Empty for as long as each key equals its label. */
+    ByteVector blob, normalized, spelling, key, parsed; /* Capacity for the current row. */
+    TextColumn keys;                                    /* Empty for as long as each key equals its label. */
     uint8_t *statuses;
     UnalignedInt64 *key_hashes, *spelling_hashes;
     Py_ssize_t fault_counts[UNIT_USABLE];
@@ -114,8 +115,10 @@ static UnitFault read_text(UnitReader *reader, Span label, Span *spelling, Span 
     for (size_t index = 0; !reader->is_ascii && all_bits < 0x80 && index < label.size_bytes; index++)
         all_bits |= (uint8_t)label.start[index];
     bool is_ascii = all_bits < 0x80;
-    if (!is_ascii && !is_utf8(label))
+    if (!is_ascii && !is_utf8(label)) {
+        if (is_equal(label, (Span)SPAN(VARYING_TEXT_LABEL))) return UNIT_VARYING_TEXT;
         return is_equal(label, (Span)SPAN(OVERSIZED_LABEL)) ? UNIT_OVERSIZED : UNIT_USABLE;
+    }
     if (!is_ascii && label.size_bytes > MAX_UNIT_SIZE_BYTES) return UNIT_OVERSIZED;
     /* The first field of a delimited row loses these marks, so the same unit must lose them everywhere. */
     const char *end = label.start + label.size_bytes;
@@ -158,6 +161,15 @@ static UnitFault read_unit(UnitReader *reader, Span label, Span *spelling, Span 
     return fault;
 }
 
+/* A value of a declared type has one spelling, so it is never ambiguous. */
+static UnitFault parse_declared_type(UnitReader *reader, Span *spelling, Span *key) {
+    char *output = reserve_output(reader, &reader->parsed, *key);
+    if (output == NULL) return UNIT_WRONG_TYPE;
+    bool is_valid = reader->unit_type == UNIT_TYPE_INTEGER ? parse_integer(key, output) : parse_uuid(key, output);
+    *spelling = *key;
+    return is_valid ? UNIT_USABLE : UNIT_WRONG_TYPE;
+}
+
 static void append_key(UnitReader *reader, Span label, Span key) {
     TextColumn *keys = &reader->keys;
     if (keys->offsets.size_bytes == 0) {
@@ -178,6 +190,8 @@ static void read_row(UnitReader *reader, size_t row) {
     Span label = get_cell(&reader->labels, row), spelling = label, key = label;
     RowStatus status = get_status(&reader->labels, row);
     UnitFault fault = status == ROW_USED ? read_unit(reader, label, &spelling, &key) : UNIT_USABLE;
+    if (reader->unit_type != UNIT_TYPE_STRING && status == ROW_USED && fault == UNIT_USABLE)
+        fault = parse_declared_type(reader, &spelling, &key);
     if (fault != UNIT_USABLE) {
         reader->fault_counts[fault]++;
         status = ROW_NULL_VALUE, spelling = key = label;
@@ -186,6 +200,7 @@ static void read_row(UnitReader *reader, size_t row) {
     uint64_t digest[2];
     if (key.size_bytes > MAX_KEY_SIZE_BYTES) {
         digest[0] = hash_key(key.start, key.size_bytes), digest[1] = hash_key(key.start, key.size_bytes - 1);
+        *(uint8_t *)digest = 0xff; /* It is not UTF-8, so no unit_pattern matches it by chance. */
         key = (Span){(const char *)digest, sizeof digest};
     }
     append_key(reader, label, key);
@@ -238,9 +253,9 @@ static PyObject *build_units(UnitReader *reader) {
         reader->has_failed = !key_table_initialize(&reader->call_results, sizeof(Span));
         read_rows(reader);
         if (!reader->has_failed) {
-            result = Py_BuildValue("NOOO(nnnnn)n", export_keys(&reader->keys), statuses, key_hashes,
+            result = Py_BuildValue("NOOO(nnnnnnn)n", export_keys(&reader->keys), statuses, key_hashes,
                                    spelling_hashes, counts[0], counts[1], counts[2], counts[3], counts[4],
-                                   (Py_ssize_t)reader->call_count);
+                                   counts[5], counts[6], (Py_ssize_t)reader->call_count);
         } else if (!PyErr_Occurred()) {
             PyErr_NoMemory();
         }
@@ -256,8 +271,8 @@ PyObject *read_units(PyObject *Py_UNUSED(module), PyObject *arguments) {
     PyObject *labels, *result = NULL;
     const char *table;
     Py_ssize_t table_size_bytes;
-    if (!PyArg_ParseTuple(arguments, "Oppy#O", &labels, &reader.is_exact, &reader.has_typed_nulls, &table,
-                          &table_size_bytes, &reader.normalize_text)) {
+    if (!PyArg_ParseTuple(arguments, "Oppy#O|i", &labels, &reader.is_exact, &reader.has_typed_nulls, &table,
+                          &table_size_bytes, &reader.normalize_text, &reader.unit_type)) {
         return NULL;
     }
     reader.fold_table = table_size_bytes ? (const uint16_t *)table : NULL;

@@ -11,6 +11,7 @@ static const Span NULL_MARKERS[] = {
     SPAN("NA"),   SPAN("N/A"),  SPAN("n/a"),  SPAN("#N/A"),   SPAN("<NA>"),   SPAN("\\N"),
     SPAN("NULL"), SPAN("Null"), SPAN("null"), SPAN("(null)"), SPAN("<null>"), SPAN("NONE"),
     SPAN("None"), SPAN("none"), SPAN("NAN"),  SPAN("NaN"),    SPAN("nan"),    SPAN("NaT"),
+    SPAN("\\\\N"), /* Snowflake escapes the backslash of its marker. */
 };
 static const Span SUMMARY_LABELS[] = {SPAN("total"), SPAN("totals"), SPAN("subtotal"), SPAN("grand total")};
 
@@ -198,6 +199,44 @@ bool canonicalize_text(Span *text, bool is_normalized, char *output) {
     bool has_exponent = end - letter > 1 && (*letter == 'e' || *letter == 'E');
     return !has_exponent || point != digit + 1 || *digit == '0' ||
            expand_exponent(text, digit, letter, is_normalized, output);
+}
+
+bool parse_integer(Span *text, char *output) {
+    if (text->size_bytes == 0) return false;
+    const char *end = text->start + text->size_bytes, *digit = text->start + (*text->start == '-' || *text->start == '+');
+    if (digit == end || skip_digits(digit, end) != end) return false;
+    while (digit < end - 1 && *digit == '0') digit++;
+    if (*text->start != '-' || *digit == '0') {
+        *text = make_span(digit, end);
+    } else {
+        *output = '-';
+        *text = make_span(output, mempcpy(output + 1, digit, (size_t)(end - digit)));
+    }
+    return true;
+}
+
+static Span remove_affixes(Span text, Span prefix, Span suffix) {
+    if (text.size_bytes < prefix.size_bytes + suffix.size_bytes) return text;
+    const char *end = text.start + text.size_bytes - suffix.size_bytes;
+    bool has_affixes =
+        memcmp(text.start, prefix.start, prefix.size_bytes) == 0 && memcmp(end, suffix.start, suffix.size_bytes) == 0;
+    return has_affixes ? make_span(text.start + prefix.size_bytes, end) : text;
+}
+
+bool parse_uuid(Span *text, char *output) {
+    enum { DIGIT_COUNT = 2 * UUID_SIZE_BYTES, TEXT_SIZE_BYTES = DIGIT_COUNT + 4 };
+    Span digits = remove_affixes(*text, (Span)SPAN("{"), (Span)SPAN("}"));
+    digits = remove_affixes(digits, (Span)SPAN("urn:uuid:"), (Span)SPAN(""));
+    digits = remove_affixes(digits, (Span)SPAN("0x"), (Span)SPAN(""));
+    bool has_hyphens = digits.size_bytes == TEXT_SIZE_BYTES, is_valid = true;
+    if (!has_hyphens && digits.size_bytes != DIGIT_COUNT) return false;
+    for (size_t index = 0; index < TEXT_SIZE_BYTES; index++) {
+        bool is_hyphen = index == 8 || index == 13 || index == 18 || index == 23;
+        char character = output[index] = is_hyphen && !has_hyphens ? '-' : *digits.start++;
+        is_valid &= is_hyphen ? character == '-' : is_digit(character) | ((uint8_t)(character - 'a') < 6);
+    }
+    if (is_valid) *text = (Span){output, TEXT_SIZE_BYTES};
+    return is_valid;
 }
 
 bool may_be_rounded_integer(Span text, bool is_delimited) {

@@ -12,6 +12,7 @@
 enum { MAX_UNIT_SIZE_BYTES = 1 << 16 };
 enum { MAX_JSON_UNIT_SIZE_BYTES = 6 * MAX_UNIT_SIZE_BYTES }; /* As in sums/json_cells.py. */
 #define OVERSIZED_LABEL "\xffoversized"
+#define VARYING_TEXT_LABEL "\xffvarying" /* It stands for a value that each exporter writes differently. */
 
 /* A canonical text is at most this much longer than its label. */
 enum { MAX_UNIT_GROWTH_BYTES = 64 };
@@ -23,8 +24,13 @@ typedef enum {
     UNIT_ROUNDED,
     UNIT_INVALID_ENCODING,
     UNIT_OVERSIZED,
+    UNIT_VARYING_TEXT,
+    UNIT_WRONG_TYPE,
     UNIT_USABLE,
 } UnitFault;
+
+/* In the order of UnitType in options.py. */
+typedef enum { UNIT_TYPE_STRING, UNIT_TYPE_INTEGER, UNIT_TYPE_UUID } UnitType;
 
 bool is_utf8(Span text);
 
@@ -49,6 +55,12 @@ static inline bool may_be_special(Span text) {
  * 1.1, 1.10 and 1,1 may be one number or three identifiers, so they share a text only if `is_normalized`.
  * A timestamp or a time follows time_text.h. Return false for a number that may have been rounded. */
 bool canonicalize_text(Span *text, bool is_normalized, char *output);
+
+/* Replace `text`, which is normalized and canonical, with the text that Python's `str` gives its value, or return
+ * false. An integer may have a sign and leading zeros. A UUID may lack its hyphens, and may have braces or the
+ * prefix urn:uuid: or 0x. */
+bool parse_integer(Span *text, char *output);
+bool parse_uuid(Span *text, char *output);
 
 /* Return whether `text` is what a float from 2^53 gives without an exponent. An exact decimal can have that text too.
  *

@@ -50,12 +50,12 @@ def encode_row_frames(rows: Iterable[Mapping[str, Any]]) -> Iterator[tuple[Frame
 
 
 def encode_row(row: Mapping[str, Any]) -> bytes:
-    """Raise InputError for a value whose type JSON cannot represent."""
+    """Raise InputError for a value whose type JSON cannot represent, and for an array of several rows."""
     return _encode_value(_convert_cells(row))
 
 
 def _convert_cells(row: Mapping[str, Any]) -> dict[str, Any]:
-    return {key: cell if is_plain_json(cell) else _convert_cell(cell) for key, cell in row.items()}
+    return {key: cell if is_plain_json(cell) else _convert_cell(key, cell) for key, cell in row.items()}
 
 
 def _encode_value(value: Any) -> bytes:
@@ -91,8 +91,14 @@ def _encode_key(key: object) -> bytes:
     return json.dumps(key if isinstance(key, str) else spell_bytes(format_cell(key) or b"")).encode()
 
 
-def _convert_cell(cell: Any) -> Any:
+def _convert_cell(column_name: str, cell: Any) -> Any:
     """Spell a cell that JSON has no type for as the readers spell it in a typed column."""
+    shape = tuple(getattr(cell, "shape", ())) if hasattr(cell, "tolist") else ()
+    if math.prod(shape[:-1]) > 1 and not isinstance(cell, memoryview):
+        raise InputError(
+            f"column {column_name!r} has an array of shape {shape}, and a vector must have one dimension; "
+            "flatten it with reshape(-1)"
+        )
     cell = _convert_numpy_value(cell)
     if isinstance(cell, float) and not math.isfinite(cell):
         return msgspec.Raw(json.dumps(cell))  # msgspec would write null, on which nothing alerts.

@@ -66,12 +66,6 @@ def encode_table(
     return encode_batch(columns, layout, anomalies, decimal_marks=table.column_names[-1].strip())
 
 
-def has_semicolon_delimiter(file: OutcomeFile, layout: Layout) -> bool:
-    with file.open_stream() as stream:
-        header = _read_header(RowSplitter(read_chunks(stream)).read_lines())
-    return _choose_delimiter(header.rstrip(b"\r\n").decode(), file, layout)[0] == ";"
-
-
 def _read_batches(file: OutcomeFile, layout: Layout, workers: Workers) -> Batches:
     def encode_block(item: tuple[Block, _BlockParser]) -> EncodedBatch:
         block, parse_block = item

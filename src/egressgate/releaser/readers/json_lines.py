@@ -186,10 +186,11 @@ def convert_column(cells: pa.Array, name: str, layout: Layout) -> pa.Array | dic
     import pyarrow.compute as pc  # It takes 30 ms to import, and typed files do not need it.
 
     data = view_texts(cells).elements
-    if name == layout.unit_column:
+    columns = [column for column in layout.label_columns if column.name == name]
+    if name == layout.unit_column or (name == layout.row_id_column and not columns):
         is_irregular = pc.invert(pc.match_substring_regex(cells, PLAIN_KEY_PATTERN.pattern))
         return _replace_cells(pc.ascii_trim(cells, '"'), cells, is_irregular, format_json_unit)
-    if columns := [column for column in layout.label_columns if column.name == name]:
+    if columns:
         labels = cells.dictionary_encode()
         return {
             column: pa.DictionaryArray.from_arrays(

@@ -43,7 +43,7 @@ from egressgate.releaser.readers.parquet_pages import (
 from egressgate.releaser.readers.parquet_types import (
     GEOPARQUET_KEY,
     SCHEMA_KEY,
-    find_geometry_types,
+    find_opaque_types,
     find_stored_types,
     restore_type,
 )
@@ -145,8 +145,8 @@ def _describe_file(
 
 
 def _find_column_types(reader: pq.ParquetReader, footer: Footer, layout: Layout) -> dict[str, pa.DataType]:
-    geometry_types = find_geometry_types(reader, footer.key_values.get(GEOPARQUET_KEY), layout.unit_column)
-    return geometry_types | find_stored_types(footer.key_values.get(SCHEMA_KEY), layout.column_names)
+    opaque_types = find_opaque_types(reader, footer.key_values.get(GEOPARQUET_KEY), layout.unit_column)
+    return opaque_types | find_stored_types(footer.key_values.get(SCHEMA_KEY), layout.column_names)
 
 
 def read_small_file(file: OutcomeFile, layout: Layout, anomalies: list[Anomaly]) -> Iterator[pa.Table]:

@@ -20,7 +20,7 @@ from egressgate.releaser.readers.arrow_schema import (
     read_message_schema,
 )
 from egressgate.releaser.readers.nested_arrays import map_children
-from egressgate.releaser.sums.units import GEOMETRY_TYPE
+from egressgate.releaser.sums.keys import GEOMETRY_TYPE, INTERVAL_TYPE
 
 SCHEMA_KEY, GEOPARQUET_KEY = b"ARROW:schema", b"geo"
 
@@ -29,13 +29,16 @@ class _GeoParquetMetadata(msgspec.Struct):
     columns: dict[str, msgspec.Raw] = {}
 
 
-def find_geometry_types(
+def find_opaque_types(
     reader: pq.ParquetReader, geoparquet_metadata: bytes | None, unit_column: str
 ) -> dict[str, pa.DataType]:
-    """Like `find_stored_types`, for a unit column of geometries, which pyarrow reads as plain bytes."""
+    """Like `find_stored_types`, for a unit column of geometries or intervals."""
     for index, path in enumerate(reader.column_paths):
         if len(path) == 1 and normalize_label(name := path[0]) == unit_column:
-            if reader.metadata.schema.column(index).logical_type.type in ("GEOMETRY", "GEOGRAPHY"):
+            column = reader.metadata.schema.column(index)
+            if column.converted_type == "INTERVAL":
+                return {name: INTERVAL_TYPE}
+            if column.logical_type.type in ("GEOMETRY", "GEOGRAPHY"):
                 return {name: GEOMETRY_TYPE}
             with suppress(ValueError, RecursionError):  # Another application may use the key.
                 if (
@@ -93,6 +96,6 @@ def _changes_meaning(data_type: pa.DataType) -> bool:
         )
     if is_wide_integer(data_type) or pa.types.is_duration(data_type) or data_type in (pa.uuid(), pa.bool8()):
         return True
-    if isinstance(data_type, pa.JsonType) or data_type == GEOMETRY_TYPE:
+    if isinstance(data_type, pa.JsonType) or data_type in (GEOMETRY_TYPE, INTERVAL_TYPE):
         return True
     return any(_changes_meaning(data_type.field(index).type) for index in range(data_type.num_fields))

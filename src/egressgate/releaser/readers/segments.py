@@ -106,15 +106,6 @@ def read_segments(
             )
 
 
-def has_semicolon_file(files: Iterable[OutcomeFile], layout: Layout) -> bool:
-    """Return whether the delimiter of any CSV file is a semicolon. This reads each header."""
-    for file in files:
-        with _attribute_errors(file):
-            if file.format == "csv" and delimited.has_semicolon_delimiter(file, layout):
-                return True
-    return False
-
-
 def _enable_prefetching(files: Sequence[OutcomeFile]) -> list[OutcomeFile]:
     entries_by_store = defaultdict(list)
     for file in files:

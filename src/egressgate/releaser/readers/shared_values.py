@@ -21,7 +21,11 @@ def _list_expanded_columns(columns: Mapping[str, pa.Array], layout: Layout) -> l
 
     A label is copied once for each batch, so its dictionary counts only above MAX_EXPANDED_SIZE_BYTES.
     """
-    copied_names = {layout.unit_column, *(column.name for column in layout.value_columns)}
+    copied_names = {
+        layout.unit_column,
+        layout.row_id_column,
+        *(column.name for column in layout.value_columns),
+    }
     return [
         column
         for name, column in columns.items()

@@ -20,10 +20,11 @@ from egressgate.releaser.sources.file_names import redact_partition_values
 # Why a due day is not released: it cannot be read, the budget or the policy forbids it, or it has no marker.
 DayState = Literal["held_back", "waiting", "incomplete"]
 
-_NULL_UNIT, _UNREGISTERED_UNIT = "null_unit", "unregistered_unit"
+_NULL_UNIT, _UNREGISTERED_UNIT, _DUPLICATE_ROW = "null_unit", "unregistered_unit", "duplicate_row"
 _CAUSE_NAMES = (
     _NULL_UNIT,
     _UNREGISTERED_UNIT,
+    _DUPLICATE_ROW,
     *(item.name.lower() for item in (*RowStatus, *Cause) if item != RowStatus.USED),
 )
 
@@ -36,6 +37,7 @@ def count_skips(diagnostics: Diagnostics) -> Counter[str]:
         {
             _NULL_UNIT: diagnostics.null_unit_row_count,
             _UNREGISTERED_UNIT: diagnostics.unregistered_unit_row_count,
+            _DUPLICATE_ROW: diagnostics.duplicate_row_count,
         }
     )
     return sum((Counter(query.skipped_rows) for query in diagnostics.queries.values()), counts)

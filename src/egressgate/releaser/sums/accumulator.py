@@ -71,7 +71,7 @@ class Accumulator:
     def add_batch(self, batch: EncodedBatch) -> None:
         """Add `batch`, or queue it. A queued batch that fails makes a later call raise."""
         arguments = (*batch.units, batch.labels, batch.numbers)
-        with _explain_memory_error():
+        with explain_memory_error():
             if not self._executors:
                 self._shards[0].kernel.add_batch(*arguments)
                 return
@@ -82,7 +82,7 @@ class Accumulator:
 
     def finish_pass(self) -> bool:
         """Clip and add the units of this pass. Return whether the batches must be added again."""
-        with _explain_memory_error():
+        with explain_memory_error():
             values = memoryview(bytearray(self._sum_shards())).cast("q")
         if self._values:
             for end in accumulate(query.size + _COUNTER_COUNT for query in self._queries):
@@ -131,7 +131,7 @@ class Accumulator:
 
 
 @contextmanager
-def _explain_memory_error() -> Iterator[None]:
+def explain_memory_error() -> Iterator[None]:
     try:
         yield
     except MemoryError:

@@ -9,6 +9,7 @@ from egressgate.releaser.causes import Anomaly
 from egressgate.releaser.sums.keys import encode_labels
 from egressgate.releaser.sums.layout import LabelColumn, Layout, ValueColumn
 from egressgate.releaser.sums.numbers import NumberTexts, encode_numbers
+from egressgate.releaser.sums.row_keys import encode_row_keys
 from egressgate.releaser.sums.rows import Labels, Rows
 from egressgate.releaser.sums.units import Units, encode_units
 
@@ -17,16 +18,22 @@ class EncodedBatch(NamedTuple):
     """`labels` and `numbers` follow the layout's columns."""
 
     units: Units
-    unit_type: pa.DataType  # Of the column that `units` came from.
+    unit_column_type: pa.DataType
     labels: tuple[Labels, ...]
     numbers: tuple[tuple[Rows, ...], ...]  # Each column is consecutive chunks of rows.
     anomalies: list[Anomaly]
+    row_keys: bytes  # Empty without `row_id_column`.
+
+    def replace_statuses(self, statuses: bytes) -> "EncodedBatch":
+        """Return a batch that skips each row whose RowStatus is not USED."""
+        return self._replace(units=self.units._replace(keys=self.units.keys._replace(statuses=statuses)))
 
     @property
     def size_bytes(self) -> int:
         return (
             self.units.keys.size_bytes
             + len(self.units.key_hashes)
+            + len(self.row_keys)
             + sum(labels.indexes.nbytes for labels in self.labels)
             + sum(chunk.size_bytes for chunks in self.numbers for chunk in chunks)
         )
@@ -46,14 +53,16 @@ def encode_batch(
     """
     anomalies = list(reader_anomalies)
 
-    def get_cells(column: LabelColumn | ValueColumn) -> pa.Array | list[pa.Array] | NumberTexts:
-        cells = columns[column.name]
+    def get_cells(
+        name: str, label_column: LabelColumn | None = None
+    ) -> pa.Array | list[pa.Array] | NumberTexts:
+        cells = columns[name]
         if not isinstance(cells, dict):
             return cells
-        return cells[column] if isinstance(column, LabelColumn) else next(iter(cells.values()))
+        return cells[label_column] if label_column else next(iter(cells.values()))
 
     def encode_chunks(column: ValueColumn) -> tuple[Rows, ...]:
-        cells = get_cells(column)
+        cells = get_cells(column.name)
         if decimal_marks is not None:
             cells = NumberTexts(cells, decimal_marks)
         chunks = cells if isinstance(cells, list) else [cells]
@@ -61,21 +70,22 @@ def encode_batch(
 
     def encode_label_columns() -> tuple[Labels, ...]:
         label_anomalies: list[Anomaly] = []
-        labels = tuple(encode_labels(get_cells(each), each, label_anomalies) for each in layout.label_columns)
+        labels = tuple(
+            encode_labels(get_cells(each.name, each), each, label_anomalies) for each in layout.label_columns
+        )
         # Label columns with one name report the same rows, so keep only the largest count of each location.
         label_anomalies.sort(key=lambda anomaly: anomaly.occurrence_count)
         anomalies.extend({(each.cause, each.location): each for each in label_anomalies}.values())
         return labels
 
-    return EncodedBatch(
-        units=encode_units(
-            columns[layout.unit_column], layout, anomalies, has_typed_nulls=decimal_marks is None
-        ),
-        unit_type=cast(pa.Array, columns[layout.unit_column]).type,
-        labels=encode_label_columns(),
-        numbers=tuple(map(encode_chunks, layout.value_columns)),
-        anomalies=anomalies,
-    )
+    has_typed_nulls = decimal_marks is None
+    units = encode_units(columns[layout.unit_column], layout, anomalies, has_typed_nulls, decimal_marks)
+    labels, numbers, row_keys = encode_label_columns(), tuple(map(encode_chunks, layout.value_columns)), b""
+    if layout.row_id_column is not None:
+        row_ids = get_cells(layout.row_id_column)
+        row_keys = encode_row_keys(row_ids, units, labels, numbers, layout, anomalies, has_typed_nulls)
+    unit_column_type = cast(pa.Array, columns[layout.unit_column]).type
+    return EncodedBatch(units, unit_column_type, labels, numbers, anomalies, row_keys)
 
 
 def encode_anomalies(anomalies: Iterable[Anomaly], layout: Layout) -> EncodedBatch:

@@ -15,7 +15,7 @@ _MAX_UNIT_DEPTH = 32
 _SURROGATE_PATTERN = re.compile("[\ud800-\udfff]")
 
 # native/unit_text.c reports each of these as its UnitFault.
-OVERSIZED_LABEL, _ROUNDED_LABEL = b"\xffoversized", b"1e+99"
+OVERSIZED_LABEL, VARYING_TEXT_LABEL, _ROUNDED_LABEL = b"\xffoversized", b"\xffvarying", b"1e+99"
 
 
 class _UnusableUnitError(Exception):
@@ -73,7 +73,7 @@ def _format_json(value: object, depth: int, max_size_bytes: int) -> bytes:
             if (max_size_bytes := max_size_bytes - len(members[-1]) - 1) < 0:
                 raise _UnusableUnitError(OVERSIZED_LABEL)
         return b"{%s}" % b",".join(sorted(members)) if is_object else b"[%s]" % b",".join(members)
-    if (text := format_unit(value)) == _ROUNDED_LABEL:
+    if (text := format_unit(value)) in (VARYING_TEXT_LABEL, _ROUNDED_LABEL):
         raise _UnusableUnitError(text)
     return json.dumps(None if text is None else spell_bytes(text), ensure_ascii=False).encode()
 

@@ -14,6 +14,7 @@ from egressgate.releaser.causes import Anomaly, Cause
 from egressgate.releaser.sums.cell_text import (
     EPOCH,
     FLOAT64_INTEGER_LIMIT,
+    VARYING_TEXT_LABEL,
     format_cell,
     format_decimal,
     format_timestamp_count,
@@ -29,6 +30,10 @@ from egressgate.releaser.sums.layout import NULL_CODE, UNLISTED_CODE, LabelColum
 from egressgate.releaser.sums.rows import TEXT_OFFSET_TYPES, Labels, take_values, view_values
 
 _INTEGER_LIMITS = {pa.float16(): 2**11, pa.float32(): 2**24, pa.float64(): FLOAT64_INTEGER_LIMIT}
+_EXACT_DIGIT_COUNTS = {pa.float16(): 3, pa.float32(): 6}  # Every writer keeps this many significant digits.
+# pyarrow reads these types of Parquet as plain bytes.
+GEOMETRY_TYPE = pa.opaque(pa.binary(), "geometry", "egressgate")
+INTERVAL_TYPE = pa.opaque(pa.binary(12), "interval", "egressgate")
 _NANOSECONDS_BY_UNIT = {"s": 10**9, "ms": 10**6, "us": 10**3, "ns": 1}
 _NANOSECONDS_BY_DATE_TYPE = {pa.date32(): 86_400 * 10**9, pa.date64(): 10**6}
 # Batches share a dictionary. Of a larger one, each converts only the labels that its own rows use.
@@ -116,20 +121,42 @@ def get_value_type(data_type: pa.DataType) -> pa.DataType:
 
 
 def _convert_scalars(array: pa.Array, name: str) -> pa.Array:
-    if integer_limit := _INTEGER_LIMITS.get(get_value_type(array.type)):
-        return pa.array([format_unit(cell, integer_limit) for cell in array.to_pylist()], pa.large_binary())
+    data_type = get_value_type(array.type)
+    if _has_varying_text(data_type):
+        labels = [VARYING_TEXT_LABEL if is_valid else None for is_valid in array.is_valid().to_pylist()]
+        return pa.array(labels, pa.large_binary())
+    if integer_limit := _INTEGER_LIMITS.get(data_type):
+        format_float = partial(_format_float, integer_limit, _EXACT_DIGIT_COUNTS.get(data_type))
+        return pa.array(list(map(format_float, array.to_pylist())), pa.large_binary())
     return convert_to_text(array, name)
+
+
+def _format_float(integer_limit: int, exact_digit_count: int | None, cell: float | None) -> bytes | None:
+    """The float32 7.5 has one text, but 0.7 is also written as 0.699999988 and as 0.699999988079071."""
+    if (
+        exact_digit_count
+        and cell is not None
+        and cell % 1 > 0
+        and float(f"{cell:.{exact_digit_count}g}") != cell
+    ):
+        return VARYING_TEXT_LABEL
+    return format_unit(cell, integer_limit)
+
+
+def _has_varying_text(data_type: pa.DataType) -> bool:
+    """Return whether each exporter has its own text for every value of this type."""
+    if pa.types.is_struct(data_type):
+        # DuckDB exports unions and tuples as such structs. Its JSON has no tag, and an array for a tuple.
+        return data_type.names[:1] in ([""], ["element1"]) or _is_variant(data_type)
+    if isinstance(data_type, pa.OpaqueType):
+        return data_type in (GEOMETRY_TYPE, INTERVAL_TYPE)
+    return bool(pa.types.is_duration(data_type) or pa.types.is_interval(data_type))
 
 
 def _convert_values(array: pa.Array, name: str) -> Sequence[object]:
     """Like `to_pylist`, but each scalar is its text, so that no value makes this fail."""
     values: Iterable[object]
-    if isinstance(array, pa.StructArray):
-        if _is_variant(array.type):
-            raise InputError(
-                f"column {name!r} has the VARIANT type, which can encode one unit in several ways; "
-                "export it as a string"
-            )
+    if isinstance(array, pa.StructArray) and not _has_varying_text(array.type):
         fields = [_convert_values(field, name) for field in array.flatten()]
         values = (
             {key: field[row] for key, field in zip(array.type.names, fields, strict=True)}

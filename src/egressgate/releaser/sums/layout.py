@@ -133,6 +133,7 @@ class FilterGroup:
 class Layout:
     queries: tuple[Query, ...]
     unit_column: str
+    row_id_column: str | None
     options: ReadOptions
     label_columns: tuple[LabelColumn, ...]
     value_columns: tuple[ValueColumn, ...]
@@ -151,7 +152,9 @@ def compile_layout(
     for name in sorted(query_names):
         plan.get_query(name)
     queries = tuple(query for query in plan.queries if not query_names or query.name in query_names)
-    columns_by_list = _collect_label_columns(queries)
+    # Whether two rows are equal must not depend on `query_names`.
+    read_queries = queries if options.row_id_column is None else plan.queries
+    columns_by_list = _collect_label_columns(read_queries)
     label_columns = tuple(dict.fromkeys(columns_by_list.values()))
     label_names = [column.name for column in label_columns]
     value_widths: dict[ValueColumn, int] = {}
@@ -168,30 +171,35 @@ def compile_layout(
             return CompiledQuery(query, *compile_labels(query.column, query.categories))
         name = normalize_label(query.column)
         dimensions = (
-            other.dimension or 0 for other in queries if normalize_label(other.column or "") == name
+            other.dimension or 0 for other in read_queries if normalize_label(other.column or "") == name
         )
         column = ValueColumn(name, max(dimensions) if query.kind == "vector_sum" else 0)
         value_widths[column] = max(query.size, value_widths.get(column, 0))
         return CompiledQuery(query, list(value_widths).index(column), ())
 
     queries_by_filter: dict[tuple[Condition, ...], list[CompiledQuery]] = {}
-    for query in queries:
+    for query in read_queries:
         conditions = (compile_labels(column, labels) for column, labels in query.where.items())
         filter_key = tuple(sorted((index, tuple(sorted(set(codes)))) for index, codes in conditions))
-        queries_by_filter.setdefault(filter_key, []).append(compile_query(query))
+        compiled_query = compile_query(query)
+        if not query_names or query.name in query_names:
+            queries_by_filter.setdefault(filter_key, []).append(compiled_query)
 
     unit_column = normalize_label(plan.privacy_unit)
-    scalar_names = {unit_column, *label_names, *(c.name for c in value_widths if not c.max_length)}
+    row_id_column = None if options.row_id_column is None else normalize_label(options.row_id_column)
+    key_names = [unit_column] if row_id_column is None else [unit_column, row_id_column]
+    scalar_names = {*key_names, *label_names, *(c.name for c in value_widths if not c.max_length)}
     return Layout(
         queries=queries,
         unit_column=unit_column,
+        row_id_column=row_id_column,
         options=options,
         label_columns=label_columns,
         value_columns=tuple(value_widths),
         groups=tuple(FilterGroup(key, tuple(members)) for key, members in queries_by_filter.items()),
-        column_names=tuple(dict.fromkeys([unit_column, *label_names, *(c.name for c in value_widths)])),
+        column_names=tuple(dict.fromkeys([*key_names, *label_names, *(c.name for c in value_widths)])),
         vector_only_names=frozenset(column.name for column in value_widths) - scalar_names,
-        values_per_row=1 + len(label_columns) + sum(value_widths.values()),
+        values_per_row=len(key_names) + len(label_columns) + sum(value_widths.values()),
     )
 
 

@@ -4,6 +4,7 @@ import threading
 from array import array
 from collections.abc import Iterator
 from contextlib import closing, contextmanager, suppress
+from dataclasses import replace
 from itertools import compress
 from typing import NamedTuple
 
@@ -33,14 +34,8 @@ class UnitRegister(NamedTuple):
     hash_set: bytes
 
     def skip_other_units(self, batch: EncodedBatch) -> EncodedBatch:
-        keys = batch.units.keys
-        statuses = mark_absent_rows(
-            self.hash_set,
-            batch.units.spelling_hashes,
-            keys.statuses or bytes(keys.row_count),
-            UNREGISTERED_STATUS,
-        )
-        return batch._replace(units=batch.units._replace(keys=keys._replace(statuses=statuses)))
+        hashes, statuses = batch.units.spelling_hashes, batch.units.get_statuses()
+        return batch.replace_statuses(mark_absent_rows(self.hash_set, hashes, statuses, UNREGISTERED_STATUS))
 
 
 def list_register_entries(location: Location | None) -> list[FileEntry]:
@@ -78,7 +73,7 @@ def _read_register(
     location: Location, outcome_layout: Layout, causes: CauseCounter, cancellation: threading.Event | None
 ) -> UnitRegister:
     """Read the unit column of `location` as that of outcome files, which gives the same canonical form."""
-    options = outcome_layout.options
+    options = replace(outcome_layout.options, row_id_column=None)
     plan = Plan(
         privacy_unit=outcome_layout.unit_column, queries=(Query(name="units", kind="count", clip_norm=1),)
     )

@@ -3,20 +3,23 @@
 import operator
 import struct
 import unicodedata
-from collections.abc import Callable, Collection, Iterator
+from collections import Counter
+from collections.abc import Collection, Iterator
 from itertools import compress
-from typing import NamedTuple
+from typing import NamedTuple, get_args
 
 import pyarrow as pa
 
 from egressgate.privacy.plan import normalize_label
-from egressgate.releaser._kernel import read_units
+from egressgate.releaser._kernel import count_byte, read_units
 from egressgate.releaser.causes import Anomaly, Cause
+from egressgate.releaser.options import ReadOptions, UnitType
 from egressgate.releaser.results import RowStatus
 from egressgate.releaser.sums.json_cells import normalize_unit
 from egressgate.releaser.sums.keys import convert_to_unit_text, get_value_type
 from egressgate.releaser.sums.layout import Layout
 from egressgate.releaser.sums.rows import Rows, build_text_array, view_texts
+from egressgate.releaser.sums.unit_pattern import match_pattern
 
 # In the order of UnitFault in native/unit_text.h.
 _FAULT_CAUSES = (
@@ -25,14 +28,15 @@ _FAULT_CAUSES = (
     Cause.ROUNDED_UNIT,
     Cause.INVALID_ENCODING,
     Cause.OVERSIZED_UNIT,
+    Cause.VARYING_TEXT_UNIT,
+    Cause.WRONG_TYPE_UNIT,
 )
 _MAX_UNCACHED_CALL_COUNT = 2**16  # Building the fold table takes as many calls of `normalize_label`.
 _HANGUL_JAMO = range(0x1100, 0x1200)  # Like marks, these compose with the preceding character.
-GEOMETRY_TYPE = pa.opaque(pa.binary(), "geometry", "egressgate")  # Well-known binary (WKB).
-_VARYING_TYPE_TESTS = (pa.types.is_duration, pa.types.is_interval, GEOMETRY_TYPE.equals)
+_UNIT_TYPES = get_args(UnitType)
+_THOUSANDS_OR_FRACTION_PATTERN = "-?[1-9][0-9]{0,2},000"
 _VARYING_MEMBER_TESTS = (
-    *_VARYING_TYPE_TESTS,
-    *(pa.types.is_float16, pa.types.is_float32, pa.types.is_timestamp, pa.types.is_time),
+    *(pa.types.is_timestamp, pa.types.is_time),
     *(pa.types.is_binary, pa.types.is_large_binary, pa.types.is_binary_view, pa.types.is_fixed_size_binary),
 )
 
@@ -44,78 +48,107 @@ class Units(NamedTuple):
     key_hashes: bytes
     spelling_hashes: bytes
 
+    def get_statuses(self) -> bytes:
+        return self.keys.statuses or bytes(self.keys.row_count)
+
     def list_key_hashes(self) -> Iterator[int]:
         """Yield the key hash of each row that has a usable unit."""
-        statuses = self.keys.statuses or bytes(self.keys.row_count)
-        return compress(memoryview(self.key_hashes).cast("q"), map(operator.not_, statuses))
+        return compress(memoryview(self.key_hashes).cast("q"), map(operator.not_, self.get_statuses()))
 
 
-def encode_units(array: pa.Array, layout: Layout, anomalies: list[Anomaly], has_typed_nulls: bool) -> Units:
-    """Return each row's unit. An unusable label becomes null, and is added to `anomalies`."""
-    labels = view_texts(convert_to_unit_text(array, layout.unit_column))
-    is_exact = layout.options.unit_matching == "exact"
-    texts, statuses, key_hashes, spelling_hashes, fault_counts, call_count = read_units(
-        labels, is_exact, has_typed_nulls, _FOLD_CACHE.table, normalize_unit
+def encode_units(
+    array: pa.Array,
+    layout: Layout,
+    anomalies: list[Anomaly],
+    has_typed_nulls: bool,
+    decimal_marks: str | None = None,
+) -> Units:
+    """Return each row's unit, which depends on no other row and no other file.
+
+    An unusable label becomes null, and is added to `anomalies`. `decimal_marks` is as for `encode_batch`.
+    """
+    statuses: bytes
+    options, location = layout.options, f"column {layout.unit_column!r}"
+
+    def skip_rows(is_skipped: pa.Array, cause: Cause) -> None:
+        nonlocal statuses
+        used_count, statuses = statuses.count(RowStatus.USED), _mark_rows(statuses, is_skipped)
+        fault_counts[cause] += used_count - statuses.count(RowStatus.USED)
+
+    if options.unit_type == "uuid" and array.type == pa.binary(16):
+        array = pa.uuid().wrap_array(array)
+    labels = convert_to_unit_text(array, layout.unit_column)
+    key_buffers, statuses, key_hashes, spelling_hashes, counts, call_count = read_units(
+        label_rows := view_texts(labels),
+        options.unit_matching == "exact",
+        has_typed_nulls,
+        _FOLD_CACHE.table,
+        normalize_unit,
+        _UNIT_TYPES.index(options.unit_type),
     )
     _FOLD_CACHE.add_calls(call_count)
-    for cause, count in zip(_FAULT_CAUSES, fault_counts, strict=True):
-        if count:
-            anomalies.append(Anomaly(cause, f"column {layout.unit_column!r}", count))
-    keys = labels if texts is None else view_texts(build_text_array(*texts))
-    keys = keys._replace(statuses=statuses if any(fault_counts) else labels.statuses)
-    return Units(keys, key_hashes, spelling_hashes if layout.options.unit_matching is None else key_hashes)
+    fault_counts = Counter(dict(zip(_FAULT_CAUSES, counts, strict=True)))
+    keys = labels if key_buffers is None else build_text_array(*key_buffers)
+    if decimal_marks == ".," and count_byte(label_rows.elements, b","):
+        skip_rows(match_pattern(labels, _THOUSANDS_OR_FRACTION_PATTERN), Cause.VARYING_TEXT_UNIT)
+    if options.unit_pattern is not None:
+        skip_rows(_find_unmatched_rows(labels, keys, options, has_typed_nulls), Cause.UNMATCHED_UNIT)
+    anomalies += (Anomaly(cause, location, count) for cause, count in fault_counts.items() if count)
+    key_rows = label_rows if key_buffers is None else view_texts(keys)
+    key_rows = key_rows._replace(statuses=statuses if fault_counts.total() else label_rows.statuses)
+    return Units(key_rows, key_hashes, spelling_hashes if options.unit_matching is None else key_hashes)
 
 
-def skip_varying_units(
-    units: Units,
-    unit_type: pa.DataType,
-    text_formats: Collection[str],
-    has_semicolon_file: Callable[[], bool],
-    layout: Layout,
-) -> tuple[Units, list[Anomaly]]:
-    """Skip the typed units that may have other labels in the day's text files, and so count twice.
-
-    `text_formats` are those of the day's files, and are not empty. The float32 0.7 may be `0.6999999881`
-    there, and the decimal 7.000 may be `7,000`.
-    """
-    data_type, cause = get_value_type(unit_type), Cause.MIXED_FORMAT_UNIT
-    if data_type in (pa.float16(), pa.float32()):
-        is_varying, cause = True, Cause.ROUNDED_UNIT
-    elif pa.types.is_decimal(data_type):
-        is_varying = data_type.scale == 3 and layout.options.decimal_mark is None and has_semicolon_file()
-    else:
-        is_varying = _has_varying_text(data_type) or (pa.types.is_nested(data_type) and "csv" in text_formats)
-    if not is_varying:
-        return units, []
-    keys, skipped_count = units.keys, 0
-    statuses = bytearray(keys.statuses or keys.row_count)
-    for row, status in enumerate(statuses):
-        key = bytes(keys.elements[keys.get_offset(row) : keys.get_offset(row + 1)])
-        is_integral_float = cause == Cause.ROUNDED_UNIT and key.removeprefix(b"-").isdigit()
-        if status == RowStatus.USED and not is_integral_float:
-            statuses[row] = RowStatus.NULL_VALUE
-            skipped_count += 1
-    anomaly = Anomaly(cause, f"column {layout.unit_column!r}", skipped_count)
-    return units._replace(keys=keys._replace(statuses=bytes(statuses))), [anomaly] if skipped_count else []
+def read_spellings(labels: pa.Array, has_typed_nulls: bool) -> tuple[pa.Array, bytes]:
+    """Return the text of each label under exact matching, and the RowStatus of each."""
+    buffers, statuses, *_, call_count = read_units(
+        view_texts(labels), True, has_typed_nulls, _FOLD_CACHE.table, normalize_unit
+    )
+    _FOLD_CACHE.add_calls(call_count)
+    return labels if buffers is None else build_text_array(*buffers), statuses
 
 
-def _has_varying_text(data_type: pa.DataType, is_member: bool = False) -> bool:
-    """native/unit_text.h unifies the spellings of times and bytes, but not inside a nested unit."""
-    if pa.types.is_dictionary(data_type):
-        return _has_varying_text(data_type.value_type, is_member)
-    if _is_duckdb_union_or_tuple(data_type):
-        return True
-    if pa.types.is_nested(data_type):
-        member_types = (data_type.field(index).type for index in range(data_type.num_fields))
-        return any(_has_varying_text(member_type, is_member=True) for member_type in member_types)
-    return any(
-        is_type(data_type) for is_type in (_VARYING_MEMBER_TESTS if is_member else _VARYING_TYPE_TESTS)
+def _find_unmatched_rows(
+    labels: pa.Array, keys: pa.Array, options: ReadOptions, has_typed_nulls: bool
+) -> pa.Array:
+    import pyarrow.compute as pc  # It takes 30 ms to import, and other options do not need it.
+
+    pattern = options.unit_pattern or ""
+    is_key_spelling = options.unit_type != "string" or options.unit_matching == "exact"
+    is_match = match_pattern(keys if is_key_spelling else read_spellings(labels, has_typed_nulls)[0], pattern)
+    if options.unit_matching == "normalized" and is_match.false_count:
+        is_match = pc.or_(is_match, match_pattern(keys, f"(?i){pattern}"))
+    return pc.invert(is_match)
+
+
+def _mark_rows(statuses: bytes, is_skipped: pa.Array) -> bytes:
+    """Return `statuses`, with NULL_VALUE in each row where `is_skipped` is true."""
+    if not is_skipped.true_count:
+        return statuses
+    marks = is_skipped.fill_null(False).cast(pa.uint8()).buffers()[1][: len(statuses)]
+    return bytes(map(max, statuses, bytes(marks)))
+
+
+def find_mixed_format_units(
+    units: Units, column_type: pa.DataType, file_formats: Collection[str], layout: Layout
+) -> list[Anomaly]:
+    """Report nested units that may have other labels in the day's text files. Their rows still count."""
+    data_type = get_value_type(column_type)
+    may_count_twice = pa.types.is_nested(data_type) and (
+        "csv" in file_formats or ("jsonl" in file_formats and _has_varying_member(data_type))
+    )
+    row_count = units.get_statuses().count(RowStatus.USED) if may_count_twice else 0
+    return (
+        [Anomaly(Cause.MIXED_FORMAT_UNIT, f"column {layout.unit_column!r}", row_count)] if row_count else []
     )
 
 
-def _is_duckdb_union_or_tuple(data_type: pa.DataType) -> bool:
-    """DuckDB exports both as structs. Its JSON omits a union's tag, and has an array for a tuple."""
-    return pa.types.is_struct(data_type) and data_type.names[:1] in ([""], ["element1"])
+def _has_varying_member(data_type: pa.DataType) -> bool:
+    """native/unit_text.h unifies the spellings of times and bytes, but not inside a nested unit."""
+    data_type = get_value_type(data_type)
+    if pa.types.is_nested(data_type):
+        return any(_has_varying_member(data_type.field(index).type) for index in range(data_type.num_fields))
+    return any(is_type(data_type) for is_type in _VARYING_MEMBER_TESTS)
 
 
 class _FoldCache:

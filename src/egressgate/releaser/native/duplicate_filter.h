@@ -1,0 +1,6 @@
+/* The DuplicateFilter type of _kernel.pyi. */
+#pragma once
+
+#include "batch.h"
+
+extern PyTypeObject duplicate_filter_type;

@@ -1,0 +1,38 @@
+"""The keys that identify a row under `row_id_column`, as native/row_keys.h defines them."""
+
+import secrets
+
+import pyarrow as pa
+
+from egressgate.releaser._kernel import hash_rows
+from egressgate.releaser.causes import Anomaly, Cause
+from egressgate.releaser.sums.keys import convert_to_unit_text
+from egressgate.releaser.sums.layout import Layout
+from egressgate.releaser.sums.rows import Labels, Rows, view_texts
+from egressgate.releaser.sums.units import Units, read_spellings
+
+_SALT = secrets.token_bytes(16)  # The hash stays keyed if PYTHONHASHSEED fixes Python's own key.
+
+
+def encode_row_keys(
+    row_ids: pa.Array,
+    units: Units,
+    labels: tuple[Labels, ...],
+    numbers: tuple[tuple[Rows, ...], ...],
+    layout: Layout,
+    anomalies: list[Anomaly],
+    has_typed_nulls: bool,
+) -> bytes:
+    """An ID has the text that it would have as a unit under exact matching, so 7, 7.0 and "7" are equal."""
+    texts = convert_to_unit_text(row_ids, layout.row_id_column or "")
+    spellings, statuses = read_spellings(texts, has_typed_nulls)
+    row_keys, missing_count = hash_rows(
+        _SALT,
+        view_texts(spellings)._replace(statuses=statuses),
+        (*units, labels, numbers),
+        len(labels),
+        tuple(max(1, column.max_length) for column in layout.value_columns),
+    )
+    if missing_count:
+        anomalies.append(Anomaly(Cause.MISSING_ROW_ID, f"column {layout.row_id_column!r}", missing_count))
+    return row_keys
