@@ -125,6 +125,9 @@ def test_statistics_have_the_predicted_error_and_labels_stay_text(cluster, plan_
         row = list(csv.DictReader(file))[3]
     assert (row["query"], row["label"]) == ("by-clause/tasks", "'=1+1")
     assert 0.99 < float(row["interval_low"]) < float(row["ratio"]) < float(row["interval_high"]) < 1.01
+    cluster.run_as("operator", *export, "--by-base-version")
+    with csv_file.open(newline="") as file:
+        assert list(csv.DictReader(file))[3] == row | {"base_versions": "none"}
     options = ("--sites", 2, "--epsilon", "1e6", "--runs-per-period", 90, "--runs-per-version", 1, "--json")
     forecasts = run_cli("plan", "simulate", plan_file, *options).json["queries"]
     assert [item["total_standard_error"] for item in forecasts] == pytest.approx(
@@ -172,8 +175,12 @@ def test_dry_run_pinned_merge_and_publish(cluster: RunningCluster, tmp_path: Pat
     run_model("merge", "--label", "next", "--output", tuned_file, expected_exit_code=2)
 
     tensors = {name: 2 * tensor for name, tensor in safetensors.numpy.load_file(candidate_file).items()}
-    safetensors.numpy.save_file(tensors, tuned_file)
-    published = run_model("publish", tuned_file, "--parent", 1, "--label", "tuned")
+    safetensors.numpy.save_file(tensors, tuned_file, {"format": "pt"})
+    options = ("--parent", 1, "--label", "tuned", "--config", cluster.operator_config, "--json")
+    result = run_cli("model", "publish", tuned_file, *options)
+    assert "not its safetensors metadata ['format']" in result.stderr
+    published = result.json
+    assert [row["kind"] for row in cluster.run_as("auditor", "audit")["versions"]] == ["merge", "publish"]
     assert run_model("verify")["is_recomputed"] is False
     pulled = cluster.run_as("auditor", "model", "pull", "--output", tuned_file)
     assert (pulled["model_sha256"], pulled["reverted_by"]) == (published["model_sha256"], None)

@@ -51,8 +51,6 @@ def write_vendor_layout(config_file: Path, layout: VendorLayout, editor: ConfigE
         tuple(replace(witness, url=new_urls.get(witness.url, witness.url)) for witness in group)
         for group in record.witness_groups
     )
-    if record.first_model_log_urls is None and layout.model_log != record.layout.model_log:
-        record = replace(record, first_model_log_urls=())  # Unknown, and not necessarily the present ones.
     changed_files = editor.write_changes()
     write_vendor_record(config_file.parent, replace(record, layout=layout, witness_groups=witness_groups))
     return changed_files
@@ -78,7 +76,7 @@ def find_unchanged_model_log_urls(directory: Path) -> tuple[str, ...] | None:
     except (InputError, OSError):  # An operator's machine need not hold these files.
         return None
     urls = tuple(address.url for address in record.layout.model_log)
-    return urls if record.first_model_log_urls in (None, urls) else None
+    return urls if record.first_model_log_urls == urls else None
 
 
 def list_direct_sites(config: OperatorConfig, node: NodeLayout) -> list[str]:

@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import datetime
 import math
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from typing import Literal
 
 import msgspec
@@ -18,6 +18,7 @@ from egressgate.aggregator.inventory import (
     publish_proposal,
 )
 from egressgate.aggregator.mirror_heads import HeadReader, SiteRead, batch_by_shard
+from egressgate.aggregator.model_log_client import History
 from egressgate.aggregator.proposal_archive import ProposalArchive
 from egressgate.aggregator.session import Session
 from egressgate.api import vendor
@@ -37,7 +38,7 @@ LATEST_SITE_COUNT = 5
 class FleetSite(msgspec.Struct, frozen=True, kw_only=True):
     site: str
     shard: str
-    # "unknown" if the mirror cannot be read, and "behind" if the witnesses hold more than the mirror.
+    # "unknown" if the mirror cannot be read, and "behind" if it lacks entries that are known to exist.
     state: vendor.WindowState | Literal["unknown", "behind"]
     delivered_count: int = 0
     query_count: int = 0
@@ -86,9 +87,13 @@ async def fetch_fleet_status(session: Session, window: datetime.date) -> list[Fl
             history = await session.model_log_client.fetch_history()
     witnesses = session.create_witness_reader(history) if history else None
     timeout_seconds = session.shard_timeout_seconds
+    site_reads = {slot: SiteRead(slot, enrolment, []) for slot, enrolment in enrolments.items()}
+    has_positions = history is not None and await _load_proven_positions(
+        session, history, site_reads.values()
+    )
 
     async def fetch_batch(mirror: Mirror, slots: list[int]) -> list[FleetSite]:
-        reads = [SiteRead(slot, enrolments[slot], []) for slot in slots]
+        reads = [site_reads[slot] for slot in slots]
         request = vendor.StatusRequest(origins=[read.enrolment.origin for read in reads], window=window)
         try:
             if slots[0] in location_errors:  # So are the shard's other slots.
@@ -118,7 +123,9 @@ async def fetch_fleet_status(session: Session, window: datetime.date) -> list[Fl
                     versions = await _fetch_base_versions(group, read, status.query_count, timeout_seconds)
                     unknown = sorted(version for version in versions if version > len(history.versions))
                     site = replace(
-                        site, is_checked=read.witnessed.is_conclusive, unknown_base_versions=unknown
+                        site,
+                        is_checked=has_positions and read.witnessed.is_conclusive,
+                        unknown_base_versions=unknown,
                     )
                 sites.append(site)
         except UnavailableError:
@@ -135,6 +142,22 @@ async def fetch_fleet_status(session: Session, window: datetime.date) -> list[Fl
         )
     )
     return sorted((site for batch in batches for site in batch), key=lambda site: site.site)
+
+
+async def _load_proven_positions(session: Session, history: History, reads: Iterable[SiteRead]) -> bool:
+    """Give each read the newest version's cursors and the last withdrawal. Return False after a timeout."""
+    client = session.model_log_client
+    try:
+        async with asyncio.timeout(session.shard_timeout_seconds):
+            withdrawals = await client.fetch_withdrawal_positions()
+            usages = (await client.fetch_payload(history.versions[-1])).sites if history.versions else ()
+    except (UnavailableError, TimeoutError):
+        return False
+    cursors = {usage.origin: usage.frontiers for usage in usages}
+    for read in reads:
+        read.cursors = list(cursors.get(read.enrolment.origin, ()))
+        read.withdrawal = withdrawals.get(read.enrolment.origin, read.withdrawal)
+    return True
 
 
 async def _fetch_base_versions(

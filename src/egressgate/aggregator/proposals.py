@@ -145,7 +145,7 @@ async def fetch_acceptances(
     acceptances = []
     for status in statuses:
         plan: AcceptanceState = "accepted" if status.plan_sha256 == plan_sha256 else "pending"
-        if status.state in ("unknown", "not-joined"):
+        if status.state in ("unknown", "not-joined", "behind"):
             plan = "unknown"
         elif plan_proposal is None:
             plan = "not-proposed"

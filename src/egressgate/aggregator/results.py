@@ -90,7 +90,7 @@ def summarize_version(version: LoggedVersion) -> VersionSummary:
     return VersionSummary(
         version=manifest.version,
         label=manifest.label,
-        kind="publish" if manifest.is_published else manifest.kind,
+        kind=manifest.reported_kind,
         parent_version=manifest.parent_version,
         release_count=version.release_count,
         model_sha256=manifest.model_sha256,

@@ -8,9 +8,9 @@ from egressgate.aggregator.inspection import open_recomputation
 from egressgate.aggregator.inventory import locate_sites
 from egressgate.aggregator.session import Session
 from egressgate.errors import InputError
-from egressgate.lineage.ratios import Ratio, compute_ratio, find_named_digests, pair_releases
+from egressgate.lineage.ratios import PooledRatio, compute_pooled_ratio, find_named_digests, pair_releases
 from egressgate.lineage.release_table import Definitions
-from egressgate.lineage.statistics import DistinctStatistic, Statistic
+from egressgate.lineage.statistics import DistinctStatistic, PooledStatistic
 
 
 @dataclass(frozen=True, slots=True)
@@ -20,8 +20,8 @@ class StatisticsExport:
     label: str
     enrolled_site_count: int
     release_count: int
-    statistics: list[Statistic]
-    ratios: list[Ratio]
+    statistics: list[PooledStatistic]
+    ratios: list[PooledRatio]
 
 
 async def export_statistics(
@@ -53,12 +53,12 @@ async def export_statistics(
     # A name stands for its definition, whatever another site or another version calls that.
     named_digests: dict[str, set[str]] = {name: set() for names in ratios for name in names}
 
-    def add_pairs(definitions: Definitions) -> None:
+    def add_pairs(definitions: Definitions, version: int) -> None:
         for names in dict.fromkeys(ratios):
             for numerator, denominator in pair_releases(definitions, *map(named_digests.__getitem__, names)):
                 totals = pairs[names, numerator.digest, denominator.digest]
-                totals[0].add_releases(numerator)
-                totals[1].add_releases(denominator)
+                totals[0].add_releases(numerator, version)
+                totals[1].add_releases(denominator, version)
 
     locations = await locate_sites(session)  # Once, because it waits for each unreachable shard.
     versions, release_count = range(first_version, last.version + 1), 0
@@ -68,18 +68,18 @@ async def export_statistics(
             release_count += result.summary.release_count
             for digest, definition in definitions.items():
                 if include_updates or definition.query.kind != "vector_sum":
-                    statistics[digest].add_releases(definition)
+                    statistics[digest].add_releases(definition, version)
             for name, digests in named_digests.items():
                 new_digests = find_named_digests(definitions, name) - digests
                 has_later_name |= not new_digests.isdisjoint(earlier_digests)
                 digests.update(new_digests)
             earlier_digests.update(definitions)
-            add_pairs(definitions)
+            add_pairs(definitions, version)
     if has_later_name:  # The pairs lack the releases from before a query got its name.
         pairs.clear()
         for version in versions:
             async with open_recomputation(session, version, locations) as (_, definitions):
-                add_pairs(definitions)
+                add_pairs(definitions, version)
     if missing := set(ratios) - {key[0] for key in pairs}:
         names = min(missing)
         if named_digests[names[0]] & named_digests[names[1]]:
@@ -95,7 +95,7 @@ async def export_statistics(
         release_count=release_count,
         statistics=[item.get_statistic() for item in statistics.values()],
         ratios=[
-            compute_ratio(key[0], numerator.get_statistic(), denominator.get_statistic())
+            compute_pooled_ratio(key[0], numerator.get_statistic(), denominator.get_statistic())
             for key, (numerator, denominator) in pairs.items()
         ],
     )

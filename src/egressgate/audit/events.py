@@ -264,7 +264,7 @@ def _list_version_events(records: VerifiedRecords, cursor: _Cursor) -> Iterator[
             "time": convert_to_datetime(usage.time),
             "version": manifest.version,
             "label": manifest.label,
-            "kind": "publish" if manifest.is_published else manifest.kind,
+            "kind": manifest.reported_kind,
             "parent_version": manifest.parent_version,
             "model_sha256": manifest.model_sha256,
             "ranges": [

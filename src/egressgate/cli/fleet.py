@@ -53,7 +53,7 @@ def show_status(
     """Show which sites delivered a window and when, and what is known of the others.
 
     Exits with 1 if a site sent a witnessed checkpoint that conflicts with its mirror, and with 75 if a shard
-    is unreachable or refuses a site, or a mirror is behind the witnesses.
+    is unreachable or refuses a site, or a mirror is behind.
     """
     operator_config = load_config(config, OperatorConfig)
     today = convert_to_date(int(read_time_seconds(operator_config.clock_file)))
@@ -138,7 +138,7 @@ def _list_delay_causes(sites: list[FleetSite]) -> list[str]:
             f"{unavailable[0].shard}: {unavailable[0].unavailable_reason}"
         )
     if behind_count := sum(site.state == "behind" for site in other_sites):
-        causes.append(f"{behind_count} mirrors are behind the witnesses; their gates must deliver the rest")
+        causes.append(f"{behind_count} mirrors lack witnessed entries; their gates must deliver the rest")
     return causes
 
 

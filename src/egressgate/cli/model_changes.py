@@ -123,6 +123,8 @@ def init_model(
     result = run_operation(
         config, lambda session: initialize_model(session, label, plan, model), timeout_seconds
     )
+    if model is not None:
+        _warn_removed_metadata(model)
     _print_new_version(result, is_json)
     migrate_model_log(config, timeout_seconds)
 
@@ -148,6 +150,7 @@ def publish_weights(
     result = run_operation(
         config, lambda session: publish_model(session, label, model, parent_version, plan), timeout_seconds
     )
+    _warn_removed_metadata(model)
     _print_new_version(result, is_json)
     migrate_model_log(config, timeout_seconds)
 
@@ -176,6 +179,15 @@ def _read_model_file(path: Path, max_size_bytes: int = MAX_MODEL_BYTES) -> bytes
         if len(model := file.read(max_size_bytes + 1)) > max_size_bytes:
             raise InputError(f"{path} is larger than the limit of {max_size_bytes} bytes")
     return model
+
+
+def _warn_removed_metadata(model: bytes) -> None:
+    from egressgate.lineage.model_file import read_metadata
+
+    if keys := sorted(read_metadata(model)):
+        print_progress(
+            f"warning: the version has only the file's tensors, and not its safetensors metadata {keys!r}"
+        )
 
 
 def _print_new_version(result: VersionResult, is_json: bool) -> None:

@@ -3,7 +3,7 @@
 import csv
 import dataclasses
 import io
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
@@ -25,6 +25,8 @@ from egressgate.errors import InputError
 
 if TYPE_CHECKING:
     from egressgate.aggregator.statistics_export import StatisticsExport
+    from egressgate.lineage.ratios import BaseVersionRatio, Ratio
+    from egressgate.lineage.statistics import BaseVersionStatistic, Statistic
 
 CSV_HEADER = (
     "version",
@@ -44,6 +46,7 @@ CSV_HEADER = (
     "ratio",
     "interval_low",
     "interval_high",
+    "base_versions",
 )
 
 app = create_app("Export the statistics that model versions merged.")
@@ -75,6 +78,9 @@ def show_statistics(
     csv_file: Annotated[
         Path | None, typer.Option("--csv", "--output", metavar="FILE", help="Write one row for each value.")
     ] = None,
+    is_by_base_version: Annotated[
+        bool, typer.Option("--by-base-version", help="In the CSV file, give each base version its own rows.")
+    ] = False,
     timeout_seconds: OptionalTimeoutOption = None,
     is_json: JsonOption = False,
 ) -> None:
@@ -96,7 +102,8 @@ def show_statistics(
         writer = csv.DictWriter(output, CSV_HEADER)
         writer.writeheader()
         writer.writerows(
-            {name: escape_cell(cell) for name, cell in row.items()} for row in _list_csv_rows(result)
+            {name: escape_cell(cell) for name, cell in row.items()}
+            for row in _list_csv_rows(result, is_by_base_version)
         )
         write_output_file(csv_file, output.getvalue().encode())
     fields = {field.name: getattr(result, field.name) for field in dataclasses.fields(result)}
@@ -110,18 +117,47 @@ def _parse_ratio(text: str) -> tuple[str, str]:
     return numerator, denominator
 
 
-def _list_csv_rows(result: "StatisticsExport") -> Iterator[dict[str, object]]:
-    versions = {name: getattr(result, name) for name in ("first_version", "version", "enrolled_site_count")}
+def _format_base_versions(groups: "Sequence[BaseVersionStatistic | BaseVersionRatio]") -> str:
+    return ", ".join(
+        "none"
+        if group.base_version is None
+        else f"{group.base_version}{' (unknown)' * group.is_unknown_version}"
+        for group in groups
+    )
+
+
+def _list_statistics(
+    result: "StatisticsExport", is_by_base_version: bool
+) -> "Iterator[tuple[Statistic, str]]":
     for item in result.statistics:
+        if is_by_base_version:
+            yield from ((group, _format_base_versions([group])) for group in item.by_base_version)
+        else:
+            yield item, _format_base_versions(item.by_base_version)
+
+
+def _list_ratios(result: "StatisticsExport", is_by_base_version: bool) -> "Iterator[tuple[Ratio, str]]":
+    for item in result.ratios:
+        if is_by_base_version:
+            yield from ((group, _format_base_versions([group])) for group in item.by_base_version)
+        else:
+            yield item, _format_base_versions(item.by_base_version)
+
+
+def _list_csv_rows(result: "StatisticsExport", is_by_base_version: bool) -> Iterator[dict[str, object]]:
+    versions = {name: getattr(result, name) for name in ("first_version", "version", "enrolled_site_count")}
+    for item, base_versions in _list_statistics(result, is_by_base_version):
         shared = versions | {name: getattr(item, name) for name in CSV_HEADER if hasattr(item, name)}
+        shared["base_versions"] = base_versions
         labels = item.query.categories or range(item.query.size)
         for label, total, mean, (low, high) in zip(
             labels, item.totals, item.weighted_means, item.total_intervals, strict=True
         ):
             values = {"total": total, "weighted_mean": mean, "interval_low": low, "interval_high": high}
             yield shared | values | {"query": item.query.name, "label": label}
-    for ratio in result.ratios:
+    for ratio, base_versions in _list_ratios(result, is_by_base_version):
         shared = versions | {
+            "base_versions": base_versions,
             "query": f"{ratio.numerator}/{ratio.denominator}",
             "definition_sha256": f"{ratio.numerator_sha256}/{ratio.denominator_sha256}",
             "site_count": ratio.site_count,
@@ -134,7 +170,16 @@ def _list_csv_rows(result: "StatisticsExport") -> Iterator[dict[str, object]]:
 
 def _format_export(result: "StatisticsExport") -> str:
     versions = f"Versions {result.first_version} to" if result.first_version < result.version else "Version"
-    header = ("QUERY", "LABEL", "TOTAL", "STANDARD ERROR", "95% INTERVAL", "SITES", "RELEASES")
+    header = (
+        "QUERY",
+        "LABEL",
+        "TOTAL",
+        "STANDARD ERROR",
+        "95% INTERVAL",
+        "SITES",
+        "RELEASES",
+        "BASE VERSION",
+    )
     parts = [
         f"{versions} {result.version} ({result.label}): {result.release_count:,} releases",
         format_table(header, _list_text_rows(result)),
@@ -147,20 +192,21 @@ def _format_export(result: "StatisticsExport") -> str:
                 None if value is None else f"{value:.4g}",
                 "{:.4g} to {:.4g}".format(*interval) if interval else "the denominator may be 0",
                 f"{ratio.site_count}/{result.enrolled_site_count}",
+                base_version,
             )
-            for ratio in result.ratios
+            for ratio, base_version in _list_ratios(result, is_by_base_version=True)
             for label, value, interval in zip(ratio.labels, ratio.values, ratio.intervals, strict=True)
         ]
-        parts.append(format_table(("RATIO", "LABEL", "VALUE", "95% INTERVAL", "SITES"), rows))
+        parts.append(format_table(("RATIO", "LABEL", "VALUE", "95% INTERVAL", "SITES", "BASE VERSION"), rows))
     return "\n\n".join(
         [*parts, "Values are sums of clipped contributions. Intervals cover the noise, not the clipping."]
     )
 
 
 def _list_text_rows(result: "StatisticsExport") -> Iterator[tuple[object, ...]]:
-    for item in result.statistics:
+    for item, base_version in _list_statistics(result, is_by_base_version=True):
         error = f"{item.total_standard_error:.4g}"
-        coverage = (f"{item.site_count}/{result.enrolled_site_count}", item.release_count)
+        coverage = (f"{item.site_count}/{result.enrolled_site_count}", item.release_count, base_version)
         if item.query.kind == "vector_sum":
             yield item.query.name, None, f"{item.query.size} values", error, None, *coverage
             continue

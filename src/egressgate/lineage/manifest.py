@@ -55,6 +55,10 @@ class Manifest(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=
         """Whether `model publish` supplied the weights. Such a merge uses no release."""
         return self.recipe is not None and self.recipe.algorithm == PUBLISH_ALGORITHM
 
+    @property
+    def reported_kind(self) -> VersionKind | Literal["publish"]:
+        return "publish" if self.is_published else self.kind
+
 
 class FormatHeader(msgspec.Struct):
     format: int

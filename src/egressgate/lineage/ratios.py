@@ -9,10 +9,10 @@ import numpy as np
 
 from egressgate.errors import InputError
 from egressgate.lineage.release_table import Definition, Definitions
-from egressgate.lineage.statistics import CONFIDENCE_SIGMAS, Interval, Statistic
+from egressgate.lineage.statistics import CONFIDENCE_SIGMAS, Interval, PooledStatistic, Statistic
 
 
-@dataclass(frozen=True, slots=True)
+@dataclass(frozen=True)
 class Ratio:
     """Of the windows in which a site released both queries. A list has an item for each label."""
 
@@ -26,6 +26,19 @@ class Ratio:
     # None where the denominator is within its noise of zero, so that any ratio is possible.
     values: list[float | None]
     intervals: list[Interval | None]
+
+
+@dataclass(frozen=True)
+class BaseVersionRatio(Ratio):
+    """Of the windows whose numerator names one base version. `BaseVersionStatistic` explains the fields."""
+
+    base_version: int | None
+    is_unknown_version: bool
+
+
+@dataclass(frozen=True)
+class PooledRatio(Ratio):
+    by_base_version: list[BaseVersionRatio]
 
 
 def compute_ratio_interval(
@@ -55,7 +68,10 @@ def find_named_digests(definitions: Definitions, name: str) -> set[str]:
 def pair_releases(
     definitions: Definitions, numerator_digests: Collection[str], denominator_digests: Collection[str]
 ) -> Iterator[tuple[Definition, Definition]]:
-    """Yield each pair of these definitions, reduced to the sites' windows that have both."""
+    """Yield each pair of these definitions, reduced to the sites' windows that have both.
+
+    Each denominator gets its numerator's base version, so that no group separates a pair.
+    """
     numerators, denominators = (
         [item.drop_repeated_windows() for digest, item in definitions.items() if digest in digests]
         for digests in (numerator_digests, denominator_digests)
@@ -63,7 +79,23 @@ def pair_releases(
     for numerator, denominator in itertools.product(numerators, denominators):
         rows = denominator.find_last_rows(numerator.compute_window_keys())
         if (is_paired := rows >= 0).any() and numerator.digest != denominator.digest:
-            yield numerator.select_rows(is_paired), denominator.select_rows(rows[is_paired])
+            pair = numerator.select_rows(is_paired), denominator.select_rows(rows[is_paired])  # Copies.
+            pair[1].rows["base_version"] = pair[0].rows["base_version"]
+            yield pair
+
+
+def compute_pooled_ratio(
+    names: tuple[str, str], numerator: PooledStatistic, denominator: PooledStatistic
+) -> PooledRatio:
+    groups = [
+        BaseVersionRatio(
+            **vars(compute_ratio(names, group, divisor)),
+            base_version=group.base_version,
+            is_unknown_version=group.is_unknown_version,
+        )
+        for group, divisor in zip(numerator.by_base_version, denominator.by_base_version, strict=True)
+    ]
+    return PooledRatio(**vars(compute_ratio(names, numerator, denominator)), by_base_version=groups)
 
 
 def compute_ratio(names: tuple[str, str], numerator: Statistic, denominator: Statistic) -> Ratio:

@@ -3,6 +3,7 @@
 import datetime
 import hashlib
 import math
+from collections import defaultdict
 from collections.abc import Iterable
 from dataclasses import dataclass
 
@@ -10,7 +11,7 @@ import numpy as np
 
 from egressgate.lineage.estimator import Floats, sum_rows
 from egressgate.lineage.model_ledger import MAX_SLOT_COUNT
-from egressgate.lineage.release_table import Definition
+from egressgate.lineage.release_table import NO_BASE_VERSION, Definition
 from egressgate.lineage.spool import iterate_chunks
 from egressgate.privacy.plan import Query
 
@@ -20,7 +21,7 @@ CONFIDENCE_SIGMAS = 1.959963984540054  # The standard normal distribution's quan
 Interval = tuple[float, float]
 
 
-@dataclass(frozen=True, slots=True)
+@dataclass(frozen=True)
 class Statistic:
     """Values are in the query's own units. A standard error is that of the noise in each value."""
 
@@ -35,6 +36,19 @@ class Statistic:
     total_intervals: list[Interval]  # At `CONFIDENCE_LEVEL`.
     weighted_means: list[float]  # Per release, weighted by inverse noise variance.
     weighted_mean_standard_error: float
+
+
+@dataclass(frozen=True)
+class BaseVersionStatistic(Statistic):
+    """Of the releases that name one base version."""
+
+    base_version: int | None  # None if they name none.
+    is_unknown_version: bool  # Whether the model log lacked `base_version` when they were merged.
+
+
+@dataclass(frozen=True)
+class PooledStatistic(Statistic):
+    by_base_version: list[BaseVersionStatistic]
 
 
 class RunningStatistic:
@@ -84,14 +98,17 @@ class RunningStatistic:
         )
 
 
-class DistinctStatistic(RunningStatistic):
-    """Counts each site's window once, in the first part that has it."""
+class DistinctStatistic:
+    """Counts each site's window once, in the first version that has it, and keeps base versions apart."""
 
     def __init__(self) -> None:
-        super().__init__()
+        self._pooled = RunningStatistic()
+        # By `base_version` and `is_unknown_version`.
+        self._groups: defaultdict[tuple[int, bool], RunningStatistic] = defaultdict(RunningStatistic)
         self._slot_bits: dict[int, bytes] = {}  # By the window's ordinal: the slots that are counted.
 
-    def add_releases(self, definition: Definition) -> None:
+    def add_releases(self, definition: Definition, version: int) -> None:
+        """Add the releases that `version` merged."""
         definition = definition.drop_repeated_windows()
         windows, is_new = definition.rows["window"], np.zeros(len(definition.rows), np.bool_)
         for window in np.unique(windows).tolist():
@@ -102,8 +119,23 @@ class DistinctStatistic(RunningStatistic):
             is_new[indexes] = bits[slots] == 0
             bits[slots] = 1
             self._slot_bits[window] = np.packbits(bits).tobytes().rstrip(b"\0")
-        if is_new.any():
-            super().add_releases(definition.select_rows(is_new))
+        if not is_new.any():
+            return
+        self._pooled.add_releases(definition := definition.select_rows(is_new))
+        for base_version in np.unique(base_versions := definition.rows["base_version"]).tolist():
+            group = self._groups[base_version, base_version >= version]
+            group.add_releases(definition.select_rows(base_versions == base_version))
+
+    def get_statistic(self) -> PooledStatistic:
+        groups = [
+            BaseVersionStatistic(
+                **vars(group.get_statistic()),
+                base_version=None if base_version == NO_BASE_VERSION else base_version,
+                is_unknown_version=is_unknown_version,
+            )
+            for (base_version, is_unknown_version), group in sorted(self._groups.items())
+        ]
+        return PooledStatistic(**vars(self._pooled.get_statistic()), by_base_version=groups)
 
 
 def compute_statistic(definition: Definition) -> Statistic:

@@ -15,7 +15,7 @@ from nacl import bindings
 from egressgate.caching import cache_by_size
 from egressgate.errors import FormatError, VerificationError
 from egressgate.tlog.ed25519 import KEY_SIZE_BYTES, SIGNATURE_SIZE_BYTES, is_valid_signature
-from egressgate.tlog.encoding import check_size, parse_base64
+from egressgate.tlog.encoding import parse_base64
 
 KEY_ID_SIZE_BYTES = 4
 MAX_NAME_LENGTH = 255
@@ -124,7 +124,11 @@ def _encode_key(verifier: VerifierKey, key_bytes: bytes) -> str:
 
 
 def _split_key(text: str, description: str) -> tuple[str, KeyType, bytes]:
-    check_size(text, MAX_KEY_TEXT_LENGTH, description)
+    if len(text) > MAX_KEY_TEXT_LENGTH:
+        raise FormatError(
+            f"{description} has length {len(text)}, and the limit is {MAX_KEY_TEXT_LENGTH}: "
+            "only Ed25519 keys are supported, not ML-DSA or other types"
+        )
     fields = text.split("+", 2)  # The base64 field may contain "+".
     if len(fields) != 3:
         raise FormatError(f"{description} does not have the form <name>+<key ID>+<base64>")

@@ -224,6 +224,12 @@ def _sign_certificate(
 ) -> bytes:
     if identity.role not in ROLES or identity.serial < 0:
         raise InputError(f"{identity} needs a non-negative serial and one of the roles {', '.join(ROLES)}")
+    if (expiry_time := authority.certificate.not_valid_after_utc) <= datetime.now(UTC):
+        raise InputError(
+            f"the certificate authority expired on {expiry_time:%Y-%m-%d}, so no certificate that it signs "
+            "would verify; a site replaces it with `egressgate site renew-certificates --new-authority`, "
+            "and a vendor issues certificates from another authority (docs/configuration.md)"
+        )
     try:
         values = zip(_SUBJECT_ATTRIBUTES, (identity.role, identity.name, str(identity.serial)), strict=True)
         subject = x509.Name([x509.NameAttribute(oid, value) for oid, value in values])

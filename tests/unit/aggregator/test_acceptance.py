@@ -24,19 +24,13 @@ from egressgate.provision.vendor import (
 from tests.support.site_log import VENDOR_KEY, SiteLogBuilder
 from tests.unit.provision.test_enrolment import SITE, VENDOR
 
-DIRECT_URL_FAILURE = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="0.3.0 did not record when a model log replica moved"
-)
-
 
 @pytest.mark.parametrize(
     ("shard_url", "model_log_url", "expected_state"),
     [
         ("https://public.example/shard-1-0", "https://public.example/model-log-0", "accepted"),
         ("https://public.example/shard-1-0", "https://other.example/model-log-0", "unknown"),
-        pytest.param(
-            "https://shard.example:1", "https://model.example:1", "accepted", marks=DIRECT_URL_FAILURE
-        ),
+        ("https://shard.example:1", "https://model.example:1", "unknown"),
     ],
 )
 def test_accepted_move_without_a_record(shard_url: str, model_log_url: str, expected_state: str) -> None:
@@ -87,7 +81,7 @@ def test_move_that_adds_no_host_name_is_detected(tmp_path: Path, has_other_autho
     assert find_unchanged_model_log_urls(directory) is None
 
 
-@pytest.mark.parametrize("is_moved_by_0_3_0", [False, pytest.param(True, marks=DIRECT_URL_FAILURE)])
+@pytest.mark.parametrize("is_moved_by_0_3_0", [False, True])
 def test_move_of_a_vendor_of_0_3_0_is_detected_if_its_registry_lacked_the_site(
     tmp_path: Path, is_moved_by_0_3_0: bool
 ) -> None:

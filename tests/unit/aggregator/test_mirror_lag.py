@@ -27,6 +27,7 @@ from egressgate.tlog.keys import KeyType
 from egressgate.transport.error_body import OverloadedError, encode_error
 from egressgate.transport.interfaces import Request, Response
 from tests.simulation.path_faults import Fault, inject_faults
+from tests.simulation.runtime.disk import EMPTY_BACKUP
 from tests.simulation.runtime.loop import run_simulation
 from tests.support.site_log import START_DATE, SiteLogBuilder, derive_key
 from tests.unit.aggregator.vendor import SimulatedVendor, append_update, simulate_vendor, start_successor
@@ -269,3 +270,15 @@ def test_witness_that_stays_busy_costs_one_timeout_for_all_batches() -> None:
         assert 4 <= asyncio.get_running_loop().time() <= 5.5
 
     run_simulation(run())
+
+
+@simulate_vendor()
+async def test_merged_site_is_behind_although_no_shard_or_witness_knows_it(vendor: SimulatedVendor) -> None:
+    append_update(vendor.sites[0])  # The other site has not joined.
+    await vendor.deliver_log(vendor.sites[0])
+    await merge_releases(vendor.session, "week")
+    for host in vendor.shards[0]:
+        host.restore_backup(EMPTY_BACKUP)
+    await vendor.start_hosts(vendor.shards[0])
+    sites = await fetch_fleet_status(vendor.session, START_DATE)
+    assert [(site.state, site.undelivered_count) for site in sites] == [("behind", 6), ("not-joined", 0)]

@@ -69,7 +69,8 @@ async def test_queries_that_differ_only_in_name_count_once_with_the_least_noise(
     assert (tasks.totals, tasks.release_count) == ([5001 + 5010], 2)
     sigmas = [site.ledger.get_schedule().charges[name].grid_sigma / GRID_BOUND for name in ("tasks", "total")]
     assert tasks.total_standard_error == pytest.approx(np.hypot(*sigmas))
-    assert (await recompute_version(vendor.session)).statistics == [tasks]
+    (recomputed,) = (await recompute_version(vendor.session)).statistics
+    assert vars(tasks) == vars(recomputed) | {"by_base_version": tasks.by_base_version}
 
 
 @simulate_vendor()
@@ -123,7 +124,7 @@ def test_each_sites_window_counts_once_however_the_releases_are_divided(seed: in
     ]
     part_size = generator.randint(1, len(keys))
     for start in range(0, len(keys), part_size):
-        running.add_releases(group_by_definition(releases[start : start + part_size], PLANS)[DIGEST])
+        running.add_releases(group_by_definition(releases[start : start + part_size], PLANS)[DIGEST], 1)
     statistic = running.get_statistic()
     assert statistic.release_count == len(set(keys))
     assert statistic.totals == pytest.approx(sum(slot % 10 + day for slot, day in set(keys)) * MEAN, abs=0.01)
@@ -150,3 +151,27 @@ def test_ratio_interval_covers_the_true_ratio_95_times_in_100(denominator: float
     coverage = np.mean([interval is None or interval[0] <= 0.7 <= interval[1] for interval in intervals])
     assert coverage == pytest.approx(0.95, abs=0.007)
     assert compute_ratio_interval(5, 3, 3.9, 2) is None
+
+
+@simulate_vendor(site_count=1)
+async def test_each_base_version_has_its_own_statistic_and_ratio(vendor: SimulatedVendor) -> None:
+    (site,), age_days = vendor.sites, 0
+    # For each version: the base versions of the numerator and the denominator, and the numerator's total.
+    for version, runs in enumerate([[(None, None, 10), (1, 1, 20)], [(1, 1, 90), (1, None, 70), (0, 1, 50)]]):
+        for base_version, count_base_version, total in runs:
+            window = START_DATE - datetime.timedelta(age_days := age_days + 1)
+            site.approve_plan(
+                PLAN_TOML + b'[[query]]\nname = "score"\nkind = "sum"\ncolumn = "x"\nclip_norm = 1.0\n'
+            )
+            site.append_leaf(site.build_release("tasks", window, [100 * GRID_BOUND], count_base_version))
+            site.append_leaf(site.build_release("score", window, [total * GRID_BOUND], base_version))
+        await vendor.deliver_log(site)
+        await merge_releases(vendor.session, f"week-{version}")
+    result = await export_statistics(vendor.session, 1, 2, [("score", "tasks")])
+    ((_, score), (ratio,)) = result.statistics, result.ratios
+    keys = [(None, False), (0, False), (1, False), (1, True)]
+    for item in (score, ratio):
+        assert [(group.base_version, group.is_unknown_version) for group in item.by_base_version] == keys
+    assert [group.totals for group in score.by_base_version] == [[10], [50], [160], [20]]
+    assert [group.values for group in ratio.by_base_version] == [[0.1], [0.5], [0.8], [0.2]]
+    assert (score.totals, ratio.values) == ([240], [0.48])

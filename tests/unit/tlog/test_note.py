@@ -1,3 +1,5 @@
+import base64
+
 import pytest
 from msgspec.structs import replace
 
@@ -135,3 +137,8 @@ def test_signature_cannot_carry_the_start_of_the_signed_text() -> None:
     note = Note(b"second\n", (NoteSignature(line.name, line.key_id, line.signature + b"first\n"),))
     with pytest.raises(VerificationError):
         verify_signatures(note, [key.verifier])
+
+
+def test_ml_dsa_key_is_refused_for_its_type() -> None:
+    with pytest.raises(FormatError, match="only Ed25519"):
+        parse_verifier_key(f"witness.example+00000000+{base64.b64encode(bytes([6] * 1313)).decode()}")

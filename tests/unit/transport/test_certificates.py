@@ -60,3 +60,16 @@ def test_staged_certificate_does_not_override_its_renewal(tmp_path):
             endpoint.do_handshake()
     expected = ssl.PEM_cert_to_DER_cert(config.certificate_file.read_text())
     assert client.getpeercert(binary_form=True) == expected
+
+
+def test_expired_authority_neither_issues_nor_renews(tmp_path, monkeypatch):
+    identity = PeerIdentity("gate", "gate-0")
+    config = issue_tls_files(create_authority("site"), tmp_path, identity)
+    contents = {path: path.read_bytes() for path in tmp_path.iterdir()}
+    monkeypatch.setattr("egressgate.transport.certificates.AUTHORITY_VALIDITY_DAYS", -0.5)
+    authority = create_authority("site")
+    with pytest.raises(InputError, match="authority expired"):
+        renew_certificate(authority, config.certificate_file)
+    with pytest.raises(InputError, match="authority expired"):
+        issue_tls_files(authority, tmp_path, identity)
+    assert {path: path.read_bytes() for path in tmp_path.iterdir()} == contents

@@ -220,7 +220,7 @@ def _list_version_rows(records: VerifiedRecords, merged_counts: collections.Coun
         VersionRow(
             version=usage.manifest.version,
             label=usage.manifest.label,
-            kind=usage.manifest.kind,
+            kind=usage.manifest.reported_kind,
             parent_version=usage.manifest.parent_version,
             logged_at=convert_to_datetime(usage.time),
             model_sha256=usage.manifest.model_sha256,
