@@ -8,6 +8,7 @@ import msgspec
 from tests.history.formats import Checkpoint, Closed
 
 Digest = Annotated[str, msgspec.Meta(pattern="^[0-9a-f]{64}$")]
+StopId = Annotated[str, msgspec.Meta(pattern="^[0-9a-f]{32}$")]
 Count = Annotated[int, msgspec.Meta(ge=0)]
 
 
@@ -103,8 +104,8 @@ class Pause(Action, tag="pause"):
     pass
 
 
-class Resume(Action, tag="resume"):
-    pass
+class Resume(Action, tag="resume", omit_defaults=True):
+    stop_id: StopId | None = None
 
 
 class Withdraw(Action, tag="withdraw"):
@@ -127,10 +128,12 @@ class SetLifetimeCap(Action, tag="set-lifetime-cap"):
     earlier_rho: int
 
 
-class Command(Closed):
+class Command(Closed, omit_defaults=True):
     origin: str
     sequence: int
     action: SetBudget | ApprovePlan | Pause | Resume | Withdraw | Close | ActivateFormat | SetLifetimeCap
+    previous_sha256: Digest | None = None
+    expires_at: Count | None = None
 
 
 class Receipt(Closed):
@@ -162,6 +165,11 @@ class CommandEntry(Entry, tag="command"):
     command: str
 
 
+class StopEntry(Entry, tag="stop"):
+    stop_id: StopId
+    requester: Literal["owner", "releaser"]
+
+
 class PeriodEntry(Entry, tag="period"):
     checkpoint: str
 
@@ -179,7 +187,7 @@ class ReleaseEntry(Entry, tag="release"):
         return self.window.isoformat(), self.query
 
 
-SiteEntry = GenesisEntry | RosterEntry | HandoverEntry | CommandEntry | PeriodEntry | ReleaseEntry
+SiteEntry = GenesisEntry | RosterEntry | HandoverEntry | CommandEntry | StopEntry | PeriodEntry | ReleaseEntry
 
 
 class VersionEntry(Entry, tag="version"):

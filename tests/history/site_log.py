@@ -10,7 +10,13 @@ import msgspec
 
 from tests.history import schema
 from tests.history.events import Anchor
-from tests.history.formats import compute_digest, decode_canonical, parse_checkpoint, parse_statement
+from tests.history.formats import (
+    compute_digest,
+    decode_canonical,
+    parse_checkpoint,
+    parse_note,
+    parse_statement,
+)
 from tests.history.signed_log import SignedLog
 from tests.history.violations import Kind, ViolationList
 
@@ -100,6 +106,8 @@ class SiteLog(SignedLog):
         self._queries: dict[tuple[str, str], PlanQuery] = {}
         self._command_count = self._rho_spent = 0
         self._format = 1
+        self._command_sha256: str | None = None
+        self._stop_id: str | None = None
         self._lifetime_cap: schema.SetLifetimeCap | None = None
         self._is_paused = self._is_closed = False
         self._time = 0
@@ -125,6 +133,10 @@ class SiteLog(SignedLog):
             raise ValueError("no valid roster precedes it")
         elif isinstance(entry, schema.CommandEntry):
             self._apply_command(index, entry, payload)
+        elif isinstance(entry, schema.StopEntry):
+            if payload or self._format < 3 or self._is_closed:
+                raise ValueError("a stop entry has a payload, precedes format 3 or follows the closure")
+            self._is_paused, self._stop_id = True, entry.stop_id
         elif isinstance(entry, schema.ReleaseEntry):
             self._apply_release(index, entry, payload)
         else:
@@ -139,7 +151,15 @@ class SiteLog(SignedLog):
         command = parse_statement(entry.command, "command", schema.Command, self.rosters[-1].owner_key)
         if (command.origin, command.sequence) != (self.origin, self._command_count):
             raise ValueError(f"{command} is not command {self._command_count} of {self.origin}")
+        if self._format < 3:
+            if (command.previous_sha256, command.expires_at) != (None, None):
+                raise ValueError(f"{command} precedes the activation of format 3")
+        elif command.previous_sha256 != self._command_sha256:
+            raise ValueError(f"{command} does not name the previous command, {self._command_sha256}")
+        elif command.expires_at is None or command.expires_at <= entry.time:
+            raise ValueError(f"{command} had expired at time {entry.time}")
         self._command_count += 1
+        self._command_sha256 = compute_digest(parse_note(entry.command).text.encode())
         action = command.action
         if entry.payload_sha256 != getattr(action, "plan_sha256", None):
             raise ValueError(f"its payload is not the one that {action} names")
@@ -148,8 +168,12 @@ class SiteLog(SignedLog):
         elif isinstance(action, schema.ApprovePlan):
             for query in msgspec.json.decode(payload, type=Plan).queries:
                 self._queries[action.plan_sha256, query.name] = query
-        elif isinstance(action, schema.Pause | schema.Resume):
-            self._is_paused = isinstance(action, schema.Pause)
+        elif isinstance(action, schema.Pause):
+            self._is_paused = True
+        elif isinstance(action, schema.Resume):
+            if action.stop_id != self._stop_id:
+                raise ValueError(f"{action} does not name the stop in force, {self._stop_id}")
+            self._is_paused, self._stop_id = False, None
         elif isinstance(action, schema.Close):
             self._is_closed = True
         elif isinstance(action, schema.Withdraw):

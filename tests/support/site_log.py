@@ -11,7 +11,7 @@ from msgspec.structs import replace
 from egressgate.errors import VerificationError
 from egressgate.ledger.canonical import compute_digest
 from egressgate.ledger.chain import verify_chain
-from egressgate.ledger.commands import Action, ApprovePlan, Command, Receipt, SetBudget
+from egressgate.ledger.commands import Action, ApprovePlan, Receipt, SetBudget
 from egressgate.ledger.entries import CommandEntry, PeriodEntry, ReleaseEntry
 from egressgate.ledger.log_state import HandoverEntry, Leaf, RosterEntry, build_genesis_leaf
 from egressgate.ledger.roster import Enrolment, Mirror, Replica, Roster, TreeHead, Witness
@@ -117,10 +117,7 @@ class SiteLogBuilder:
         return receipt.sign_note(SHARD_KEY)
 
     def sign_command(self, action: Action) -> str:
-        origin = self.ledger.chain.roster.origin
-        return Command(origin=origin, sequence=self.ledger.next_sequence, action=action).sign_note(
-            self.owner_key
-        )
+        return self.ledger.build_command(action).sign_note(self.owner_key)
 
     def append_command(self, action: Action, payload: bytes = b"") -> None:
         entry = CommandEntry(time=self.time_seconds, command=self.sign_command(action))

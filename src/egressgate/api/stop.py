@@ -9,11 +9,11 @@ MAX_LISTED_RELEASE_COUNT = 4096
 
 
 class Stop(Message, frozen=True, kw_only=True):
-    """It refuses new releases until a signed pause that was submitted after it is in the log."""
+    """A stop that is pending: neither its witnessed entry nor a signed pause has superseded it yet."""
 
     time: int  # By the leader's wall clock.
     requester: str  # The name in the owner's certificate.
-    pause: str | None = None  # The signed command, which the gate logs by itself as soon as it can.
+    pause: str | None = None  # Before format 3: the signed command, which the gate logs as soon as it can.
 
 
 class StopState(Message, frozen=True, kw_only=True):

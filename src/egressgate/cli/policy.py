@@ -26,7 +26,7 @@ from egressgate.cli.option_groups import expand_option_groups
 from egressgate.cli.policy_text import EXAMPLE_CONFIG, describe_change, format_policy, print_change
 from egressgate.errors import ConflictError, EgressGateError, InputError
 from egressgate.ledger import plan_text
-from egressgate.ledger.site_ledger import LOG_FORMAT
+from egressgate.ledger.formats import LOG_FORMAT
 from egressgate.ledger.weakening import list_weakenings
 from egressgate.owner.client import Owner
 from egressgate.owner.limits import BuildChange, LimitChange
@@ -46,7 +46,9 @@ from egressgate.transport.timing import DEFAULT_TIMEOUT_SECONDS
 
 app = create_app("Show and change a site's policy. Each change is signed by the owner, logged and witnessed.")
 
-_ACTIVATION_TEXT = f"The log now has format {LOG_FORMAT}, which auditors of version 0.1.0 cannot read."
+_ACTIVATION_TEXT = (
+    "The log now has format {}. An auditor that lacks this format stops there until it is upgraded."
+)
 _YesOption = Annotated[bool, typer.Option("--yes", help="Confirm a change that weakens the policy.")]
 
 
@@ -85,7 +87,7 @@ def set_budget(
     """Change the given settings and keep the others. Spend is never reset, and a cap below it is refused.
 
     A change of --delta or --period takes effect, as a whole, when the next period opens.
-    The first --lifetime-epsilon activates format 2, as `policy activate-format` does.
+    The first --lifetime-epsilon moves a log of format 1 to format 2.
     """
     changes = asdict(budget_options) | {
         "lookback_days": lookback_days,
@@ -108,7 +110,7 @@ def set_budget(
 
     acknowledgement, new_policy = _submit_change(owner, policy, is_confirmed, build_change)
     if policy.log_format < new_policy.log_format:
-        print_progress(_ACTIVATION_TEXT)
+        print_progress(_ACTIVATION_TEXT.format(new_policy.log_format))
     if has_changes:
         print_change(owner, acknowledgement, "The budget", is_json, new_policy.next_budget is not None)
     else:
@@ -131,7 +133,7 @@ def activate_format(
         text = f"Format {LOG_FORMAT} is active already."
     else:
         result, text = describe_change(owner, acknowledgement, "The activation")
-        text += f" {_ACTIVATION_TEXT}"
+        text += f" {_ACTIVATION_TEXT.format(LOG_FORMAT)}"
     print_result(result | {"log_format": LOG_FORMAT}, text, is_json)
 
 

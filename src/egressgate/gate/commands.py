@@ -5,16 +5,19 @@ from collections.abc import Callable
 
 import msgspec
 
+from egressgate.api.commands import TimeReply
 from egressgate.api.log import Acknowledgement, Bootstrap
 from egressgate.api.policy_version import PolicyVersion
-from egressgate.errors import ConflictError, InputError, RefusedError, UnavailableError
+from egressgate.errors import ConflictError, InputError, RefusedError, UnavailableError, UpgradeNeededError
 from egressgate.gate.event_log import log_command
-from egressgate.gate.periods import GateLog, update_command_time
+from egressgate.gate.held_pause import drop_pause, end_stop, get_held_pause, hold_pause
+from egressgate.gate.pending_stop import get_pending_stop
+from egressgate.gate.periods import GateLog, estimate_time, find_reached_time, update_command_time
 from egressgate.gate.policy_version import check_policy_version, get_policy_version
-from egressgate.gate.stop import drop_pause, end_stop, get_held_pause, get_stop, hold_pause
 from egressgate.gate.withdrawals import exceeds_date, find_command_index, select_withdrawal_time
 from egressgate.ledger.commands import Action, ActivateFormat, Command, Pause, Resume, Withdraw
 from egressgate.ledger.entries import CommandEntry
+from egressgate.ledger.formats import LOG_FORMAT, LogFeature
 from egressgate.ledger.period import convert_to_date
 from egressgate.ledger.site_ledger import SiteLedger
 from egressgate.ledger.statement import parse_statement
@@ -23,7 +26,8 @@ from egressgate.signedlog.draft import Draft
 from egressgate.signedlog.log import refuse_invalid_entry
 from egressgate.transport.timing import CALL_TIMEOUT_SECONDS, MIN_PAUSE_SECONDS
 
-FORMAT_2_FEATURE = "format-2"
+# A format can be activated once every replica reads it.
+FORMAT_FEATURES = {log_format: f"format-{log_format}" for log_format in range(2, LOG_FORMAT + 1)}
 
 
 async def submit_command(
@@ -39,8 +43,8 @@ async def submit_command(
     check_bootstrap(log, bootstrap)
     with refuse_invalid_entry():
         command = parse_statement(command_note, Command).body
-    if isinstance(command.action, ActivateFormat) and command.action.format > 1:
-        await log.features.require_feature(FORMAT_2_FEATURE)
+    if isinstance(command.action, ActivateFormat) and command.action.format in FORMAT_FEATURES:
+        await log.features.require_feature(FORMAT_FEATURES[command.action.format])
     sequence = command.sequence
     if is_new := sequence >= log.store.state.next_sequence:
         if isinstance(command.action, Pause):
@@ -50,6 +54,7 @@ async def submit_command(
         async with log.open_draft(is_time_required=False) as draft:
             if sequence >= draft.state.next_sequence:
                 time_seconds = await _select_entry_time(log, draft, command.action)
+                _check_expiry(draft.state, command, max(time_seconds, find_reached_time(log)))
                 # The date decides what a withdrawal covers, and whether it is rejected.
                 is_withdrawal = isinstance(command.action, Withdraw)
                 check_policy_version(version, draft, convert_to_date(time_seconds) if is_withdrawal else None)
@@ -82,11 +87,31 @@ async def submit_command(
     return await log.acknowledge_leaf(index)
 
 
+async def read_time(log: GateLog) -> TimeReply:
+    await log.confirm_leadership()
+    return TimeReply(time=max(log.store.state.time, find_reached_time(log), estimate_time(log)))
+
+
+def _check_expiry(ledger: SiteLedger, command: Command, time_seconds: int) -> None:
+    """The ledger compares `expires_at` with the entry's time, which lags while the clocks disagree."""
+    if command.expires_at is None and ledger.supports_feature(LogFeature.COMMAND_CHAIN):
+        raise UpgradeNeededError(
+            f"upgrade needed: the log has format {ledger.log_format}, and the command has no expires_at"
+        )
+    if command.expires_at is not None and time_seconds >= command.expires_at:
+        raise RefusedError(
+            f"the signed command expired on {convert_to_date(command.expires_at)} (UTC); "
+            "run this command again to sign a new one"
+        )
+
+
 def _check_resume(log: GateLog, version: PolicyVersion | None) -> None:
     if version is not None and version.stop_count < get_policy_version(log).stop_count:
         raise RefusedError("releases stay paused, because they were stopped again after this resume began")
-    if get_stop(log) is not None:
-        raise RefusedError("releases are stopped, so a signed pause must precede this resume")
+    if get_pending_stop(log) is not None:
+        has_entries = log.store.state.supports_feature(LogFeature.STOP_ENTRY)
+        subject = "the stop's witnessed entry" if has_entries else "a signed pause"
+        raise RefusedError(f"releases are stopped, so {subject} must precede this resume")
 
 
 async def _select_entry_time(log: GateLog, draft: Draft[SiteLedger], action: Action) -> int:

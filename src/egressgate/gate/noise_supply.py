@@ -15,8 +15,8 @@ from dataclasses import dataclass, field
 from egressgate.api.announcement import ANNOUNCEMENT_LIFETIME_SECONDS, Announcement
 from egressgate.api.log import Empty
 from egressgate.errors import VerificationError
+from egressgate.gate.pending_stop import get_pending_stop
 from egressgate.gate.periods import GateLog
-from egressgate.gate.stop import get_stop
 from egressgate.ledger.schedule import Charge, Schedule
 from egressgate.ledger.site_ledger import SiteLedger
 from egressgate.privacy.noise import DrawNoise, Noise, NoiseShape
@@ -119,7 +119,11 @@ class NoiseSupply:
 
     def _find_admissible_charges(self, ledger: SiteLedger, announcement: Announcement) -> dict[str, Charge]:
         schedule = ledger.get_schedule()
-        if schedule is None or schedule.plan_sha256 != announcement.plan_sha256 or get_stop(self._log):
+        if (
+            schedule is None
+            or schedule.plan_sha256 != announcement.plan_sha256
+            or get_pending_stop(self._log)
+        ):
             return {}
         time_seconds = max(ledger.time, self._log.estimate_time() or 0)
         with contextlib.suppress(VerificationError):  # Usually all are admissible, which one pass shows.
@@ -169,7 +173,7 @@ class NoiseSupply:
             and bool(reservation.queued_charges or reservation.drawing_charges or reservation.draws)
             and asyncio.get_running_loop().time() < reservation.expiry_time
             and reservation.policy_version == _get_policy_version(ledger)
-            and get_stop(self._log) is None
+            and get_pending_stop(self._log) is None
         )
 
     def _erase_reservation(self) -> None:

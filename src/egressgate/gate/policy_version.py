@@ -6,6 +6,7 @@ import msgspec
 
 from egressgate.api.policy_version import PolicyVersion
 from egressgate.errors import UnavailableError
+from egressgate.gate.pending_stop import get_pending_stop
 from egressgate.gate.periods import GateLog, find_reached_time
 from egressgate.gate.withdrawals import find_command_index
 from egressgate.ledger.commands import Resume
@@ -13,7 +14,6 @@ from egressgate.ledger.entries import CommandEntry
 from egressgate.ledger.period import SECONDS_PER_DAY, convert_to_date
 from egressgate.ledger.site_ledger import SiteLedger
 from egressgate.signedlog.draft import Draft
-from egressgate.signedlog.records import STOP_SETTING
 
 STOP_COUNT_SETTING = "stop-count/1"
 
@@ -30,7 +30,7 @@ def get_policy_version(log: GateLog) -> PolicyVersion:
         max(0, log.store.generation),
         ledger.next_sequence,
         stop_count,
-        int(ledger.is_paused or STOP_SETTING in settings),
+        int(ledger.is_paused or get_pending_stop(log) is not None),
         max(ledger.time, log.estimate_time() or find_reached_time(log)) // SECONDS_PER_DAY,
     )
 

@@ -16,11 +16,11 @@ from egressgate.errors import (
     VerificationError,
 )
 from egressgate.gate.noise_supply import NoiseSupply
+from egressgate.gate.pending_stop import get_pending_stop
 from egressgate.gate.periods import GateLog, is_period_due, update_time
 from egressgate.gate.policy_version import OutdatedRequestError, check_policy_version
 from egressgate.gate.stop import (
     STOP_REFUSAL,
-    get_stop,
     repeat_lost_stop,
 )
 from egressgate.gate.withdrawals import WithdrawalIndex
@@ -84,9 +84,9 @@ class Sequencer:
         # A log restored together with its witnesses would noise a delivered release again, or refuse it.
         if not await self._log.wait_as_leader(lambda: mirror.is_checked, deadline - loop.time()):
             return {}
-        if get_stop(self._log) is not None:  # A draft would first wait for the witnesses.
+        if get_pending_stop(self._log) is not None:  # A draft would first wait for the witnesses.
             await self._log.confirm_leadership()
-            if get_stop(self._log) is not None:
+            if get_pending_stop(self._log) is not None:
                 return dict.fromkeys(queries, STOP_REFUSAL)
         # A releaser withholds its totals until the log has passed the rollback check. That needs no queue.
         if not any(request.totals.values()) and not await self._log.wait_as_leader(
@@ -141,7 +141,7 @@ class Sequencer:
         check_policy_version(submission.version, draft, request.window)
         await repeat_lost_stop(self._log, submission.version)
         queries = _list_new_queries(draft, submission)
-        if get_stop(self._log) is not None:
+        if get_pending_stop(self._log) is not None:
             submission.refusals = dict.fromkeys(queries, STOP_REFUSAL)
             return
         withdrawn = self._withdrawals.find_refusals(request.window, queries, time_seconds)

@@ -7,6 +7,7 @@ import msgspec
 
 from egressgate.api import gate
 from egressgate.api.announcement import ANNOUNCE, CHECK_PATHS
+from egressgate.api.commands import GET_TIME
 from egressgate.api.log import CHANGE_ROSTER, Acknowledgement, Empty
 from egressgate.api.long_chains import EXTEND_LONG_CHAIN, LONG_CHAIN_FEATURE
 from egressgate.api.policy_version import (
@@ -25,8 +26,9 @@ from egressgate.errors import InputError, UpgradeNeededError
 from egressgate.gate import recovery, successor
 from egressgate.gate.access import check_client_certificate, get_roster_view
 from egressgate.gate.commands import (
-    FORMAT_2_FEATURE,
+    FORMAT_FEATURES,
     check_bootstrap,
+    read_time,
     submit_bootstrap,
     submit_command,
     submit_held_pauses,
@@ -38,13 +40,14 @@ from egressgate.gate.late_entries import LATE_ENTRIES_FEATURE, LateEntryCopier
 from egressgate.gate.missed_rosters import MissedRosters
 from egressgate.gate.noise_supply import NoiseSupply
 from egressgate.gate.path_check import PathChecker
+from egressgate.gate.pending_stop import get_pending_stop
 from egressgate.gate.periods import GateLog, estimate_time
 from egressgate.gate.policy_version import build_reply_version
 from egressgate.gate.proposal_probe import probe_proposal
 from egressgate.gate.reads import READER_ROLES, ReadEndpoints, is_read_path
 from egressgate.gate.release import find_released_queries, run_release
 from egressgate.gate.sequencer import Sequencer
-from egressgate.gate.stop import STOP_FEATURE, get_stop, read_stop_state, stop_releases
+from egressgate.gate.stop import STOP_FEATURE, log_stops_forever, read_stop_state, stop_releases
 from egressgate.gate.withdrawals import list_withdrawals, predict_refusals
 from egressgate.ledger.remaining_runs import count_remaining_runs
 from egressgate.ledger.site_ledger import SiteLedger
@@ -76,7 +79,7 @@ class GateService:
         peers: PeerNetwork,
         draw_noise: DrawNoise,
     ) -> None:
-        feature_names = [STOP_FEATURE, FORMAT_2_FEATURE, LONG_CHAIN_FEATURE, LATE_ENTRIES_FEATURE]
+        feature_names = [STOP_FEATURE, *FORMAT_FEATURES.values(), LONG_CHAIN_FEATURE, LATE_ENTRIES_FEATURE]
         self.log = log = GateLog(settings, SiteLedger, environment, peers, feature_names)
         self._bootstrap = settings.bootstrap
         self._noise_supply = noise_supply = NoiseSupply(log, draw_noise)
@@ -104,6 +107,7 @@ class GateService:
             gate.FIND_RELEASED, lambda message, _: find_released_queries(log, message), ("releaser",)
         )
         router.add_endpoint(gate.SUBMIT_COMMAND, self._submit_command, owner)
+        router.add_endpoint(GET_TIME, lambda *_: read_time(log), owner)
         router.add_endpoint(STOP, self._stop_releases, owner)
         router.add_endpoint(GET_WITHDRAWN, lambda message, _: predict_refusals(log, message), ("releaser",))
         router.add_endpoint(LIST_WITHDRAWALS, lambda *_: list_withdrawals(log), owner)
@@ -138,6 +142,7 @@ class GateService:
             [
                 functools.partial(submit_bootstrap, self.log, self._bootstrap),
                 functools.partial(submit_held_pauses, self.log, self._bootstrap),
+                functools.partial(log_stops_forever, self.log),
                 self._sequencer.sequence_forever,
                 self._noise_supply.draw_forever,
                 self._deliverer.deliver_forever,
@@ -201,7 +206,7 @@ class GateService:
         }
 
     def _is_paused(self) -> bool:
-        return self.log.store.state.is_paused or get_stop(self.log) is not None
+        return self.log.store.state.is_paused or get_pending_stop(self.log) is not None
 
     async def _stop_releases(self, message: Empty, request: Request) -> StopReply:
         requester = request.peer.name if request.peer else "owner"

@@ -1,11 +1,9 @@
-"""The owner's stop: a replicated setting outside the tree, so it needs no signature, witness or shard.
+"""The owner's stop, which takes effect without a signature, a witness or a shard.
 
-1. `stop_releases` commits it. `LogStore` rejects every client's release that follows it in the Raft log.
-2. `hold_pause` adds the owner's signed pause, which the leader then logs as soon as it can.
-3. `end_stop` removes it once that pause is in the log, where only a signed resume ends it.
-
-A resume is refused during a stop, and the pause uses up the next sequence number. So no resume that was
-signed before the stop can end it. Nor can one whose client began earlier, and so states a lower stop count.
+1. `stop_releases` commits a setting with a new `stop_id`. `LogStore` rejects every later release.
+2. `log_stops_forever` appends its entry once the log admits entries, and removes the setting once that is
+   witnessed. If a restore brings the setting back, the refilled entry supersedes it in the same way.
+3. A signed resume that names the `stop_id` ends it. None is accepted between steps 1 and 2.
 """
 
 import itertools
@@ -13,24 +11,25 @@ import logging
 from collections.abc import Iterator
 
 import msgspec
+from msgspec.structs import replace
 
 from egressgate.api.policy_version import PolicyVersion
-from egressgate.api.stop import (
-    MAX_LISTED_RELEASE_COUNT,
-    Stop,
-    StopReply,
-    StopState,
-    UndeliveredRelease,
+from egressgate.api.stop import MAX_LISTED_RELEASE_COUNT, StopReply, StopState, UndeliveredRelease
+from egressgate.errors import RefusedError
+from egressgate.gate.pending_stop import (
+    PendingStop,
+    commit_stop,
+    find_stop_index,
+    get_pending_stop,
+    get_stored_stop,
 )
-from egressgate.errors import ConflictError, RefusedError
-from egressgate.gate.periods import GateLog
+from egressgate.gate.periods import GateLog, update_command_time
 from egressgate.gate.policy_version import STOP_COUNT_SETTING, OutdatedRequestError, get_policy_version
-from egressgate.ledger.commands import Command
-from egressgate.ledger.entries import ReleaseEntry
+from egressgate.ledger.commands import STOP_ID_SIZE_BYTES
+from egressgate.ledger.entries import ReleaseEntry, StopEntry, StopRole
+from egressgate.ledger.formats import LogFeature
 from egressgate.ledger.site_ledger import SiteLedger
-from egressgate.ledger.statement import parse_statement
-from egressgate.signedlog.log import refuse_invalid_entry
-from egressgate.signedlog.records import STOP_SETTING
+from egressgate.node.backoff import Backoff
 
 STOP_FEATURE = "stop"
 STOP_REFUSAL = "paused: the owner stopped releases"
@@ -38,20 +37,13 @@ STOP_REFUSAL = "paused: the owner stopped releases"
 logger = logging.getLogger(__name__)
 
 
-def get_stop(log: GateLog) -> Stop | None:
-    """Return the committed stop, unless closing the site has superseded it."""
-    value = log.store.settings.get(STOP_SETTING)
-    return None if value is None or log.store.state.is_closed else msgspec.msgpack.decode(value, type=Stop)
-
-
-def get_held_pause(log: GateLog) -> str | None:
-    return stop.pause if (stop := get_stop(log)) else None
-
-
 async def read_stop_state(log: GateLog) -> StopState:
     await log.confirm_leadership()
     unchecked_reason = None if log.is_checked else "the witnesses have not answered yet"
-    return StopState(stop=get_stop(log), delay_reason=log.delay_reason or unchecked_reason)
+    return StopState(
+        stop=stop.build_message() if (stop := get_pending_stop(log)) else None,
+        delay_reason=log.delay_reason or unchecked_reason,
+    )
 
 
 async def stop_releases(log: GateLog, requester: str, version: PolicyVersion | None) -> StopReply:
@@ -66,10 +58,10 @@ async def stop_releases(log: GateLog, requester: str, version: PolicyVersion | N
         current.stop_count,
     ):
         raise OutdatedRequestError
-    stop = await _start_stop(log, requester)
+    stop = await _start_stop(log, requester, "owner")
     releases = list(itertools.islice(_read_undelivered_releases(log), MAX_LISTED_RELEASE_COUNT + 1))
     return StopReply(
-        stop=stop,
+        stop=stop.build_message(),
         undelivered_releases=releases[:MAX_LISTED_RELEASE_COUNT],
         has_more_releases=len(releases) > MAX_LISTED_RELEASE_COUNT,
     )
@@ -88,47 +80,57 @@ async def repeat_lost_stop(log: GateLog, version: PolicyVersion) -> None:
         and not current.is_paused
         and log.features.is_enabled(STOP_FEATURE)
     ):
-        await _start_stop(log, "the releaser's record of a lost stop")
+        await _start_stop(log, "the releaser's record of a lost stop", "releaser")
 
 
-async def _start_stop(log: GateLog, requester: str) -> Stop:
-    # A held pause is dropped. After a restore, the refill may bring back the resume that followed it.
-    earlier = get_stop(log) or Stop(time=int(log.environment.get_time_seconds()), requester=requester)
-    stop = msgspec.structs.replace(earlier, pause=None)
-    await _commit_stop(log, stop)
+async def log_stops_forever(log: GateLog) -> None:
+    """A leader task, which takes each stored stop through step 2 with no client to prompt it."""
+    backoff = Backoff(log.environment.random)
+    while True:
+        await log.wait_as_leader(lambda: _is_superseded(log) or _find_unlogged_stop(log) is not None)
+        await backoff.run_attempt(lambda: _advance_stop(log))
+
+
+async def _advance_stop(log: GateLog) -> None:
+    if _is_superseded(log):
+        await commit_stop(log, None)
+    elif (stop := _find_unlogged_stop(log)) is not None and stop.stop_id is None:
+        await commit_stop(log, replace(stop, stop_id=_draw_stop_id(log)))  # It preceded the activation.
+    else:
+        async with log.open_draft(is_time_required=False) as draft:
+            await update_command_time(log, draft)
+            # A refill or a later stop may have committed during those waits.
+            if (stop := _find_unlogged_stop(log)) is not None and stop.stop_id is not None:
+                draft.add_entry(StopEntry(time=draft.time_seconds, stop_id=stop.stop_id, requester=stop.role))
+
+
+def _is_superseded(log: GateLog) -> bool:
+    return get_stored_stop(log) is not None and get_pending_stop(log) is None
+
+
+def _find_unlogged_stop(log: GateLog) -> PendingStop | None:
+    """Return the pending stop if it needs an entry. A held pause from before the activation goes first."""
+    if (stop := get_pending_stop(log)) is None or not log.store.state.supports_feature(LogFeature.STOP_ENTRY):
+        return None
+    return stop if stop.pause is None and find_stop_index(log, stop) is None else None
+
+
+async def _start_stop(log: GateLog, requester: str, role: StopRole) -> PendingStop:
+    # The earlier `stop_id` or held pause is dropped, because a refill may bring the resume that ended it.
+    now_seconds = int(log.environment.get_time_seconds())
+    earlier = get_pending_stop(log) or PendingStop(time=now_seconds, requester=requester)
+    stop = PendingStop(time=earlier.time, requester=earlier.requester)
+    if log.store.state.supports_feature(LogFeature.STOP_ENTRY):
+        stop = replace(stop, stop_id=_draw_stop_id(log), role=role)
+    await commit_stop(log, stop)
     stop_count = get_policy_version(log).stop_count + 1
     await log.commit_setting(STOP_COUNT_SETTING, msgspec.msgpack.encode(stop_count))
     logger.warning("%s stopped releases", requester, extra={"event": "stop"})
     return stop
 
 
-async def hold_pause(log: GateLog, pause_note: str) -> None:
-    """During a stop, keep the signed pause, if it is the log's next command."""
-    if (stop := get_stop(log)) is None or stop.pause == pause_note:
-        return
-    ledger, roster = log.store.state, log.store.state.chain.roster
-    with refuse_invalid_entry():
-        command = parse_statement(pause_note, Command).verify_signer(roster.owner_key)
-    if (command.origin, command.sequence) != (roster.origin, ledger.next_sequence):
-        raise ConflictError(f"the next command of {roster.origin} has sequence {ledger.next_sequence}")
-    await _commit_stop(log, msgspec.structs.replace(stop, pause=pause_note))
-
-
-async def drop_pause(log: GateLog, pause_note: str) -> None:
-    """Keep the stop without `pause_note`, which the log can no longer accept."""
-    if (stop := get_stop(log)) is not None and stop.pause == pause_note:
-        await _commit_stop(log, msgspec.structs.replace(stop, pause=None))
-
-
-async def end_stop(log: GateLog, logged_note: str) -> None:
-    """End the stop if `logged_note`, a command that is in the log, is its pause."""
-    if get_held_pause(log) == logged_note:
-        await _commit_stop(log, None)
-
-
-async def _commit_stop(log: GateLog, stop: Stop | None) -> None:
-    value = None if stop is None else msgspec.msgpack.encode(stop)
-    await log.commit_setting(STOP_SETTING, value)
+def _draw_stop_id(log: GateLog) -> str:
+    return log.environment.random.randbytes(STOP_ID_SIZE_BYTES).hex()
 
 
 def _read_undelivered_releases(log: GateLog) -> Iterator[UndeliveredRelease]:

@@ -13,8 +13,9 @@ Digest = Annotated[str, msgspec.Meta(pattern=r"\A[0-9a-f]{64}\Z")]
 Name = Annotated[str, msgspec.Meta(pattern=r"\A[a-z0-9-]{1,64}\Z")]
 MAX_COUNT = 2**63 - 1
 Count = Annotated[int, msgspec.Meta(ge=0, le=MAX_COUNT)]
-# The upper bound, in the year 9000, leaves room for the end of a period within `datetime`'s range.
-Timestamp = Annotated[int, msgspec.Meta(ge=0, le=221_845_392_000)]
+# It is in the year 9000, which leaves room for the end of a period within `datetime`'s range.
+MAX_TIMESTAMP = 221_845_392_000
+Timestamp = Annotated[int, msgspec.Meta(ge=0, le=MAX_TIMESTAMP)]
 
 encode_canonical = msgspec.json.Encoder().encode
 

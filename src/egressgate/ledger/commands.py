@@ -1,18 +1,23 @@
 """The owner's signed policy commands, and the other signed statements about a site."""
 
 import datetime
+from collections.abc import Iterable
 from typing import Annotated, Literal
 
 import msgspec
 
-from egressgate.ledger.canonical import Count, Digest, Name, Timestamp
+from egressgate.ledger.canonical import MAX_TIMESTAMP, Count, Digest, Name, Timestamp, compute_digest
+from egressgate.ledger.formats import FIRST_FORMATS, LogFeature
 from egressgate.ledger.statement import Statement
 
 MAX_LOOKBACK_DAYS = 366
 MAX_REASON_LENGTH = 500
+NO_EXPIRY = MAX_TIMESTAMP
+STOP_ID_SIZE_BYTES = 16
 
 Decimal = Annotated[str, msgspec.Meta(pattern=r"\A[0-9]{1,20}(\.[0-9]{1,20})?(e[-+]?[0-9]{1,3})?\Z")]
 PeriodLength = Literal["week", "month", "quarter", "year"]
+StopId = Annotated[str, msgspec.Meta(pattern=r"\A[0-9a-f]{32}\Z")]
 
 
 class _Action(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True, tag_field="type"):
@@ -42,8 +47,10 @@ class Pause(_Action, frozen=True, tag="pause"):
     """Refuse new releases. Logged releases are still delivered."""
 
 
-class Resume(_Action, frozen=True, tag="resume"):
-    """End a pause."""
+class Resume(_Action, frozen=True, kw_only=True, omit_defaults=True, tag="resume"):
+    """End a pause or a stop."""
+
+    stop_id: StopId | None = None  # Of the newest stop entry since the previous resume, if there is one.
 
 
 class Withdraw(_Action, frozen=True, kw_only=True, tag="withdraw"):
@@ -73,7 +80,7 @@ class ActivateFormat(_Action, frozen=True, kw_only=True, tag="activate-format"):
 
 
 class SetLifetimeCap(_Action, frozen=True, kw_only=True, tag="set-lifetime-cap"):
-    """Format 2. Replace the cap on the spend of all periods and generations together."""
+    """Replace the cap on the spend of all periods and generations together."""
 
     epsilon: Decimal
     delta: Decimal
@@ -83,7 +90,7 @@ class SetLifetimeCap(_Action, frozen=True, kw_only=True, tag="set-lifetime-cap")
 Action = SetBudget | ApprovePlan | Pause | Resume | Withdraw | Close | ActivateFormat | SetLifetimeCap
 
 
-class Command(Statement, frozen=True, kw_only=True):
+class Command(Statement, frozen=True, kw_only=True, omit_defaults=True):
     """An action signed by the owner, valid at one position of one log."""
 
     kind = "command"
@@ -91,6 +98,43 @@ class Command(Statement, frozen=True, kw_only=True):
     origin: str
     sequence: Count  # The number of commands before it in this log.
     action: Action
+    # Both are present exactly if the log has `LogFeature.COMMAND_CHAIN` before this command.
+    previous_sha256: Digest | None = None  # Of the previous command's text.
+    expires_at: Timestamp | None = None  # The time of the command's entry is earlier.
+
+    def compute_chain_digest(self) -> str | None:
+        """Return the `previous_sha256` of the next command."""
+        starts_chain = (
+            isinstance(self.action, ActivateFormat)
+            and self.action.format >= FIRST_FORMATS[LogFeature.COMMAND_CHAIN]
+        )
+        return compute_digest(self.encode_text()) if starts_chain or self.previous_sha256 else None
+
+    def build_next(self, action: Action, expires_at: int = NO_EXPIRY) -> "Command":
+        return build_command(self.origin, self.sequence + 1, self.compute_chain_digest(), action, expires_at)
+
+
+def build_command(
+    origin: str, sequence: int, previous_sha256: str | None, action: Action, expires_at: int = NO_EXPIRY
+) -> Command:
+    """Without `previous_sha256`, return a command of formats 1 and 2, which has no expiry."""
+    return Command(
+        origin=origin,
+        sequence=sequence,
+        action=action,
+        previous_sha256=previous_sha256,
+        expires_at=expires_at if previous_sha256 else None,
+    )
+
+
+def build_opening_commands(origin: str, actions: Iterable[Action]) -> list[Command]:
+    """Return the first commands of a log. They do not expire, because the gate may start at any time."""
+    commands: list[Command] = []
+    for action in actions:
+        commands.append(
+            commands[-1].build_next(action) if commands else build_command(origin, 0, None, action)
+        )
+    return commands
 
 
 class Receipt(Statement, frozen=True, kw_only=True):

@@ -1,16 +1,17 @@
 """The entry types that only a site log has."""
 
 import datetime
-from typing import Annotated
+from typing import Annotated, Literal
 
 import msgspec
 
 from egressgate.ledger.canonical import Count
-from egressgate.ledger.commands import Command
+from egressgate.ledger.commands import Command, StopId
 from egressgate.ledger.log_state import Entry
 from egressgate.ledger.statement import parse_statement
 
 ModelVersion = Annotated[int, msgspec.Meta(ge=0, le=65_535)]
+StopRole = Literal["owner", "releaser"]
 _ComparedText = Annotated[str, msgspec.Meta(max_length=64)]
 
 
@@ -20,6 +21,10 @@ def format_release_key(window: datetime.date, query: str) -> str:
 
 def format_command_key(sequence: int) -> str:
     return f"command/{sequence}"
+
+
+def format_stop_key(stop_id: str) -> str:
+    return f"stop/{stop_id}"
 
 
 def format_plan_key(plan_sha256: str) -> str:
@@ -55,6 +60,16 @@ class CommandEntry(Entry, frozen=True, kw_only=True, tag="command"):
     def list_lookup_keys(self) -> tuple[str, ...]:
         plan_keys = (format_plan_key(self.payload_sha256),) if self.payload_sha256 else ()
         return (format_command_key(self.parse_command().sequence), *plan_keys)
+
+
+class StopEntry(Entry, frozen=True, kw_only=True, tag="stop"):
+    """A pause without the owner's signature. Only a resume that names `stop_id` ends it."""
+
+    stop_id: StopId
+    requester: StopRole  # A releaser requests only the repetition of a stop that the gate has lost.
+
+    def list_lookup_keys(self) -> tuple[str, ...]:
+        return (format_stop_key(self.stop_id),)
 
 
 class PeriodEntry(Entry, frozen=True, kw_only=True, tag="period"):

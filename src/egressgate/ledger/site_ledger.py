@@ -19,7 +19,9 @@ from egressgate.errors import (
 )
 from egressgate.ledger import commands
 from egressgate.ledger.commands import MAX_LOOKBACK_DAYS, Command, SetBudget, SetLifetimeCap
-from egressgate.ledger.entries import CommandEntry, PeriodEntry, ReleaseEntry
+from egressgate.ledger.entries import CommandEntry, PeriodEntry, ReleaseEntry, StopEntry
+from egressgate.ledger.formats import FIRST_FORMATS, LogFeature
+from egressgate.ledger.formats import LOG_FORMAT as LOG_FORMAT
 from egressgate.ledger.log_state import (
     Entry,
     Leaf,
@@ -32,7 +34,6 @@ from egressgate.privacy.accounting import compute_rho_cap
 from egressgate.privacy.plan import decode_plan
 from egressgate.tlog.note import parse_note
 
-LOG_FORMAT = 2  # The newest that an owner can activate. It adds the command `SetLifetimeCap`.
 MAX_LIFETIME_RHO = 2**64 - 1  # A snapshot's largest integer. 19 periods at the largest epsilon exceed it.
 _PRUNED_WINDOW_COUNT = 32  # Pruning copies every window, so it waits until about this many have expired.
 
@@ -40,16 +41,18 @@ _PRUNED_WINDOW_COUNT = 32  # Pruning copies every window, so it waits until abou
 class SiteLedger(LogState, kw_only=True, dict=True):
     """The policy, spend and recent release keys after some prefix of a site log."""
 
-    entry_types = LogState.entry_types | ReleaseEntry | CommandEntry | PeriodEntry
+    entry_types = LogState.entry_types | ReleaseEntry | CommandEntry | PeriodEntry | StopEntry
     needs_format_activation = True
 
     next_sequence: int = 0
+    command_sha256: str | None = None  # The `previous_sha256` of the next command.
     log_format: int = 1
     budget: SetBudget | None = None
     plan: bytes | None = None
     next_budget: SetBudget | None = None  # Takes effect at the next rollover.
     next_plan: bytes | None = None  # Takes effect at the next rollover.
     is_paused: bool = False
+    stop_id: str | None = None  # The one that the next resume must name.
     is_closed: bool = False
     period: Period | None = None
     lifetime_rho: int = 0  # Of this log alone, and saturating. A report computes the exact total.
@@ -66,6 +69,19 @@ class SiteLedger(LogState, kw_only=True, dict=True):
         ledger.released_queries = self.released_queries.copy()
         vars(ledger).update(vars(self))
         return ledger
+
+    def supports_feature(self, feature: LogFeature) -> bool:
+        return self.log_format >= FIRST_FORMATS[feature]
+
+    def require_feature(self, feature: LogFeature) -> None:
+        if not self.supports_feature(feature):
+            detail = f"{feature.value} needs the activation of format {FIRST_FORMATS[feature]}"
+            raise VerificationError("entry-format", detail)
+
+    def build_command(self, action: commands.Action, expires_at: int = commands.NO_EXPIRY) -> Command:
+        """Return the unsigned command that follows this state, in the log's format."""
+        origin = self.chain.roster.origin
+        return commands.build_command(origin, self.next_sequence, self.command_sha256, action, expires_at)
 
     def get_schedule(self) -> Schedule | None:
         """Return the charges now in force, or None until there is a plan and an open period."""
@@ -224,6 +240,8 @@ class SiteLedger(LogState, kw_only=True, dict=True):
             self._apply_command(entry, payload)
         elif isinstance(entry, PeriodEntry) and not payload:
             self._open_period(entry)
+        elif isinstance(entry, StopEntry) and not payload:
+            self._apply_stop(entry)
         else:
             raise FormatError(f"entry {self.size} must have no payload")
 
@@ -293,13 +311,33 @@ class SiteLedger(LogState, kw_only=True, dict=True):
         self.budget, self.next_budget = budget, None
         self.plan, self.next_plan = self.next_plan or self.plan, None
 
-    def _apply_command(self, entry: CommandEntry, payload: bytes) -> None:
+    def _apply_stop(self, entry: StopEntry) -> None:
+        self.require_feature(LogFeature.STOP_ENTRY)
+        if self.is_closed:
+            raise VerificationError("closed", "the owner closed this site")
+        self.is_paused, self.stop_id = True, entry.stop_id
+
+    def _verify_command(self, entry: CommandEntry) -> Command:
+        # 1. The owner signed it for this position of this log.
         roster = self.chain.roster
         command = parse_statement(entry.command, Command).verify_signer(roster.owner_key)
         if (command.origin, command.sequence) != (roster.origin, self.next_sequence):
             raise SequenceError(
                 "command-sequence", f"the next command of {roster.origin} has sequence {self.next_sequence}"
             )
+        # 2. Its signer saw the commands of this branch, and it has not expired.
+        if command.previous_sha256 is not None or command.expires_at is not None:
+            self.require_feature(LogFeature.COMMAND_CHAIN)
+        if command.previous_sha256 != self.command_sha256:
+            detail = f"the next command of {roster.origin} has previous_sha256 {self.command_sha256}"
+            raise SequenceError("command-sequence", detail)
+        if self.supports_feature(LogFeature.COMMAND_CHAIN) and entry.time >= (command.expires_at or 0):
+            detail = f"the command has expires_at {command.expires_at}, and its entry has time {entry.time}"
+            raise VerificationError("command-expiry", detail)
+        return command
+
+    def _apply_command(self, entry: CommandEntry, payload: bytes) -> None:
+        command = self._verify_command(entry)
         action = command.action
         if entry.payload_sha256 != (action.plan_sha256 if isinstance(action, commands.ApprovePlan) else None):
             raise VerificationError("plan", "the payload is not the plan that the command approves")
@@ -310,8 +348,15 @@ class SiteLedger(LogState, kw_only=True, dict=True):
                 self._set_budget(action)
             case commands.ApprovePlan():
                 self._approve_plan(payload)
-            case commands.Pause() | commands.Resume():
-                self.is_paused = isinstance(action, commands.Pause)
+            case commands.Pause():
+                self.is_paused = True
+            case commands.Resume():
+                if action.stop_id != self.stop_id:
+                    detail = (
+                        f"the resume has stop_id {action.stop_id}, and the stop in force has {self.stop_id}"
+                    )
+                    raise VerificationError("stop-id", detail)
+                self.is_paused, self.stop_id = False, None
             case commands.Close():
                 self.is_closed = True
             case commands.ActivateFormat():
@@ -319,11 +364,11 @@ class SiteLedger(LogState, kw_only=True, dict=True):
                     raise UpgradeNeededError(f"upgrade needed: the owner activated format {action.format}")
                 self.log_format = max(self.log_format, action.format)
             case SetLifetimeCap():
-                if self.log_format < 2:
-                    raise VerificationError("entry-format", "a lifetime cap needs the activation of format 2")
+                self.require_feature(LogFeature.LIFETIME_CAP)
                 self.verify_lifetime_cap(action)
                 self.lifetime_cap = action
         self.next_sequence += 1
+        self.command_sha256 = command.compute_chain_digest()
 
     def _set_budget(self, budget: SetBudget) -> None:
         rho_cap, period = _compute_cap(budget), self.period

@@ -4,7 +4,7 @@ from collections.abc import Sequence
 
 from egressgate.api.log import Bootstrap
 from egressgate.ledger.chain import RosterNotes, verify_chain
-from egressgate.ledger.commands import Action, Command
+from egressgate.ledger.commands import Action, build_opening_commands
 from egressgate.ledger.roster import Roster
 from egressgate.owner.archive import Archive, CommandCopy
 from egressgate.owner.signer import Signer
@@ -18,10 +18,7 @@ def sign_bootstrap(
     actions: Sequence[tuple[Action, bytes]],
 ) -> Bootstrap:
     """Sign `roster` and one command for each action and payload, and archive the commands."""
-    commands = [
-        Command(origin=roster.origin, sequence=sequence, action=action)
-        for sequence, (action, _) in enumerate(actions)
-    ]
+    commands = build_opening_commands(roster.origin, [action for action, _ in actions])
     roster_note, *command_notes = signer.sign_statements([roster, *commands], roster.owner_key)
     bootstrap = Bootstrap(
         roster_notes=verify_chain((*earlier_notes, roster_note)).notes,

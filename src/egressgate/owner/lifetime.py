@@ -9,9 +9,10 @@ from egressgate.api.log import Acknowledgement, LeavesRequest
 from egressgate.errors import UnavailableError
 from egressgate.ledger.canonical import MAX_COUNT
 from egressgate.ledger.commands import Action, ActivateFormat, Command, SetBudget, SetLifetimeCap
+from egressgate.ledger.formats import LOG_FORMAT
 from egressgate.ledger.log_state import Leaf
 from egressgate.ledger.period import Period, compute_period_bounds
-from egressgate.ledger.site_ledger import LOG_FORMAT, SiteLedger
+from egressgate.ledger.site_ledger import SiteLedger
 from egressgate.owner.session import LogSession, submit_action
 from egressgate.owner.stop import fetch_command_base
 from egressgate.privacy.accounting import compute_rho_cap

@@ -3,13 +3,16 @@
 from collections.abc import Callable
 from typing import NamedTuple
 
+import msgspec
 from msgspec.structs import replace
 
 from egressgate.api.gate import PolicyReply
 from egressgate.api.log import Acknowledgement
 from egressgate.errors import EgressGateError, RefusedError, VerificationError
 from egressgate.ledger.commands import Action, ActivateFormat, SetBudget, SetLifetimeCap
-from egressgate.ledger.site_ledger import LOG_FORMAT, SiteLedger
+from egressgate.ledger.entries import CommandEntry
+from egressgate.ledger.formats import FIRST_FORMATS, LogFeature
+from egressgate.ledger.site_ledger import SiteLedger
 from egressgate.ledger.weakening import Limits, list_weakenings
 from egressgate.owner.policy import Policy, build_approval, summarize_policy
 from egressgate.owner.session import LogSession, fetch_policy, submit_action
@@ -43,7 +46,10 @@ async def submit_limits(
                 error.args = (f"only part of the change is logged ({', '.join(logged_names)}): {error}",)
             raise
         logged_names.append(str(action.__struct_config__.tag))
-        ledger = replace(ledger, next_sequence=ledger.next_sequence + 1)
+        command = msgspec.json.decode(acknowledgement.entry, type=CommandEntry).parse_command()
+        ledger = replace(
+            ledger, next_sequence=command.sequence + 1, command_sha256=command.compute_chain_digest()
+        )
     return acknowledgement, summarize_policy(await fetch_policy(session))
 
 
@@ -63,6 +69,6 @@ def _list_actions(ledger: SiteLedger, change: LimitChange, time_seconds: int) ->
         # With an offline key, a command runs once for each signature, and must skip what is logged.
         if len(actions) > 1 and actions[0] in (ledger.lifetime_cap, ledger.next_budget or ledger.budget):
             del actions[0]
-        if ledger.log_format < LOG_FORMAT:
-            actions.insert(0, ActivateFormat(format=LOG_FORMAT))
+        if not ledger.supports_feature(LogFeature.LIFETIME_CAP):
+            actions.insert(0, ActivateFormat(format=FIRST_FORMATS[LogFeature.LIFETIME_CAP]))
     return [*((action, b"") for action in actions), *([build_approval(plan)] if plan else [])]

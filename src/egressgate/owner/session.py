@@ -7,6 +7,7 @@ from dataclasses import dataclass
 import msgspec
 
 from egressgate.api import gate
+from egressgate.api.commands import GET_TIME
 from egressgate.api.log import CHANGE_ROSTER, Acknowledgement, Empty, LeavesRequest, RosterChange
 from egressgate.api.long_chains import EXTEND_LONG_CHAIN, MAX_SHORT_EPOCH_COUNT
 from egressgate.errors import (
@@ -18,6 +19,7 @@ from egressgate.errors import (
 )
 from egressgate.ledger.canonical import compute_digest
 from egressgate.ledger.commands import Action, Close, Command, Pause, PlanProposal, Resume
+from egressgate.ledger.period import SECONDS_PER_DAY
 from egressgate.ledger.roster import Roster
 from egressgate.ledger.site_ledger import SiteLedger
 from egressgate.ledger.statement import parse_statement
@@ -27,6 +29,8 @@ from egressgate.owner.signer import Signer
 from egressgate.privacy.plan import Plan, decode_plan
 from egressgate.transport.group_client import GroupClient
 from egressgate.transport.rpc import Endpoint, Message, Reply
+
+COMMAND_VALIDITY_DAYS = 14  # The time for obtaining a detached signature.
 
 
 @dataclass(frozen=True, slots=True)
@@ -124,11 +128,21 @@ async def submit_action(
             "run `egressgate gate recover`, and then `egressgate site close` again"
         )
     roster = ledger.chain.roster
-    command = Command(origin=roster.origin, sequence=ledger.next_sequence, action=action)
+    command = await _build_command(session, ledger, action)
     if isinstance(action, Pause):
         session.signer.remove_resume_signatures()
     (note,) = session.signer.sign_statements([command], roster.owner_key)
     return await submit_note(session, roster.generation, note, payload, ledger.time)
+
+
+async def _build_command(session: LogSession, ledger: SiteLedger, action: Action) -> Command:
+    if ledger.command_sha256 is None:  # The log's format has no expiry.
+        return ledger.build_command(action)
+    # The gate enforces the expiry, so the owner's clock is irrelevant. It is a midnight, so that a repeat
+    # after a timeout is the same statement.
+    time_seconds = (await session.call_endpoint(GET_TIME, Empty())).time
+    expires_at = (time_seconds // SECONDS_PER_DAY + COMMAND_VALIDITY_DAYS + 1) * SECONDS_PER_DAY
+    return session.signer.select_command(ledger.build_command(action, expires_at), time_seconds)
 
 
 async def submit_note(

@@ -2,9 +2,11 @@
 
 import contextlib
 import logging
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 from pathlib import Path
+
+from msgspec.structs import replace
 
 from egressgate.errors import FormatError, InputError, UpgradeNeededError, VerificationError
 from egressgate.ledger.canonical import compute_digest
@@ -54,14 +56,29 @@ class Signer:
             for statement, file in zip(statements, files, strict=True)
         ]
 
+    def select_command(self, command: Command, time_seconds: int) -> Command:
+        """Return `command` with the expiry of an earlier run's statement, if that is after `time_seconds`.
+
+        Otherwise a detached signature that arrives on a later day would not match the statement.
+        """
+        for _, earlier in self._read_unsigned_commands():
+            is_valid = time_seconds < (earlier.expires_at or 0) <= (command.expires_at or 0)
+            if is_valid and earlier == replace(command, expires_at=earlier.expires_at):
+                return earlier
+        return command
+
     def remove_resume_signatures(self) -> None:
-        """Remove each detached signature of a resume, which is valid again if a restore lost its position."""
-        for file in (self.archive_directory / UNSIGNED_DIRECTORY_NAME).glob(f"{Command.kind}-*.txt"):
+        """Remove each detached signature of a resume without `stop_id`, which a restore can make valid."""
+        for file, command in self._read_unsigned_commands():
+            if command.action == Resume():
+                file.with_suffix(SIGNATURE_SUFFIX).unlink(missing_ok=True)
+
+    def _read_unsigned_commands(self) -> Iterator[tuple[Path, Command]]:
+        for file in sorted((self.archive_directory / UNSIGNED_DIRECTORY_NAME).glob(f"{Command.kind}-*.txt")):
             # `sign_statements` rewrites a damaged file, and does not use one of a newer format.
             with contextlib.suppress(InputError, UpgradeNeededError):
-                statement = read_unsigned_statement(file)
-                if isinstance(statement, Command) and isinstance(statement.action, Resume):
-                    file.with_suffix(SIGNATURE_SUFFIX).unlink(missing_ok=True)
+                if isinstance(statement := read_unsigned_statement(file), Command):
+                    yield file, statement
 
     def find_key(self, owner_key: str) -> MessageSigner | None:
         """Return None if the key is offline.

@@ -1,5 +1,6 @@
 """The owner's side of a stop, and of the signed pause that follows it."""
 
+import asyncio
 import contextlib
 
 import msgspec
@@ -13,6 +14,7 @@ from egressgate.errors import (
     UpgradeNeededError,
 )
 from egressgate.ledger.commands import Pause, Resume
+from egressgate.ledger.formats import LogFeature
 from egressgate.ledger.site_ledger import SiteLedger
 from egressgate.owner.session import (
     LogSession,
@@ -22,7 +24,7 @@ from egressgate.owner.session import (
     submit_action,
     submit_note,
 )
-from egressgate.transport.timing import LIVE_SERVER_OVERDUE_SECONDS
+from egressgate.transport.timing import LIVE_SERVER_OVERDUE_SECONDS, POLL_INTERVAL_SECONDS
 
 
 class PauseResult(msgspec.Struct, frozen=True, kw_only=True):
@@ -60,6 +62,8 @@ async def submit_pause(session: LogSession, stop: StopReply | None) -> PauseResu
         return PauseResult(stop=None, acknowledgement=acknowledgement)
     session.archive.store_stop()  # The command that held the lock until now may have removed it.
     ledger = await fetch_current_ledger(session)
+    if ledger.supports_feature(LogFeature.STOP_ENTRY):
+        await _wait_for_stop_entry(session, session.limit_time(LIVE_SERVER_OVERDUE_SECONDS).deadline)
     while True:  # The session's deadline bounds the loop.
         try:
             # After each attempt, the gate is asked whether it reaches its witnesses.
@@ -84,15 +88,30 @@ async def fetch_command_base(session: LogSession) -> SiteLedger:
 
 
 async def submit_resume(session: LogSession, stop_id: str | None) -> Acknowledgement:
-    """The gate accepts a resume only after a pause has replaced the stop, so sign that first if need be."""
+    """End the stop or pause. `stop_id` is what `Archive.read_stop_id` returned when the resume began."""
     ledger = await fetch_command_base(session)
     is_stop_lost = not ledger.is_paused and session.archive.has_stop()  # The releaser may have seen it.
-    if is_stop_lost or await fetch_stop(session, ledger) is not None:
-        await submit_action(session, ledger, Pause())
-        ledger = await fetch_current_ledger(session)
+    if ledger.supports_feature(LogFeature.STOP_ENTRY):
+        await _wait_for_stop_entry(session, session.deadline)
+    elif is_stop_lost or await fetch_stop(session, ledger) is not None:
+        await submit_action(session, ledger, Pause())  # It stands in for the stop's entry.
+    ledger = await fetch_current_ledger(session)
     if session.archive.read_stop_id() != stop_id:
         raise RefusedError("the pause was not ended, because `policy pause` ran after this resume began")
-    return await submit_action(session, ledger, Resume())
+    return await submit_action(session, ledger, Resume(stop_id=ledger.stop_id))
+
+
+async def _wait_for_stop_entry(session: LogSession, delay_deadline: float) -> None:
+    """Return once no stop is pending. After `delay_deadline`, raise as soon as the gate reports a delay."""
+    delay_reason = None
+    try:
+        while (state := await session.call_endpoint(GET_STOP, Empty())).stop is not None:
+            delay_reason = state.delay_reason
+            if delay_reason is not None and asyncio.get_running_loop().time() >= delay_deadline:
+                raise UnavailableError(delay_reason)
+            await asyncio.sleep(POLL_INTERVAL_SECONDS)
+    except UnavailableError as error:
+        raise UnavailableError(f"the stop's entry is not witnessed yet: {delay_reason or error}") from error
 
 
 async def restore_stop(session: LogSession) -> bool:

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from egressgate.aggregator import version_attempt
 from egressgate.errors import EgressGateError
-from egressgate.gate import commands, noise_supply, release, sequencer, stop
+from egressgate.gate import commands, noise_supply, pending_stop, release, sequencer
 from egressgate.ledger.roster import Roster
 from egressgate.ledger.site_ledger import SiteLedger
 from egressgate.lineage import model_ledger
@@ -37,7 +37,7 @@ def copy_reserved_draw(reservation: noise_supply._Reservation, query: str, _char
 
 
 async def end_stop_at_any_command(log, _note):
-    await stop._commit_stop(log, None)
+    await pending_stop.commit_stop(log, None)
 
 
 async def sign_then_commit(replica, draft, state_type=SiteLedger):
@@ -87,7 +87,7 @@ MUTATIONS.add_mutation(
 )
 MUTATIONS.add_mutation(
     "earlier-resume-ends-stop",
-    (commands, "get_stop", lambda _: None),
+    (commands, "get_pending_stop", lambda _: None),
     (commands, "end_stop", end_stop_at_any_command),
 )
 MUTATIONS.add_mutation("noise-not-added", (sequencer, "add_noise", lambda totals, _noise: totals))

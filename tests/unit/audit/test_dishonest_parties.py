@@ -11,6 +11,7 @@ from egressgate.audit.checks.fork_evidence import ForkEvidence, verify_evidence
 from egressgate.errors import UnavailableError, VerificationError
 from egressgate.ledger.commands import ActivateFormat, Receipt, Withdraw
 from egressgate.ledger.entries import CommandEntry
+from egressgate.ledger.formats import LOG_FORMAT
 from egressgate.ledger.log_state import Leaf
 from egressgate.lineage.usage import Exclusion
 from egressgate.tlog.merkle import hash_leaf
@@ -131,7 +132,7 @@ def test_log_of_another_owner_is_refused(site):
 
 def test_newer_format_needs_an_upgrade_and_is_no_violation(site):
     site.run_audit()
-    command = site.log.sign_command(ActivateFormat(format=3))
+    command = site.log.sign_command(ActivateFormat(format=LOG_FORMAT + 1))
     publish_unchecked(site, CommandEntry(time=site.log.time_seconds, command=command).build_leaf())
     report = site.run_audit()
     assert (report.state, report.exit_code, report.violations, report.tree_size) == (

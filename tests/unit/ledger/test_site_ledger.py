@@ -11,6 +11,7 @@ from hypothesis import strategies as st
 from egressgate.errors import UpgradeNeededError, VerificationError
 from egressgate.ledger import commands
 from egressgate.ledger.entries import CommandEntry, PeriodEntry, ReleaseEntry
+from egressgate.ledger.formats import LOG_FORMAT
 from egressgate.ledger.log_state import Leaf
 from egressgate.ledger.period import SECONDS_PER_DAY, compute_period_bounds, convert_to_date
 from egressgate.ledger.site_ledger import MAX_LIFETIME_RHO, SiteLedger
@@ -208,7 +209,7 @@ def test_only_the_owners_activation_of_a_newer_format_asks_for_an_upgrade():
     newer_release = Leaf(release.entry.replace(b'"format":1', b'"format":2'), release.payload)
     assert_rejected(log, newer_release, "entry-format")
     with pytest.raises(UpgradeNeededError):
-        log.append_leaf(build_command(log, commands.ActivateFormat(format=3)))
+        log.append_leaf(build_command(log, commands.ActivateFormat(format=LOG_FORMAT + 1)))
 
 
 @settings(derandomize=True, max_examples=300, deadline=None)

@@ -7,7 +7,7 @@ from egressgate.audit.reports.report import PlanRow, PolicyChange, convert_to_da
 from egressgate.ledger import commands
 from egressgate.ledger.canonical import compute_digest
 from egressgate.ledger.chain import RosterChain
-from egressgate.ledger.entries import CommandEntry
+from egressgate.ledger.entries import CommandEntry, StopEntry
 from egressgate.ledger.log_state import GenesisEntry, RosterEntry
 from egressgate.ledger.period import SECONDS_PER_DAY, compute_period_bounds
 from egressgate.ledger.plan_text import describe_query, list_columns, list_plan_changes
@@ -47,6 +47,9 @@ def list_policy_changes(history: SiteHistory) -> list[PolicyChange]:
                 change_type, signer = str(action.__struct_config__.tag), chain.roster.owner_key
                 description = _describe_action(action, state)
                 differences, weakenings = _compare_action(old_limits, action, state)
+            elif isinstance(entry, StopEntry):
+                change_type, signer, differences, weakenings = "stop", chain.roster.log_key, [], []
+                description = f"Stopped releases at the {entry.requester}'s request (stop {entry.stop_id})"
             elif isinstance(entry, GenesisEntry | RosterEntry):
                 change_type, description = _describe_roster(chain)
                 signer = chain.rosters[-2].owner_key if chain.roster.epoch else chain.enrolment.owner_key
@@ -212,7 +215,7 @@ def _describe_action(action: commands.Action, state: SiteLedger) -> str:
         case commands.Pause():
             return "Paused releases"
         case commands.Resume():
-            return "Resumed releases"
+            return f"Resumed releases after stop {action.stop_id}" if action.stop_id else "Resumed releases"
         case commands.Close():
             return "Closed the site"
         case commands.SetLifetimeCap():

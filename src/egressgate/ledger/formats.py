@@ -1,0 +1,24 @@
+"""The formats of a site log, and the features that each adds.
+
+A log starts in format 1, and moves to a later one only at an `activate-format` command. A reader that lacks
+the format stops at that command, so the command is always encoded in the format that precedes it.
+"""
+
+import enum
+
+LOG_FORMAT = 3  # The newest that an owner can activate.
+
+
+class LogFeature(enum.Enum):
+    """Each value names the feature in error messages."""
+
+    LIFETIME_CAP = "a lifetime cap"
+    COMMAND_CHAIN = "a command with previous_sha256 or expires_at"
+    STOP_ENTRY = "a stop entry"
+
+
+FIRST_FORMATS = {
+    LogFeature.LIFETIME_CAP: 2,
+    LogFeature.COMMAND_CHAIN: 3,
+    LogFeature.STOP_ENTRY: 3,
+}
