@@ -74,6 +74,8 @@ Each bug that was found in or after 0.3.0 has its own `bug-NAME.md`: how it show
 
 ## Models
 
+- [base-versions](base-versions.md): Statistics for each base version
+- [undecidable-proposal-acceptance](undecidable-proposal-acceptance.md): Whether a site has the model log's present addresses
 - [merge-weighting](merge-weighting.md): How a merge weighs sites
 - [merge-pooling](merge-pooling.md): Merge algorithm 2: the pooled mean of sites that differ
 - [merge-preview](merge-preview.md): Mirrors that are behind, dry runs and published weights
