@@ -11,7 +11,7 @@ from msgspec.structs import replace
 from egressgate.api import gate
 from egressgate.api.log import Bootstrap, Empty
 from egressgate.gate.service import GateService
-from egressgate.ledger.commands import Action, Command
+from egressgate.ledger.commands import Action, ActivateFormat
 from egressgate.ledger.roster import Enrolment, Mirror
 from egressgate.privacy.noise import SAMPLERS, DrawNoise
 from egressgate.shard.replica import ShardSettings
@@ -40,7 +40,9 @@ _UNUSED_PATH = Path("unused")
 
 
 class SimulatedSite:
-    def __init__(self, runs_per_period: int | None = None, plan_toml: bytes = PLAN_TOML) -> None:
+    def __init__(
+        self, runs_per_period: int | None = None, plan_toml: bytes = PLAN_TOML, log_format: int = 1
+    ) -> None:
         self.world = World(seed=1, start_time_seconds=START_TIME_SECONDS)
         self.keys = keys = SiteLogBuilder()
         shard_names = [f"shard-{index}" for index in range(3)]
@@ -50,10 +52,12 @@ class SimulatedSite:
         enrolment: Enrolment = replace(keys.ledger.chain.enrolment, mirror=mirror)
         roster = replace(keys.ledger.chain.roster, enrolment=enrolment.sign_note(VENDOR_KEY))
         keys.start_log((roster.sign_note(keys.owner_key),))
+        if log_format > 1:
+            keys.append_command(ActivateFormat(format=log_format))
         keys.enable_releases(runs_per_period=runs_per_period, plan_toml=plan_toml)
         self.schedule = keys.ledger.get_schedule()
         commands = tuple(
-            (keys.ledger.decode_entry(leaf.entry).command, leaf.payload) for leaf in keys.leaves[1:3]
+            (keys.ledger.decode_entry(leaf.entry).command, leaf.payload) for leaf in keys.leaves[1:-1]
         )
         self.bootstrap = Bootstrap(roster_notes=keys.ledger.roster_notes, commands=commands)
 
@@ -107,8 +111,9 @@ class SimulatedSite:
     async def start_hosts(self) -> None:
         for host in self.witnesses + self.shards + self.gates:
             host.start_process()
+        size = len(self.bootstrap.commands) + 2  # With the genesis entry and the first period.
         await wait_until(
-            lambda: all(host.program.is_ready() for host in self.gates) and self.get_mirror_size() == 4
+            lambda: all(host.program.is_ready() for host in self.gates) and self.get_mirror_size() == size
         )
 
     def find_leader(self) -> Host | None:
@@ -134,7 +139,7 @@ class SimulatedSite:
 
     async def submit_action(self, action: Action, timeout_seconds: float = 30, *, payload: bytes = b""):
         ledger = await self.fetch_ledger()
-        command = Command(origin=ledger.chain.roster.origin, sequence=ledger.next_sequence, action=action)
+        command = ledger.build_command(action)
         request = gate.CommandRequest(command=command.sign_note(self.keys.owner_key), payload=payload)
         return await self.call_gate("owner", gate.SUBMIT_COMMAND, request, timeout_seconds)
 
