@@ -128,10 +128,45 @@ class SetLifetimeCap(Action, tag="set-lifetime-cap"):
     earlier_rho: int
 
 
+class ReceiptedPeriod(Closed):
+    start: Count
+    end: Count
+    total_rho: Count
+
+
+class Forfeit(Closed):
+    forfeited_until: Count
+    closed_through: datetime.date
+    earlier_rho: Count
+    receipted_period: ReceiptedPeriod | None
+    highest_epsilon: str
+    highest_delta: str
+    period_lengths: list[str]
+    later_period_lengths: list[str]
+
+
+class StartSuccessor(Action, tag="start-successor"):
+    budget: SetBudget
+    lifetime_cap: SetLifetimeCap | None
+    plan_sha256: Digest | None
+    is_closed: bool
+    forfeit: Forfeit
+
+
 class Command(Closed, omit_defaults=True):
     origin: str
     sequence: int
-    action: SetBudget | ApprovePlan | Pause | Resume | Withdraw | Close | ActivateFormat | SetLifetimeCap
+    action: (
+        SetBudget
+        | ApprovePlan
+        | Pause
+        | Resume
+        | Withdraw
+        | Close
+        | ActivateFormat
+        | SetLifetimeCap
+        | StartSuccessor
+    )
     previous_sha256: Digest | None = None
     expires_at: Count | None = None
 

@@ -1,5 +1,6 @@
 """One site's events, indexed against its final log."""
 
+import itertools
 import math
 from collections import defaultdict
 from collections.abc import Iterable
@@ -47,6 +48,9 @@ class SiteHistory:
             if first is not release:
                 detail = f"release {release.entry.key} is logged at {first.index} and {release.index}"
                 violations.add(Kind.DOUBLE_CHARGED, detail)
+        for earlier, later in itertools.combinations(self.logs, 2):
+            if earlier.periods and later.releases and later.releases[0].entry.time < earlier.periods[-1].end:
+                violations.add(Kind.OVER_CAP, f"{later.origin} has a release in a period of {earlier.origin}")
         # When each key was first requested, and first reported to a releaser as logged and as delivered.
         self.requested_at: dict[Key, float] = {}
         self.acknowledged_at: dict[tuple[Key, str | None], float] = {}  # Also by payload digest.

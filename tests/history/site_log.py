@@ -106,6 +106,8 @@ class SiteLog(SignedLog):
         self._queries: dict[tuple[str, str], PlanQuery] = {}
         self._command_count = self._rho_spent = 0
         self._format = 1
+        self._forfeit: schema.Forfeit | None = None
+        self._earlier_rho = 0
         self._command_sha256: str | None = None
         self._stop_id: str | None = None
         self._lifetime_cap: schema.SetLifetimeCap | None = None
@@ -166,8 +168,18 @@ class SiteLog(SignedLog):
         if isinstance(action, schema.SetBudget):
             self._set_budget(action)
         elif isinstance(action, schema.ApprovePlan):
-            for query in msgspec.json.decode(payload, type=Plan).queries:
-                self._queries[action.plan_sha256, query.name] = query
+            self._approve_plan(payload)
+        elif isinstance(action, schema.StartSuccessor):
+            if self._format < 3 or not self.rosters[-1].generation or command.sequence != 1:
+                raise ValueError("start-successor is not command 1 of a successor in format 3")
+            if payload:
+                self._approve_plan(payload)
+            self._budget, self._lifetime_cap, self._forfeit = (
+                action.budget,
+                action.lifetime_cap,
+                action.forfeit,
+            )
+            self._is_paused, self._is_closed = True, action.is_closed
         elif isinstance(action, schema.Pause):
             self._is_paused = True
         elif isinstance(action, schema.Resume):
@@ -185,6 +197,30 @@ class SiteLog(SignedLog):
         else:
             self._lifetime_cap = action
 
+    def _approve_plan(self, payload: bytes) -> None:
+        for query in msgspec.json.decode(payload, type=Plan).queries:
+            self._queries[compute_digest(payload), query.name] = query
+
+    def _apply_forfeit(self, forfeit: schema.Forfeit, time: int) -> tuple[int, int]:
+        """Count the earlier spend, and return the bounds of the first period."""
+        bounds = [compute_period_bounds(time, length) for length in forfeit.later_period_lengths]
+        start, end = max(bounds, key=lambda pair: pair[::-1])
+        # A lower bound, because `compute_rho_cap` may round up.
+        rho = cap = compute_rho_cap(float(forfeit.highest_epsilon), float(forfeit.highest_delta)) * (1 - 1e-9)
+        if (receipted := forfeit.receipted_period) is not None:
+            rho, boundary = receipted.total_rho, receipted.end
+            while boundary <= time:
+                rho += cap
+                boundary = min(
+                    compute_period_bounds(boundary, length)[1] for length in forfeit.period_lengths
+                )
+            is_open = time < receipted.end
+            start, end = (
+                (min(receipted.start, time), receipted.end) if is_open else (max(start, receipted.end), end)
+            )
+        self._earlier_rho = max(forfeit.earlier_rho, math.floor(rho))
+        return start, max(end, forfeit.forfeited_until)
+
     def _set_budget(self, budget: schema.SetBudget) -> None:
         self._budget = budget
         for period in self.periods[-1:]:
@@ -198,6 +234,8 @@ class SiteLog(SignedLog):
             raise ValueError("it opens a period without a budget")
         start, end = compute_period_bounds(entry.time, self._budget.period_length)
         start = max([start, *(period.end for period in self.periods[-1:])])
+        if self._forfeit is not None and not self.periods:
+            start, end = self._apply_forfeit(self._forfeit, entry.time)
         if entry.time < start or not self.is_witnessed(parse_checkpoint(entry.checkpoint), min_time=start):
             self._violations.add(Kind.OVER_CAP, f"entry {index} opens a period before its start {start}")
         period = Period(index, end, self._budget, _compute_budget_cap(self._budget))
@@ -224,7 +262,8 @@ class SiteLog(SignedLog):
         if period.rho_spent > cap:
             self._violations.add(Kind.OVER_CAP, f"{subject} brings spend to {period.rho_spent}, cap {cap}")
         self._rho_spent += entry.rho
-        if (limit := self._lifetime_cap) and limit.earlier_rho + self._rho_spent > _compute_budget_cap(limit):
+        limit = self._lifetime_cap
+        if limit and max(limit.earlier_rho, self._earlier_rho) + self._rho_spent > _compute_budget_cap(limit):
             self._violations.add(Kind.OVER_CAP, f"{subject} exceeds the lifetime epsilon {limit.epsilon}")
         if entry.time >= period.end:
             self._violations.add(Kind.OVER_CAP, f"{subject} is charged to a period that had ended")

@@ -12,11 +12,13 @@ from egressgate.ledger.statement import Statement
 
 MAX_LOOKBACK_DAYS = 366
 MAX_REASON_LENGTH = 500
+SUCCESSOR_START_SEQUENCE = 1  # Only the activation of its format precedes `StartSuccessor`.
 NO_EXPIRY = MAX_TIMESTAMP
 STOP_ID_SIZE_BYTES = 16
 
 Decimal = Annotated[str, msgspec.Meta(pattern=r"\A[0-9]{1,20}(\.[0-9]{1,20})?(e[-+]?[0-9]{1,3})?\Z")]
 PeriodLength = Literal["week", "month", "quarter", "year"]
+_PeriodLengths = Annotated[tuple[PeriodLength, ...], msgspec.Meta(min_length=1, max_length=4)]
 StopId = Annotated[str, msgspec.Meta(pattern=r"\A[0-9a-f]{32}\Z")]
 
 
@@ -87,7 +89,49 @@ class SetLifetimeCap(_Action, frozen=True, kw_only=True, tag="set-lifetime-cap")
     earlier_rho: Count = 0  # The spend of predecessor logs, with each forfeited period counted in full.
 
 
-Action = SetBudget | ApprovePlan | Pause | Resume | Withdraw | Close | ActivateFormat | SetLifetimeCap
+class ReceiptedPeriod(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    """The period that was open at a predecessor log's last receipt."""
+
+    start: Timestamp
+    end: Timestamp
+    total_rho: Count  # The spend of all generations up to `end`, with this period counted in full.
+
+
+class Forfeit(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    """What a successor log gives up. Its first period entry can raise the first three fields."""
+
+    forfeited_until: Timestamp
+    closed_through: datetime.date
+    earlier_rho: Count
+    receipted_period: ReceiptedPeriod | None  # None if no receipt of any period survives.
+    # Of the budgets that were in force, pending or signed since that receipt:
+    highest_epsilon: Decimal
+    highest_delta: Decimal
+    period_lengths: _PeriodLengths
+    later_period_lengths: _PeriodLengths  # Only those that can have opened a period after the receipt.
+
+
+class StartSuccessor(_Action, frozen=True, kw_only=True, tag="start-successor"):
+    """Set the whole policy of a successor log, and pause it. The plan is the leaf's payload."""
+
+    budget: SetBudget  # Of the periods after the forfeited one.
+    lifetime_cap: SetLifetimeCap | None
+    plan_sha256: Digest | None
+    is_closed: bool
+    forfeit: Forfeit
+
+
+Action = (
+    SetBudget
+    | ApprovePlan
+    | Pause
+    | Resume
+    | Withdraw
+    | Close
+    | ActivateFormat
+    | SetLifetimeCap
+    | StartSuccessor
+)
 
 
 class Command(Statement, frozen=True, kw_only=True, omit_defaults=True):

@@ -15,10 +15,12 @@ class LogFeature(enum.Enum):
     LIFETIME_CAP = "a lifetime cap"
     COMMAND_CHAIN = "a command with previous_sha256 or expires_at"
     STOP_ENTRY = "a stop entry"
+    SUCCESSOR_START = "a start-successor command"
 
 
 FIRST_FORMATS = {
     LogFeature.LIFETIME_CAP: 2,
     LogFeature.COMMAND_CHAIN: 3,
     LogFeature.STOP_ENTRY: 3,
+    LogFeature.SUCCESSOR_START: 3,
 }

@@ -20,6 +20,7 @@ from egressgate.errors import (
 from egressgate.ledger import commands
 from egressgate.ledger.commands import MAX_LOOKBACK_DAYS, Command, SetBudget, SetLifetimeCap
 from egressgate.ledger.entries import CommandEntry, PeriodEntry, ReleaseEntry, StopEntry
+from egressgate.ledger.forfeit import build_forfeited_period, compute_earlier_rho
 from egressgate.ledger.formats import FIRST_FORMATS, LogFeature
 from egressgate.ledger.formats import LOG_FORMAT as LOG_FORMAT
 from egressgate.ledger.log_state import (
@@ -58,10 +59,17 @@ class SiteLedger(LogState, kw_only=True, dict=True):
     lifetime_rho: int = 0  # Of this log alone, and saturating. A report computes the exact total.
     lifetime_cap: SetLifetimeCap | None = None
     closed_through: datetime.date | None = None  # A predecessor log may have released these windows.
+    forfeit: commands.Forfeit | None = None  # As the owner stated it.
+    earlier_rho: int = 0  # The spend that `forfeit` inherits. No lifetime cap counts less.
     # The released keys of the last MAX_LOOKBACK_DAYS: for each window's ordinal, a little-endian bit set
     # over `query_bits`. Duplicates are thus rejected without any index on disk.
     query_bits: dict[str, int] = {}  # noqa: RUF012 (msgspec copies an empty default for each instance)
     released_queries: dict[int, bytes] = {}  # noqa: RUF012
+
+    @property
+    def command_position(self) -> tuple[int, int]:
+        """The generation and the sequence number of the next command."""
+        return self.chain.roster.generation, self.next_sequence
 
     def copy_state(self) -> "SiteLedger":
         ledger = super().copy_state()
@@ -185,6 +193,7 @@ class SiteLedger(LogState, kw_only=True, dict=True):
 
     def verify_lifetime_cap(self, cap: SetLifetimeCap) -> None:
         """Raise unless `cap` covers the spend so far. A successor may start with its cap used up."""
+        cap = self._include_earlier_rho(cap)
         rho_cap, rho_spent = _compute_cap(cap), cap.earlier_rho + self.lifetime_rho
         if self.lifetime_cap is not None and cap.earlier_rho < self.lifetime_cap.earlier_rho:
             raise VerificationError("earlier-spend", "earlier_rho is below that of the previous lifetime cap")
@@ -194,6 +203,13 @@ class SiteLedger(LogState, kw_only=True, dict=True):
                 f"lifetime epsilon {cap.epsilon} gives a cap of {rho_cap}, below the spend {rho_spent} "
                 "of all periods (rho, in units of 1e-12)",
             )
+
+    def _include_earlier_rho(self, cap: SetLifetimeCap) -> SetLifetimeCap:
+        return replace(cap, earlier_rho=max(cap.earlier_rho, self.earlier_rho))
+
+    def _raise_earlier_rho(self, rho: int) -> None:
+        self.earlier_rho = rho
+        self.lifetime_cap = self.lifetime_cap and self._include_earlier_rho(self.lifetime_cap)
 
     def _find_duplicate(self, window: datetime.date, queries: Sequence[str]) -> str | None:
         """Return the first of `queries` that is released for `window`, or that repeats an earlier one."""
@@ -279,27 +295,19 @@ class SiteLedger(LogState, kw_only=True, dict=True):
                 day: bits for day, bits in self.released_queries.items() if day >= oldest
             }
 
-    def _open_period(self, entry: PeriodEntry) -> None:
+    def build_next_period(self, time_seconds: int) -> Period:
+        """Return the period that an entry at `time_seconds` opens, or raise if none is due."""
         budget = self.next_budget or self.budget
-        if budget is None or not self.needs_period(entry.time):
+        if budget is None or not self.needs_period(time_seconds):
             raise VerificationError("period", f"entry {self.size} opens a period that is not due")
-        start, end = compute_period_bounds(entry.time, budget.period_length)
-        start = max(start, self.period.end if self.period else start)
-        self.verify_checkpoint(entry.checkpoint.encode())
-        roster = self.chain.roster
-        cosignatures = roster.read_cosignatures(parse_note(entry.checkpoint.encode()))
-        agreed_seconds = roster.find_agreed_time(cosignatures, earliest_seconds=start)
-        if agreed_seconds is None or agreed_seconds < start or entry.time != max(agreed_seconds, self.time):
-            raise VerificationError(
-                "period-time", "the replica and witness timestamps do not open this period"
-            )
-
-        is_forfeited = self.period is None and roster.generation > 0
-        if is_forfeited:
-            self.closed_through = convert_to_date(entry.time)
+        if self.period is None and self.forfeit is not None:
+            return build_forfeited_period(self.forfeit, time_seconds)
+        start, end = compute_period_bounds(time_seconds, budget.period_length)
         rho_cap = compute_rho_cap(budget.epsilon, budget.delta)
-        self.period = Period(
-            start=start,
+        # A successor that began in format 1 or 2 forfeits one period of its own budget.
+        is_forfeited = self.period is None and self.chain.roster.generation > 0
+        return Period(
+            start=max(start, self.period.end if self.period else start),
             end=end,
             epsilon=budget.epsilon,
             delta=budget.delta,
@@ -308,7 +316,28 @@ class SiteLedger(LogState, kw_only=True, dict=True):
             rho_spent=rho_cap if is_forfeited else 0,
             is_forfeited=is_forfeited,
         )
-        self.budget, self.next_budget = budget, None
+
+    def _open_period(self, entry: PeriodEntry) -> None:
+        period = self.build_next_period(entry.time)
+        self.verify_checkpoint(entry.checkpoint.encode())
+        roster = self.chain.roster
+        cosignatures = roster.read_cosignatures(parse_note(entry.checkpoint.encode()))
+        agreed_seconds = roster.find_agreed_time(cosignatures, earliest_seconds=period.start)
+        if (
+            agreed_seconds is None
+            or agreed_seconds < period.start
+            or entry.time != max(agreed_seconds, self.time)
+        ):
+            raise VerificationError(
+                "period-time", "the replica and witness timestamps do not open this period"
+            )
+        if period.is_forfeited:
+            self.closed_through = convert_to_date(entry.time)
+            if self.forfeit is not None:
+                self.closed_through = max(self.closed_through, self.forfeit.closed_through)
+                self._raise_earlier_rho(compute_earlier_rho(self.forfeit, entry.time))
+        self.period = period
+        self.budget, self.next_budget = self.next_budget or self.budget, None
         self.plan, self.next_plan = self.next_plan or self.plan, None
 
     def _apply_stop(self, entry: StopEntry) -> None:
@@ -339,7 +368,9 @@ class SiteLedger(LogState, kw_only=True, dict=True):
     def _apply_command(self, entry: CommandEntry, payload: bytes) -> None:
         command = self._verify_command(entry)
         action = command.action
-        if entry.payload_sha256 != (action.plan_sha256 if isinstance(action, commands.ApprovePlan) else None):
+        if entry.payload_sha256 != (
+            action.plan_sha256 if isinstance(action, commands.ApprovePlan | commands.StartSuccessor) else None
+        ):
             raise VerificationError("plan", "the payload is not the plan that the command approves")
         if self.is_closed and not isinstance(action, commands.Withdraw):
             raise VerificationError("closed", "the owner closed this site")
@@ -366,9 +397,29 @@ class SiteLedger(LogState, kw_only=True, dict=True):
             case SetLifetimeCap():
                 self.require_feature(LogFeature.LIFETIME_CAP)
                 self.verify_lifetime_cap(action)
-                self.lifetime_cap = action
+                self.lifetime_cap = self._include_earlier_rho(action)
+            case commands.StartSuccessor():
+                self._start_successor(action, payload)
         self.next_sequence += 1
         self.command_sha256 = command.compute_chain_digest()
+
+    def _start_successor(self, start: commands.StartSuccessor, plan_bytes: bytes) -> None:
+        self.require_feature(LogFeature.SUCCESSOR_START)
+        if self.chain.roster.generation == 0 or self.next_sequence != commands.SUCCESSOR_START_SEQUENCE:
+            raise VerificationError(
+                "successor", "start-successor is valid only as a successor log's command 1"
+            )
+        forfeit = start.forfeit
+        _compute_cap(SetBudget(epsilon=forfeit.highest_epsilon, delta=forfeit.highest_delta))
+        _compute_cap(start.budget)
+        if start.lifetime_cap is not None:
+            _compute_cap(start.lifetime_cap)
+        if plan_bytes:
+            self._approve_plan(plan_bytes)
+        self.budget, self.lifetime_cap = start.budget, start.lifetime_cap
+        self.is_paused, self.is_closed = True, start.is_closed
+        self.forfeit = forfeit
+        self._raise_earlier_rho(forfeit.earlier_rho)
 
     def _set_budget(self, budget: SetBudget) -> None:
         rho_cap, period = _compute_cap(budget), self.period

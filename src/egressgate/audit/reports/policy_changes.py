@@ -1,5 +1,7 @@
 """The owner's signed changes, in plain words."""
 
+import dataclasses
+
 from msgspec.structs import replace
 
 from egressgate.audit.checks.log_copy import SiteHistory
@@ -114,6 +116,13 @@ def _compare_action(old: Limits, action: commands.Action, state: SiteLedger) -> 
     differences, weakenings = [], []
     cancellation = "It cancels the {} that was pending for the next period: {}."
     match action:
+        case commands.StartSuccessor():
+            for setting in _list_settings(action):
+                setting_differences, setting_weakenings = _compare_action(old, setting, state)
+                differences += setting_differences
+                weakenings += setting_weakenings
+                # As with separate commands, the plan is judged under the new budget.
+                old = dataclasses.replace(old, budget=action.budget, next_budget=None)
         case commands.SetBudget():
             differences = _compare_fields(old.budget, action, _BUDGET_FIELD_NAMES)
             if old.next_budget is not None and old.next_budget != action:
@@ -133,6 +142,13 @@ def _compare_action(old: Limits, action: commands.Action, state: SiteLedger) -> 
                 differences.append(cancellation.format("plan", digest[:12]))
             weakenings = list_weakenings(old, state.time, plan=plan)
     return differences, weakenings
+
+
+def _list_settings(start: commands.StartSuccessor) -> list[commands.Action]:
+    """Return the separate actions that would set the policy of `start`."""
+    approval = commands.ApprovePlan(plan_sha256=start.plan_sha256) if start.plan_sha256 else None
+    closure = commands.Close() if start.is_closed else None
+    return [each for each in (start.budget, start.lifetime_cap, approval, closure) if each is not None]
 
 
 def _format_budget(budget: commands.SetBudget) -> str:
@@ -208,6 +224,9 @@ def _describe_action(action: commands.Action, state: SiteLedger) -> str:
                 f"Approved plan {action.plan_sha256[:12]} (query count {len(plan.queries)}, "
                 f"privacy unit {plan.privacy_unit}){delay}"
             )
+        case commands.StartSuccessor():
+            settings = [_describe_action(setting, state) for setting in _list_settings(action)]
+            return ". ".join(["Began paused, with the open period forfeited", *settings])
         case commands.Withdraw():
             windows = f"{action.first_window or 'up'} to {action.last_window or 'the day of the withdrawal'}"
             queries = ", ".join(action.queries) or "all queries"

@@ -6,9 +6,8 @@ from collections.abc import Container, Iterable, Mapping
 from msgspec.structs import replace
 
 from egressgate.errors import FutureWindowError, InputError, VerificationError
-from egressgate.ledger.period import compute_period_bounds
 from egressgate.ledger.site_ledger import SiteLedger
-from egressgate.privacy.accounting import compute_rho_cap, get_grid_step
+from egressgate.privacy.accounting import get_grid_step
 from egressgate.privacy.plan import Query
 from egressgate.releaser.reports import Estimate
 
@@ -18,16 +17,7 @@ def advance_ledger(ledger: SiteLedger, time_seconds: int) -> SiteLedger:
     budget = ledger.next_budget or ledger.budget
     if budget is None or ledger.period is None or not ledger.needs_period(time_seconds):
         return ledger
-    start, end = compute_period_bounds(time_seconds, budget.period_length)
-    period = replace(
-        ledger.period,
-        start=max(start, ledger.period.end),
-        end=end,
-        rho_cap=compute_rho_cap(budget.epsilon, budget.delta),
-        rho_spent=0,
-        payload_size_bytes=0,
-        is_forfeited=False,
-    )
+    period = ledger.build_next_period(time_seconds)
     return replace(ledger, budget=budget, plan=ledger.next_plan or ledger.plan, period=period)
 
 

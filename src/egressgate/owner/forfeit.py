@@ -1,0 +1,97 @@
+"""Bounds what a halted log's lost entries can have spent, from logged and signed values alone."""
+
+from collections.abc import Iterable, Sequence
+from typing import get_args
+
+from egressgate.ledger.canonical import MAX_COUNT
+from egressgate.ledger.commands import (
+    Action,
+    Forfeit,
+    PeriodLength,
+    ReceiptedPeriod,
+    SetBudget,
+    SetLifetimeCap,
+    StartSuccessor,
+)
+from egressgate.ledger.period import convert_to_date
+from egressgate.ledger.site_ledger import SiteLedger
+from egressgate.privacy.accounting import compute_rho_cap
+
+
+def build_forfeit(
+    ledgers: Sequence[SiteLedger], receipted: SiteLedger | None, later_actions: Sequence[Action]
+) -> Forfeit:
+    """Return the forfeit for a log whose entries may have branched off anywhere after `receipted`.
+
+    `ledgers` are the newest states that survive. `later_actions` were logged or signed after `receipted`.
+    At least one of them has a budget.
+    """
+    ledgers = [*ledgers, *([receipted] if receipted else [])]
+    starts = [each for each in later_actions if isinstance(each, StartSuccessor)]
+    forfeits = [start.forfeit for start in starts]
+    limits = [
+        *later_actions,
+        *(limit for start in starts for limit in (start.budget, start.lifetime_cap)),
+        *(limit for each in ledgers for limit in (each.next_budget or each.budget, each.lifetime_cap)),
+    ]
+    # A budget that a pending one had replaced by the last receipt opens no further period.
+    later_budgets = [each for each in limits if isinstance(each, SetBudget)]
+    budgets = later_budgets + [each.budget for each in ledgers if each.budget]
+    periods = [each.period for each in ledgers if each.period]
+    later_periods = [each for each in periods if not receipted or each.start > receipted.time]
+    highest_rho_cap, epsilon, delta = max(
+        (compute_rho_cap(*guarantee), *guarantee)
+        for guarantee in (
+            *((each.epsilon, each.delta) for each in budgets),
+            *((each.epsilon, each.delta) for each in later_periods),
+            *((each.highest_epsilon, each.highest_delta) for each in forfeits),
+        )
+    )
+    caps = [each for each in limits if isinstance(each, SetLifetimeCap)]
+    receipted_period = _build_receipted_period(receipted, highest_rho_cap)
+    known_rhos = [
+        receipted_period.total_rho if receipted_period else 0,
+        *map(_compute_total_rho, ledgers),
+        *(each.earlier_rho for each in forfeits),
+        *(each.earlier_rho for each in caps),
+        # Without a receipt, nothing shows when the spending began, and only the lifetime caps bound it.
+        *(compute_rho_cap(each.epsilon, each.delta) for each in caps if receipted is None),
+    ]
+    return Forfeit(
+        forfeited_until=max(
+            [0, *(each.end for each in periods), *(each.forfeited_until for each in forfeits)]
+        ),
+        closed_through=max(
+            [
+                *(convert_to_date(each.time) for each in ledgers),
+                *(each.closed_through for each in ledgers if each.closed_through),
+                *(each.closed_through for each in forfeits),
+            ]
+        ),
+        earlier_rho=min(max(known_rhos), MAX_COUNT),
+        receipted_period=receipted_period,
+        highest_epsilon=epsilon,
+        highest_delta=delta,
+        period_lengths=_list_lengths(budgets, (each.period_lengths for each in forfeits)),
+        later_period_lengths=_list_lengths(later_budgets, (each.later_period_lengths for each in forfeits)),
+    )
+
+
+def _compute_total_rho(ledger: SiteLedger) -> int:
+    earlier_rho = ledger.lifetime_cap.earlier_rho if ledger.lifetime_cap else ledger.earlier_rho
+    return earlier_rho + ledger.lifetime_rho
+
+
+def _build_receipted_period(ledger: SiteLedger | None, highest_rho_cap: int) -> ReceiptedPeriod | None:
+    if ledger is None or (period := ledger.period) is None:
+        return None
+    unspent_rho = max(highest_rho_cap, period.highest_rho_cap) - period.rho_spent
+    total_rho = min(_compute_total_rho(ledger) + unspent_rho, MAX_COUNT)
+    return ReceiptedPeriod(start=period.start, end=period.end, total_rho=total_rho)
+
+
+def _list_lengths(
+    budgets: Iterable[SetBudget], other_lengths: Iterable[Iterable[PeriodLength]]
+) -> tuple[PeriodLength, ...]:
+    lengths = {budget.period_length for budget in budgets}.union(*other_lengths)
+    return tuple(length for length in get_args(PeriodLength) if length in lengths)
