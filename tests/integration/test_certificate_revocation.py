@@ -156,7 +156,7 @@ def test_restored_file_of_a_finished_revocation_is_not_resumed(cluster: RunningC
     with patch.object(editor, "_install_keys", side_effect=InterruptedError), pytest.raises(InterruptedError):
         editor.revoke_certificate("releaser")
     submitted_backup = path.read_bytes()
-    assert editor.revoke_certificate("releaser").roster.epoch == 1
+    assert editor.revoke_certificate("releaser", is_resume=True).roster.epoch == 1
     for expected_epoch, backup in enumerate((prepared_backup, submitted_backup), start=2):
         path.write_bytes(backup)
         assert editor.revoke_certificate("releaser").roster.epoch == expected_epoch
@@ -206,26 +206,42 @@ def test_backup_of_an_interrupted_revocation_is_not_resumed(cluster: RunningClus
     with patch.object(editor, "_install_keys", side_effect=InterruptedError), pytest.raises(InterruptedError):
         editor.revoke_certificate("releaser")
     backup = read_change_files(editor)
-    assert editor.revoke_certificate("releaser").is_resumed
+    assert editor.revoke_certificate("releaser", is_resume=True).is_resumed
     restore_files(backup)
     result = editor.revoke_certificate("releaser")
     assert (result.roster.epoch, result.is_resumed) == (2, False)
 
 
-def test_copied_rotation_creates_another_replica_key_only_when_prepared(cluster: RunningCluster) -> None:
+def test_restored_rotation_creates_another_replica_key_unless_it_is_resumed(cluster: RunningCluster) -> None:
     editor = RosterEditor(cluster.get_config("owner"))
     with patch.object(editor, "_install_keys", side_effect=InterruptedError), pytest.raises(InterruptedError):
         editor.rotate_key("replica", 1)
     restore_files(backup := read_change_files(editor))
-    assert editor.rotate_key("replica", 1).roster.epoch == 1
+    assert editor.rotate_key("replica", 1, is_resume=True).roster.epoch == 1
     restore_files(backup)
     assert editor.rotate_key("replica", 1, is_prepare_only=True).roster.epoch == 2
     assert editor.rotate_key("replica", 1).roster.epoch == 2
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-restored_pending_change_revokes_nothing.md"
-)
+@pytest.mark.parametrize("is_resume", [False, True])
+def test_key_of_a_revocation_that_timed_out_is_kept_only_with_resume(
+    cluster: RunningCluster, tmp_path: Path, is_resume: bool
+) -> None:
+    command = ("owner", "roster", "revoke-certificate", "releaser")
+    cluster.run_as(*command, "--resume", expected_exit_code=2)
+    cluster.kill_nodes(*cluster.list_members(GATE))
+    assert "--resume" in cluster.run_as(*command, "--timeout", 1, expected_exit_code=75)["error"]["message"]
+    tls = copy_tls_files(cluster, "releaser", tmp_path)
+    cluster.start_nodes(cluster.list_members(GATE))
+    result = cluster.run_as(*command, *["--resume"] * is_resume)
+    assert (result["roster"]["epoch"], result["is_resumed"]) == (1, is_resume)
+    current_tls = load_config(cluster.get_config("releaser"), ReleaserConfig).tls
+    assert (current_tls.key_file.read_bytes() == tls.key_file.read_bytes()) == is_resume
+    if not is_resume:
+        assert_revoked(cluster, tls)
+    cluster.run_release()
+
+
 def test_disk_snapshot_of_an_interrupted_revocation_is_not_resumed(cluster: RunningCluster) -> None:
     editor = RosterEditor(cluster.get_config("owner"))
     with patch.object(editor, "_remove_pending_change"):  # A snapshot restores the change times too.
@@ -241,7 +257,7 @@ def test_interrupted_rotation_is_finished_after_a_successor(cluster: RunningClus
     cluster.erase_disks(*names)
     cluster.start_nodes(names)
     assert cluster.run_as("owner", "gate", "recover")["successor"] is not None
-    assert editor.rotate_key("auditor").is_resumed
+    assert editor.rotate_key("auditor", is_resume=True).is_resumed
     cluster.run_as("auditor", "audit")
 
 

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import json
 from collections.abc import AsyncIterator
 from pathlib import Path
 from typing import Any, Literal
@@ -70,6 +71,10 @@ async def serve_stand_in(
         yield stand_in
 
 
+def reset_serials(path: Path) -> None:
+    path.write_text(json.dumps(json.loads(path.read_text()) | {"minimum_serials": [0, 0, 0]}))
+
+
 def replace_member(
     cluster: RunningCluster, group: str, member_id: int, *, is_file_copied: bool, expected_exit_code: int = 0
 ) -> Path:
@@ -79,7 +84,7 @@ def replace_member(
     cluster.kill_nodes(f"{group}-{member_id}")
     cluster.run_as(role, "roster", "replace-replica", member_id, expected_exit_code=expected_exit_code)
     if not is_file_copied:
-        (directory.parent / client / "tls" / SERIALS_FILE_NAME).unlink()
+        reset_serials(directory.parent / client / "tls" / SERIALS_FILE_NAME)
     return directory.with_name(f"{directory.name}.replaced-1")
 
 
@@ -103,7 +108,7 @@ def test_replaced_gate_replica_gets_no_totals_and_no_owner_request(cluster: Runn
                     report = await asyncio.to_thread(cluster.run_release, age_days)
                 assert list_statuses(report) == {"delivered"}
                 assert stand_in.paths <= {"/v1/roster"}
-                serials_file.unlink()  # The releaser stored it.
+                reset_serials(serials_file)  # The releaser stored the replacement.
 
             async with serve_stand_in(directory, plan) as stand_in:
                 query = report["releases"][0]
@@ -178,18 +183,17 @@ def test_second_replacement_is_unfinished_until_the_client_reports_its_serials(
         replace_member(cluster, group, member_id, is_file_copied=False, expected_exit_code=exit_code)
         cluster.start_nodes([name := f"{group}-{member_id}"])
         wait_until(lambda: cluster.read_metrics(name)["ready"])
-    cluster.run_as(role, "roster", "rotate-key", "log")
-    error = cluster.run_as(role, "roster", "replace-replica", 2, expected_exit_code=75)["error"]
+    error = cluster.run_as(role, "roster", "replace-replica", 2, "--resume", expected_exit_code=75)["error"]
     assert "members 1, 2" in error["message"]
 
     if group == GATE:
         cluster.run_release(1)
     else:
         cluster.run_as(role, "model", "merge", "--label", "first")
-    result = cluster.run_as(role, "roster", "replace-replica", 2)
+    result = cluster.run_as(role, "roster", "replace-replica", 2, "--resume")
     assert result["is_resumed"] and result["is_check_only"]
     roster = cluster.run_as(role, "roster", "show")
-    assert (roster["epoch"], [each["serial"] for each in roster["replicas"]]) == (3, [0, 1, 1])
+    assert (roster["epoch"], [each["serial"] for each in roster["replicas"]]) == (2, [0, 1, 1])
     replace_member(cluster, group, 0, is_file_copied=False)
 
 
@@ -201,4 +205,22 @@ def test_merge_with_a_repeated_label_reports_the_serials(cluster: RunningCluster
         cluster.start_nodes([name := f"model-log-{member_id}"])
         wait_until(lambda: cluster.read_metrics(name)["ready"])
     assert cluster.run_as("operator", "model", "merge", "--label", "first")["duplicate"]
-    assert cluster.run_as("operator", "roster", "replace-replica", 2)["is_check_only"]
+    assert cluster.run_as("operator", "roster", "replace-replica", 2, "--resume")["is_check_only"]
+
+
+def test_unreported_replacement_blocks_no_other_change(cluster: RunningCluster) -> None:
+    for member_id, exit_code in ((1, 0), (2, 75)):
+        replace_member(cluster, GATE, member_id, is_file_copied=False, expected_exit_code=exit_code)
+        cluster.start_nodes([name := f"{GATE}-{member_id}"])
+        wait_until(lambda: cluster.read_metrics(name)["ready"])
+    assert cluster.run_as("owner", "roster", "rotate-key", "log")["roster"]["epoch"] == 3
+    cluster.run_as("owner", "roster", "replace-replica", 2, "--resume", expected_exit_code=2)
+    assert cluster.run_as("owner", "roster", "show")["epoch"] == 3
+
+
+def test_releaser_without_its_serials_file_sends_no_totals(cluster: RunningCluster) -> None:
+    (path := cluster.get_config("releaser").parent / "releaser" / "tls" / SERIALS_FILE_NAME).unlink()
+    assert "roster write-serials" in cluster.run_release(expected_exit_code=2)["error"]["message"]
+    assert not path.exists()
+    assert cluster.run_as("owner", "roster", "write-serials")["serials_file"] == str(path)
+    assert not any(release["duplicate"] for release in cluster.run_release()["releases"])

@@ -106,7 +106,7 @@ def test_replacement_restores_a_quorum_and_the_command_resumes(cluster):
     ]
     assert "replace-replica 2" in error["message"]
     cluster.start_nodes([f"{GATE}-2"])
-    assert cluster.run_as("owner", "roster", "replace-replica", 2)["is_resumed"]
+    assert cluster.run_as("owner", "roster", "replace-replica", 2, "--resume")["is_resumed"]
     assert cluster.run_release()["releases"][0]["duplicate"]
     assert cluster.run_release(1)["releases"][0]["status"] == "delivered"
 

@@ -12,7 +12,7 @@ from egressgate.admin.renewal import replace_authority
 from egressgate.cluster.runtime import generate_runtime_root, get_shared_directory
 from egressgate.owner.files import hold_lock
 from egressgate.provision.organisation import OUTBOUND_CA_FILE_NAME, Organisation
-from egressgate.provision.site import load_site_record
+from egressgate.provision.site import add_missing_serials_file, load_site_record
 from egressgate.provision.vendor import load_vendor_record
 from tests.fixtures.create_stored_cluster import NEXT_PERIOD_TIME
 from tests.support.cluster import SITE, START_TIME, RunningCluster, run_cli
@@ -28,6 +28,7 @@ def adapt_to_this_machine(directory: Path, old_runtime_root: str) -> None:
     vendor, site = directory / "vendor", directory / "sites" / SITE
     replace_authority(Organisation(vendor, load_vendor_record(vendor).layout))
     replace_authority(Organisation(site, load_site_record(site).layout))
+    add_missing_serials_file(site / "owner.toml")  # The upgrade step of `cluster up`.
     for ca_file in site.rglob(OUTBOUND_CA_FILE_NAME):
         ca_file.write_bytes((vendor / "authority" / "ca.pem").read_bytes())
 

@@ -132,8 +132,7 @@ async def check_reported_serials(session: LogSession, organisation: Organisation
             f"{node.name} is replaced, and its old certificate is revoked: start the new replica from "
             f"{organisation.get_config_file(node).parent}. But no {client} has reported the replacements of "
             f"members {', '.join(map(str, member_ids))}, whose old certificates form a majority. Copy "
-            f"{organisation.serials_file} to the {client}'s machine. Its next `{command}` reports them. "
-            "Then run this command again; it replaces nothing"
+            f"{organisation.serials_file} to the {client}'s machine. Its next `{command}` reports them"
         )
 
 

@@ -1,13 +1,13 @@
 """Changes to the keys and witnesses of an organisation's log: a site's gate, or the vendor's model log.
 
 A change has three steps. Its new keys and its roster are written to the organisation's directory; the owner
-signs the roster and the log commits it; then the replaced keys are deleted. The same call resumes a change
-that was interrupted at any step, with the same keys.
+signs the roster and the log commits it; then the replaced keys are deleted. `admin/pending_change.py`
+decides whether a call continues an unfinished change.
 """
 
 import asyncio
 import contextlib
-import itertools
+import dataclasses
 import logging
 import time
 from collections.abc import Callable, Sequence
@@ -18,6 +18,12 @@ import msgspec
 from msgspec.structs import replace
 
 from egressgate.admin.owner_audit import load_auditor_config
+from egressgate.admin.pending_change import (
+    ChangeRequest,
+    PendingChange,
+    require_no_other_change,
+    select_change,
+)
 from egressgate.admin.replacement import (
     check_reported_serials,
     is_authority_external,
@@ -52,7 +58,7 @@ from egressgate.owner.client import LogClient, Owner
 from egressgate.owner.files import read_json_file, write_json_file
 from egressgate.owner.recovery import build_next_roster
 from egressgate.owner.session import LogSession, fetch_policy
-from egressgate.owner.signer import list_key_files
+from egressgate.owner.signer import SignatureNeededError, list_key_files
 from egressgate.owner.token_key import TokenKey, load_message_signer
 from egressgate.provision.enrolment import check_owner_key
 from egressgate.provision.layout import NodeLayout
@@ -71,6 +77,7 @@ logger = logging.getLogger(__name__)
 
 _ROSTER_GROWTH_BYTES = 512  # A successor's roster adds a checkpoint, and a later key may have a longer name.
 _KEY_CHANGES = "revoke-certificate", "rotate-key"
+_RESUME_ADVICE = "To finish this change with the same keys, repeat the command with --resume"
 
 KeyKind = Literal["replica", "log", "auditor", "owner"]
 # Writes the new keys and returns the next roster, given the chain and the last witnessed checkpoint if known.
@@ -81,28 +88,8 @@ class RosterResult(msgspec.Struct, frozen=True, kw_only=True):
     roster: Roster
     index: int | None  # Of the log entry; None if the change was only prepared.
     is_resumed: bool  # An earlier call prepared this roster and its keys.
-    is_check_only: bool = False  # `replace_replica` only repeated the check of an earlier replacement.
+    is_check_only: bool = False  # The log had acknowledged this roster to an earlier call.
     needs_certificate: bool = False  # The new replica needs a certificate of another authority.
-
-
-class _PendingChange(msgspec.Struct, frozen=True, kw_only=True):
-    format: Literal[1] = 1
-    description: str
-    roster: Roster
-    is_submitted: bool = True  # False until this directory sends the roster.
-    marker_ctime_ns: int | None = None  # Of the submission marker. No copy of a file keeps its change time.
-
-    def is_finished_elsewhere(self, chain: RosterChain) -> bool:
-        """Return whether this file is from a backup: another copy logged its roster, or a later change."""
-        if self.roster not in chain.rosters:
-            return False
-        links = itertools.pairwise(chain.rosters[self.roster.epoch :])
-        return not self.is_submitted or any(old.generation == new.generation for old, new in links)
-
-
-class _UnreportedReplacement(msgspec.Struct, frozen=True, kw_only=True):
-    format: Literal[1] = 1
-    result: RosterResult
 
 
 class RosterEditor:
@@ -122,7 +109,6 @@ class RosterEditor:
             self._tls = owner.config.tls
             self.organisation = load_site(config_file)
         self._pending_file = self.organisation.log_directory / "pending-change.json"
-        self._marker_file = self._pending_file.with_suffix(".submitted")
         self._config_file = config_file
         self._timeout_seconds = timeout_seconds
 
@@ -139,13 +125,15 @@ class RosterEditor:
             raise InputError(f"the member ID must be from 0 to {len(members) - 1}, not {member_id}")
         return members[member_id]
 
-    def replace_replica(self, member_id: int, *, is_prepare_only: bool = False) -> RosterResult:
+    def replace_replica(
+        self, member_id: int, *, is_prepare_only: bool = False, is_resume: bool = False
+    ) -> RosterResult:
         """Write a new directory for a lost replica, and revoke the old one's key and certificate.
 
         Raises `UnavailableError`, after the revocation, while the replacements that no client has reported
-        form a majority. The next call for `member_id` then replaces nothing, and only repeats that check.
+        form a majority. A call with `is_resume` then only repeats that check.
         """
-        node, result_file = self.get_member(member_id), self._get_unreported_file(member_id)
+        node = self.get_member(member_id)
         needs_certificate = is_authority_external(self.organisation, self._tls)
 
         def prepare_replacement(chain: RosterChain, _: TreeHead | None) -> Roster:
@@ -157,25 +145,25 @@ class RosterEditor:
             write_file(ca_file, self._tls.ca_file.read_bytes(), is_secret=True)
             return build_next_roster(chain, replicas=tuple(replicas))
 
-        if result_file.exists():
-            result = replace(read_json_file(result_file, _UnreportedReplacement).result, is_check_only=True)
-        else:
-            pending = self._read_pending_change()
-            if pending is not None and not pending.is_finished_elsewhere(self.get_chain()):
-                # Its handover needs the former keys.
-                former_roster = self.read_archived_chain().rosters[: pending.roster.epoch][-1]
-                require_signing_majority(self.organisation, node, former_roster)
-            result = self._change_roster(f"replace-replica {member_id}", prepare_replacement, is_prepare_only)
-            result = replace(result, needs_certificate=needs_certificate)
-            if is_prepare_only:
-                return result
-            write_json_file(result_file, _UnreportedReplacement(result=replace(result, is_resumed=True)))
-        time.sleep(VOUCHER_LIFETIME_SECONDS)  # A client may still hold vouchers for the old certificate.
-        self._client.run_operation(lambda session: check_reported_serials(session, self.organisation, node))
-        result_file.unlink()
-        return result
+        def check_reports() -> None:
+            time.sleep(VOUCHER_LIFETIME_SECONDS)  # A client may still hold vouchers for the old certificate.
+            self._client.run_operation(
+                lambda session: check_reported_serials(session, self.organisation, node)
+            )
 
-    def revoke_certificate(self, role: ClientRole, *, is_prepare_only: bool = False) -> RosterResult:
+        pending = self._read_pending_change()
+        if pending is not None and pending.may_await_handover(
+            self.get_chain()
+        ):  # That needs the former keys.
+            former_roster = self.read_archived_chain().rosters[: pending.roster.epoch][-1]
+            require_signing_majority(self.organisation, node, former_roster)
+        request = ChangeRequest(f"replace-replica {member_id}", is_prepare_only, is_resume)
+        result = self._change_roster(request, prepare_replacement, check_result=check_reports)
+        return replace(result, needs_certificate=needs_certificate)
+
+    def revoke_certificate(
+        self, role: ClientRole, *, is_prepare_only: bool = False, is_resume: bool = False
+    ) -> RosterResult:
         """Issue a new TLS key and certificate for `role`, and revoke all its earlier certificates."""
         if self._is_model_log:
             raise InputError("only a site's client certificates can be revoked; pass its owner.toml")
@@ -189,13 +177,8 @@ class RosterEditor:
 
         if role == "owner":
             self._restore_owner_access()
-        description = f"revoke-certificate {role}"
-        prepared = self._change_roster(description, prepare_revocation, is_prepare_only=True)
-        if is_prepare_only:
-            return prepared
-        # A second session has the owner's new certificate, and so can retry after the old one is revoked.
-        result = self._change_roster(description, prepare_revocation, is_prepare_only=False)
-        return replace(result, is_resumed=prepared.is_resumed and result.is_resumed)
+        request = ChangeRequest(f"revoke-certificate {role}", is_prepare_only, is_resume)
+        return self._change_roster(request, prepare_revocation)
 
     def rotate_key(
         self,
@@ -204,6 +187,7 @@ class RosterEditor:
         new_owner_key: str | TokenKey | None = None,
         *,
         is_prepare_only: bool = False,
+        is_resume: bool = False,
     ) -> RosterResult:
         """Replace one key. `member_id` selects the replica, and `new_owner_key` is offline or in a token."""
         if (member_id is not None and kind != "replica") or (new_owner_key is not None and kind != "owner"):
@@ -216,16 +200,19 @@ class RosterEditor:
             check_owner_key("the new owner key", new_owner_key)
             new_owner_key = self.organisation.signer.register_key(new_owner_key)
         arguments = [str(value) for value in (kind, member_id, new_owner_key) if value is not None]
+        description = f"rotate-key {' '.join(arguments)}"
         return self._change_roster(
-            f"rotate-key {' '.join(arguments)}",
+            ChangeRequest(description, is_prepare_only, is_resume, creates_keys=new_owner_key is None),
             lambda chain, _: self._prepare_rotation(chain, kind, member_id, new_owner_key),
-            is_prepare_only,
-            # A second change would log `new_owner_key` again, or a key that no replica has received.
-            resumes_copy=new_owner_key is not None or (kind in ("replica", "log") and not is_prepare_only),
         )
 
     def set_witnesses(
-        self, witnesses: Sequence[Witness], threshold: int | None = None, *, is_override: bool = False
+        self,
+        witnesses: Sequence[Witness],
+        threshold: int | None = None,
+        *,
+        is_override: bool = False,
+        is_resume: bool = False,
     ) -> RosterResult:
         """Replace the witnesses. An override needs no signature from the old ones, and audits flag it."""
         fields = {
@@ -244,19 +231,33 @@ class RosterEditor:
         description = (
             f"set-witnesses{' --override' * is_override} {compute_digest(encode_canonical(fields))[:8]}"
         )
-        return self._change_roster(description, prepare_witnesses, False, is_override=is_override)
+        request = ChangeRequest(description, is_resume=is_resume, creates_keys=False)
+        return self._change_roster(request, prepare_witnesses, is_override=is_override)
 
     def set_enrolment(self, enrolment_note: str) -> RosterResult:
         """Log the vendor's new enrolment, which may differ from the old one only in its mirror."""
-        description = "set-enrolment"
-        try:
-            return self._change_roster(
-                description, lambda chain, _: build_next_roster(chain, enrolment=enrolment_note), False
+        return self._change_once(
+            "set-enrolment", lambda chain, _: build_next_roster(chain, enrolment=enrolment_note)
+        )
+
+    def raise_serials(self, minimum_serials: Sequence[int]) -> RosterResult:
+        """Revoke each replica's certificates below its item of `minimum_serials`."""
+
+        def prepare_serials(chain: RosterChain, _: TreeHead | None) -> Roster:
+            pairs = zip(chain.roster.replicas, minimum_serials, strict=True)
+            replicas = tuple(replace(each, serial=max(each.serial, serial)) for each, serial in pairs)
+            return (
+                chain.roster
+                if replicas == chain.roster.replicas
+                else build_next_roster(chain, replicas=replicas)
             )
-        finally:
-            # The change has no new keys, so a later call builds the same roster and needs no pending file.
-            if (pending := self._read_pending_change()) is not None and pending.description == description:
-                self.cancel_change()
+
+        return self._change_once("raise-serials", prepare_serials)
+
+    def write_serials(self) -> Path:
+        """Write the replicas' serials for the log's client, as the log states them. Return the file."""
+        chain, _ = self._client.run_operation(self._fetch_chain)
+        return self.organisation.write_replica_serials(chain)
 
     def set_services(
         self, enrolment_note: str, witnesses: tuple[Witness, ...], description: str
@@ -272,20 +273,22 @@ class RosterEditor:
         roster = prepare_services(chain, None)
         if roster.epoch == 0 or chain.rosters[roster.epoch - 1].generation != roster.generation:
             return RosterResult(roster=roster, index=0, is_resumed=True)  # It is in the log's genesis entry.
-        return self._change_roster(description, prepare_services, False)
+        return self._change_roster(ChangeRequest(description, creates_keys=False), prepare_services)
 
     def cancel_change(self) -> str | None:
         """Forget the unfinished change and return its description. The log may still have committed it."""
         with self.organisation.hold_lock(self._timeout_seconds):
             pending = self._read_pending_change()
             self._remove_pending_change()
-            if pending is not None:
-                return pending.description
-            for member_id in range(len(self.organisation.layout.list_replicas())):
-                if (result_file := self._get_unreported_file(member_id)).exists():
-                    result_file.unlink()
-                    return f"replace-replica {member_id}"
-        return None
+        return pending.description if pending else None
+
+    def _change_once(self, description: str, prepare: _Prepare) -> RosterResult:
+        """Make a change that leaves no pending file, because a later call builds the same roster."""
+        try:
+            return self._change_roster(ChangeRequest(description, creates_keys=False), prepare)
+        finally:
+            if (pending := self._read_pending_change()) is not None and pending.description == description:
+                self.cancel_change()
 
     def _check_witness_keys(self, roster: Roster) -> None:
         _check_structure(roster)
@@ -316,95 +319,111 @@ class RosterEditor:
             with self.organisation.hold_lock(self._timeout_seconds):
                 self.organisation.reissue_client_certificate("owner", 0)
 
-    def _get_unreported_file(self, member_id: int) -> Path:
-        return self.organisation.log_directory / f"unreported-replacement-{member_id}.json"
-
     def _change_roster(
         self,
-        description: str,
+        request: ChangeRequest,
         prepare: _Prepare,
-        is_prepare_only: bool,
         *,
         is_override: bool = False,
-        resumes_copy: bool = False,
+        check_result: Callable[[], None] = lambda: None,
     ) -> RosterResult:
-        async def run_change(session: LogSession) -> RosterResult:
-            chain, last_witnessed = await self._refresh_chain(session)
-            if is_override and not self._is_model_log:
-                await _check_no_command_is_lost(session)
-            pending = self._read_pending_change()
-            if pending is not None and pending.description != description:
-                if pending.roster.epoch >= len(chain.notes) and not is_override:
-                    raise ConflictError(
-                        f"`roster {pending.description}` is unfinished; run it again, or run `roster cancel`"
-                    )
-                pending = None
-            marker_times = None, self._read_marker_ctime_ns()
-            if pending is not None and not resumes_copy and pending.marker_ctime_ns not in marker_times:
-                pending = replace(pending, is_submitted=False)
-            is_unchecked = last_witnessed is None and not (is_prepare_only or self._is_model_log)
-            if is_unchecked and pending is not None and not pending.is_submitted:
-                await fetch_policy(session)  # A restored archive lacks the roster that another copy logged.
-                chain, last_witnessed = await self._refresh_chain(session)
-            if pending is not None and pending.is_finished_elsewhere(chain):
-                pending = None
-            is_resumed = pending is not None
-            if pending is None:
-                roster = prepare(chain, last_witnessed)
-                _check_structure(roster)
-                pending = _PendingChange(description=description, roster=roster, is_submitted=False)
-                write_json_file(self._pending_file, pending)
-            index = None if is_prepare_only else await self._commit_roster(session, chain, pending)
-            return RosterResult(roster=pending.roster, index=index, is_resumed=is_resumed)
-
+        # A recovery may need any other change.
+        aborts_on_halt = request.description.startswith(_KEY_CHANGES) and not self._is_model_log
         with self.organisation.hold_lock(self._timeout_seconds):
-            # A recovery may need any other change.
-            aborts_on_halt = description.startswith(_KEY_CHANGES) and not self._is_model_log
-            return self._client.run_operation(run_change, aborts_on_halt=aborts_on_halt)
-
-    async def _commit_roster(self, session: LogSession, chain: RosterChain, pending: _PendingChange) -> int:
-        roster = pending.roster
-        if roster in chain.rosters and roster.generation < chain.roster.generation:
-            self._install_keys(chain)
+            deadline = time.monotonic() + self._timeout_seconds
+            # 1. Write the new keys and the roster, unless the request continues the pending change.
+            chain, pending, is_resumed = self._client.run_operation(
+                lambda session: self._prepare_change(session, request, prepare, is_override),
+                aborts_on_halt=aborts_on_halt,
+            )
+            result = RosterResult(roster=pending.roster, index=None, is_resumed=is_resumed)
+            if request.is_prepare_only:
+                return result
+            try:
+                # 2. Log the roster. This session has the owner's new certificate, if step 1 issued one.
+                index = self._client.run_operation(
+                    lambda session: self._commit_roster(
+                        dataclasses.replace(session, deadline=deadline), chain, pending
+                    ),
+                    aborts_on_halt=aborts_on_halt,
+                )
+                # 3. Delete the replaced keys. The pending file remains until the change is confirmed.
+                self._install_keys(self.read_archived_chain())
+                write_json_file(self._pending_file, replace(pending, is_submitted=False))
+                check_result()
+            except UnavailableError as error:
+                if request.creates_keys:
+                    error.args = (f"{error}. {_RESUME_ADVICE}",)
+                raise
             self._remove_pending_change()
+        return replace(
+            result, index=index, is_check_only=pending.roster in chain.rosters and not pending.is_submitted
+        )
+
+    async def _prepare_change(
+        self, session: LogSession, request: ChangeRequest, prepare: _Prepare, is_override: bool
+    ) -> tuple[RosterChain, PendingChange, bool]:
+        """Return the log's chain, the change, and whether an earlier call prepared it."""
+        pending = self._read_pending_change()
+        is_repeat = pending is not None and pending.description == request.description
+        # A restored archive lacks the roster that another copy logged, so only the log can decide a repeat.
+        needs_log = is_repeat and request.creates_keys and not (request.is_resume or request.is_prepare_only)
+        chain, last_witnessed = await (self._fetch_chain if needs_log else self._refresh_chain)(session)
+        if is_override and not self._is_model_log:
+            await _check_no_command_is_lost(session)
+        if pending is not None and not is_override:
+            require_no_other_change(request, pending, chain)
+        if (pending := select_change(request, pending, chain)) is not None:
+            return chain, pending, True
+        roster = prepare(chain, last_witnessed)
+        _check_structure(roster)
+        pending = PendingChange(
+            description=request.description, roster=roster, is_submitted=not request.is_prepare_only
+        )
+        write_json_file(self._pending_file, pending)
+        return chain, pending, False
+
+    async def _commit_roster(self, session: LogSession, chain: RosterChain, pending: PendingChange) -> int:
+        roster = pending.roster
+        if roster not in chain.rosters:
+            try:
+                (note,) = session.signer.sign_statements(
+                    [roster], chain.rosters[: roster.epoch][-1].owner_key
+                )
+            except SignatureNeededError:
+                write_json_file(self._pending_file, replace(pending, is_submitted=False))
+                raise
+        elif roster.generation < chain.roster.generation:
             return 0  # It is in the successor's genesis entry.
-        if roster in chain.rosters:  # The key that signed it may be deleted by now.
-            note = chain.notes[roster.epoch]
         else:
-            (note,) = session.signer.sign_statements([roster], chain.rosters[: roster.epoch][-1].owner_key)
-        # Only these are safe to make twice. A second replacement could revoke a healthy replica.
-        if pending.description.startswith(_KEY_CHANGES):
-            if not self._marker_file.exists():
-                write_file(self._marker_file, b"")
-            pending = replace(pending, marker_ctime_ns=self._read_marker_ctime_ns())
+            note = chain.notes[roster.epoch]  # The key that signed it may be deleted by now.
         write_json_file(self._pending_file, replace(pending, is_submitted=True))
         try:
-            acknowledgement = await session.submit_roster(note)
+            return (await session.submit_roster(note)).index
         except (ConflictError, RefusedError):
             self._remove_pending_change()
             raise
-        self._install_keys(session.archive.read_chain())
-        self._remove_pending_change()
-        return acknowledgement.index
 
     async def _refresh_chain(self, session: LogSession) -> tuple[RosterChain, TreeHead | None]:
-        """Update the archive, and return the log's chain and last witnessed checkpoint if it answers soon."""
-        # A group that lacks a quorum may need its replacement replica to regain one. The owner's copy of the
-        # chain then applies.
-        session = session.limit_time(CALL_TIMEOUT_SECONDS)
+        """Like `_fetch_chain`, but return the archive's chain unless the log answers soon."""
+        # A group that lacks a quorum may need its replacement replica to regain one.
         with contextlib.suppress(UnavailableError):
-            if not self._is_model_log:
-                last_witnessed = (await fetch_policy(session)).last_witnessed
-                return session.archive.read_chain(), last_witnessed or TreeHead(0, EMPTY_ROOT.hex())
-            request = ModelHeadRequest(origin=session.archive.anchor.origin, is_linearizable=True)
-            head = await session.call_endpoint(READ_MODEL_HEAD, request)
-            chain = session.archive.extend_chain(head.roster_notes)
-            committed = await session.call_endpoint(READ_COMMITTED_CHAIN, Empty())
-            # It is not archived, because `model recover` requires every archived roster from the mirror.
-            chain = chain.select_longer(verify_chain(committed.roster_notes))
-            checkpoint = parse_checkpoint(parse_note(head.checkpoint).text)
-            return chain, TreeHead(checkpoint.size, checkpoint.root.hex())
+            return await self._fetch_chain(session.limit_time(CALL_TIMEOUT_SECONDS))
         return session.archive.read_chain(), None
+
+    async def _fetch_chain(self, session: LogSession) -> tuple[RosterChain, TreeHead | None]:
+        """Update the archive, and return the log's chain and its last witnessed checkpoint."""
+        if not self._is_model_log:
+            last_witnessed = (await fetch_policy(session)).last_witnessed
+            return session.archive.read_chain(), last_witnessed or TreeHead(0, EMPTY_ROOT.hex())
+        request = ModelHeadRequest(origin=session.archive.anchor.origin, is_linearizable=True)
+        head = await session.call_endpoint(READ_MODEL_HEAD, request)
+        chain = session.archive.extend_chain(head.roster_notes)
+        committed = await session.call_endpoint(READ_COMMITTED_CHAIN, Empty())
+        # It is not archived, because `model recover` requires every archived roster from the mirror.
+        chain = chain.select_longer(verify_chain(committed.roster_notes))
+        checkpoint = parse_checkpoint(parse_note(head.checkpoint).text)
+        return chain, TreeHead(checkpoint.size, checkpoint.root.hex())
 
     def _prepare_rotation(
         self, chain: RosterChain, kind: KeyKind, member_id: int | None, new_owner_key: str | None
@@ -460,17 +479,18 @@ class RosterEditor:
                 if public_key in retired_keys:
                     key_file.unlink()
         organisation.write_policy_file(chain)
-        organisation.write_replica_serials(chain)
+        try:
+            organisation.write_replica_serials(chain)
+        except OSError as error:  # The directory may be the client's own, and the roster is logged.
+            logger.warning(
+                "cannot write %s: %s; run `roster write-serials`", organisation.serials_file, error
+            )
 
-    def _read_pending_change(self) -> _PendingChange | None:
-        return read_json_file(self._pending_file, _PendingChange) if self._pending_file.exists() else None
-
-    def _read_marker_ctime_ns(self) -> int | None:
-        return self._marker_file.stat().st_ctime_ns if self._marker_file.exists() else None
+    def _read_pending_change(self) -> PendingChange | None:
+        return read_json_file(self._pending_file, PendingChange) if self._pending_file.exists() else None
 
     def _remove_pending_change(self) -> None:
         self._pending_file.unlink(missing_ok=True)
-        self._marker_file.unlink(missing_ok=True)
 
 
 async def _check_no_command_is_lost(session: LogSession) -> None:

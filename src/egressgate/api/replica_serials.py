@@ -5,7 +5,6 @@ that it has seen by taking the maximum, and checks each connection before a requ
 """
 
 import logging
-import os
 import re
 from collections.abc import Callable, Sequence
 from itertools import zip_longest
@@ -40,7 +39,7 @@ class _FileHeader(msgspec.Struct, frozen=True, kw_only=True):
 class _SerialsFile(msgspec.Struct, frozen=True, kw_only=True):
     format: Literal[1] = 1
     minimum_serials: tuple[int, ...]  # By member ID.
-    origin: str | None = None  # Of the log. Versions up to 0.3.0 omit and ignore it.
+    origin: str | None = None  # Of the log. A file without one applies to every log that reads it.
 
 
 def get_serials_file(tls: TlsConfig) -> Path:
@@ -61,7 +60,6 @@ class ReplicaSerials:
         self._path = path
         self._origin = origin
         self._minimum_serials: tuple[int, ...] = ()
-        self._has_unknown_origin = False  # The stored serials may be those of another log.
         self.stored_serials: tuple[int, ...] = ()  # Those that a restart of the client would keep.
         if path is not None:
             self._load_serials(path)
@@ -72,17 +70,37 @@ class ReplicaSerials:
 
     def add_roster(self, roster: Roster) -> None:
         """Raise the minimums to those of `roster`, which the caller has verified."""
-        roster_serials = tuple(replica.serial for replica in roster.replicas)
-        serials = _select_highest(self._minimum_serials, roster_serials)
-        has_revocation = sum(serials) > sum(self._minimum_serials)
-        self._minimum_serials = serials
-        if self._path is None:
-            return
-        # A file of 0.3.0 gets its origin once a roster shows that the serials are this log's.
-        needs_origin = self._has_unknown_origin and serials == roster_serials
-        if has_revocation or (needs_origin and os.access(self._path.parent, os.W_OK)):
-            self._write_serials(self._path, roster_serials)
-            self._has_unknown_origin = False
+        if self._raise_serials(roster) and self._path is not None:
+            try:
+                self._write_serials(self._path, replaces_unnamed=False)
+            except OSError as error:
+                # A read-only directory must not stop releases.
+                key = (self._path, self._origin)
+                _unstored_serials[key] = _select_highest(
+                    self._minimum_serials, _unstored_serials.get(key, ())
+                )
+                logger.warning(
+                    "cannot store a replica's replacement in %s: %s; copy that file from the administrator's "
+                    "directory",
+                    self._path,
+                    error.strerror,
+                )
+
+    @classmethod
+    def write_file(cls, path: Path, chain: RosterChain) -> Path:
+        """Create or update the administrator's file for `chain`, and return its path."""
+        serials = cls(path, chain.anchor.origin)
+        serials._raise_serials(chain.roster)
+        return serials._write_serials(path, replaces_unnamed=True)
+
+    def require_file(self) -> None:
+        """Raise `InputError` without a file for this log: replaced replicas could then pose as a majority."""
+        if self._path is not None and not self.stored_serials:
+            raise InputError(
+                f"{self._load_serials(self._path)} does not exist, and no totals are sent without it. Run "
+                "`egressgate roster write-serials --config owner.toml` on the administrator's machine, and "
+                "copy the file that it names to that path"
+            )
 
     def build_headers(self) -> dict[str, str]:
         value = ",".join(map(str, self._minimum_serials))
@@ -103,37 +121,32 @@ class ReplicaSerials:
                 f"the server is a replaced replica: {identity.name}, serial {identity.serial}"
             )
 
-    def _load_serials(self, path: Path) -> Path:
-        """Apply this log's files, and return the one to write: `path`, unless another log uses that."""
+    def _raise_serials(self, roster: Roster) -> bool:
+        """Return whether `roster` has raised any serial."""
+        previous_sum = sum(self._minimum_serials)
+        self._minimum_serials = _select_highest(
+            self._minimum_serials, [each.serial for each in roster.replicas]
+        )
+        return sum(self._minimum_serials) > previous_sum
+
+    def _load_serials(self, path: Path, *, replaces_unnamed: bool = False) -> Path:
+        """Apply this log's files, and return the one to write: `path`, unless another log may use that."""
         own_path = path.with_stem(f"{path.stem}-{compute_digest(str(self._origin).encode())[:16]}")
         own, shared = _read_serials(own_path), _read_serials(path)
         self._minimum_serials = _select_highest(self._minimum_serials, own.minimum_serials)
-        self._has_unknown_origin = shared.origin is None and any(shared.minimum_serials)
         if shared.origin not in (None, self._origin):
             return own_path
         self._minimum_serials = _select_highest(self._minimum_serials, shared.minimum_serials)
-        return path
+        is_own = shared.origin == self._origin or not shared.minimum_serials or replaces_unnamed
+        return path if is_own else own_path
 
-    def _write_serials(self, path: Path, roster_serials: tuple[int, ...]) -> None:
-        try:
-            # Another process may have stored higher serials since this one read the file.
-            target_path = self._load_serials(path)
-            is_own = not self._has_unknown_origin or self._minimum_serials == roster_serials
-            contents = _SerialsFile(
-                minimum_serials=self._minimum_serials, origin=self._origin if is_own else None
-            )
-            write_state_file(target_path, msgspec.json.encode(contents) + b"\n")
-            self.stored_serials = self._minimum_serials
-        except OSError as error:
-            # A read-only directory must not stop releases.
-            key = (path, self._origin)
-            _unstored_serials[key] = _select_highest(self._minimum_serials, _unstored_serials.get(key, ()))
-            logger.warning(
-                "cannot store a replica's replacement in %s: %s; copy that file from the administrator's "
-                "directory",
-                path,
-                error.strerror,
-            )
+    def _write_serials(self, path: Path, *, replaces_unnamed: bool) -> Path:
+        # Another process may have stored higher serials since this one read the file.
+        target_path = self._load_serials(path, replaces_unnamed=replaces_unnamed)
+        contents = _SerialsFile(minimum_serials=self._minimum_serials, origin=self._origin)
+        write_state_file(target_path, msgspec.json.encode(contents) + b"\n")
+        self.stored_serials = self._minimum_serials
+        return target_path
 
 
 class ServerCheckingClient:

@@ -30,13 +30,16 @@ from egressgate.transport.timing import DEFAULT_TIMEOUT_SECONDS
 
 app = create_app(
     "Change the keys and witnesses of a gate (--config owner.toml) or of the model log (--config "
-    "operator.toml). Earlier proofs stay valid. After a timeout, the same command resumes the change."
+    "operator.toml). Earlier proofs stay valid. After a timeout, repeat the command with --resume."
 )
 
 _CONFIG = "--config acme/owner.toml"
 
 PrepareOption = Annotated[
     bool, typer.Option("--prepare", help="Only write the new key files, to copy them to the replicas first.")
+]
+ResumeOption = Annotated[
+    bool, typer.Option("--resume", help="Finish the interrupted change, instead of making a new one.")
 ]
 
 
@@ -76,6 +79,7 @@ def replace_replica(
     member_id: Annotated[int, typer.Argument(metavar="MEMBER")],
     config: ConfigOption,
     is_prepare_only: PrepareOption = False,
+    is_resume: ResumeOption = False,
     timeout_seconds: TimeoutOption = DEFAULT_TIMEOUT_SECONDS,
     is_json: JsonOption = False,
 ) -> None:
@@ -84,11 +88,11 @@ def replace_replica(
     Copy the directory to a machine with the same address, and start it. It fills its disk from the others.
     """
     editor = RosterEditor(config, timeout_seconds)
-    result = editor.replace_replica(member_id, is_prepare_only=is_prepare_only)
+    result = editor.replace_replica(member_id, is_prepare_only=is_prepare_only, is_resume=is_resume)
     if result.is_check_only:
         text = (
             f"This call replaced nothing: the replacement in roster {result.roster.epoch} is now complete. "
-            f"If member {member_id} has been lost again since, run this command again to revoke it."
+            f"If member {member_id} has been lost again since, run this command without --resume."
         )
         print_result(result, text, is_json)
         return
@@ -116,13 +120,20 @@ def rotate_key(
         typer.Option("--new-key", metavar="KEY", help="For the owner: an offline key, or a .pkcs11 file."),
     ] = None,
     is_prepare_only: PrepareOption = False,
+    is_resume: ResumeOption = False,
     timeout_seconds: TimeoutOption = DEFAULT_TIMEOUT_SECONDS,
     is_json: JsonOption = False,
 ) -> None:
     """Replace one key and revoke the old one. No node needs a restart."""
     editor = RosterEditor(config, timeout_seconds)
     _print_change(
-        editor.rotate_key(kind, member_id, parse_owner_key(new_owner_key), is_prepare_only=is_prepare_only),
+        editor.rotate_key(
+            kind,
+            member_id,
+            parse_owner_key(new_owner_key),
+            is_prepare_only=is_prepare_only,
+            is_resume=is_resume,
+        ),
         "",
         is_json,
     )
@@ -138,6 +149,7 @@ def revoke_certificate(
         bool,
         typer.Option("--prepare", help="Only write the new certificate, to copy it to its machine first."),
     ] = False,
+    is_resume: ResumeOption = False,
     timeout_seconds: TimeoutOption = DEFAULT_TIMEOUT_SECONDS,
     is_json: JsonOption = False,
 ) -> None:
@@ -146,7 +158,7 @@ def revoke_certificate(
     Every replica then refuses them, on open connections too. No node needs a restart.
     """
     editor = RosterEditor(config, timeout_seconds)
-    result = editor.revoke_certificate(role, is_prepare_only=is_prepare_only)
+    result = editor.revoke_certificate(role, is_prepare_only=is_prepare_only, is_resume=is_resume)
     directory = editor.organisation.list_tls_destinations(role)[0].certificate_file.parent
     instruction = f" Copy {directory} to each machine that runs the {role}."
     if role == "auditor":
@@ -167,6 +179,7 @@ def set_witnesses(
     is_override: Annotated[
         bool, typer.Option("--override", help="The old quorum is lost for good. Every audit will flag this.")
     ] = False,
+    is_resume: ResumeOption = False,
     timeout_seconds: TimeoutOption = DEFAULT_TIMEOUT_SECONDS,
     is_json: JsonOption = False,
 ) -> None:
@@ -174,7 +187,9 @@ def set_witnesses(
     contents = load_config(witness_file, _WitnessList)
     editor = RosterEditor(config, timeout_seconds)
     try:
-        result = editor.set_witnesses(contents.witness, contents.threshold, is_override=is_override)
+        result = editor.set_witnesses(
+            contents.witness, contents.threshold, is_override=is_override, is_resume=is_resume
+        )
     except UnavailableError as error:
         # The site's own witness must cosign the override, and cannot catch up from the lost witnesses.
         path = site_proposals.find_own_witness_config(editor.organisation)
@@ -204,6 +219,17 @@ def accept_proposal(
     lines = [*result.changes, f"Roster {result.roster.epoch} is in force, and its shard holds the log."]
     lines += [f"Copy {path} to its machine, and restart what reads it." for path in result.changed_files]
     print_result(result, "\n".join(lines), is_json)
+
+
+@app.command("write-serials", epilog=format_example(f"egressgate roster write-serials {_CONFIG}"))
+def write_serials(
+    config: ConfigOption,
+    timeout_seconds: TimeoutOption = DEFAULT_TIMEOUT_SECONDS,
+    is_json: JsonOption = False,
+) -> None:
+    """Write replica-serials.json from the log's roster. A releaser sends no totals without that file."""
+    path = RosterEditor(config, timeout_seconds).write_serials()
+    print_result({"serials_file": path}, f"Copy {path} to each machine that runs that client.", is_json)
 
 
 @app.command("cancel", epilog=format_example(f"egressgate roster cancel {_CONFIG}"))

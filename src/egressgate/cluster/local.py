@@ -18,6 +18,7 @@ from egressgate.owner.files import hold_lock
 from egressgate.owner.policy import build_budget
 from egressgate.privacy.plan import Plan, Query, encode_plan
 from egressgate.provision.layout import MIN_WITNESS_COUNT, Address, NodeSettings, SiteLayout, VendorLayout
+from egressgate.provision.site import OWNER_CONFIG_FILE_NAME, add_missing_serials_file
 from egressgate.signedlog.config import DEFAULT_RECHECK_INTERVAL_SECONDS
 from egressgate.transport.config import GROUP_SIZES
 
@@ -86,6 +87,8 @@ def start_cluster(
     with hold_lock(directory / "lock"):
         if not (directory / TOPOLOGY_FILE_NAME).exists():
             provision_local_cluster(directory, options)
+        for owner_config_file in directory.glob(f"sites/*/{OWNER_CONFIG_FILE_NAME}"):
+            add_missing_serials_file(owner_config_file)
     cluster = Cluster(directory, host)
     for name, value in options.format_values().items():
         if name != "--clock" and (stored_value := cluster.topology.options.get(name)) != value:

@@ -238,8 +238,8 @@ class Organisation:
         names = {path.stem.partition("-")[2] for directory in directories for path in directory.glob("*.key")}
         return next(label for label in labels if label not in names)
 
-    def write_replica_serials(self, chain: RosterChain) -> None:
-        ReplicaSerials(self.serials_file, chain.anchor.origin).add_roster(chain.roster)
+    def write_replica_serials(self, chain: RosterChain) -> Path:
+        return ReplicaSerials.write_file(self.serials_file, chain)
 
     def store_outbound_authorities(self, *authorities: str) -> None:
         """Set the authorities that outbound connections trust, in addition to the organisation's own."""

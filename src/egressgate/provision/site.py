@@ -61,6 +61,14 @@ def load_site(owner_config_file: Path) -> Organisation:
     return Organisation(directory, layout, administrator_tls=config.tls, owner_signer=signer)
 
 
+def add_missing_serials_file(owner_config_file: Path) -> None:
+    """Give a site that joined before version 0.5.0 the releaser's file, from the owner's archive."""
+    site = load_site(owner_config_file)
+    if not site.serials_file.exists():
+        anchor = load_config(load_config(owner_config_file, OwnerConfig).trust_file, Trust).site
+        site.write_replica_serials(Archive(site.signer.archive_directory, anchor).read_chain())
+
+
 def initialize_site(
     directory: Path, layout: SiteLayout, owner_key: str | TokenKey | None = None
 ) -> EnrolmentRequest:
@@ -129,6 +137,7 @@ def _join_locked_site(
     site.store_outbound_authorities(response.ca_certificate)
     site.install_bootstrap(bootstrap)
     site.write_policy_file(chain)
+    site.write_replica_serials(chain)
     if (witness_node := record.layout.get_witness()) is not None:
         peer_urls = tuple(witness.url for witness in response.witnesses)
         site.write_witness_config(witness_node, owner_keys=(record.owner_key,), peer_urls=peer_urls)

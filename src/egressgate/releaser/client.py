@@ -89,7 +89,10 @@ class ReleaseClient:
         trust: Trust | None = None,
         random_source: random.Random | None = None,
     ) -> None:
-        """The keyword arguments replace the TLS client, the trust file and the source of attempt IDs."""
+        """The keyword arguments replace the TLS client, the trust file and the source of attempt IDs.
+
+        Without `http`, entering the client raises InputError unless `replica-serials.json` exists.
+        """
         self.config = config
         self._read_options = config.get_read_options()
         self._anchor = (trust or load_config(config.trust_file, Trust)).site
@@ -103,6 +106,7 @@ class ReleaseClient:
 
     async def __aenter__(self) -> Self:
         if self._gate is None:
+            self._load_serials().require_file()
             pooled = await self._resources.enter_async_context(
                 create_internal_client(self.config.tls, ["gate"])
             )
@@ -117,9 +121,12 @@ class ReleaseClient:
     async def __aexit__(self, *_: object) -> None:
         await self._resources.aclose()
 
+    def _load_serials(self) -> ReplicaSerials:
+        return ReplicaSerials(get_serials_file(self.config.tls), self._anchor.origin)
+
     def _create_gate(self, http: PolicyVersionClient) -> VouchedGroupClient:
         self._versions = http
-        serials = ReplicaSerials(get_serials_file(self.config.tls), self._anchor.origin)
+        serials = self._load_serials()
         return VouchedGroupClient(http, self.config.gate_urls, self._anchor, serials, _fetch_roster_view)
 
     def _get_gate(self) -> VouchedGroupClient:

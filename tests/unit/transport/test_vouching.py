@@ -286,15 +286,17 @@ def test_replacement_revokes_no_replica_of_another_site_in_the_same_directory(tm
     assert ReplicaSerials(path, "other").stored_serials == (1, 1, 0)
 
 
-def test_serials_file_without_an_origin_applies_until_a_roster_confirms_it(tmp_path: Path) -> None:
+def test_serials_file_without_an_origin_applies_until_the_administrator_replaces_it(tmp_path: Path) -> None:
     (path := tmp_path / "serials.json").write_text('{"format":1,"minimum_serials":[1,0,0]}')
-    assert not ReplicaSerials(path, "site").is_current(OLD_IDENTITY)
-    ReplicaSerials(path, "site").add_roster(verify_chain(CHAINS[1]).roster)
-    assert ReplicaSerials(path, "site").stored_serials == (1, 0, 0)
-    assert ReplicaSerials(path, "other").stored_serials == ()
+    chain = verify_chain(CHAINS[1])
+    assert not ReplicaSerials(path, chain.anchor.origin).is_current(OLD_IDENTITY)
+    ReplicaSerials(path, "other").require_file()
+    assert ReplicaSerials.write_file(path, chain) == path
+    assert ReplicaSerials(path, chain.anchor.origin).stored_serials == (1, 0, 0)
+    with pytest.raises(InputError, match=r"serials-[0-9a-f]{16}\.json does not exist"):
+        ReplicaSerials(path, "other").require_file()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-other_site_claims_serials_file.md")
 def test_serials_file_without_an_origin_applies_to_two_sites_with_equal_serials(tmp_path: Path) -> None:
     (path := tmp_path / "serials.json").write_text('{"format":1,"minimum_serials":[1,0,0]}')
     ReplicaSerials(path, "other").add_roster(verify_chain(CHAINS[1]).roster)

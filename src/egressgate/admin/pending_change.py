@@ -1,0 +1,70 @@
+"""An unfinished roster change, and the rule that decides whether a command continues it.
+
+The file may come from a backup, and its keys may have leaked since. So the caller and the log decide, and
+the file alone never does (journal/directory-is-no-authority.md).
+"""
+
+import itertools
+from typing import Literal
+
+import msgspec
+
+from egressgate.errors import ConflictError, NotFoundError
+from egressgate.ledger.chain import RosterChain
+from egressgate.ledger.roster import Roster
+
+
+class ChangeRequest(msgspec.Struct, frozen=True):
+    description: str  # The command, with the arguments that identify the change.
+    is_prepare_only: bool = False
+    is_resume: bool = False
+    creates_keys: bool = True  # Otherwise `description` states the whole result, so a repeat is idempotent.
+
+
+class PendingChange(msgspec.Struct, frozen=True, kw_only=True):
+    format: Literal[1] = 1
+    description: str
+    roster: Roster
+    # Whether a submission may be in progress. It is False after `--prepare`, while an offline signature is
+    # awaited, and after the log's acknowledgement.
+    is_submitted: bool = True
+
+    def has_free_epoch(self, chain: RosterChain) -> bool:
+        return self.roster.epoch >= len(chain.notes)
+
+    def is_newest_change(self, chain: RosterChain) -> bool:
+        """Return whether `chain` has the roster, followed only by those of successor logs."""
+        links = itertools.pairwise(chain.rosters[self.roster.epoch :])
+        return self.roster in chain.rosters and all(old.generation < new.generation for old, new in links)
+
+    def may_await_handover(self, chain: RosterChain) -> bool:
+        return self.has_free_epoch(chain) or (self.is_submitted and self.is_newest_change(chain))
+
+
+def select_change(
+    request: ChangeRequest, pending: PendingChange | None, chain: RosterChain
+) -> PendingChange | None:
+    """Return `pending` if `request` continues it, or None if `request` makes a new change."""
+    if pending is not None and pending.description == request.description:
+        is_free = pending.has_free_epoch(chain)
+        if request.is_resume:
+            is_continued = is_free or pending.roster in chain.rosters
+        elif request.creates_keys:  # Only the second step of `--prepare`, or of an offline signature.
+            is_continued = is_free and not pending.is_submitted
+        else:
+            is_continued = is_free or pending.is_newest_change(chain)
+        if is_continued:
+            return pending
+    if request.is_resume:
+        raise NotFoundError(
+            f"no `roster {request.description}` is unfinished; omit --resume to make a new change"
+        )
+    return None
+
+
+def require_no_other_change(request: ChangeRequest, pending: PendingChange, chain: RosterChain) -> None:
+    """Raise if `request` would discard another change that the log lacks."""
+    if pending.description != request.description and pending.has_free_epoch(chain):
+        raise ConflictError(
+            f"`roster {pending.description}` is unfinished; repeat it with --resume, or run `roster cancel`"
+        )
