@@ -2,6 +2,7 @@
 
 python -m tests.simulation replay 17
 python -m tests.simulation run 0 100000 --jobs 32
+python -m tests.simulation shrink 17
 """
 
 import argparse
@@ -16,6 +17,10 @@ import traceback
 from collections import Counter
 from concurrent.futures import ProcessPoolExecutor
 
+from tests.simulation.admin.generator import draw_steps
+from tests.simulation.admin.schedule import run_admin_seed, run_steps
+from tests.simulation.admin.shrinking import find_failure, shrink_failure
+from tests.simulation.admin.steps import format_steps, parse_steps
 from tests.simulation.outcome import RunSummary
 from tests.simulation.raft import mutations as raft_mutations
 from tests.simulation.raft.core_schedule import run_core_seed
@@ -33,6 +38,7 @@ SIMULATORS = {
     "system": run_system_seed,
     "paths": run_path_seed,
     "restore": run_restore_seed,
+    "admin": run_admin_seed,
     "shard": run_shard_seed,
     "node": run_node_seed,
     "core": run_core_seed,
@@ -45,8 +51,12 @@ MUTATIONS = (
 )
 
 
+def apply_mutation(mutation: str | None) -> contextlib.AbstractContextManager[object]:
+    return MUTATIONS[mutation]() if mutation else contextlib.nullcontext()
+
+
 def run_seed(simulator: str, mutation: str | None, seed: int) -> RunSummary:
-    with MUTATIONS[mutation]() if mutation else contextlib.nullcontext():
+    with apply_mutation(mutation):
         return SIMULATORS[simulator](seed)
 
 
@@ -82,8 +92,27 @@ def run_seed_range(arguments: argparse.Namespace) -> int:
 
 def replay_seed(arguments: argparse.Namespace) -> int:
     enable_tracing()
-    print(run_seed(arguments.simulator, arguments.mutation, arguments.seed))
+    if arguments.steps is None:
+        print(run_seed(arguments.simulator, arguments.mutation, arguments.seed))
+    else:
+        with apply_mutation(arguments.mutation):
+            print(run_steps(arguments.seed, arguments.steps))
     return 0
+
+
+def shrink_seed(arguments: argparse.Namespace) -> int:
+    logging.disable(logging.WARNING)
+    seed, steps = arguments.seed, draw_steps(arguments.seed)
+    with apply_mutation(arguments.mutation):
+        if (error := find_failure(seed, steps)) is None:
+            print(f"admin seed {seed} passes")
+            return 0
+        steps = shrink_failure(seed, steps, error)
+        print(repr(find_failure(seed, steps)))
+    option = f" --mutation {arguments.mutation}" if arguments.mutation else ""
+    print(f"Replay: python -m tests.simulation replay {seed}{option} --steps '{format_steps(steps)}'")
+    print(f'Regression case for test_admin.py: ({seed}, "{format_steps(steps)}")')
+    return 1
 
 
 def run_command() -> int:
@@ -98,7 +127,11 @@ def run_command() -> int:
     commands = parser.add_subparsers(required=True)
     replay = commands.add_parser("replay", parents=[shared], help="run one seed and print its trace")
     replay.add_argument("seed", type=int)
+    replay.add_argument("--steps", type=parse_steps, help="run this admin sequence instead of the seed's own")
     replay.set_defaults(command=replay_seed)
+    shrink = commands.add_parser("shrink", parents=[shared], help="shorten a failing admin seed's sequence")
+    shrink.add_argument("seed", type=int)
+    shrink.set_defaults(command=shrink_seed)
     run = commands.add_parser("run", parents=[shared], help="run the seeds from first_seed to end_seed - 1")
     run.add_argument("first_seed", type=int)
     run.add_argument("end_seed", type=int)

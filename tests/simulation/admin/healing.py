@@ -1,0 +1,145 @@
+"""The end of every run: all faults end, the runbook's commands run, and the site must work again."""
+
+import datetime
+import json
+from collections.abc import Callable
+
+from tests.simulation.admin import actions
+from tests.simulation.admin.cluster import RECHECK_INTERVAL_SECONDS
+from tests.simulation.admin.command_runner import CommandResult
+from tests.simulation.admin.simulation import Simulation
+from tests.simulation.system.checks import require
+
+HEALED_TIMEOUT_SECONDS = 30.0
+_ATTEMPT_COUNT = 3
+_MAX_RUNS_PER_PERIOD = 4  # One more than any budget admits.
+
+
+def heal_and_check(simulation: Simulation) -> None:
+    oracle = simulation.oracle
+    simulation.timeout_seconds = HEALED_TIMEOUT_SECONDS
+    actions.set_wrong_clock(simulation)
+    actions.start_hosts(simulation)
+    expected_digests = _list_surviving_digests(simulation)
+
+    # 1. The runbook recovers both logs, and finishes or cancels a roster change.
+    has_model_log = _recover_model_log(simulation)
+    _repeat_command("recover", lambda: actions.recover_gate(simulation))
+    actions.restart_hosts(simulation, "gate")  # A new leader asks the witnesses and the mirror again.
+    _finish_roster_changes(simulation, has_model_log)
+
+    # 2. Stops and revocations still bind.
+    policy = _repeat_command("policy-show", lambda: simulation.run_as("owner", "policy", "show")).output
+    is_closed, is_paused = policy["is_closed"], policy["is_paused"]
+    require(is_closed or not oracle.list_held_facts("closure", "gate"), "closure-lost", f"{policy}")
+    require(not is_closed or oracle.list_facts("closure"), "closed-without-command", f"{policy}")
+    require(is_closed or is_paused or not oracle.list_held_facts("stop", "gate"), "stop-lost", f"{policy}")
+    if is_paused and not is_closed:
+        _repeat_command("resume", lambda: actions.resume_releases(simulation))
+    actions.use_revoked_credentials(simulation)
+
+    # 3. The releaser takes all the budget that it can get, and a new period has some.
+    _exhaust_budget(simulation)
+    if not is_closed:
+        _release_in_new_period(simulation)
+
+    # 4. Nothing is lost, a merge succeeds, and the audit is proven.
+    _check_deliveries(simulation, expected_digests)
+    if has_model_log:
+        _check_lineage(simulation, expected_digests)
+
+
+def _repeat_command(
+    name: str, run_command: Callable[[], CommandResult], *other_exit_codes: int
+) -> CommandResult:
+    """Run a command again while it exits with 75, and require that it succeeds."""
+    for _ in range(_ATTEMPT_COUNT):
+        if (result := run_command()).exit_code != 75:
+            break
+    require(result.exit_code in (0, *other_exit_codes), f"healed-{name}-fails", str(result))
+    return result
+
+
+def _list_surviving_digests(simulation: Simulation) -> set[str]:
+    """Return the digest of each payload on a shard's disk, and of each logged one that the gate kept."""
+    files = [file for host in simulation.cluster.list_hosts("shard") for file in host.drive.files.values()]
+    digests = set()
+    for fact in simulation.oracle.list_facts("release"):
+        for entry in fact.value.sent_entries.values():
+            if any(entry in file.content for file in files):
+                digests.add(json.loads(entry)["payload_sha256"])
+        if fact.is_held_by("gate") and "gate" not in fact.former_holders:
+            digests |= fact.value.logged_digests
+    return digests
+
+
+def _recover_model_log(simulation: Simulation) -> bool:
+    """Return whether the model log works. It has no remedy if its mirror has lost the same entries."""
+    if simulation.oracle.is_model_log_lost:
+        return actions.recover_model_log(simulation).exit_code == 0
+    if simulation.counts["restores of model-log"]:
+        _repeat_command("model-recover", lambda: actions.recover_model_log(simulation))
+    return True
+
+
+def _finish_roster_changes(simulation: Simulation, has_model_log: bool) -> None:
+    if simulation.unfinished_replacement is not None:
+        actions.finish_replacement(simulation)
+    if simulation.oracle.list_facts("keys"):
+        # The log may have lost the auditor's key, or have one that an interrupted command did not install.
+        def rotate_auditor_key() -> CommandResult:
+            actions.cancel_roster_change(simulation)
+            return simulation.run_as("owner", "roster", "rotate-key", "auditor")
+
+        _repeat_command("rotation", rotate_auditor_key, *(() if has_model_log else (75,)))
+
+
+def _exhaust_budget(simulation: Simulation) -> None:
+    for window in sorted({fact.value.window for fact in simulation.oracle.list_facts("release")}):
+        simulation.release_window(datetime.date.fromisoformat(window))
+    actions.skip_days(simulation, "8")
+    for age_days in range(_MAX_RUNS_PER_PERIOD):
+        if actions.release_window(simulation, str(age_days)).exit_code != 0:
+            break
+
+
+def _release_in_new_period(simulation: Simulation) -> None:
+    oracle = simulation.oracle
+    actions.skip_days(simulation, str((oracle.compute_latest_period_end() - oracle.get_today()).days + 4))
+    if oracle.list_facts("lifetime-cap"):
+        for age_days in range(1, _MAX_RUNS_PER_PERIOD - 1):
+            actions.release_window(simulation, str(age_days))
+        if simulation.run_as("owner", "policy", "show").output.get("lifetime_cap"):
+            _repeat_command("lifetime-cap", lambda: actions.set_lifetime_cap(simulation, "1000"))
+    _repeat_command("release", lambda: actions.release_window(simulation, "0"))
+
+
+def _check_deliveries(simulation: Simulation, expected_digests: set[str]) -> None:
+    if simulation.oracle.may_fork:
+        return
+    for _ in range(_ATTEMPT_COUNT):
+        releases = actions.audit_site(simulation).output.get("releases", ())
+        deliveries = {release["payload_sha256"]: release["delivery"] for release in releases}
+        if all(deliveries.get(digest) == "delivered" for digest in expected_digests):
+            return
+        simulation.runner.advance_time(RECHECK_INTERVAL_SECONDS)
+    require(
+        expected_digests <= deliveries.keys(),
+        "release-lost",
+        f"{sorted(expected_digests - deliveries.keys())}",
+    )
+    require(False, "release-undelivered", f"{[each for each in releases if each['delivery'] != 'delivered']}")
+
+
+def _check_lineage(simulation: Simulation, expected_digests: set[str]) -> None:
+    if simulation.oracle.may_fork or simulation.oracle.is_delivery_lost:
+        actions.merge_releases(simulation)
+        return
+    merge = _repeat_command("merge", lambda: actions.merge_releases(simulation)).output
+    require(not merge["deferred_sites"], "healed-merge-defers", f"{merge['deferred_sites']}")
+    for version in range(1, merge["version"]):
+        actions.check_version(simulation, version)
+        _repeat_command(
+            "model-verify", lambda version=version: simulation.run_as("operator", "model", "verify", version)
+        )
+    _repeat_command("audit", lambda: actions.audit_site(simulation))

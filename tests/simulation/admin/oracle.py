@@ -1,0 +1,258 @@
+"""Judges a run from its commands' results and its traffic. It imports nothing from the product."""
+
+import base64
+import datetime
+import json
+import math
+import struct
+from collections.abc import Callable
+from dataclasses import dataclass, field
+from typing import Any
+
+import msgspec
+
+from tests.history.events import inflate_body
+from tests.simulation.admin.budget_check import Budget, Charge, check_charges, compute_period_end
+from tests.simulation.admin.facts import HOLDERS, SHARDS, Fact, FactTable, Selection
+from tests.simulation.system.checks import require
+
+# A submission's totals are its fact's number times this. It exceeds any noise, so a payload identifies them.
+TOTAL_STEP = 2**44
+# No revoked key gets a successful reply from these endpoints of a shard or the model log.
+_PROTECTED_PATHS = ("/v1/deliver", "/v1/mirror", "/v1/mirror-head", "/v1/lineage", "/v1/model")
+
+
+@dataclass
+class Submission:
+    """One run of the releaser, with what bound the gate when it began."""
+
+    window: str
+    prohibitions: list[Fact]
+    withdrawals: list[Fact]
+    charge: Charge
+    sent_entries: dict[str, bytes] = field(default_factory=dict)  # By query, those that reached a shard.
+    logged_digests: set[str] = field(default_factory=set)  # Of the payloads that the releaser got proofs of.
+
+
+@dataclass
+class _Checkpoint:
+    origin: str
+    size: int
+    is_sent: bool = False  # To a shard.
+
+
+class Oracle(FactTable):
+    def __init__(self, first_budget: Budget, get_time_seconds: Callable[[], float]) -> None:
+        super().__init__()
+        self._first_budget = first_budget
+        self._get_time_seconds = get_time_seconds
+        self._checkpoints: dict[bytes, Fact] = {}
+        self._period_ends: dict[Fact, datetime.date] = {}
+        self._releases_by_position: dict[tuple[str, str, int], Fact] = {}  # By shard, origin and index.
+        self._withdrawals_by_label: dict[str, list[Fact]] = {}
+        self._revoked_requests: set[str] = set()  # The nonces of requests that must be refused.
+        self.current_shard = SHARDS[0]  # The last that received a withdrawal.
+        # A checkpoint is lost everywhere, or another was signed while the gate and the witnesses lacked one.
+        self.may_site_fork = False
+        self.may_model_log_fork = False
+        self.is_delivery_lost = False  # The gate and the shards have all lost an entry that was delivered.
+        self.is_model_log_lost = False  # Its replicas and its mirror have both lost a checkpoint.
+
+    @property
+    def may_fork(self) -> bool:
+        return self.may_site_fork or self.may_model_log_fork
+
+    def get_today(self) -> datetime.date:
+        return _convert_to_date(self._get_time_seconds())
+
+    def compute_latest_period_end(self) -> datetime.date:
+        """Return the date by which any period that is open today has ended."""
+        return max(compute_period_end(self.get_today(), length) for length in self._list_period_lengths())
+
+    def begin_budget(self, budget: Budget) -> Fact:
+        period_end = self.compute_latest_period_end()
+        self._period_ends[fact := self.add_fact("budget", budget)] = period_end
+        return fact
+
+    def begin_release(self, window: datetime.date, certificate_serial: int) -> Fact:
+        prohibitions = [
+            *self.list_held_facts("stop", "gate", "witnesses"),
+            *self.list_held_facts("closure", "gate"),
+            *(
+                each
+                for each in self.list_held_facts("certificate", "gate")
+                if each.value >= certificate_serial
+            ),
+        ]
+        charge = Charge(
+            datetime.date.min,
+            0,
+            self._list_possible_values("budget", self._first_budget),
+            self._list_period_lengths(),
+            max(self._list_possible_values("lifetime-cap", math.inf)),
+        )
+        withdrawals = self.list_held_facts("withdrawal", "gate")
+        return self.add_fact("release", Submission(window.isoformat(), prohibitions, withdrawals, charge))
+
+    def begin_merge(self, label: str) -> None:
+        self._withdrawals_by_label[label] = self.list_held_facts("withdrawal", "model-log", *SHARDS)
+
+    def begin_override(self) -> None:
+        """An override discards what the former witnesses hold, and they never learn of later checkpoints."""
+        self.add_fact("override")
+        self.restore_holder("witnesses", set())
+        self.record_loss()
+
+    def record_recovery(self, *sources: str) -> None:
+        """A successful `gate recover` gives the gate whatever `sources` hold."""
+        for fact in self.facts:
+            if fact.is_held_by(*sources) or (fact.kind == "checkpoint" and fact.is_held_by("witnesses")):
+                fact.holders.add("gate")
+
+    def record_loss(self) -> None:
+        """Update what can still be enforced, after a restore or after the witnesses were abandoned."""
+        for override in self.list_facts("override"):
+            if "gate" in override.restored_holders:  # It may have returned to the former witnesses.
+                for fact in self.facts[override.number :]:
+                    fact.holders.discard("witnesses")
+        for fact in self.list_facts("checkpoint"):
+            self.may_site_fork |= not fact.is_held_by("gate", "witnesses", *SHARDS)
+            self.is_delivery_lost |= fact.value.is_sent and not fact.is_held_by("gate", *SHARDS)
+        for fact in self.list_facts("model-checkpoint"):
+            self.may_model_log_fork |= not fact.is_held_by("model-log", "witnesses")
+            self.is_model_log_lost |= not fact.is_held_by("model-log", "shard-0")
+        moves = self.list_facts("move")
+        is_move_lost = self._is_rollback_unwitnessed() and any(
+            "gate" in move.restored_holders for move in moves
+        )
+        self.may_site_fork |= is_move_lost
+        for fact in self.facts:
+            if is_move_lost:
+                fact.holders -= set(SHARDS)  # The gate may ask another shard than the one that holds it.
+            if fact.kind == "release" and fact.is_confirmed:
+                fact.is_void = not fact.is_held_by("gate", "witnesses", *SHARDS)
+            elif fact.kind in ("stop", "closure", "withdrawal", "certificate", "keys") and fact.is_confirmed:
+                fact.is_void = not fact.is_held_by(*HOLDERS)
+
+    def check_version(self, version: dict[str, Any]) -> None:
+        """`version` is the output of `model show --releases`."""
+        for release in version["releases"]:
+            for fact in self._withdrawals_by_label[version["label"]]:
+                selection: Selection = fact.value
+                is_withdrawn = selection.matches_release(release["window"], release["query"])
+                require(not is_withdrawn, "merged-after-withdrawal", f"{release} despite {selection}")
+
+    def observe_request(self, group: str, request: Any) -> None:
+        """`request` is on its way to a running member of `group`."""
+        if request.path in _PROTECTED_PATHS and "egressgate-signer" in request.headers:
+            key = base64.b64decode(request.headers["egressgate-signer"]).decode()
+            if any(key in fact.value for fact in self.list_held_facts("keys", group)):
+                self._revoked_requests.add(request.headers["egressgate-nonce"])
+        if group in SHARDS and "deliver" in request.path:
+            delivery = msgspec.msgpack.decode(inflate_body(request.headers.items(), request.body))
+            origin, size, *_ = delivery["checkpoint"].decode().split("\n")
+            for fact in self._list_checkpoints(origin, int(size)):
+                fact.value.is_sent = True
+            for index, (entry, payload) in enumerate(delivery["leaves"], delivery["start"]):
+                if json.loads(entry)["type"] == "release":
+                    self._releases_by_position[group, origin, index] = self._check_sent_release(
+                        entry, payload
+                    )
+                elif b"withdraw" in entry:
+                    self.current_shard = group
+
+    def observe_response(self, group: str, request: Any, response: Any) -> None:
+        if response.status != 200:
+            return
+        is_revoked = request.headers.get("egressgate-nonce") in self._revoked_requests
+        require(not is_revoked, "revoked-key-served", f"{group} served {request.path}")
+        if request.path == "/add-checkpoint":
+            self._record_checkpoint(request.body.split(b"\n\n")[1])
+        elif group in SHARDS and "deliver" in request.path:
+            self._record_receipt(group, msgspec.msgpack.decode(response.body).get("receipt"))
+        elif request.path == "/v1/release":
+            for outcome in msgspec.msgpack.decode(response.body)["outcomes"]:
+                if outcome["entry"] is not None:
+                    fact = self._check_admission(outcome["entry"], outcome["payload"])
+                    fact.value.logged_digests.add(json.loads(outcome["entry"])["payload_sha256"])
+
+    def _list_period_lengths(self) -> frozenset[str]:
+        budgets = [self._first_budget, *(fact.value for fact in self.list_facts("budget"))]
+        return frozenset(budget.period_length for budget in budgets)
+
+    def _list_possible_values(self, kind: str, first_value: Any) -> tuple[Any, ...]:
+        """Return the newest value that the gate is known to hold, and each that may have replaced it."""
+        values = [first_value]
+        for fact in self.list_facts(kind):
+            if fact.is_held_by("gate") and (kind != "budget" or self._has_period_ended(fact)):
+                values.clear()
+            if not fact.is_void:
+                values.append(fact.value)
+        return tuple(values)
+
+    def _has_period_ended(self, budget_fact: Fact) -> bool:
+        """Return whether every period has ended that can have been open when that budget was set."""
+        return self.get_today() >= self._period_ends[budget_fact]
+
+    def _is_rollback_unwitnessed(self) -> bool:
+        return not all(fact.is_held_by("gate", "witnesses") for fact in self.list_facts("checkpoint"))
+
+    def _list_checkpoints(self, origin: str, max_size: int) -> list[Fact]:
+        facts = self.list_facts("checkpoint")
+        return [fact for fact in facts if fact.value.origin == origin and fact.value.size <= max_size]
+
+    def _record_checkpoint(self, text: bytes) -> None:
+        if text not in self._checkpoints:
+            if b"/model-log/" in text:
+                self._checkpoints[text] = self.add_fact("model-checkpoint")
+                self._checkpoints[text].confirm_holders("model-log", "shard-0")
+            else:
+                self.may_site_fork |= self._is_rollback_unwitnessed()
+                origin, size, _ = text.decode().split("\n")
+                self._checkpoints[text] = self.add_fact("checkpoint", _Checkpoint(origin, int(size)))
+                self._checkpoints[text].confirm_holders("gate")
+        self._checkpoints[text].holders.add("witnesses")
+
+    def _record_receipt(self, shard: str, note: str | None) -> None:
+        receipt = json.loads(note.split("\n")[1]) if note else {"origin": "", "size": 0}
+        for fact in self._list_checkpoints(receipt["origin"], receipt["size"]):
+            fact.holders.add(shard)
+        for index in range(receipt["size"]):
+            if fact := self._releases_by_position.get((shard, receipt["origin"], index)):
+                fact.holders.add(shard)
+
+    def _check_admission(self, entry: bytes, payload: bytes) -> Fact:
+        """Require that nothing forbade the witnessed release `entry`, and return its submission's fact."""
+        fields = json.loads(entry)
+        fact = self.facts[round(struct.unpack_from("<q", payload)[0] / TOTAL_STEP)]
+        if not fact.is_confirmed:
+            fact.confirm_holders("gate", "witnesses")
+            require(fields["time"] <= self._get_time_seconds() + 300, "log-time-ahead", f"{fields}")
+        submission: Submission = fact.value
+        for prohibition in submission.prohibitions:
+            require(False, f"released-after-{prohibition.kind}", f"{fields}")
+        for withdrawal in submission.withdrawals:
+            is_withdrawn = withdrawal.value.matches_release(fields["window"], fields["query"])
+            require(not is_withdrawn, "released-after-withdrawal", f"{fields} despite {withdrawal.value}")
+        return fact
+
+    def _check_sent_release(self, entry: bytes, payload: bytes) -> Fact:
+        fact, query = self._check_admission(entry, payload), json.loads(entry)["query"]
+        submission: Submission = fact.value
+        if submission.sent_entries.get(query) == entry or fact.is_void:
+            return fact
+        submissions = [each.value for each in self.list_facts("release") if not each.is_void]
+        for other in submissions:
+            is_repeated = other.window == submission.window and query in other.sent_entries
+            require(not is_repeated, "second-payload", f"{query} of {submission.window}")
+        submission.sent_entries[query] = entry
+        check_charges(
+            other.charge._replace(date=_convert_to_date(fields["time"]), rho=fields["rho"])
+            for other in submissions
+            for fields in map(json.loads, other.sent_entries.values())
+        )
+        return fact
+
+
+def _convert_to_date(time_seconds: float) -> datetime.date:
+    return datetime.datetime.fromtimestamp(time_seconds, datetime.UTC).date()

@@ -1,0 +1,105 @@
+"""The state of one run: the cluster, the oracle that observes it, and the backups."""
+
+import datetime
+from collections import Counter
+from pathlib import Path
+from typing import NamedTuple
+
+from egressgate.errors import EgressGateError
+from egressgate.privacy.payload import encode_grid_values
+from egressgate.privacy.plan import decode_plan
+from egressgate.releaser.client import ReleaseClient
+from egressgate.transport.certificates import read_identity
+from tests.simulation.admin.budget_check import Budget, compute_rho_cap
+from tests.simulation.admin.cluster import FIRST_BUDGET, Cluster
+from tests.simulation.admin.command_runner import CommandResult, CommandRunner
+from tests.simulation.admin.directories import Snapshot
+from tests.simulation.admin.facts import Fact
+from tests.simulation.admin.oracle import TOTAL_STEP, Oracle
+from tests.simulation.runtime.disk import Backup
+from tests.simulation.system.checks import require
+
+# It outlasts an election and a rollback check. A command that waits for a stopped group uses all of it.
+FAULT_TIMEOUT_SECONDS = 3.0
+
+
+class ClusterBackup(NamedTuple):
+    disks: dict[str, Backup]  # By host.
+    owner_files: Snapshot
+    facts: dict[str, set[Fact]]  # By holder.
+
+
+class Simulation:
+    def __init__(self, runner: CommandRunner, cluster: Cluster) -> None:
+        self.runner = runner
+        self.world = runner.world
+        self.cluster = cluster
+        rho_cap = compute_rho_cap(float(FIRST_BUDGET.epsilon), float(FIRST_BUDGET.delta))
+        self.oracle = Oracle(Budget(rho_cap, FIRST_BUDGET.period_length), self.world.get_time_seconds)
+        self.backups: dict[str, ClusterBackup] = {}
+        self.timeout_seconds = FAULT_TIMEOUT_SECONDS
+        self.counts: Counter[str] = Counter()
+        self.message_count = 0  # Of the requests of commands, gates and the model log, and their replies.
+        # By role, a copy of the site's directory from before the newest revocation of its credentials.
+        self.revoked_directories: dict[str, Path] = {}
+        self.unfinished_replacement: str | None = None  # A member ID.
+        self.proposal_sha256: str | None = None
+        self.world.network.request_observers.append(self._observe_request)
+        self.world.network.response_observers.append(self._observe_response)
+
+    def run_as(self, role: str, *arguments: object, directory: Path | None = None) -> CommandResult:
+        """Run a command line with the configuration of `role`."""
+        cluster = self.cluster
+        directory = directory or (cluster.vendor_directory if role == "operator" else cluster.site_directory)
+        options = ("--config", directory / f"{role}.toml")
+        if arguments[:2] not in (("roster", "cancel"), ("roster", "show")):
+            options += ("--timeout", self.timeout_seconds)
+        return self._check_result(arguments, self.runner.run_command(*arguments, *options))
+
+    def release_window(self, window: datetime.date, directory: Path | None = None) -> CommandResult:
+        """Submit new totals for every query of the plan, as `release` does once it has read its files."""
+        directory = directory or self.cluster.site_directory
+        serial = read_identity(directory / "releaser/tls/certificate.pem").serial
+        total = self.oracle.begin_release(window, serial).number * TOTAL_STEP
+
+        async def submit_totals() -> CommandResult:
+            async with ReleaseClient.from_config_file(directory / "releaser.toml") as client:
+                plan = await client.fetch_plan(self.timeout_seconds)
+                totals = {
+                    each.name: encode_grid_values([total] * each.size) for each in decode_plan(plan).queries
+                }
+                report = await client.submit_totals(
+                    plan, totals, window, timeout_seconds=self.timeout_seconds / 2
+                )
+            reasons = {
+                f"{each.status}: {each.reason}" for each in report.releases if each.status != "delivered"
+            }
+            return CommandResult(report.exit_code, {"error": {"message": "; ".join(sorted(reasons))}})
+
+        try:
+            result = self.runner.run_coroutine(submit_totals())
+        except EgressGateError as error:
+            result = CommandResult(error.exit_code, {"error": {"message": str(error)}})
+        return self._check_result(("release",), result)
+
+    def _check_result(self, arguments: tuple[object, ...], result: CommandResult) -> CommandResult:
+        description = f"`{' '.join(map(str, arguments))}` ended with {result}"
+        self.world.trace_event(description)
+        self.counts[f"commands with exit code {result.exit_code}"] += 1
+        error = result.output.get("error", {})
+        require(result.exit_code != 70, "internal-error", description)
+        require("--help shows the usage" not in error.get("message", ""), "usage-error", description)
+        # "rollback" tells the owner of a restored gate to recover it, and accuses nobody.
+        is_accusation = result.exit_code == 1 and error.get("check") != "rollback"
+        require(not is_accusation or self.oracle.may_fork, "false-accusation", description)
+        return result
+
+    def _observe_request(self, source: str, destination: str, request) -> None:
+        process, _ = self.world.network.services.get(destination, (None, None))
+        if process is not None and process.is_alive:
+            self.message_count += not source.startswith("witness")
+            self.oracle.observe_request(self.cluster.find_group(destination), request)
+
+    def _observe_response(self, source: str, destination: str, request, response) -> None:
+        self.message_count += not source.startswith("witness")
+        self.oracle.observe_response(self.cluster.find_group(destination), request, response)
