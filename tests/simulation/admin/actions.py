@@ -170,6 +170,8 @@ def _list_replica_keys(simulation: Simulation, member_id: str) -> list[Path]:
 
 def _record_revocation(fact: Fact, result: CommandResult) -> CommandResult:
     if result.exit_code == 0:
+        if fact.kind == "keys":  # An interrupted command may have prepared the new key already.
+            fact.value -= {replica["key"] for replica in result.output["roster"]["replicas"]}
         enrolment = json.loads(result.output["roster"]["enrolment"].split("\n")[1])
         _record_result(fact, result, "model-log", enrolment["mirror"]["shard"])
     return result
