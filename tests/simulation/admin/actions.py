@@ -33,14 +33,17 @@ class Action(NamedTuple):
     weight: float  # Among the commands of a drawn sequence. With 0, only `generator.py` places it.
     argument_choices: tuple[Sequence[str], ...]
     message_count: int  # About how many HTTP messages it causes. Other steps are drawn to run inside it.
+    related_actions: tuple[str, ...]  # A seed that draws this action also draws these.
 
 
 ACTIONS: dict[str, Action] = {}
 
 
-def register_action(name: str, *argument_choices: Sequence[str], weight: float = 0, message_count: int = 0):
+def register_action(
+    name: str, *argument_choices: Sequence[str], weight: float = 0, message_count: int = 0, related: str = ""
+):
     def add_action(function):
-        ACTIONS[name] = Action(function, weight, argument_choices, message_count)
+        ACTIONS[name] = Action(function, weight, argument_choices, message_count, tuple(related.split()))
         return function
 
     return add_action
@@ -49,12 +52,12 @@ def register_action(name: str, *argument_choices: Sequence[str], weight: float =
 # Releases, merges and audits.
 
 
-@register_action("release", "012345", weight=8, message_count=40)
+@register_action("release", "00123466", message_count=40)
 def release_window(simulation: Simulation, age_days: str) -> CommandResult:
     return simulation.release_window(simulation.oracle.get_today() - datetime.timedelta(int(age_days)))
 
 
-@register_action("merge", weight=2, message_count=50)
+@register_action("merge", weight=1, message_count=50)
 def merge_releases(simulation: Simulation) -> CommandResult:
     simulation.counts["merges"] += 1
     simulation.oracle.begin_merge(label := f"version-{simulation.counts['merges']}")
@@ -71,7 +74,7 @@ def check_version(simulation: Simulation, version: int) -> None:
             simulation.oracle.check_version(result.output)
 
 
-@register_action("audit", weight=1.5, message_count=60)
+@register_action("audit", weight=1, message_count=60)
 def audit_site(simulation: Simulation) -> CommandResult:
     return simulation.run_as("auditor", "audit")
 
@@ -110,7 +113,7 @@ def approve_plan(simulation: Simulation, name: str) -> None:
     simulation.run_as("owner", "policy", "approve-plan", plan_file, "--yes")
 
 
-@register_action("pause", weight=2, message_count=20)
+@register_action("pause", weight=2.5, related="resume resume", message_count=20)
 def pause_releases(simulation: Simulation) -> None:
     fact = simulation.oracle.add_fact("stop")
     result = simulation.run_as("owner", "policy", "pause")
@@ -118,14 +121,22 @@ def pause_releases(simulation: Simulation) -> None:
         fact.confirm_holders("gate", "owner", *(["witnesses"] if result.output["proof"] else []))
 
 
-@register_action("resume", weight=2, message_count=20)
+@register_action("resume", message_count=20)
 def resume_releases(simulation: Simulation) -> CommandResult:
     for fact in simulation.oracle.list_facts("stop"):
         fact.is_void = True  # Even a resume that fails may be logged. It must end no later stop.
     return simulation.run_as("owner", "policy", "resume")
 
 
-@register_action("withdraw", "259", "0012", ("all", "all", "tasks", "update"), weight=2, message_count=50)
+@register_action(
+    "withdraw",
+    "259",
+    "0012",
+    ("all", "all", "tasks", "update"),
+    weight=2.5,
+    related="merge",
+    message_count=50,
+)
 def withdraw_releases(
     simulation: Simulation, first_age_days: str, last_age_days: str, query: str = "all"
 ) -> None:
@@ -177,7 +188,7 @@ def _record_revocation(fact: Fact, result: CommandResult) -> CommandResult:
     return result
 
 
-@register_action("rotate-auditor", weight=1.5, message_count=40)
+@register_action("rotate-auditor", weight=1.5, related="use-revoked cancel", message_count=40)
 def rotate_auditor_key(simulation: Simulation) -> CommandResult:
     fact = _begin_key_revocation(simulation, [simulation.cluster.site_directory / "auditor/auditor.key"])
     copy_directory = _copy_credentials(simulation, fact)
@@ -200,7 +211,7 @@ def _rotate_gate_key(simulation: Simulation, *arguments: str) -> CommandResult:
     return simulation.run_as("owner", "roster", "rotate-key", *arguments)
 
 
-@register_action("rotate-log", weight=1, message_count=40)
+@register_action("rotate-log", weight=1, related="cancel", message_count=40)
 def rotate_log_key(simulation: Simulation) -> None:
     _rotate_gate_key(simulation, "log")
 
@@ -212,7 +223,7 @@ def rotate_replica_keys(simulation: Simulation, member_ids: str) -> None:
         _record_revocation(fact, _rotate_gate_key(simulation, "replica", "--member", member_id))
 
 
-@register_action("revoke-releaser", weight=1, message_count=40)
+@register_action("revoke-releaser", weight=1, related="use-revoked cancel", message_count=40)
 def revoke_releaser_certificate(simulation: Simulation) -> CommandResult:
     identity = read_identity(simulation.cluster.site_directory / "releaser/tls/certificate.pem")
     fact = simulation.oracle.add_fact("certificate", identity.serial)
@@ -223,7 +234,7 @@ def revoke_releaser_certificate(simulation: Simulation) -> CommandResult:
     return result
 
 
-@register_action("use-revoked", weight=1)
+@register_action("use-revoked")
 def use_revoked_credentials(simulation: Simulation) -> None:
     """Run the clients that missed a revocation. The oracle judges the replies that they get."""
     if directory := simulation.revoked_directories.get("releaser"):
@@ -254,7 +265,7 @@ def finish_replacement(simulation: Simulation) -> CommandResult:
     return result
 
 
-@register_action("cancel", weight=1)
+@register_action("cancel")
 def cancel_roster_change(simulation: Simulation) -> None:
     simulation.run_as("owner", "roster", "cancel")
 
@@ -277,7 +288,7 @@ def propose_shard(simulation: Simulation, shard: str) -> None:
         simulation.proposal_sha256 = result.output["pending_sites"].get(SITE_NAME)
 
 
-@register_action("accept", weight=3, message_count=80)
+@register_action("accept", weight=4, related="merge", message_count=80)
 def accept_proposal(simulation: Simulation) -> None:
     if simulation.proposal_sha256 is not None:
         simulation.oracle.add_fact("move")
@@ -287,7 +298,7 @@ def accept_proposal(simulation: Simulation) -> None:
 # Recovery.
 
 
-@register_action("recover", ("", "", "", "skip-former-shard"), weight=1, message_count=90)
+@register_action("recover", ("", "", "", "skip-former-shard"), weight=0.3, message_count=90)
 def recover_gate(simulation: Simulation, option: str = "") -> CommandResult:
     oracle = simulation.oracle
     recovery = oracle.add_fact("recovery")

@@ -1,7 +1,8 @@
 """Draws a sequence of steps from a seed.
 
 Uniform draws rarely interact. So a seed uses only a few kinds of command, and arranges them in incidents: a
-backup, commands during outages, a restore, a recovery, and further commands.
+backup, commands that an outage keeps from being witnessed or delivered, a restore, a recovery, and further
+commands.
 """
 
 import random
@@ -10,44 +11,47 @@ from tests.simulation.admin.actions import ACTIONS
 from tests.simulation.admin.steps import Step, parse_steps
 
 _CONCURRENT_COMMANDS = ("pause", "release", "withdraw", "merge", "audit")
+_ALL_BUT_FIRST = "123"  # In this outage member 0 stays up, and so may hold what no quorum does.
 
 
 class _SequenceBuilder:
     def __init__(self, seed: int) -> None:
         self._random = generator = random.Random(f"steps-{seed}")
         self.steps: list[Step] = []
-        names = [name for name, action in ACTIONS.items() if action.weight and name != "release"]
-        weights = [ACTIONS[name].weight for name in names]
-        self._commands = generator.choices(names, weights, k=generator.randint(1, 4))
-        self._commands += ["resume"] * ("pause" in self._commands) + ["merge"] * (
-            "withdraw" in self._commands
+        names = generator.choices(
+            list(ACTIONS), [each.weight for each in ACTIONS.values()], k=generator.randint(1, 3)
         )
-        self._has_moves = "accept" in self._commands
+        self._commands = [
+            *names,
+            *names,
+            *(other for name in names for other in ACTIONS[name].related_actions),
+        ]
+        self._has_moves = "accept" in names
         self._shards = ["shard-0", "shard-1"][: 1 + self._has_moves]  # The site is probably on the first.
         self._has_proposal = False
-        self._has_wrong_clocks = generator.random() < 0.25
-        self._nesting_probability = generator.choice((0, 0.15, 0.4))
-        self._other_restore_probability = generator.choice((0, 0, 0.15, 0.45))
+        self._has_wrong_clocks = self._draw_boolean(0.6 if {"budget", "withdraw"} & {*names} else 0.15)
+        self._nesting_probability = generator.choice((0, 0, 0.15, 0.4))
+        self._fault_probability = generator.choice((0, 0.1, 0.35))
+        self._other_restore_probability = generator.choice((0, 0, 0, 0.15, 0.45))
         self._backup_names: list[str] = []
-        self._stopped_groups: list[str] = []
+        self._outages: dict[str, str] = {}  # The stopped member IDs, by group.
 
     def add_incidents(self) -> None:
         if self._has_moves or self._draw_boolean(0.7):
             self._add_text("release 6")
-        self._add_commands(0, 2, fault_probability=0.1)
-        for index in range(self._random.choice((1, 1, 1, 2, 2, 3))):
+        self._add_commands((0, 0, 1, 2))
+        for _ in range(self._random.choice((1, 1, 1, 1, 2, 2, 2, 3))):
             if self._has_moves:
                 self._add_proposal()
-            if index == 0 or self._draw_boolean(0.4):
-                self._add_text(self._draw_backup())
-            if self._draw_boolean(0.7):
-                self._add_text(self._draw_outage())
-            if self._draw_boolean(0.5):
+            self._add_text(self._draw_backup())
+            if self._draw_boolean(0.8):
+                self._add_text(self._draw_outage(self._shards[0] if self._draw_boolean(0.7) else None))
+            if self._draw_boolean(0.6):
                 self._add_command("release")
-            self._add_commands(0, 3, fault_probability=0.45)
+            self._add_commands((0, 1, 1, 1, 2, 3))
             if self._draw_boolean(0.9):
                 self._add_restore()
-            self._add_commands(0, 3, fault_probability=0.25)
+            self._add_commands((0, 1, 1, 2))
 
     def _draw_boolean(self, probability: float) -> bool:
         return self._random.random() < probability
@@ -55,22 +59,31 @@ class _SequenceBuilder:
     def _add_text(self, text: str, message_offset: int | None = None) -> None:
         self.steps += [step._replace(message_offset=message_offset) for step in parse_steps(text)]
 
-    def _add_commands(self, min_count: int, max_count: int, fault_probability: float) -> None:
-        for _ in range(self._random.randint(min_count, max_count)):
-            while self._draw_boolean(fault_probability):
+    def _add_commands(self, counts: tuple[int, ...]) -> None:
+        for _ in range(self._random.choice(counts)):
+            while self._draw_boolean(self._fault_probability):
                 self._add_text(self._draw_fault())
             name = self._random.choice(self._commands)
-            self._add_command(self._random.choices((name, "release", "merge", "audit"), (14, 4, 1, 1))[0])
+            (name,) = self._random.choices((name, "release", "merge", "audit"), (20, 3, 1, 1))
+            if name == "accept":
+                self._add_proposal()
+            is_unwitnessed = self._draw_boolean(0.25)
+            if is_unwitnessed:
+                self._add_text(self._draw_outage("witnesses"))
+            self._add_command(name)
+            if is_unwitnessed and self._draw_boolean(0.5):  # The gate continues without the command.
+                if self._draw_boolean(0.6):
+                    self._add_text(self._draw_outage(self._shards[0]))
+                self._add_text(self._draw_repair("witnesses"))
 
     def _add_proposal(self) -> None:
         if not self._has_proposal:
             self._add_text(f"up; propose {self._shards[1]}")  # `vendor propose` needs every shard.
-            self._stopped_groups.clear()
+            self._outages.clear()
             self._has_proposal = True
 
     def _add_command(self, name: str) -> None:
         if name == "accept":
-            self._add_proposal()
             self._has_proposal = False
             self._shards.reverse()
         while ACTIONS[name].message_count and self._draw_boolean(self._nesting_probability):
@@ -79,49 +92,53 @@ class _SequenceBuilder:
             (draw_text,) = self._random.choices(texts, (4, 4, 1))
             self._add_text(draw_text(), self._random.randint(1, ACTIONS[name].message_count))
         self._add_text(self._draw_command(name))
+        self._add_text(self._draw_backup())
 
     def _draw_command(self, name: str) -> str:
         return " ".join((name, *map(self._random.choice, ACTIONS[name].argument_choices)))
 
     def _add_restore(self) -> None:
-        name = self._random.choice([*self._backup_names * 2, self._backup_names[-1], "empty"])
-        if self._draw_boolean(0.3):
-            self._add_text(self._draw_backup())  # A later incident may return to the abandoned branch.
+        names = self._backup_names
+        name = "empty" if self._draw_boolean(0.15) else self._random.choice([*names, *names[-3:-1]])
         others = ("witnesses", *self._shards, "model-log", "owner")
         holders = [each for each in others if self._draw_boolean(self._other_restore_probability)]
         if not holders or self._draw_boolean(0.8):
             holders.insert(0, "gate")
         self._add_text(f"restore {name} {' '.join(holders)}")
-        for group in list(self._stopped_groups):
-            if self._draw_boolean(0.75):
-                self._stopped_groups.remove(group)
-                self._add_text(f"up {group}")
-                if self._draw_boolean(0.3):  # Member 0 stays up in a partial outage, so it may know more.
-                    self._add_text(f"down {group} 0")
-                    self._stopped_groups.append(group)
-        if self._has_wrong_clocks and self._draw_boolean(0.5):
+        for group, member_ids in list(self._outages.items()):
+            if member_ids == _ALL_BUT_FIRST and self._draw_boolean(0.6):
+                self._add_text(f"up {group}; down {group} 0")
+                self._outages[group] = "0"
+            elif self._draw_boolean(0.5 if group in self._shards[1:] else 0.85):
+                self._add_text(self._draw_repair(group))
+        if self._has_wrong_clocks and self._draw_boolean(0.6):
             self._add_text(self._draw_clock())
-        if self._draw_boolean(0.15):
-            self._add_text(self._draw_fault())
-        if self._draw_boolean(0.3):
-            self._add_commands(1, 1, fault_probability=0)
+        if self._draw_boolean(0.25):
+            self._add_text(self._draw_command(self._random.choice(("release", "release", "audit", "merge"))))
+        self._add_commands((0, 0, 0, 0, 0, 1))
         if "model-log" in holders and self._draw_boolean(0.6):
             self._add_command("recover-model")
-        if "gate" in holders and self._draw_boolean(0.8):
+        if "gate" in holders and self._draw_boolean(0.85):
             self._add_command("recover")
-            for text, probability in (("resume", 0.4), ("cancel", 0.3), ("up; wait 2", 0.3)):
-                if self._draw_boolean(probability):
-                    self._add_text(text)
+            if self._draw_boolean(0.4):
+                self._add_text("resume")
+            if self._outages and self._draw_boolean(0.4):
+                self._outages.clear()
+                self._add_text("up; wait 2")
 
     def _draw_backup(self) -> str:
         self._backup_names.append(f"b{len(self._backup_names)}")
         return f"backup {self._backup_names[-1]}"
 
-    def _draw_outage(self) -> str:
+    def _draw_outage(self, group: str | None = None) -> str:
         groups = (self._shards[0], self._shards[-1], "witnesses", "witnesses-0", "model-log", "gate")
-        (group,) = self._random.choices(groups, (5, 3, 4, 1, 1, 1))
-        self._stopped_groups.append(group)
-        return f"down {group} {self._random.choice(('', '', '', '123', '123', '12', '0'))}"
+        group = group or self._random.choices(groups, (3, 3, 3, 1, 1, 1))[0]
+        self._outages[group] = self._random.choice(("", "", "", "", *[_ALL_BUT_FIRST] * 3, "12", "0"))
+        return f"down {group} {self._outages[group]}"
+
+    def _draw_repair(self, group: str | None = None) -> str:
+        del self._outages[group := group or self._random.choice(list(self._outages))]
+        return f"up {group}; wait 1"
 
     def _draw_clock(self) -> str:
         group = self._random.choice(("gate", "gate", "gate", "witnesses", "owner", "shard"))
@@ -133,13 +150,13 @@ class _SequenceBuilder:
         group = choose(("gate", "gate", "gate", "model-log", *self._shards))
         weights = {
             self._draw_outage: 4,
-            self._draw_backup: 4,
+            self._draw_backup: 2,
+            self._draw_repair: 3 * bool(self._outages),
             self._draw_clock: 2 * self._has_wrong_clocks,
             lambda: "clock": 1 * self._has_wrong_clocks,
-            lambda: f"up {self._stopped_groups.pop()}; wait 1": 3 * bool(self._stopped_groups),
-            lambda: f"restart {choose((group, 'witnesses'))} {choose(('', 'reboot'))}": 1,
-            lambda: f"restore-member {choose([*self._backup_names, 'empty'])} {group} {choose('012')}": 0.7,
-            lambda: f"skip-days {choose((1, 1, 6, 14, 45, 100))}": 1.5,
+            lambda: f"restart {choose((group, 'witnesses'))} {choose(('', 'reboot'))}": 2,
+            lambda: f"restore-member {choose([*self._backup_names, 'empty'])} {group} {choose('012')}": 1,
+            lambda: f"skip-days {choose((1, 1, 6, 14, 45, 100))}": 3,
             lambda: "wait 2": 0.5,
         }
         return self._random.choices(list(weights), list(weights.values()))[0]()
@@ -148,4 +165,5 @@ class _SequenceBuilder:
 def draw_steps(seed: int) -> list[Step]:
     builder = _SequenceBuilder(seed)
     builder.add_incidents()
-    return builder.steps
+    used_names = {step.arguments[0] for step in builder.steps if step.action.startswith("restore")}
+    return [step for step in builder.steps if step.action != "backup" or step.arguments[0] in used_names]
