@@ -11,9 +11,7 @@ from tests.upgrade.mixed_gates import check_mixed_gates
 from tests.upgrade.rolling import RollingUpgrade
 
 parser = argparse.ArgumentParser(prog="python -m tests.upgrade", description=__doc__)
-parser.add_argument(
-    "check", choices=["vendor-first", "sites-first", "mixed-faults", "mixed-gates", "interface"]
-)
+parser.add_argument("check", choices=["vendor-first", "mixed-faults", "mixed-gates", "interface"])
 parser.add_argument(
     "released_python", type=Path, help="the Python of an environment that has the last release"
 )
@@ -27,6 +25,6 @@ elif options.check == "mixed-faults":
 elif options.check == "mixed-gates":
     check_mixed_gates(fleet)
 else:
-    RollingUpgrade(fleet).run(is_vendor_first=options.check == "vendor-first")
+    RollingUpgrade(fleet).run()
 print(f"{fleet.command_count} commands, {len(fleet.failures)} failed checks", *fleet.failures, sep="\n")
 sys.exit(bool(fleet.failures))

@@ -98,6 +98,8 @@ class Fleet:
         (self.directory / "outcomes.jsonl").write_text(OUTCOMES)
         options = ("--plan", "plan.toml", "--clock", START_TIME.isoformat(), "--recheck-interval", 2)
         self.run("old", "cluster", "up", "--dir", ".", "--sites", site_count, *options)
+        for site in range(site_count):  # The upgrade step that precedes any use of the new releaser.
+            self.run_as("new", "owner", site, "roster", "write-serials")
 
     def release(self, version: Version, site: int, age_days: int, exit_code: int = 0) -> Any:
         window = TODAY - datetime.timedelta(days=age_days)

@@ -1,4 +1,4 @@
-"""Runs the commands and examples in the docs of 0.2.0 with both versions, and compares the results."""
+"""Runs the commands and examples in the docs of 0.4.0 with both versions, and compares the results."""
 
 import json
 import re
@@ -96,11 +96,7 @@ cluster start site-0000-gate-0 --dir . -
 cluster down --dir . -
 """
 # Each is in CHANGELOG.md, or has no effect. The key is a pattern for the start of a difference.
-EXPECTED_DIFFERENCES = {
-    r"/\d+ fleet status --window 2030-02-10 operator/json/counts/missing:": "the log began after that night",
-    r"/\d+ release absent.csv --window 2030-02-10 releaser/": "a repeat returns the original",
-    r"/interface/configuration/WitnessConfig/peer_urls:": "a witness without peers forgets after a disk loss",
-}
+EXPECTED_DIFFERENCES: dict[str, str] = {}
 INPUT_FILES = {
     "plan.toml": PLAN,
     "new.toml": PLAN.replace("clip_norm = 4.0", "clip_norm = 3.0"),

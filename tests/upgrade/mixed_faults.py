@@ -32,7 +32,7 @@ def check_audits(fleet: Fleet, site: int, expected_warnings: frozenset[str] = fr
 
 
 def store_successor(fleet: Fleet, site: int) -> None:
-    """With 0.2.0, lose an entry that the mirror lacks, and start a successor log."""
+    """With 0.4.0, lose an entry that the mirror lacks, and start a successor log."""
     cluster = fleet.cluster
     shards, gates = cluster.list_members("shard-0"), cluster.list_members(f"site-{site:04}-gate")
     cluster.kill_nodes(*shards)
@@ -117,16 +117,16 @@ def check_unsigned_stop(fleet: Fleet, site: int) -> None:
     fleet.run_as("new", "owner", site, "policy", "pause", exit_code=2)
     offline_file.rename(key_file)
     fleet.release("old", site, 30, exit_code=3)
-    fleet.check(fleet.run_as("old", "owner", site, "policy", "show")["is_paused"], "0.2.0 shows no pause")
+    fleet.check(fleet.run_as("old", "owner", site, "policy", "show")["is_paused"], "0.4.0 shows no pause")
     fleet.run_as("old", "auditor", site, "audit")
     fleet.run_as("old", "owner", site, "policy", "resume")
     fleet.release("old", site, 30)
     fleet.check(not fleet.run_as("new", "owner", site, "policy", "show")["is_paused"], "the stop remains")
 
 
-def check_new_site_with_released_vendor(fleet: Fleet, vendor_key: str) -> None:
+def check_upgraded_site(fleet: Fleet, vendor_key: str) -> None:
     first, *others = fleet.cluster.list_members("site-0000-gate")
-    # Until the last replica is upgraded, one can return to 0.2.0.
+    # Until the last replica is upgraded, one can return to 0.4.0.
     fleet.upgrade_nodes(first)
     fleet.elect_leader("site-0000-gate", {first: "new"} | dict.fromkeys(others, "old"), "new")
     fleet.release("old", 0, 3)
@@ -139,15 +139,11 @@ def check_new_site_with_released_vendor(fleet: Fleet, vendor_key: str) -> None:
         reboot_node(fleet, "new", name)
         fleet.wait_until_ready(name)
     release_past_silent_nodes(fleet, 0, 5)
-    fleet.run_as("new", "owner", 0, "policy", "activate-format")
     refill_gate(fleet, "new", 0, 8)
     check_unsigned_stop(fleet, 0)
-    join_site(fleet, "new", "old", vendor_key)
     join_site(fleet, "new", "new", vendor_key)
-    fleet.run_as("new", "owner", 1, "policy", "pause")
-    fleet.run_as("new", "owner", 1, "policy", "resume")
     fleet.cluster.erase_disks("site-0001-gate-1")
-    fleet.run_as("new", "owner", 1, "roster", "replace-replica", 1)
+    fleet.run_as("old", "owner", 1, "roster", "replace-replica", 1)
     fleet.run("old", "cluster", "start", "site-0001-gate-1", "--dir", ".")
     fleet.wait_until_ready("site-0001-gate-1")
     fleet.run_operator("old", "model", "merge", "--label", "second")
@@ -184,7 +180,7 @@ def check_released_site_with_new_vendor(fleet: Fleet, vendor_key: str) -> None:
 
 
 def check_mixed_faults(fleet: Fleet) -> None:
-    """Sites 0 and 2 are upgraded before the vendor, and site 3 after it. Site 1 stays on 0.2.0."""
+    """Sites 0, 2 and 3 are upgraded after the vendor. Site 1 stays on 0.4.0."""
     fleet.create_cluster(4)
     try:
         for site in range(3):
@@ -192,8 +188,8 @@ def check_mixed_faults(fleet: Fleet) -> None:
         fleet.run_operator("old", "model", "merge", "--label", "first")
         store_successor(fleet, 2)
         vendor_key = tomllib.loads(fleet.get_config("operator", 0).read_text())["vendor_key"]
-        check_new_site_with_released_vendor(fleet, vendor_key)
         check_released_site_with_new_vendor(fleet, vendor_key)
+        check_upgraded_site(fleet, vendor_key)
         fleet.upgrade_nodes(*fleet.cluster.list_members("site-0003-gate"))
         release_past_silent_nodes(fleet, 3, 5)
         for site in range(3):
@@ -202,7 +198,7 @@ def check_mixed_faults(fleet: Fleet) -> None:
         fleet.release("old", 3, 9)
         fleet.release("old", 1, 9)
         result = fleet.run_operator("old", "model", "merge", "--label", "old")
-        fleet.check(not result["deferred_sites"], f"0.2.0 deferred a site: {result}")
+        fleet.check(not result["deferred_sites"], f"0.4.0 deferred a site: {result}")
         fleet.run_operator("new", "model", "merge", "--label", "fifth")
         for version in range(1, 7):
             fleet.run_operator("new", "model", "verify", version)

@@ -1,7 +1,7 @@
 """Faults of the leader of a gate whose replicas run different versions.
 
 There is one site for each number of upgraded replicas and each version of the leader. During each fault,
-the releasers of both versions must deliver. With `UNAVOIDABLE_FAULT`, they must deliver after its repair.
+the releasers of both versions must deliver.
 """
 
 import contextlib
@@ -24,8 +24,6 @@ from tests.upgrade.mixed_faults import check_audits, format_window
 
 CASES = list(itertools.product((1, 2), VERSIONS))
 FAULT_KINDS = ("kill", "pause", "empty-disk", "vendor-path", "client-path-refused", "client-path-silent")
-# A releaser of 0.2.0 reports no refusal to followers of 0.2.0, so no upgraded program sees its request.
-UNAVOIDABLE_FAULT = ("client-path-refused", "old", (1, "new"))
 RELEASE_TIMEOUT_SECONDS = 15
 
 
@@ -48,8 +46,6 @@ class MixedGate:
             fleet.elect_leader(self._group, self._versions, self._leader_version)
             with self._hold_fault(kind, fleet.cluster.wait_for_leader(self._group)):
                 is_delivered = self._release_window(version, age_days, f"during {kind}")
-            if not is_delivered and (kind, version, CASES[self._site]) == UNAVOIDABLE_FAULT:
-                is_delivered = self._release_window(version, age_days, f"after {kind}")
             fleet.check(is_delivered, f"{self._group}: the {version} releaser timed out with {kind}")
             for name in self._versions:
                 fleet.wait_until_ready(name)
@@ -112,6 +108,7 @@ def check_mixed_gates(fleet: Fleet) -> None:
     fleet.create_cluster(len(sites))
     with contextlib.ExitStack() as stack:
         stack.callback(fleet.cluster.stop_nodes)
+        fleet.upgrade_nodes(*(node.name for node in fleet.cluster.nodes if not node.site))
         gates = [node.name for node in fleet.cluster.nodes if node.site]
         urls = (f"http://127.0.0.1:{port}" for port in allocate_ports(len(gates)))
         configure_proxies(fleet.directory, dict(zip(gates, urls, strict=True)))

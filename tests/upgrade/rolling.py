@@ -1,6 +1,6 @@
-"""Upgrades a cluster of 0.2.0 under load, node by node, as CHANGELOG.md says.
+"""Upgrades a cluster of 0.4.0 under load, node by node, as CHANGELOG.md says.
 
-Site 0 is upgraded whole, site 1 stays on 0.2.0, and site 2 keeps one replica of 0.2.0. The released
+Site 0 is upgraded whole, site 1 stays on 0.4.0, and site 2 keeps one replica of 0.4.0. The released
 releaser, `releaser serve` and `audit --watch` run against every site throughout.
 """
 
@@ -14,11 +14,11 @@ from pathlib import Path
 from typing import Any
 
 from egressgate.cluster.ports import allocate_ports
-from egressgate.lineage.recipe import MERGE_ALGORITHM
 from tests.support.cluster import TODAY, wait_until
 from tests.upgrade.fleet import LOAD_QUERY_COUNT, VERSIONS, Fleet, Version
 
 SITES = range(3)
+RELEASED_MERGE_ALGORITHM = 4
 SCHEDULE = '\n[schedule]\ndirectory = "%s"\nretry_interval_seconds = 2\n'
 
 
@@ -31,13 +31,12 @@ class RollingUpgrade:
         self.scheduled_day_count = 0
         self.ages_by_site = {site: iter([0, *range(5, 15)]) for site in SITES}
 
-    def run(self, is_vendor_first: bool) -> None:
+    def run(self) -> None:
         self.fleet.create_cluster(len(SITES))
         try:
             self.store_history()
             self.start_load()
-            steps = (self.upgrade_vendor, self.upgrade_sites)
-            for step in steps if is_vendor_first else reversed(steps):
+            for step in (self.upgrade_vendor, self.upgrade_sites):
                 step()
                 self.check_released_clients(1)
             self.check_released_clients(0)
@@ -116,24 +115,19 @@ class RollingUpgrade:
     def upgrade_vendor(self) -> None:
         fleet = self.fleet
         self.publish_day()
-        # The changelog sets no order, so both versions of the operator's command line meet every state.
-        self.merge("new")
-        fleet.run_operator("new", "model", "verify", 1)
-        fleet.run_operator("new", "fleet", "status")
         fleet.upgrade_nodes(*(node.name for node in fleet.cluster.nodes if node.role == "witness"))
         for name in fleet.cluster.list_members("shard-0"):
             fleet.upgrade_nodes(name)
             self.merge("old")
-            self.merge("new")
         first, *others = fleet.cluster.list_members("model-log")
         fleet.upgrade_nodes(first)
         versions: dict[str, Version] = {first: "new"} | dict.fromkeys(others, "old")
         for version in VERSIONS:
             fleet.elect_leader("model-log", versions, version)
             self.merge("old")
-            self.merge("new")
         fleet.upgrade_nodes(*others)
-        fleet.run_operator("new", "model", "recover")
+        for command in ("model recover", "model verify 1", "fleet status"):
+            fleet.run_operator("new", *command.split())
         self.merge("new")
         self.merge("old")
         for command in ("model list", "model show", "model verify", "stats export", "fleet status"):
@@ -157,7 +151,7 @@ class RollingUpgrade:
             self.release("new", 2)
             self.pause_and_resume("new", "old", 2)
             fleet.run_as("new", "auditor", 2, "audit")
-        fleet.run_as("new", "owner", 2, "policy", "activate-format")
+        fleet.run_as("new", "owner", 2, "policy", "activate-format", exit_code=2)
         fleet.upgrade_nodes(*fleet.cluster.list_members("site-0000-gate"))
         self.release("new", 0)
         self.pause_and_resume("new", "old", 0)
@@ -227,7 +221,7 @@ class RollingUpgrade:
         for version, (number, digest) in itertools.product(VERSIONS, self.model_digests.items()):
             recipe = fleet.run_operator(version, "model", "show", number).get("recipe") or {}
             # The old release can show a version of a newer algorithm, and cannot recompute it.
-            is_newer = version == "old" and recipe.get("algorithm") == MERGE_ALGORITHM
+            is_newer = version == "old" and recipe.get("algorithm", 0) > RELEASED_MERGE_ALGORITHM
             if is_newer:
                 error = fleet.run_operator(version, "model", "verify", number, exit_code=2).get("error", {})
                 fleet.check(error.get("code") == "upgrade-needed", f"old verify of version {number}: {error}")
