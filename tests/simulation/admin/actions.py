@@ -188,7 +188,7 @@ def _record_revocation(fact: Fact, result: CommandResult) -> CommandResult:
     return result
 
 
-@register_action("rotate-auditor", weight=1.5, related="use-revoked cancel", message_count=40)
+@register_action("rotate-auditor", weight=1.5, related="use-revoked cancel resume-change", message_count=40)
 def rotate_auditor_key(simulation: Simulation) -> CommandResult:
     fact = _begin_key_revocation(simulation, [simulation.cluster.site_directory / "auditor/auditor.key"])
     copy_directory = _copy_credentials(simulation, fact)
@@ -211,7 +211,7 @@ def _rotate_gate_key(simulation: Simulation, *arguments: str) -> CommandResult:
     return simulation.run_as("owner", "roster", "rotate-key", *arguments)
 
 
-@register_action("rotate-log", weight=1, related="cancel", message_count=40)
+@register_action("rotate-log", weight=1, related="cancel resume-change", message_count=40)
 def rotate_log_key(simulation: Simulation) -> None:
     _rotate_gate_key(simulation, "log")
 
@@ -223,7 +223,7 @@ def rotate_replica_keys(simulation: Simulation, member_ids: str) -> None:
         _record_revocation(fact, _rotate_gate_key(simulation, "replica", "--member", member_id))
 
 
-@register_action("revoke-releaser", weight=1, related="use-revoked cancel", message_count=40)
+@register_action("revoke-releaser", weight=1, related="use-revoked cancel resume-change", message_count=40)
 def revoke_releaser_certificate(simulation: Simulation) -> CommandResult:
     identity = read_identity(simulation.cluster.site_directory / "releaser/tls/certificate.pem")
     fact = simulation.oracle.add_fact("certificate", identity.serial)
@@ -246,23 +246,34 @@ def use_revoked_credentials(simulation: Simulation) -> None:
 @register_action("replace", _MEMBER_IDS, weight=1, message_count=40)
 def replace_replica(simulation: Simulation, member_id: str) -> None:
     """Replace a machine, unless that would leave a majority without its data or its keys."""
-    if simulation.unfinished_replacement is not None or not _are_other_members_ready(
-        simulation, "gate", member_id
-    ):
-        return
+    if simulation.unfinished_replacement is None and _are_other_members_ready(simulation, "gate", member_id):
+        run_replacement(simulation, member_id)
+
+
+def run_replacement(simulation: Simulation, member_id: str) -> CommandResult:
     fact = _begin_key_revocation(simulation, _list_replica_keys(simulation, member_id))
-    if simulation.run_as("owner", "roster", "replace-replica", member_id, "--prepare").exit_code == 0:
+    result = simulation.run_as("owner", "roster", "replace-replica", member_id, "--prepare")
+    if result.exit_code == 0:
         simulation.unfinished_replacement = member_id
         simulation.cluster.install_gate_replica(int(member_id))
         start_hosts(simulation, "gate", member_id)
-        _record_revocation(fact, finish_replacement(simulation))
+        return _record_revocation(fact, finish_replacement(simulation))
+    return result
 
 
-def finish_replacement(simulation: Simulation) -> CommandResult:
-    result = simulation.run_as("owner", "roster", "replace-replica", simulation.unfinished_replacement)
+def finish_replacement(simulation: Simulation, *options: str) -> CommandResult:
+    result = simulation.run_as(
+        "owner", "roster", "replace-replica", simulation.unfinished_replacement, *options
+    )
     if result.exit_code == 0:
         simulation.unfinished_replacement = None
     return result
+
+
+@register_action("resume-change", message_count=40)
+def resume_roster_change(simulation: Simulation) -> None:
+    if simulation.last_roster_change:
+        simulation.run_as("owner", *simulation.last_roster_change, "--resume")
 
 
 @register_action("cancel")

@@ -83,15 +83,19 @@ def _recover_model_log(simulation: Simulation) -> bool:
 
 
 def _finish_roster_changes(simulation: Simulation, has_model_log: bool) -> None:
+    exit_codes = () if has_model_log else (75,)  # A revocation waits for the model log.
     if simulation.unfinished_replacement is not None:
-        actions.finish_replacement(simulation)
+        actions.finish_replacement(simulation, "--resume")
+    if (member_id := simulation.unfinished_replacement) is not None:
+        actions.cancel_roster_change(simulation)
+        actions.run_replacement(simulation, member_id)
     if simulation.oracle.list_facts("keys"):
         # The log may have lost the auditor's key, or have one that an interrupted command did not install.
         def rotate_auditor_key() -> CommandResult:
             actions.cancel_roster_change(simulation)
             return simulation.run_as("owner", "roster", "rotate-key", "auditor")
 
-        _repeat_command("rotation", rotate_auditor_key, *(() if has_model_log else (75,)))
+        _repeat_command("rotation", rotate_auditor_key, *exit_codes)
 
 
 def _exhaust_budget(simulation: Simulation) -> None:

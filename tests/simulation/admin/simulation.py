@@ -43,6 +43,7 @@ class Simulation:
         # By role, a copy of the site's directory from before the newest revocation of its credentials.
         self.revoked_directories: dict[str, Path] = {}
         self.unfinished_replacement: str | None = None  # A member ID.
+        self.last_roster_change: tuple[object, ...] = ()  # The arguments of a command that can be resumed.
         self.proposal_sha256: str | None = None
         self.world.network.request_observers.append(self._observe_request)
         self.world.network.response_observers.append(self._observe_response)
@@ -52,7 +53,9 @@ class Simulation:
         cluster = self.cluster
         directory = directory or (cluster.vendor_directory if role == "operator" else cluster.site_directory)
         options = ("--config", directory / f"{role}.toml")
-        if arguments[:2] not in (("roster", "cancel"), ("roster", "show")):
+        if arguments[1:2] in (("rotate-key",), ("revoke-certificate",)) and "--resume" not in arguments:
+            self.last_roster_change = () if "--prepare" in arguments else arguments
+        if arguments[:2] != ("roster", "cancel"):
             options += ("--timeout", self.timeout_seconds)
         return self._check_result(arguments, self.runner.run_command(*arguments, *options))
 
