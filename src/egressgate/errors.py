@@ -93,6 +93,17 @@ class FileChangedError(ConflictError):
     """An outcome file was replaced, modified or removed between its listing and the end of its reading."""
 
 
+class UnknownRosterError(InputError):
+    """A request names a roster that the server lacks. It needs the links from epoch `link_count`."""
+
+    code = "unknown-roster"
+    http_status = 409
+
+    def __init__(self, link_count: int) -> None:
+        super().__init__(f"the server needs the rosters from epoch {link_count}")
+        self.link_count = link_count
+
+
 class RefusedError(EgressGateError):
     """The budget or the owner's policy forbids the operation."""
 

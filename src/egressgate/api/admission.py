@@ -2,14 +2,15 @@
 
 import functools
 from collections.abc import Awaitable, Callable, Hashable, Iterable
-from typing import Annotated, Any
+from typing import Any
 
 import msgspec
 from msgspec.structs import replace
 
 from egressgate.api.log import MAX_ROSTER_CHAIN_BYTES
+from egressgate.api.rosters import ChainRequest
 from egressgate.errors import AuthorizationError, InputError, VerificationError
-from egressgate.ledger.chain import MAX_EPOCH_COUNT, RosterChain, RosterNotes, verify_chain
+from egressgate.ledger.chain import RosterChain, RosterNotes, verify_chain
 from egressgate.ledger.unverified import parse_unverified_enrolment
 from egressgate.node.environment import Environment
 from egressgate.tlog.keys import VerifierKey
@@ -32,15 +33,12 @@ _UNAUTHORIZED_CLIENT = "unauthorized"
 _ABSENT_FIELD = msgspec.Raw()
 
 
-class _SiteClaim(msgspec.Struct):
-    roster_notes: Annotated[RosterNotes, msgspec.Meta(min_length=1, max_length=MAX_EPOCH_COUNT)]
-
-
 class SiteAdmission:
-    """The `admission` of `Router.add_signed`, for endpoints whose message has the field `roster_notes`.
+    """The `admission` of `Router.add_signed`, for endpoints whose message is a `ChainRequest`.
 
     `require_service` raises unless this node answers now. `authorize_signer` returns the site of a chain,
-    or raises unless the signer is one of its keys. The handler must make that check too.
+    or raises unless the signer is one of its keys. The handler must make that check too. `find_chain` returns
+    this node's own chain for an origin.
     """
 
     def __init__(
@@ -48,12 +46,14 @@ class SiteAdmission:
         vendor_key: str,
         require_service: Callable[[], Awaitable[None]],
         authorize_signer: Callable[[RosterNotes, VerifierKey], Hashable],
+        find_chain: Callable[[str], RosterChain | None],
         environment: Environment,
     ) -> None:
         self.run_in_worker = environment.run_in_worker
         self._vendor_key = vendor_key
         self._require_service = require_service
         self._authorize_signer = authorize_signer
+        self._find_chain = find_chain
         self._share = FairShare(environment.get_cpu_seconds)
         self._sites: dict[VerifierKey, Hashable] = {}  # By each signer whose last request was authorised.
 
@@ -140,9 +140,9 @@ class SiteAdmission:
         encode = msgspec.json.encode if is_json else msgspec.msgpack.encode
         message_type: type = endpoint.request_type
         fields = decode_body(request.body, _define_raw_struct(message_type), is_json=is_json)
-        check_request_size(len(fields.roster_notes), MAX_ROSTER_CHAIN_BYTES)
-        claim = encode({"roster_notes": fields.roster_notes or ()})
-        roster_notes = decode_body(claim, _SiteClaim, is_json=is_json).roster_notes
+        check_request_size(len(fields.roster_notes) + len(fields.roster_base), MAX_ROSTER_CHAIN_BYTES)
+        claim = encode({"roster_notes": fields.roster_notes or (), "roster_base": fields.roster_base or None})
+        roster_notes = decode_body(claim, ChainRequest, is_json=is_json).expand_notes(self._find_chain)
         if signer not in self._sites:
             self.verify_site_chain(roster_notes)
         return self._authorize_signer(roster_notes, signer), replace(request, body=encode(fields))

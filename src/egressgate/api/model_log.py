@@ -5,6 +5,7 @@ is the model log's origin, and the reply key is the log key of the newest roster
 """
 
 from egressgate.api.log import MAX_ROSTER_CHAIN_BYTES, Message
+from egressgate.api.rosters import ChainRequest
 from egressgate.ledger.canonical import Count
 from egressgate.ledger.chain import RosterNotes
 from egressgate.ledger.entries import ModelVersion
@@ -25,8 +26,9 @@ class ModelHead(Message, frozen=True, kw_only=True):
     roster_notes: RosterNotes  # The model log's chain; empty if the checkpoint's size is `known_size`.
 
 
-class LineageRequest(Message, frozen=True, kw_only=True):
-    roster_notes: RosterNotes  # The site's own chain. It names the slot.
+class LineageRequest(ChainRequest, frozen=True, kw_only=True):
+    """The chain is the site's own. It names the slot."""
+
     start: Count
     end: Count  # At most the size of a checkpoint from `READ_MODEL_HEAD`.
 
@@ -35,8 +37,7 @@ class LineagePage(Message, frozen=True, kw_only=True):
     items: list[LineageItem]  # From `start`; at least one, and fewer than requested if the page is full.
 
 
-class ModelRequest(Message, frozen=True, kw_only=True):
-    roster_notes: RosterNotes
+class ModelRequest(ChainRequest, frozen=True, kw_only=True):
     version: ModelVersion
 
 

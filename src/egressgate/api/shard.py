@@ -1,8 +1,8 @@
 """The endpoints that an aggregator shard offers to its sites, and to the model log, which it mirrors too.
 
 All are signed: the audience is `Mirror.shard` and the reply key is `Mirror.key`. The shard verifies
-`roster_notes`, checks that its own vendor enrolled the site on this shard, selects the longer of that chain
-and the one that it stores, and authorizes the signer against the result.
+the request's roster chain, checks that its own vendor enrolled the site on this shard, selects the longer of
+that chain and the one that it stores, and authorizes the signer against the result.
 """
 
 from typing import Annotated
@@ -10,6 +10,7 @@ from typing import Annotated
 import msgspec
 
 from egressgate.api.log import MAX_BATCH_BYTES, MAX_ROSTER_CHAIN_BYTES, Empty, Message
+from egressgate.api.rosters import ChainRequest
 from egressgate.ledger.canonical import Count
 from egressgate.ledger.chain import RosterNotes
 from egressgate.ledger.log_state import Leaf
@@ -25,12 +26,16 @@ MAX_RANGE_BYTES = 896 * 2**10
 QUOTA_REFUSAL_PREFIX = "site quota exceeded: "
 
 
-class MirrorRequest(Message, frozen=True, kw_only=True):
-    roster_notes: RosterNotes
+class MirrorRequest(ChainRequest, frozen=True, kw_only=True):
     generation: Count
 
 
-class MirrorHead(Message, frozen=True, kw_only=True):
+class MirrorReply(Message, frozen=True, kw_only=True, omit_defaults=True):
+    # For a read with a `roster_base`: the links that the shard holds after the request's chain.
+    later_roster_notes: RosterNotes = ()
+
+
+class MirrorHead(MirrorReply, frozen=True, kw_only=True):
     size: int
     checkpoint: bytes | None  # None if `size` is 0.
     receipt: str | None  # The signed `Receipt` for `size`, the same bytes each time.
@@ -56,7 +61,7 @@ class MirrorReadRequest(MirrorRequest, frozen=True, kw_only=True):
     start: Count
 
 
-class MirrorPage(Message, frozen=True, kw_only=True):
+class MirrorPage(MirrorReply, frozen=True, kw_only=True):
     """The leaves from `start` up to a witnessed checkpoint; all fields are empty at the mirror's end."""
 
     leaves: list[Leaf]
@@ -80,5 +85,6 @@ DELIVER = Endpoint("/v1/deliver", Delivery, MirrorHead, MAX_BATCH_BYTES + MAX_RO
 # Replica and auditor keys. Linearizable. A replica whose chain lacks a successor log that
 # the shard holds gets ConflictError instead of the head of a generation that has ended.
 READ_MIRROR_HEAD = Endpoint("/v1/mirror-head", MirrorRequest, MirrorHead, MAX_ROSTER_CHAIN_BYTES)
+# A shard that the site has left serves it too, to replica keys only.
 READ_MIRROR = Endpoint("/v1/mirror", MirrorReadRequest, MirrorPage, MAX_ROSTER_CHAIN_BYTES)
 READ_PROPOSAL = Endpoint("/v1/proposal", MirrorRequest, Proposal, MAX_ROSTER_CHAIN_BYTES)

@@ -12,7 +12,10 @@ from egressgate.ledger.roster import Enrolment, Mirror, Roster
 from egressgate.ledger.statement import parse_statement
 from egressgate.tlog.keys import VerifierKey, parse_verifier_key
 
-MAX_EPOCH_COUNT = 1024
+MAX_CHAIN_BYTES = 16 * 2**20  # Bounds one site's memory in a service. A change every day fits for 18 years.
+# Of the model log, and of a site's log before format 3. Their readers may be of version 0.4.0.
+MAX_FORMAT_2_LINK_COUNT = 1024
+MAX_EPOCH_COUNT = MAX_FORMAT_2_LINK_COUNT
 CHAIN_CACHE_BYTES = 128 * 2**20  # A witness or shard holds one chain for each of its sites.
 
 RosterNotes = tuple[str, ...]  # Signed `Roster` statements, from epoch 0.
@@ -48,6 +51,10 @@ class RosterChain:
     @property
     def anchor(self) -> TrustAnchor:
         return TrustAnchor(self.enrolment.origin, self.enrolment.owner_key)
+
+    def get_link_digest(self, epoch: int) -> str:
+        next_digest = self.rosters[epoch + 1].previous_sha256 if epoch < self.roster.epoch else None
+        return next_digest or self.head_sha256
 
     def list_mirrors(self) -> list[Mirror]:
         """Return the mirror of each roster that has one, by epoch."""
@@ -88,8 +95,8 @@ class RosterChain:
 @cache_by_size(CHAIN_CACHE_BYTES, lambda notes: sum(map(sys.getsizeof, notes)))
 def verify_chain(notes: RosterNotes) -> RosterChain:
     """Verify each link of `notes` against the one before it."""
-    if not 1 <= len(notes) <= MAX_EPOCH_COUNT:
-        raise VerificationError("roster", f"a chain has 1 to {MAX_EPOCH_COUNT} links, not {len(notes)}")
+    if not 0 < (size_bytes := sum(len(note.encode()) for note in notes)) <= MAX_CHAIN_BYTES:
+        raise VerificationError("roster", f"a chain has 1 to {MAX_CHAIN_BYTES} bytes, not {size_bytes}")
     prefixes = (verify_chain.results.get((notes[:count],)) for count in range(len(notes) - 1, 0, -1))
     chain = next(filter(None, prefixes), None) or _extend_chain(None, notes[:1])
     for count in range(len(chain.notes) + 1, len(notes) + 1):

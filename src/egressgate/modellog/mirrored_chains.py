@@ -1,4 +1,4 @@
-"""Asks a site's shard for its roster chain, so that a rotated key is refused before the next merge."""
+"""Asks a site's shard for its roster chain, which covers a rotation that no command has sent here."""
 
 import asyncio
 
@@ -23,6 +23,9 @@ class MirroredChains:
         self._history = CallHistory(environment.random)
         self._chains: dict[str, RosterChain] = {}  # By `Enrolment.origin`, like `_retry_times`.
         self._retry_times: dict[str, float] = {}
+
+    def find_chain(self, origin: str) -> RosterChain | None:
+        return self._chains.get(origin)
 
     async def check_chain(self, presented: RosterChain) -> RosterChain | None:
         """Return the mirrored chain of an enrolled site, if known. Raise if `presented` forks from it."""

@@ -8,7 +8,6 @@ from collections.abc import Mapping
 from msgspec.structs import replace
 
 from egressgate.api import model_log, vendor
-from egressgate.api.admission import SiteAdmission
 from egressgate.api.log import CHANGE_ROSTER, Acknowledgement, Empty, RosterView
 from egressgate.api.long_chains import PROBE_LONG_CHAINS, confirm_long_chains
 from egressgate.api.merge_state import (
@@ -18,10 +17,11 @@ from egressgate.api.merge_state import (
     STORE_MERGE_REPORT,
 )
 from egressgate.api.proposals import RAISE_PROPOSAL_SERIALS, UPDATE_PROPOSAL_PAGE
+from egressgate.api.rosters import ADD_ROSTER
 from egressgate.api.serial_reports import REPORT_SERIALS
-from egressgate.errors import AuthorizationError, ConflictError, NotFoundError, UnavailableError
+from egressgate.errors import ConflictError, NotFoundError, UnavailableError
 from egressgate.ledger.canonical import encode_canonical
-from egressgate.ledger.chain import RosterChain, RosterNotes, verify_chain
+from egressgate.ledger.chain import verify_chain
 from egressgate.lineage.manifest import decode_manifest
 from egressgate.lineage.model_ledger import (
     LoggedVersion,
@@ -34,8 +34,8 @@ from egressgate.lineage.model_ledger import (
 from egressgate.lineage.site_lineage import LineageItem
 from egressgate.modellog.merge_reports import read_report, store_report
 from egressgate.modellog.mirror import GENERATION, ModelMirror
-from egressgate.modellog.mirrored_chains import MirroredChains
 from egressgate.modellog.proposals import ProposalEndpoints
+from egressgate.modellog.site_rosters import SITE_ROSTERS_FEATURE, SiteRosters
 from egressgate.modellog.slots import reserve_slot
 from egressgate.modellog.withdrawals import WITHDRAWAL_FEATURE, WithdrawalRegistry
 from egressgate.node.environment import Environment
@@ -67,16 +67,14 @@ class ModelLogService:
         # A vendor has one model log, so frequent rechecks cost nothing, and they keep its mirror complete.
         interval_seconds = min(settings.recheck_interval_seconds, FIRST_RECHECK_SECONDS)
         settings = dataclasses.replace(settings, recheck_interval_seconds=interval_seconds)
-        self.log = SignedLog(settings, ModelLedger, environment, peers, [WITHDRAWAL_FEATURE])
-        self._withdrawals = WithdrawalRegistry(self.log, self._verify_site_chain, self._confirm_site_chain)
-        self._mirrored_chains = MirroredChains(environment)
+        self.log = SignedLog(
+            settings, ModelLedger, environment, peers, [WITHDRAWAL_FEATURE, SITE_ROSTERS_FEATURE]
+        )
         self._mirror = ModelMirror(self.log)
         self._first_chain = verify_chain(settings.bootstrap.roster_notes)
-        self._admission = SiteAdmission(
-            self._first_chain.enrolment.vendor_key,
-            self._require_service,
-            self._authorize_site,
-            environment,
+        self._rosters = rosters = SiteRosters(self.log, self._first_chain.enrolment.vendor_key)
+        self._withdrawals = WithdrawalRegistry(
+            self.log, rosters.verify_site_chain, rosters.count_confirmed_links
         )
         self._routes = self._build_routes(self._first_chain.roster.log_key)
         self._forwarder = self.log.create_forwarder(
@@ -89,6 +87,7 @@ class ModelLogService:
                 UPDATE_PROPOSAL_PAGE,
                 RAISE_PROPOSAL_SERIALS,
                 REGISTER_WITHDRAWAL,
+                ADD_ROSTER,
                 STORE_MERGE_REPORT,
             ),
             vendor.SUBMIT_VERSION,  # It holds the usage records of all sites.
@@ -147,11 +146,12 @@ class ModelLogService:
         router.add_endpoint(READ_MERGE_REPORT, lambda message, _: read_report(self.log, message), roles)
         router.add_endpoint(READ_WITHDRAWAL_POSITIONS, self._withdrawals.read_positions, roles)
         router.add_endpoint(REGISTER_WITHDRAWAL, self._withdrawals.register_withdrawal, None)
+        router.add_endpoint(ADD_ROSTER, self._rosters.add_rosters, None)
         router.add_endpoint(model_log.READ_MODEL_HEAD, self._read_head, None)
         router.add_endpoint(PROBE_LONG_CHAINS, confirm_long_chains, None)
         ProposalEndpoints(self.log).add_routes(router)
         if (reply_key := self.log.find_signing_key(log_key)) is not None:
-            options = (self._first_chain.anchor.origin, reply_key, self._admission)
+            options = (self._first_chain.anchor.origin, reply_key, self._rosters.admission)
             router.add_signed(model_log.READ_LINEAGE, self._read_lineage, *options)
             router.add_signed(model_log.READ_MODEL, self._read_model, *options)
         return _Routes(log_key if reply_key else None, router)
@@ -218,7 +218,7 @@ class ModelLogService:
     async def _read_lineage(
         self, request: model_log.LineageRequest, signer: VerifierKey
     ) -> model_log.LineagePage:
-        slot = await self._confirm_reader(request.roster_notes, signer)
+        slot = await self._rosters.confirm_reader(request, signer)
         checkpoint = self._get_checkpoint()
         if request.start >= checkpoint.size:
             raise UnavailableError(f"this replica has {checkpoint.size} witnessed entries")
@@ -232,7 +232,7 @@ class ModelLogService:
         return model_log.LineagePage(items=list(items.values()))
 
     async def _read_model(self, request: model_log.ModelRequest, signer: VerifierKey) -> model_log.Model:
-        await self._confirm_reader(request.roster_notes, signer)
+        await self._rosters.confirm_reader(request, signer)
         if self._model_read_semaphore.locked():
             delay_seconds = self.log.environment.random.uniform(*_MODEL_RETRY_RANGE_SECONDS)
             raise OverloadedError(f"{_MAX_QUEUED_MODEL_READS} model downloads are queued", delay_seconds)
@@ -241,46 +241,6 @@ class ModelLogService:
             payload = self._read_payload(self._find_version(request.version).index)
             parts = await self.log.environment.run_in_worker(lambda: decode_public_parts(payload))
             return model_log.Model(model=parts.model)
-
-    async def _require_service(self) -> None:
-        self.log.check_serving()
-
-    async def _confirm_reader(self, roster_notes: RosterNotes, signer: VerifierKey) -> int:
-        """Like `_authorize_site`, but also apply the newest roster that the site's shard holds."""
-        self.log.check_serving()
-        slot, chain = self._authorize_site(roster_notes, signer), verify_chain(roster_notes)
-        chain.select_longer(await self._mirrored_chains.check_chain(chain) or chain).authorize_reader(signer)
-        return slot
-
-    async def _confirm_site_chain(self, chain: RosterChain) -> int:
-        """Return how many links of `chain` the site's shard or a merge has seen."""
-        mirrored = await self._mirrored_chains.check_chain(chain)
-        usage = self.log.store.state.find_site(chain.enrolment.slot or 0)
-        merged_count = usage.roster_head.epoch + 1 if usage and usage.roster_head else 0
-        return min(len(chain.notes), max(merged_count, len(mirrored.notes) if mirrored else 0))
-
-    def _authorize_site(self, roster_notes: RosterNotes, signer: VerifierKey) -> int:
-        """Return the slot of the site whose current auditor or replica is `signer`."""
-        chain = self._verify_site_chain(roster_notes)
-        chain.authorize_reader(signer)
-        return chain.enrolment.slot or 0
-
-    def _verify_site_chain(self, roster_notes: RosterNotes) -> RosterChain:
-        """Return the chain of an enrolled site, unless a merge has seen a newer roster of that site."""
-        chain = self._admission.verify_site_chain(roster_notes)
-        enrolment = chain.enrolment
-        if enrolment.slot is None:
-            raise AuthorizationError(f"the vendor of this model log did not enrol {enrolment.site}")
-        usage = self.log.store.state.find_site(enrolment.slot)
-        if usage is not None and usage.origin != enrolment.origin:
-            raise AuthorizationError(f"slot {enrolment.slot} does not belong to {enrolment.site}")
-        head = usage.roster_head if usage else None
-        if (
-            head is not None
-            and self._admission.verify_site_chain(roster_notes[: head.epoch + 1]).head_sha256 != head.sha256
-        ):
-            raise AuthorizationError(f"the roster chain of {enrolment.site} lacks epoch {head.epoch}")
-        return chain
 
     def _get_checkpoint(self) -> StoreCheckpoint:
         self.log.check_serving()

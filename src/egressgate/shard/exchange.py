@@ -15,7 +15,7 @@ from egressgate.shard.peer_messages import Answer, Offer
 from egressgate.shard.peers import Peer
 from egressgate.shard.record_log import RecordLog
 from egressgate.shard.records import MirrorLeaves, Record, StoreConflict, decode_record, encode_record
-from egressgate.shard.snapshot import Heads, MirrorState, Snapshot
+from egressgate.shard.snapshot import ROSTERS_ORIGIN, Heads, MirrorState, Snapshot
 from egressgate.shard.store import Replay, ShardStore, is_replay_costly
 
 MAX_UNSENT_ANSWER_BYTES = 64 << 20
@@ -67,8 +67,7 @@ class Exchanger:
             snapshot, restart_count = self._store.get_snapshot(key), peer.restart_count
             is_verified = self._is_verified(key)
             answer: Answer = await peer.call(Offer(key, snapshot.heads, records + snapshot.list_evidence()))
-            self._store_records(answer.records)
-            diverged_origins = answer.diverged_origins
+            diverged_origins = answer.diverged_origins + self._store_records(answer.records)
             if answer.heads != snapshot.heads:
                 records, own_diverged_origins = self._compare_heads(key, answer.heads)
                 diverged_origins += own_diverged_origins
@@ -86,9 +85,10 @@ class Exchanger:
 
     def answer_offer(self, peer: Peer, call_id: int, offer: Offer) -> Answer | None:
         """Return the answer if its heads are synced. Otherwise `send_answers_forever` sends it."""
-        self._store_records(offer.records)
+        forked_origins = self._store_records(offer.records)
         snapshot = self._store.get_snapshot(offer.key)
         records, diverged_origins = self._compare_heads(offer.key, offer.heads)
+        diverged_origins += forked_origins
         answer = Answer(
             snapshot.heads, records + snapshot.list_evidence(), diverged_origins, self._is_verified(offer.key)
         )
@@ -120,8 +120,7 @@ class Exchanger:
             self.store_record(record, replay=await self._store.replay_in_steps(record))
         self._costly_origins.remove(record.origin)
 
-    def _store_peer_record(self, encoded: bytes) -> None:
-        record = decode_record(encoded)
+    def _store_peer_record(self, record: Record, encoded: bytes) -> None:
         if not isinstance(record, MirrorLeaves) or not is_replay_costly(record):
             self.store_record(record, encoded=encoded)
         elif self._store.extends_mirror(record):
@@ -130,13 +129,19 @@ class Exchanger:
                 self._costly_records.put_nowait(record)
             raise UnavailableError(f"a replica is still verifying the leaves of {record.origin}")
 
-    def _store_records(self, records: list[bytes]) -> None:
+    def _store_records(self, records: list[bytes]) -> list[str]:
+        """Return the origins of the heads, of either replica, whose roster chains contradict each other."""
         self._log.require_loaded()
+        forked_origins = []
         for encoded in records:
             try:
-                self._store_peer_record(encoded)
-            except VerificationError:
-                continue  # It follows a gap or another branch. The comparison of the heads finds out which.
+                self._store_peer_record(record := decode_record(encoded), encoded)
+            except VerificationError as error:
+                # Any other record follows a gap or another tree. The comparison of the heads finds out which.
+                if error.check == "roster-fork":
+                    forked_origins.append(ROSTERS_ORIGIN)
+                    forked_origins += [record.origin] if isinstance(record, MirrorLeaves) else []
+        return forked_origins
 
     def _compare_heads(self, key: str, peer_heads: Heads) -> tuple[list[bytes], list[str]]:
         """Return a page of the records that the peer lacks, and the origins whose heads contradict ours."""
@@ -156,7 +161,7 @@ class Exchanger:
                 diverged_origins.append(mirror.origin)
             elif not records:
                 records = self._read_page(mirror, head.size if head else 0)
-        return records, diverged_origins
+        return records or snapshot.list_missing_rosters(peer_heads), diverged_origins
 
     def _read_page(self, mirror: MirrorState[LogState], start: int) -> list[bytes]:
         records: list[bytes] = []

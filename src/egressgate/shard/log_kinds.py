@@ -9,9 +9,8 @@
 The model log is mirrored before it is witnessed, so that no witness holds a version that the mirror lacks.
 """
 
-from egressgate.api.shard import MirrorRequest
-from egressgate.errors import ConflictError, VerificationError
-from egressgate.ledger.chain import RosterChain, verify_chain
+from egressgate.errors import VerificationError
+from egressgate.ledger.chain import RosterChain
 from egressgate.ledger.log_state import Entry, LogState
 from egressgate.ledger.site_ledger import SiteLedger
 from egressgate.lineage.manifest import VersionEntry
@@ -37,17 +36,6 @@ def authorize_reader(chain: RosterChain, signer: VerifierKey) -> None:
         chain.authorize_replica(signer)
     else:
         chain.authorize_reader(signer)
-
-
-def refuse_ended_generation(chain: RosterChain, request: MirrorRequest, signer: VerifierKey) -> None:
-    """Tell a replica that asks for a head that it has lost a successor log, which `chain` has.
-
-    Its log may still be a prefix of its own generation's mirror, so no head would show the loss.
-    """
-    known_generation = verify_chain(request.roster_notes).roster.generation
-    is_replica = signer in chain.roster.list_replica_keys()
-    if is_replica and request.generation <= known_generation < chain.roster.generation:
-        raise ConflictError(f"the mirror holds generation {chain.roster.generation}, which the log lacks")
 
 
 def verify_delivered_checkpoint(chain: RosterChain, ledger: MirroredLedger, note_bytes: bytes) -> None:

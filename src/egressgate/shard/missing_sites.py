@@ -31,8 +31,9 @@ class MissingSiteCounter:
     async def _is_overdue(self, key: str) -> bool:
         replica, now_seconds = self._replica, self._replica.get_time_seconds()
         replica.log.require_loaded()
-        mirrors = replica.store.get_snapshot(key).list_site_mirrors()
-        enrolled_mirror = mirrors[-1].ledger.chain.enrolment.mirror if mirrors else None
+        snapshot = replica.store.get_snapshot(key)
+        mirrors = snapshot.list_site_mirrors()
+        enrolled_mirror = snapshot.chain.enrolment.mirror if snapshot.chain else None
         if enrolled_mirror is not None and enrolled_mirror.shard != replica.settings.shard:
             return False  # The site has moved.
         window, previous_window = (convert_to_date(now_seconds) - datetime.timedelta(days) for days in (1, 2))

@@ -46,11 +46,8 @@ class OperatorEndpoints:
         self._replica.log.require_loaded()
         if not self._replica.verification.is_caught_up():
             raise UnavailableError("this replica is catching up, so it may lack sites")
-        rosters = [
-            mirror.ledger.chain.roster
-            for snapshot in self._store.list_changed_snapshots(0)
-            for mirror in snapshot.list_site_mirrors()[-1:]
-        ]
+        chains = filter(None, (snapshot.chain for snapshot in self._store.list_changed_snapshots(0)))
+        rosters = [chain.roster for chain in chains if not chain.enrolment.is_model_log]
         return vendor.Inventory(
             enrolments={roster.enrolment: roster.epoch for roster in rosters},
             proposal=vendor.ProposalRequest(proposal=stored.proposal, plan=stored.plan) if stored else None,

@@ -63,10 +63,18 @@ class DiskUsage(_Message, frozen=True, tag=7):
     log_size_bytes: int
 
 
-# Release 0.3.0 drops a frame that has an unknown message. It gives this offer an empty `Answer`, because no
-# origin contains a space.
+class PeerFeatures(_Message, frozen=True, tag=8):
+    names: tuple[str, ...]
+
+
+# A replica drops a frame that has an unknown message. One that does not know these offers gives them an empty
+# `Answer`, because no origin contains a space.
 DISK_USAGE_REQUEST = Offer("disk usage/1", (), [])
+FEATURES_REQUEST = Offer("peer features/1", (), [])
+
+ROSTERS_FEATURE = "rosters"  # The record `StoreRosters`.
+OWN_FEATURES = PeerFeatures((ROSTERS_FEATURE,))
 
 PeerRequest = Offer | Restart | ChangesRequest
-PeerReply = Answer | Changes | Done | Refusal | DiskUsage
+PeerReply = Answer | Changes | Done | Refusal | DiskUsage | PeerFeatures
 Call = tuple[int, PeerRequest | PeerReply]  # A reply repeats the call ID of its request.

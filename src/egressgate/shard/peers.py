@@ -38,6 +38,7 @@ class Peer:
         self.incarnation: int | None = None  # From its last `Restart`.
         self.restart_count = 0
         self.disk_usage: DiskUsage | Answer | None = None  # Its last reply to `DISK_USAGE_REQUEST`.
+        self.feature_names: tuple[str, ...] | None = None  # From its last reply to `FEATURES_REQUEST`.
         self._network = network
         self._call_id = first_call_id  # Random, so that a reply to an earlier process matches no call.
         self._replies: dict[int, asyncio.Future[PeerReply]] = {}
@@ -107,6 +108,14 @@ class PeerGroup:
 
     def count_restarts(self) -> int:
         return sum([peer.restart_count for peer in self.peers.values()])
+
+    def require_feature(self, name: str) -> None:
+        """Raise unless a majority has reported `name`, and no member has reported that it lacks it."""
+        reports = [peer.feature_names for peer in self.peers.values() if peer.feature_names is not None]
+        if any(name not in names for names in reports):
+            raise UnavailableError(f"the feature {name} needs every replica of the shard to be upgraded")
+        if 1 + len(reports) < self.majority:
+            raise UnavailableError("no majority of the shard's replicas has reported its features")
 
     def start_receiving(self, handle_request: RequestHandler) -> None:
         self._handle_request = handle_request

@@ -15,8 +15,8 @@ from egressgate.node.waiting import ChangeSignal
 from egressgate.shard.exchange import Exchanger, Outcome
 from egressgate.shard.peers import Peer, PeerGroup
 from egressgate.shard.record_log import RecordLog
-from egressgate.shard.records import DropBranch
-from egressgate.shard.snapshot import Snapshot
+from egressgate.shard.records import DropBranch, DropRosters
+from egressgate.shard.snapshot import ROSTERS_ORIGIN, Snapshot
 from egressgate.shard.store import ShardStore
 
 # After this time the client is told to retry. The records that were exchanged stay, so retries add up.
@@ -113,9 +113,14 @@ class _Round:
         heads_counts = Counter(outcome.peer_heads for outcome in diverged)
         is_dropped = False
         for outcome in diverged:
+            if heads_counts[outcome.peer_heads] < self._quorum.group.majority:
+                continue
+            if outcome.snapshot.advance_chain is not None and ROSTERS_ORIGIN in outcome.diverged_origins:
+                logger.warning("a majority holds other rosters of %s than this replica", self._key)
+                self._quorum.exchanger.store_record(DropRosters(self._key, outcome.snapshot.heads[-1].root))
+                return True
             for mirror in outcome.snapshot.mirrors:
-                is_majority = heads_counts[outcome.peer_heads] >= self._quorum.group.majority
-                if is_majority and mirror.origin in outcome.diverged_origins:
+                if mirror.origin in outcome.diverged_origins:
                     logger.warning("a majority holds another branch of %s than this replica", mirror.origin)
                     self._quorum.exchanger.store_record(DropBranch(mirror.origin, mirror.checkpoint))
                     is_dropped = True

@@ -5,6 +5,7 @@ from typing import ClassVar
 
 import msgspec
 
+from egressgate.ledger.chain import RosterNotes
 from egressgate.ledger.log_state import Leaf
 from egressgate.ledger.site_ledger import SiteLedger
 from egressgate.shard.log_kinds import MirroredLedger, ModelLogCopy
@@ -44,6 +45,21 @@ class DropBranch(msgspec.Struct, frozen=True, array_like=True, tag="drop/1"):
     checkpoint: bytes
 
 
+class StoreRosters(msgspec.Struct, frozen=True, array_like=True, tag="rosters/1"):
+    """Witnessed links from epoch `start`, which may precede their entries. Known links are skipped."""
+
+    key: str  # `Enrolment.origin`.
+    start: int
+    roster_notes: RosterNotes
+
+
+class DropRosters(msgspec.Struct, frozen=True, array_like=True, tag="drop-rosters/1"):
+    """Removes the links that no entry has, if the last still has `sha256`. It never leaves its replica."""
+
+    key: str
+    sha256: bytes
+
+
 class StoreProposal(msgspec.Struct, frozen=True, array_like=True, tag="proposal/1"):
     time: int
     proposal: str
@@ -55,6 +71,15 @@ class SkipDamagedRecord(msgspec.Struct, frozen=True, array_like=True, tag="damag
     """Stands in for an unreadable record during a replay. It is never stored."""
 
 
-Record = MirrorLeaves | AppendModelLeaves | StoreConflict | DropBranch | StoreProposal | SkipDamagedRecord
+Record = (
+    MirrorLeaves
+    | AppendModelLeaves
+    | StoreConflict
+    | DropBranch
+    | StoreRosters
+    | DropRosters
+    | StoreProposal
+    | SkipDamagedRecord
+)
 decode_record: Callable[[bytes], Record] = create_record_decoder(Record)
 encode_record: Callable[[Record], bytes] = msgspec.msgpack.Encoder().encode

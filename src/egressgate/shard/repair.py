@@ -8,7 +8,16 @@ from typing import Any
 
 from egressgate.errors import EgressGateError, UnavailableError
 from egressgate.node.waiting import ChangeSignal
-from egressgate.shard.peer_messages import DISK_USAGE_REQUEST, Changes, ChangesRequest, PeerRequest, Restart
+from egressgate.shard.peer_messages import (
+    DISK_USAGE_REQUEST,
+    FEATURES_REQUEST,
+    OWN_FEATURES,
+    Changes,
+    ChangesRequest,
+    PeerFeatures,
+    PeerRequest,
+    Restart,
+)
 from egressgate.shard.peers import Peer
 from egressgate.shard.quorum import Quorum
 from egressgate.shard.snapshot import Heads
@@ -55,6 +64,7 @@ class Repairer:
             try:
                 await self._notify_peer()
                 self._peer.disk_usage = await self._call_peer(DISK_USAGE_REQUEST)
+                await self._fetch_features()
                 await self._list_differences()
             except UnavailableError:
                 delay_seconds = min(self._call_timeout_seconds / 2, URGENT_INTERVAL_SECONDS)
@@ -81,6 +91,11 @@ class Repairer:
             await self._call_peer(Restart(self._verification.incarnation))
             self._verification.unnotified_ids.remove(self._peer.member_id)
             self._changes.notify_waiters()
+
+    async def _fetch_features(self) -> None:
+        if self._peer.feature_names != OWN_FEATURES.names:
+            reply = await self._call_peer(FEATURES_REQUEST)
+            self._peer.feature_names = reply.names if isinstance(reply, PeerFeatures) else ()
 
     async def _list_differences(self) -> None:
         is_full_listing = self._verification.needs_listing(self._peer.member_id)

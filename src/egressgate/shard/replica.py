@@ -12,6 +12,8 @@ from egressgate.shard.exchange import Exchanger
 from egressgate.shard.migration import migrate_raft_storage
 from egressgate.shard.peer_messages import (
     DISK_USAGE_REQUEST,
+    FEATURES_REQUEST,
+    OWN_FEATURES,
     Changes,
     ChangesRequest,
     Done,
@@ -85,7 +87,6 @@ class ShardReplica:
             tasks.create_task(self._exchanger.send_answers_forever())
             tasks.create_task(self._exchanger.store_costly_records_forever())
             tasks.create_task(self._quorum.finish_rounds_forever())
-            tasks.create_task(self.quota.refused_chains.store_chains_forever())
             while await self.log.changes.wait_until(lambda: self.log.is_loaded):
                 await self._run_incarnation(self.verification)
 
@@ -96,6 +97,9 @@ class ShardReplica:
         self.log.require_loaded()
         if not self.verification.is_verified(key) and key not in self.verification.diverged_keys:
             raise UnavailableError("this replica is catching up and serves nothing yet")
+
+    def require_feature(self, name: str) -> None:
+        self._group.require_feature(name)
 
     def store_record(self, record: Record, replay: Replay | None = None) -> bytes | None:
         """Append `record` to this replica alone. Return its encoding, or None if it would change nothing."""
@@ -170,6 +174,8 @@ class ShardReplica:
         self._quorum.silent_peers.discard(peer)
         if request == DISK_USAGE_REQUEST:
             return self.quota.measure_disk()
+        if request == FEATURES_REQUEST:
+            return OWN_FEATURES
         if isinstance(request, Offer):
             return self._exchanger.answer_offer(peer, call_id, request)
         if isinstance(request, ChangesRequest):

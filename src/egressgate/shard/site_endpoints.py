@@ -1,13 +1,15 @@
-"""The endpoints that a shard offers to logs and witnesses: deliveries, and reads of a log's own mirror."""
+"""The endpoints that a shard offers to logs and witnesses: deliveries, rosters, and reads of a mirror."""
 
 import contextlib
 import logging
+from typing import NamedTuple
 
 from msgspec.structs import replace
 
 from egressgate.api import shard
 from egressgate.api.admission import SiteAdmission
 from egressgate.api.log import PAGE_SIZE_BYTES, Empty
+from egressgate.api.rosters import ADD_ROSTER, ChainRequest
 from egressgate.api.witness import (
     READ_KNOWN_CHECKPOINTS,
     READ_KNOWN_CHECKPOINTS_BATCH,
@@ -17,7 +19,7 @@ from egressgate.api.witness import (
     LogQueryBatch,
     build_reply_batch,
 )
-from egressgate.errors import AuthorizationError, VerificationError
+from egressgate.errors import AuthorizationError, ConflictError, UnavailableError, VerificationError
 from egressgate.ledger.chain import RosterChain, RosterNotes, verify_chain
 from egressgate.ledger.commands import Receipt
 from egressgate.ledger.log_state import Leaf, LogState
@@ -25,11 +27,10 @@ from egressgate.ledger.site_ledger import LOG_FORMAT
 from egressgate.shard.log_kinds import (
     MirroredLedger,
     authorize_reader,
-    refuse_ended_generation,
     verify_delivered_checkpoint,
 )
-from egressgate.shard.records import AppendModelLeaves, MirrorLeaves, StoreConflict
-from egressgate.shard.refused_chains import format_file_name
+from egressgate.shard.peer_messages import ROSTERS_FEATURE
+from egressgate.shard.records import AppendModelLeaves, MirrorLeaves, StoreConflict, StoreRosters
 from egressgate.shard.replica import ShardReplica
 from egressgate.shard.snapshot import PROPOSAL_KEY, MirrorState, Snapshot
 from egressgate.shard.store import is_replay_costly
@@ -48,15 +49,28 @@ MAX_SITE_CHAIN_BYTES = 16 * 2**20
 logger = logging.getLogger(__name__)
 
 
+class _AuthorizedRead(NamedTuple):
+    snapshot: Snapshot
+    mirror: MirrorState[MirroredLedger] | None
+    request_chain: RosterChain
+    later_roster_notes: RosterNotes
+    is_replica: bool
+
+
 class SiteEndpoints:
     def __init__(self, replica: ShardReplica) -> None:
         self.delivery_count = 0  # Those that this replica has answered.
         self._replica = replica
         self._store = replica.store
         self._admission = SiteAdmission(
-            replica.settings.vendor_key, self._require_loaded, self._authorize_site, replica.environment
+            replica.settings.vendor_key,
+            self._require_loaded,
+            self._authorize_site,
+            self._find_chain,
+            replica.environment,
         )
         self._query_share = FairShare()  # By the site that an unsigned query names.
+        self._roster_share = FairShare()
 
     async def admit_stored_signers(self) -> None:
         """Otherwise each gate's first delivery after a start would get 415, and be sent again undeflated."""
@@ -74,14 +88,33 @@ class SiteEndpoints:
         router.add_signed(shard.READ_MIRROR, self._read_page, *options)
         router.add_signed(shard.READ_PROPOSAL, self._read_proposal, *options)
         router.add_signed(shard.READ_LOG_FORMAT, self._read_log_format, settings.shard, settings.key)
+        router.add_endpoint(ADD_ROSTER, self._add_rosters, None)
         router.add_endpoint(READ_KNOWN_CHECKPOINTS, self._read_known_checkpoints, None)
         router.add_endpoint(READ_KNOWN_CHECKPOINTS_BATCH, self._read_known_batch, None)
 
+    async def _add_rosters(self, message: ChainRequest, request: Request) -> Empty:
+        """Put the links on a majority, whatever the site's quota, and also if it has left this shard."""
+        self._replica.log.require_loaded()
+        notes = message.expand_notes(self._find_chain)
+        key = self._admission.verify_site_chain(notes).enrolment.origin
+        self._select_chain(notes, snapshot := self._store.get_snapshot(key), accepts_former_site=True)
+        # Anyone can replay stored links, so a replay does not use the share of new ones.
+        await self._roster_share.wait_for_turn((key, len(notes) > _count_links(snapshot)), len(request.body))
+        snapshot, _ = await self._confirm_site(notes, None, accepts_former_site=True)
+        if (start := _count_links(snapshot)) < len(notes):
+            self._replica.require_feature(ROSTERS_FEATURE)
+            record = self._replica.store_record(StoreRosters(key, start, notes[start:]))
+            snapshot, _ = await self._confirm_site(notes, record, accepts_former_site=True)
+        if _count_links(snapshot) < len(notes):
+            raise UnavailableError(f"no majority of the shard has stored roster epoch {len(notes) - 1}")
+        return Empty()
+
     async def _accept_delivery(self, delivery: shard.Delivery, signer: VerifierKey) -> shard.MirrorHead:
         # 1. A replica of a log that the vendor enrolled on this shard signed the request.
-        key = verify_chain(delivery.roster_notes).enrolment.origin
+        roster_notes = delivery.expand_notes(self._find_chain)
+        key = verify_chain(roster_notes).enrolment.origin
         self._replica.require_service(key)
-        chain = self._select_chain(delivery.roster_notes, self._store.get_snapshot(key))
+        chain = self._select_chain(roster_notes, self._store.get_snapshot(key))
         chain.authorize_replica(signer)
         origin = chain.enrolment.format_origin(delivery.generation)
 
@@ -90,7 +123,7 @@ class SiteEndpoints:
         record = None
         with contextlib.suppress(VerificationError):
             record = await self._store_leaves(delivery, chain, origin)
-        snapshot, chain = await self._confirm_site(delivery.roster_notes, record)
+        snapshot, chain = await self._confirm_site(roster_notes, record)
 
         # 3. This replica may have been behind, so only the majority's state can justify an answer.
         chain.authorize_replica(signer)
@@ -109,7 +142,7 @@ class SiteEndpoints:
         if not chain.enrolment.is_model_log:
             size_bytes = sum([len(leaf.entry) + len(leaf.payload) for leaf in delivery.leaves])
             snapshot = self._store.get_snapshot(chain.enrolment.origin)
-            self._replica.quota.check_delivery(snapshot, chain, size_bytes)
+            self._replica.quota.check_delivery(snapshot, size_bytes)
         record_type = AppendModelLeaves if chain.enrolment.is_model_log else MirrorLeaves
         shard_name = None if delivery.start else self._replica.settings.shard
         record = record_type(origin, delivery.start, 0, delivery.checkpoint, delivery.leaves, shard_name)
@@ -164,16 +197,19 @@ class SiteEndpoints:
         )
 
     async def _read_head(self, request: shard.MirrorRequest, signer: VerifierKey) -> shard.MirrorHead:
-        mirror, chain = await self._read_mirror(request, signer)
-        refuse_ended_generation(chain, request, signer)
-        return self._build_head(mirror)
+        read = await self._read_mirror(request, signer)
+        # A replica's log may be a prefix of its own generation's mirror, so no head shows a lost successor.
+        known_generation = read.request_chain.roster.generation
+        mirrored_generation = (read.snapshot.mirrored_chain or read.request_chain).roster.generation
+        if read.is_replica and request.generation <= known_generation < mirrored_generation:
+            raise ConflictError(f"the mirror holds generation {mirrored_generation}, which the log lacks")
+        return replace(self._build_head(read.mirror), later_roster_notes=read.later_roster_notes)
 
     async def _read_page(self, request: shard.MirrorReadRequest, signer: VerifierKey) -> shard.MirrorPage:
-        mirror, chain = await self._read_mirror(request, signer, accepts_former_site=True)
-        self._authorize_pending_reader(chain, signer)
+        read = await self._read_mirror(request, signer, accepts_former_site=True)
+        mirror = read.mirror
         # A refilled log keeps one checkpoint of each page, so each may have to fit one delivery later.
-        is_replica = signer in chain.roster.list_replica_keys()
-        max_size_bytes = shard.MAX_RANGE_BYTES if is_replica else PAGE_SIZE_BYTES
+        max_size_bytes = shard.MAX_RANGE_BYTES if read.is_replica else PAGE_SIZE_BYTES
         leaves: list[Leaf] = []
         receipts: list[str] = []
         checkpoint, size_bytes = None, 0
@@ -185,11 +221,15 @@ class SiteEndpoints:
             leaves += record.leaves[max(request.start - record.start, 0) :]
             checkpoint = record.checkpoint
             receipts.append(self._sign_receipt(parse_checkpoint(parse_note(checkpoint).text), record.time))
-        return shard.MirrorPage(leaves=leaves, checkpoint=checkpoint, receipts=receipts)
+        return shard.MirrorPage(
+            leaves=leaves,
+            checkpoint=checkpoint,
+            receipts=receipts,
+            later_roster_notes=read.later_roster_notes,
+        )
 
     async def _read_proposal(self, request: shard.MirrorRequest, signer: VerifierKey) -> shard.Proposal:
-        _, chain = await self._read_mirror(request, signer)
-        self._authorize_pending_reader(chain, signer)
+        await self._read_mirror(request, signer)
         if (record := (await self._replica.confirm_state(PROPOSAL_KEY)).proposal) is None:
             return shard.Proposal(proposal=None, plan=None)
         return shard.Proposal(proposal=record.proposal, plan=record.plan)
@@ -223,29 +263,20 @@ class SiteEndpoints:
 
     async def _read_mirror(
         self, request: shard.MirrorRequest, signer: VerifierKey, *, accepts_former_site: bool = False
-    ) -> tuple[MirrorState[MirroredLedger] | None, RosterChain]:
+    ) -> _AuthorizedRead:
         """Return the requested log as a majority holds it, if that state's roster admits `signer`."""
-        snapshot, chain = await self._confirm_site(request.roster_notes, None, accepts_former_site)
+        request_chain = verify_chain(request.expand_notes(self._find_chain))
+        snapshot, chain = await self._confirm_site(request_chain.notes, None, accepts_former_site)
+        if not (is_replica := signer in chain.roster.list_replica_keys()):
+            self._select_chain(chain.notes, snapshot)  # Only a recovery needs a former shard's copy.
         authorize_reader(chain, signer)
-        return snapshot.find_mirror(chain.enrolment.format_origin(request.generation)), chain
+        mirror = snapshot.find_mirror(chain.enrolment.format_origin(request.generation))
+        later_notes = chain.notes[len(request_chain.notes) :] if request.roster_base else ()
+        return _AuthorizedRead(snapshot, mirror, request_chain, later_notes, is_replica)
 
-    def _authorize_pending_reader(self, chain: RosterChain, signer: VerifierKey) -> None:
-        """Apply the rosters that the quota keeps out of the mirror.
-
-        Heads and deliveries are exempt, so that a restored gate that has lost those rosters can continue.
-        """
-        snapshot = self._store.get_snapshot(chain.enrolment.origin)
-        pending_chain = self._replica.quota.select_pending_chain(snapshot, chain)
-        try:
-            authorize_reader(pending_chain, signer)
-        except AuthorizationError as error:
-            if pending_chain is chain:
-                raise
-            raise AuthorizationError(
-                f"{error} in a roster that the quota of {self._replica.settings.shard} has refused. If a "
-                "restored site has abandoned that roster, the vendor must stop each replica of that shard "
-                f"and delete {format_file_name(snapshot.key)} from its data directory"
-            ) from error
+    def _find_chain(self, key: str) -> RosterChain | None:
+        self._replica.require_service(key)
+        return self._store.get_snapshot(key).chain
 
     async def _confirm_site(
         self, roster_notes: RosterNotes, record: bytes | None, accepts_former_site: bool = False
@@ -274,8 +305,8 @@ class SiteEndpoints:
         chain = chain.select_longer(snapshot.chain or chain)
         # A site is served until this shard has stored its move, so that a later replica key can deliver it.
         mirrors = [chain.enrolment.mirror, (snapshot.chain or chain).enrolment.mirror]
-        if accepts_former_site and snapshot.chain is None:  # A refill must learn that this shard is empty.
-            mirrors += [roster.mirror for roster in chain.rosters]
+        if accepts_former_site:
+            mirrors += chain.list_mirrors()
         if not any(mirror and mirror.shard == settings.shard for mirror in mirrors):
             raise AuthorizationError(f"{chain.enrolment.site} is not enrolled on {settings.shard}")
         return chain
@@ -290,6 +321,10 @@ class SiteEndpoints:
         """The time is the stored record's. Replicas differ in it only if each took the delivery itself."""
         receipt = Receipt(origin=head.origin, size=head.size, root=head.root.hex(), time=time_seconds)
         return receipt.sign_note(self._replica.settings.key)
+
+
+def _count_links(snapshot: Snapshot) -> int:
+    return len(snapshot.chain.notes) if snapshot.chain else 0
 
 
 def _continues_mirror(delivery: shard.Delivery, mirror: MirrorState[LogState] | None) -> bool:

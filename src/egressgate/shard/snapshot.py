@@ -9,13 +9,16 @@ from typing import Any, Generic, TypeVar
 
 import msgspec
 
-from egressgate.ledger.chain import RosterChain
+from egressgate.api.rosters import MAX_SUFFIX_LINK_COUNT
+from egressgate.errors import VerificationError
+from egressgate.ledger.chain import RosterChain, verify_chain
 from egressgate.ledger.log_state import LogState
 from egressgate.ledger.site_ledger import SiteLedger
 from egressgate.shard.log_kinds import MirroredLedger
-from egressgate.shard.records import StoreConflict, StoreProposal, encode_record
+from egressgate.shard.records import StoreConflict, StoreProposal, StoreRosters, encode_record
 
 PROPOSAL_KEY = ""
+ROSTERS_ORIGIN = "advance chain"  # In the head of `advance_chain`. No log's origin contains a space.
 MAX_PROPOSAL_SEQUENCE = 2**16 - 1
 MAX_EVIDENCE_BYTES = 2**20  # In one message between replicas. With the largest record, it fits a frame.
 
@@ -39,14 +42,15 @@ class MirrorState(msgspec.Struct, Generic[Ledger], frozen=True, gc=False):
 
 
 class SnapshotHead(msgspec.Struct, frozen=True, array_like=True, order=True, gc=False):
-    """A tree's size and root; for the proposal, its rank and digest."""
+    """A tree's size and root; a chain's length and digest; or the proposal's rank and digest."""
 
     origin: str
     size: int
     root: bytes
 
 
-Heads = tuple[SnapshotHead, ...]  # By generation. Two replicas with equal heads hold the same leaves.
+# One for each generation, then that of `advance_chain`. Replicas with equal heads hold the same state.
+Heads = tuple[SnapshotHead, ...]
 
 
 class Snapshot(msgspec.Struct, frozen=True, gc=False):
@@ -54,15 +58,41 @@ class Snapshot(msgspec.Struct, frozen=True, gc=False):
 
     key: str
     heads: Heads = ()
-    mirrors: tuple[MirrorState[Any], ...] = ()  # One for each of `heads`.
+    mirrors: tuple[MirrorState[Any], ...] = ()  # In the order of `heads`.
     proposal: StoreProposal | None = None
     record_index: int = 0  # The state is durable once the log is synced up to this record.
     change_count: int = 0  # Of the whole store, after the change that produced this state.
+    advance_chain: RosterChain | None = None  # From `StoreRosters`, while it is longer than `mirrored_chain`.
 
     @property
     def chain(self) -> RosterChain | None:
+        """The longest stored chain, which authorises requests."""
+        return self.advance_chain or self.mirrored_chain
+
+    @property
+    def mirrored_chain(self) -> RosterChain | None:
         """The longest chain among the stored leaves."""
         return self.mirrors[-1].ledger.chain if self.mirrors else None
+
+    def extend_chain(self, record: StoreRosters) -> RosterChain:
+        """Return `chain` with the links of `record`. Raise if they follow a gap or another branch."""
+        notes = self.chain.notes if self.chain else ()
+        if record.start > len(notes):
+            raise VerificationError("append-position", f"the rosters do not continue {len(notes)} links")
+        try:
+            chain = verify_chain(notes[: record.start] + record.roster_notes)
+        except VerificationError as error:  # The replica that took the request verified its own branch.
+            raise VerificationError("roster-fork", f"two roster chains of {self.key} diverge") from error
+        return chain.select_longer(self.chain or chain)
+
+    def list_missing_rosters(self, peer_heads: Heads) -> list[bytes]:
+        """Return a record with the next links of `advance_chain` for a peer that has the same leaves."""
+        if self.advance_chain is None or self.heads[-1] in peer_heads:
+            return []
+        notes, start = self.advance_chain.notes, len(self.mirrored_chain.notes) if self.mirrored_chain else 0
+        start = next((head.size for head in peer_heads if head.origin == ROSTERS_ORIGIN), start)
+        start = min(start, len(notes) - 1)  # The last link shows a peer on another branch that they differ.
+        return [encode_record(StoreRosters(self.key, start, notes[start : start + MAX_SUFFIX_LINK_COUNT]))]
 
     def find_mirror(self, origin: str) -> MirrorState[MirroredLedger] | None:
         for head, mirror in zip(self.heads, self.mirrors, strict=False):

@@ -1,4 +1,4 @@
-"""The state that a replica derives from its records: one mirror for each log, and the plan proposal.
+"""The state that a replica derives from its records: each log's mirror and rosters, and the plan proposal.
 
 Memory holds one ledger for each log. Leaves stay in the replica's log.
 """
@@ -16,6 +16,7 @@ from msgspec.structs import asdict, replace
 
 from egressgate.errors import CorruptStateError, UnavailableError, VerificationError
 from egressgate.ledger.canonical import compute_digest
+from egressgate.ledger.chain import RosterChain, RosterNotes, verify_chain
 from egressgate.ledger.entries import CommandEntry
 from egressgate.ledger.log_state import MAX_RUN_LENGTH, Entry, Leaf, LogState
 from egressgate.ledger.site_ledger import SiteLedger
@@ -23,15 +24,24 @@ from egressgate.privacy.plan import MAX_PLAN_SIZE_BYTES
 from egressgate.shard.log_kinds import MirroredLedger, ModelLogCopy
 from egressgate.shard.records import (
     DropBranch,
+    DropRosters,
     MirrorLeaves,
     Record,
     SkipDamagedRecord,
     StoreConflict,
     StoreProposal,
+    StoreRosters,
     decode_record,
 )
 from egressgate.shard.segments import Segment, SegmentReader
-from egressgate.shard.snapshot import PROPOSAL_KEY, MirrorState, Snapshot, SnapshotHead, build_proposal_head
+from egressgate.shard.snapshot import (
+    PROPOSAL_KEY,
+    ROSTERS_ORIGIN,
+    MirrorState,
+    Snapshot,
+    SnapshotHead,
+    build_proposal_head,
+)
 from egressgate.storage.tables import ScheduleRebuild, Table
 from egressgate.tlog.checkpoint import Checkpoint
 from egressgate.tlog.note import parse_note
@@ -68,6 +78,7 @@ class _Totals(msgspec.Struct):
     proposal: StoreProposal | None = None
     plan_digests: list[str] = []  # A row's checksum cannot show that the row is missing.
     damaged_indexes: list[int] = []
+    advance_link_counts: dict[str, int] = {}  # By the key of each `advance_chain`.
 
 
 class ShardStore:
@@ -93,6 +104,7 @@ class ShardStore:
             create_table("segments", Segment), self._read_record, self._schedule_rebuild
         )
         self._plan_table: Table[bytes] = create_table("plans", bytes)  # By digest.
+        self._chain_table: Table[RosterNotes] = create_table("advance_chains", RosterNotes)  # By key.
         self._totals_table: Table[_Totals] = create_table("totals", _Totals)
         self._mirrors, self._snapshots = {}, {}
         self.totals = totals = self._totals_table.find_value(0, 0) or _Totals()
@@ -106,6 +118,10 @@ class ShardStore:
         find_plan = functools.cache(self.find_plan)
         for mirror in mirrors:
             self._set_mirror(_insert_plan(mirror, find_plan), record_index=0)
+        for key, link_count in list(totals.advance_link_counts.items()):
+            if len(notes := self._chain_table.find_value(0, key) or ()) != link_count:
+                raise CorruptStateError(f"the derived state lacks the rosters of {key}")
+            self._set_advance_chain(key, verify_chain(notes), record_index=0)
         if totals.proposal is not None:
             self._set_proposal(totals.proposal, record_index=0)
         self._changed_mirrors.clear()
@@ -116,6 +132,13 @@ class ShardStore:
         if isinstance(record, MirrorLeaves):
             with contextlib.suppress(VerificationError):
                 self._append_leaves(record, replay or self.replay_leaves(record), index, len(data))
+        elif isinstance(record, StoreRosters):
+            with contextlib.suppress(VerificationError):
+                chain = self.get_snapshot(record.key).extend_chain(record)
+                self._chain_table.buffer_values(0, [(record.key, chain.notes)])
+                self._set_advance_chain(record.key, chain, index)
+        elif isinstance(record, DropRosters):
+            self._set_advance_chain(record.key, None, index)
         elif isinstance(record, SkipDamagedRecord):
             self.totals.damaged_indexes.append(index)
         elif isinstance(record, StoreProposal):
@@ -136,6 +159,7 @@ class ShardStore:
 
     def save_state(self) -> None:
         self.segments.table.flush_values()
+        self._chain_table.flush_values()
         for ledger_type, table in self._mirror_tables.items():
             changes = self._changed_mirrors.items()
             table.write_values(
@@ -150,6 +174,11 @@ class ShardStore:
             return False
         if isinstance(record, StoreProposal):
             return (build_proposal_head(record),) > self.get_snapshot(PROPOSAL_KEY).heads
+        if isinstance(record, StoreRosters):
+            snapshot = self.get_snapshot(record.key)
+            return snapshot.extend_chain(record).notes != (snapshot.chain.notes if snapshot.chain else ())
+        if isinstance(record, DropRosters):
+            return any(head.root == record.sha256 for head in self.get_snapshot(record.key).heads)
         mirror = self.find_mirror(record.origin)
         if isinstance(record, MirrorLeaves):
             return record.start + len(record.leaves) > (mirror.ledger.size if mirror else 0)
@@ -207,6 +236,9 @@ class ShardStore:
         checkpoint = ledger.build_checkpoint()
         if not record.checkpoint.startswith(checkpoint.encode() + b"\n"):
             raise VerificationError("checkpoint-root", f"the checkpoint is not that of {ledger.size} entries")
+        # A rotated owner key can sign another branch of the rosters that precede their entries.
+        if (advance_chain := self.get_snapshot(ledger.chain.enrolment.origin).advance_chain) is not None:
+            advance_chain.select_longer(ledger.chain)
         plans = {
             entry.payload_sha256: leaf.payload
             for entry, leaf in zip(entries, leaves, strict=True)
@@ -261,7 +293,7 @@ class ShardStore:
         previous = self.get_snapshot(chain.enrolment.origin)
         logs = [
             each
-            for each in zip(previous.heads, previous.mirrors, strict=True)
+            for each in zip(previous.heads, previous.mirrors, strict=False)
             if each[0].origin != head.origin
         ]
         if not mirror.is_dropped:
@@ -270,6 +302,20 @@ class ShardStore:
             logs.sort(key=lambda each: each[1].ledger.chain.roster.generation)
         heads, mirrors = zip(*logs, strict=True) if logs else ((), ())
         self._set_snapshot(Snapshot(previous.key, heads, mirrors, None, record_index, self._change_count + 1))
+        if previous.advance_chain is not None:
+            self._set_advance_chain(previous.key, previous.advance_chain, record_index)
+
+    def _set_advance_chain(self, key: str, chain: RosterChain | None, record_index: int) -> None:
+        """Once the leaves have all of `chain`, the heads equal those of a replica that never stored it."""
+        previous = self.get_snapshot(key)
+        mirrors, heads = previous.mirrors, previous.heads[: len(previous.mirrors)]
+        if chain is None or (mirrors and len(chain.notes) <= len(mirrors[-1].ledger.roster_notes)):
+            chain = None
+            self.totals.advance_link_counts.pop(key, None)
+        else:
+            heads += (SnapshotHead(ROSTERS_ORIGIN, len(chain.notes), bytes.fromhex(chain.head_sha256)),)
+            self.totals.advance_link_counts[key] = len(chain.notes)
+        self._set_snapshot(Snapshot(key, heads, mirrors, None, record_index, self._change_count + 1, chain))
 
     def _set_proposal(self, record: StoreProposal, record_index: int) -> None:
         self.totals.proposal = record

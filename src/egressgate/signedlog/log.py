@@ -418,6 +418,9 @@ class SignedLog(Generic[State]):
             draft.add_entry(RosterEntry(time=draft.time_seconds, roster=roster_note))
         await self.commit_draft(draft)
 
+    def count_witnessed_links(self) -> int:
+        return max((head.checkpoint.epoch + 1 for head in self.store.heads if head.checkpoint), default=0)
+
     def get_last_witnessed(self) -> TreeHead:
         size = self.store.head.witnessed_size
         return TreeHead(size, self.store.build_checkpoint(size).root.hex())

@@ -73,15 +73,9 @@ class MirrorLink:
         await self._check.verify_head(witnessed.generation, head)
         return head
 
-    async def read_former_head(self, mirror: Mirror, chain: RosterChain) -> MirrorHead:
-        """Return the unverified head of `mirror`, which the site has left. `chain` authorises the request."""
-        return await self._replica.outbound.fetch_former_head(mirror, chain)
-
-    async def send_former_leaves(
-        self, mirror: Mirror, chain: RosterChain, start: int, leaves: list[Leaf], witnessed: StoreCheckpoint
-    ) -> MirrorHead:
-        frontier = read_frontier(start, self._replica.store.get_subtree_reader(witnessed.generation))
-        return await self._replica.outbound.send_leaves(frontier, leaves, witnessed, mirror, chain)
+    async def send_rosters(self, chain: RosterChain, mirror: Mirror | None = None) -> None:
+        """Store the final `chain` on `mirror`, by default its own. It then authorises every request there."""
+        await self._replica.outbound.send_mirror_rosters(chain, mirror or chain.list_mirrors()[-1])
 
     async def send_model_leaves(self, state: LogState, start: int, leaves: list[Leaf]) -> MirrorHead:
         """Deliver the model log's `leaves` from index `start`, cosigned by the replicas of `state`."""

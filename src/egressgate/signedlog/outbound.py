@@ -6,12 +6,14 @@ checkpoint.
 """
 
 import contextlib
+import functools
 import hashlib
 from collections.abc import Awaitable, Callable, Iterator, Sequence
-from typing import Any, Protocol, TypeVar
+from typing import Any, Protocol
 
 from egressgate.api import shard, witness
 from egressgate.api.gate import SendRecord
+from egressgate.api.rosters import ADD_ROSTER, ChainRequest, add_rosters, call_with_chain, select_first_epoch
 from egressgate.errors import AuthorizationError, EgressGateError, UnavailableError, VerificationError
 from egressgate.ledger.chain import RosterChain, verify_chain
 from egressgate.ledger.log_state import Leaf, verify_payload_digest
@@ -37,11 +39,10 @@ from egressgate.transport.signed import Credentials
 from egressgate.transport.timing import CALL_TIMEOUT_SECONDS, MAX_CALL_SECONDS, MAX_SYNC_SECONDS
 
 WitnessAttempt = Attempt[str]  # Its target is the URL of a witness.
-SiteRequest = TypeVar("SiteRequest", bound=shard.MirrorRequest)
 
-_OUTBOUND_PATHS = frozenset(
-    (witness.ADD_CHECKPOINT_PATH, witness.ADD_ROSTER.path, witness.REPORT_LOG.path)
-) | {each.path for each in (shard.DELIVER, shard.READ_MIRROR_HEAD, shard.READ_MIRROR, shard.READ_PROPOSAL)}
+_OUTBOUND_PATHS = frozenset((witness.ADD_CHECKPOINT_PATH, ADD_ROSTER.path, witness.REPORT_LOG.path)) | {
+    each.path for each in (shard.DELIVER, shard.READ_MIRROR_HEAD, shard.READ_MIRROR, shard.READ_PROPOSAL)
+}
 
 
 class Relays(Protocol):
@@ -108,6 +109,7 @@ class Outbound:
         self._history = CallHistory(environment.random)
         self._negotiator = CodingNegotiator(shard.DELIVER.path)
         self.relays: Relays | None = None
+        self.count_omitted_links: Callable[[], int] = lambda: 0  # Requests name these by their digest.
         self._next_chain: RosterChain | None = None
 
     @contextlib.contextmanager
@@ -218,9 +220,21 @@ class Outbound:
 
     async def send_roster(self, attempt: WitnessAttempt) -> None:
         chain = self._get_chain()
-        client = attempt.bind_client(self._create_client(attempt.via, generation=chain.roster.generation))
-        message = witness.AddRoster(roster_notes=chain.notes)
-        await call_endpoint(client, attempt.target, witness.ADD_ROSTER, message, attempt.timeout_seconds)
+
+        async def send_page(page: ChainRequest) -> None:
+            client = self._create_client(attempt.via, generation=chain.roster.generation, epoch=page.epoch)
+            await call_endpoint(
+                attempt.bind_client(client), attempt.target, ADD_ROSTER, page, attempt.timeout_seconds
+            )
+
+        await add_rosters(send_page, chain.notes, select_first_epoch(chain.notes, 0))
+
+    async def send_mirror_rosters(self, chain: RosterChain, mirror: Mirror) -> None:
+        """Return once a majority of `mirror` stores `chain`, which must be final."""
+        send_page = functools.partial(
+            self._send_mirror_request, chain, mirror, {"generation": chain.roster.generation}, ADD_ROSTER
+        )
+        await add_rosters(send_page, chain.notes, chain.roster.epoch)
 
     async def fetch_report(
         self, attempt: WitnessAttempt, target: Witness, roster: Roster | None = None
@@ -239,18 +253,12 @@ class Outbound:
 
     async def fetch_mirror_head(self, generation: int, chain: RosterChain) -> shard.MirrorHead:
         message = shard.MirrorRequest(roster_notes=chain.notes, generation=generation)
-        group = self._create_mirror_client(chain, generation=generation)
         signing_key = self._select_request_key(chain)
         try:
-            return await group.call(shard.READ_MIRROR_HEAD, message, CALL_TIMEOUT_SECONDS, is_probe=True)
+            return await self._call_mirror(shard.READ_MIRROR_HEAD, message)
         except AuthorizationError:
             self._keyring.refused_keys[chain.roster.replicas[self._member_id].key].add(signing_key.verifier)
             raise
-
-    async def fetch_former_head(self, mirror: Mirror, chain: RosterChain) -> shard.MirrorHead:
-        """Unlike in `fetch_mirror_head`, a refusal is expected, and says nothing about the signing key."""
-        message = shard.MirrorRequest(roster_notes=chain.notes, generation=chain.roster.generation)
-        return await self._call_mirror(shard.READ_MIRROR_HEAD, message, mirror)
 
     async def fetch_mirror_page(
         self, chain: RosterChain, generation: int, start: int, mirror: Mirror | None = None
@@ -265,27 +273,13 @@ class Outbound:
         return await self._call_mirror(shard.READ_PROPOSAL, message)
 
     async def send_leaves(
-        self,
-        frontier: Frontier,
-        leaves: list[Leaf],
-        witnessed: StoreCheckpoint,
-        mirror: Mirror | None = None,
-        chain: RosterChain | None = None,
+        self, frontier: Frontier, leaves: list[Leaf], witnessed: StoreCheckpoint
     ) -> shard.MirrorHead:
-        """Deliver `leaves`, which follow `frontier` and end at the checkpoint `witnessed`.
-
-        `mirror` selects a former shard, and `chain` the prefix of the log's chain that the request carries.
-        """
+        """Deliver `leaves`, which follow `frontier` and end at the checkpoint `witnessed`."""
         with self._rebuild_on_failure():
             checkpoint = _verify_leaves(self._get_chain(), frontier, leaves, witnessed)
         return await self._send_delivery(
-            chain or self._get_chain(),
-            witnessed.generation,
-            frontier.size,
-            leaves,
-            checkpoint,
-            witnessed.note,
-            mirror,
+            self._get_chain(), witnessed.generation, frontier.size, leaves, checkpoint, witnessed.note
         )
 
     async def send_model_leaves(self, frontier: Frontier, leaves: list[Leaf], note: Note) -> shard.MirrorHead:
@@ -315,7 +309,6 @@ class Outbound:
         leaves: list[Leaf],
         checkpoint: Checkpoint,
         note: bytes,
-        mirror: Mirror | None = None,
     ) -> shard.MirrorHead:
         delivery = shard.Delivery(
             roster_notes=chain.notes, generation=generation, start=start, leaves=leaves, checkpoint=note
@@ -323,7 +316,6 @@ class Outbound:
         return await self._call_mirror(
             shard.DELIVER,
             delivery,
-            mirror,
             tree_size=checkpoint.size,
             root=checkpoint.root,
             start=start,
@@ -332,23 +324,26 @@ class Outbound:
 
     async def _call_mirror(
         self,
-        endpoint: Endpoint[SiteRequest, Reply],
-        message: SiteRequest,
+        endpoint: Endpoint[Any, Reply],
+        message: shard.MirrorRequest,
         mirror: Mirror | None = None,
         **description: Any,
     ) -> Reply:
         chain = verify_chain(message.roster_notes)
-        group = self._create_mirror_client(chain, mirror, generation=message.generation, **description)
-        # Each attempt of a delivery starts with a sync, so a shorter timeout would end every retry too.
-        sync_seconds = min(self.journal.sync_seconds, MAX_SYNC_SECONDS) if "start" in description else 0.0
-        return await group.call(endpoint, message, max(CALL_TIMEOUT_SECONDS, 2 * sync_seconds))
+        description["generation"] = message.generation
+        call = functools.partial(self._send_mirror_request, chain, mirror or get_mirror(chain), description)
+        return await call_with_chain(call, endpoint, message, self.count_omitted_links(), stores_links=True)
 
-    def _create_mirror_client(
-        self, chain: RosterChain, mirror: Mirror | None = None, **description: Any
-    ) -> ShardClient:
-        mirror = mirror or get_mirror(chain)
-        description["epoch"] = chain.roster.epoch
-        return ShardClient(
+    async def _send_mirror_request(
+        self,
+        chain: RosterChain,
+        mirror: Mirror,
+        description: dict[str, Any],
+        endpoint: Endpoint[Any, Reply],
+        message: ChainRequest,
+    ) -> Reply:
+        description = description | {"epoch": message.epoch}
+        group = ShardClient(
             self._create_client(None, **description),
             mirror.urls,
             self._create_credentials(chain, mirror.shard, mirror.key),
@@ -356,6 +351,12 @@ class Outbound:
             relays={via: self._create_client(via, **description) for via in self._list_relay_ids()},
             fails_fast=True,
             negotiator=self._negotiator,
+        )
+        # Each attempt of a delivery starts with a sync, so a shorter timeout would end every retry too.
+        sync_seconds = min(self.journal.sync_seconds, MAX_SYNC_SECONDS) if "start" in description else 0.0
+        timeout_seconds = max(CALL_TIMEOUT_SECONDS, 2 * sync_seconds)
+        return await group.call(
+            endpoint, message, timeout_seconds, is_probe=endpoint is shard.READ_MIRROR_HEAD
         )
 
     def _list_relay_ids(self) -> Sequence[int]:

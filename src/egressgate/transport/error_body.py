@@ -3,6 +3,7 @@
 import logging
 import math
 import traceback
+from typing import Annotated
 
 import msgspec
 
@@ -35,6 +36,7 @@ class _ErrorBody(msgspec.Struct, frozen=True, omit_defaults=True):
     message: str
     check: str | None = None
     leader_id: int | None = None
+    link_count: Annotated[int, msgspec.Meta(ge=0)] | None = None
 
 
 def encode_error(error: errors.EgressGateError) -> Response:
@@ -43,6 +45,8 @@ def encode_error(error: errors.EgressGateError) -> Response:
         body = _ErrorBody(error.code, _sanitize_text(error.detail), check=error.check)
     elif isinstance(error, errors.NotLeaderError):
         body = _ErrorBody(error.code, str(error), leader_id=error.leader_id)
+    elif isinstance(error, errors.UnknownRosterError):
+        body = _ErrorBody(error.code, str(error), link_count=error.link_count)
     else:
         body = _ErrorBody(error.code, _sanitize_text(str(error)))
     headers = {"content-type": JSON_CONTENT_TYPE}
@@ -71,6 +75,8 @@ def decode_error(response: Response) -> errors.EgressGateError:
     message = _sanitize_text(body.message)
     if error_type is errors.NotLeaderError:
         return errors.NotLeaderError(body.leader_id)
+    if error_type is errors.UnknownRosterError:
+        return errors.UnknownRosterError(body.link_count or 0)
     if error_type is errors.VerificationError:
         return errors.VerificationError(_sanitize_text(body.check or "unknown"), message)
     return error_type(message)

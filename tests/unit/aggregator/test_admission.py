@@ -251,6 +251,7 @@ async def test_forks_from_an_unauthorised_signer_are_charged_to_their_site(vendo
         site.ledger.chain.enrolment.vendor_key,
         lambda: asyncio.sleep(0),
         lambda roster_notes, signer: verify_chain(roster_notes).authorize_reader(signer),
+        lambda origin: None,
         dataclasses.replace(
             vendor.shards[0][0].program.replica.environment, get_cpu_seconds=itertools.count().__next__
         ),

@@ -14,7 +14,6 @@ from egressgate.gate import delivery
 from egressgate.ledger.canonical import compute_digest
 from egressgate.ledger.commands import ApprovePlan
 from egressgate.shard import replica
-from egressgate.shard.refused_chains import format_file_name
 from egressgate.tlog.keys import SigningKey, parse_verifier_key
 from egressgate.transport.rpc import call_endpoint
 from egressgate.transport.signed import Credentials
@@ -22,12 +21,9 @@ from egressgate.transport.timing import MAX_PAUSE_SECONDS
 from tests.simulation.runtime.disk import EMPTY_BACKUP
 from tests.support.site_log import derive_key
 from tests.unit.gate.site import SimulatedSite, list_statuses, simulate_site
-from tests.unit.gate.test_mirror_check import replace_replica_keys, take_backups
 from tests.unit.gate.test_owner_recovery import (
     change_roster,
     move_to_new_shard,
-    recover_site,
-    restore_hosts,
     simulate_owner,
 )
 
@@ -59,14 +55,7 @@ async def test_shard_stores_a_rotation_but_no_later_release(site, session):
     assert list_statuses(await site.release_window(1)) == ["logged"] * 2
 
 
-EMPTY_DISK_FAILURE = pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="journal/bug-quota_keeps_revoked_key.md"
-)
-
-
-@pytest.mark.parametrize(
-    "event", ["none", "move", "restart", "outage", pytest.param("empty disk", marks=EMPTY_DISK_FAILURE)]
-)
+@pytest.mark.parametrize("event", ["none", "move", "restart", "outage", "empty disk", "stopped replica"])
 @mock.patch.object(delivery, "MAX_RANGE_BYTES", 1)  # A backlog of real size takes many deliveries.
 def test_shard_refuses_a_key_that_is_rotated_after_a_backlog_of_twice_the_quota(
     tmp_path: Path, event: str
@@ -88,13 +77,17 @@ def test_shard_refuses_a_key_that_is_rotated_after_a_backlog_of_twice_the_quota(
         for _ in range(4):
             await exceed_quota(site)
         assert (await read_page(mirror.urls[0], old_key)).leaves
+        if event == "stopped replica":
+            site.shards[0].kill_process()
         if event == "move":
             replica.DEFAULT_SITE_QUOTA_MIB = 100  # Only the new shard starts with it.
             await move_to_new_shard(site, session)
         await change_roster(site, session, auditor_keys=(new_key.verifier.encode(),))
         await asyncio.sleep(MAX_PAUSE_SECONDS)
-        for host in site.gates if event in ("outage", "empty disk") else ():
+        for host in site.gates if event in ("outage", "empty disk", "stopped replica") else ():
             host.kill_process()
+        if event == "stopped replica":
+            site.shards[0].start_process()
         for host in site.shards[:1] if event == "empty disk" else ():
             host.restore_backup(EMPTY_BACKUP)
             host.start_process()
@@ -102,9 +95,9 @@ def test_shard_refuses_a_key_that_is_rotated_after_a_backlog_of_twice_the_quota(
             host.kill_process()
             host.start_process()
         await asyncio.sleep(2 * MAX_PAUSE_SECONDS)
-        assert list_mirrored_epochs(site) == [0] * 3
+        assert list_mirrored_epochs(site) == [2 if event == "move" else 1] * 3
         for url in mirror.urls:
-            with pytest.raises(AuthorizationError, match=f"{mirror.shard} .* refused-chain-[0-9a-f]{{64}} "):
+            with pytest.raises(AuthorizationError, match=r"not a current key|not enrolled"):
                 await read_page(url, old_key)
         if event != "move":
             request = replace(request, roster_notes=session.archive.read_chain().notes)
@@ -134,33 +127,3 @@ async def test_refused_range_is_sent_once_a_minute_until_the_quota_is_raised(sit
         host.start_process()
     await asyncio.sleep(MAX_PAUSE_SECONDS)
     assert list_statuses(await site.release_window()) == ["delivered"] * 2
-
-
-ABANDONED_CHAIN_FAILURE = pytest.mark.xfail(
-    strict=True, raises=AuthorizationError, reason="journal/bug-abandoned_refused_chain_blocks_recovery.md"
-)
-
-
-@pytest.mark.parametrize("is_file_deleted", [True, pytest.param(False, marks=ABANDONED_CHAIN_FAILURE)])
-@mock.patch.object(delivery, "MAX_RANGE_BYTES", 1)
-def test_site_that_is_restored_from_before_a_refused_rotation_recovers(
-    tmp_path: Path, is_file_deleted: bool
-) -> None:
-    @simulate_owner
-    async def run_scenario(site, session):
-        hosts, old_keys = site.gates + site.witnesses, site.keys.replica_keys.copy()
-        backups = take_backups(hosts)
-        for _ in range(4):
-            await exceed_quota(site)
-        await replace_replica_keys(site, member_count=3)
-        await asyncio.sleep(2 * MAX_PAUSE_SECONDS)
-        assert list_mirrored_epochs(site) == [0] * 3
-        site.keys.replica_keys = old_keys
-        restore_hosts(hosts, backups)
-        for host in site.shards if is_file_deleted else ():
-            host.kill_process()
-            del host.drive.files[format_file_name(site.keys.ledger.chain.enrolment.origin)]
-            host.start_process()
-        assert (await recover_site(site, session)).successor is None
-
-    run_scenario(tmp_path)

@@ -17,11 +17,12 @@ import msgspec
 
 from egressgate.api import shard, witness
 from egressgate.api.gate import JournalReply, SendRecord
+from egressgate.api.rosters import ADD_ROSTER, ChainRequest, select_first_epoch, shorten_chain
 from egressgate.audit.checks.log_copy import Position, SiteHistory
 from egressgate.audit.findings import Finding
 from egressgate.audit.store import AuditStore
 from egressgate.errors import UpgradeNeededError, VerificationError
-from egressgate.ledger.chain import RosterChain, RosterNotes, verify_chain
+from egressgate.ledger.chain import MAX_FORMAT_2_LINK_COUNT, RosterChain, RosterNotes, verify_chain
 from egressgate.ledger.log_state import RosterEntry
 from egressgate.ledger.roster import Roster
 from egressgate.ledger.statement import parse_statement
@@ -37,7 +38,9 @@ UNKNOWN_POSITION: Position = (2**32, 0)  # Beyond every entry.
 
 # `gate recover` sends these under the owner's archived chain, before the log has that chain again.
 _RECOVERY_PATHS = (witness.REPORT_LOG.path, shard.READ_MIRROR_HEAD.path, shard.READ_MIRROR.path)
-_WITNESS_PATHS = (witness.ADD_CHECKPOINT_PATH, witness.ADD_ROSTER.path, witness.REPORT_LOG.path)
+_OFFER_PATHS = (witness.ADD_CHECKPOINT_PATH, ADD_ROSTER.path)
+_WITNESS_PATHS = (witness.ADD_CHECKPOINT_PATH, ADD_ROSTER.path, witness.REPORT_LOG.path)
+_SHARD_ENDPOINTS = (ADD_ROSTER, shard.DELIVER, shard.READ_MIRROR_HEAD, shard.READ_MIRROR, shard.READ_PROPOSAL)
 _UNAPPROVED_REASON = "no roster approves this destination"
 _VIOLATION_PATTERN = re.compile(r"record \d+, (?P<size>\d+) bytes to (?P<url>\S+): (?P<reason>.*)")
 
@@ -138,7 +141,6 @@ class SendChecker:
         self._justified_sha256 = b""  # Of the last delivery that was checked, which its retries repeat.
         self._replica_checkers: dict[RosterNotes, SendChecker] = {}
         self.needs_newer_chain = False
-        shard_endpoints = (shard.DELIVER, shard.READ_MIRROR_HEAD, shard.READ_MIRROR, shard.READ_PROPOSAL)
         destinations = [
             (member.url, path)
             for roster in chain.rosters
@@ -148,7 +150,7 @@ class SendChecker:
             (url, endpoint.path)
             for mirror in chain.list_mirrors()
             for url in mirror.urls
-            for endpoint in shard_endpoints
+            for endpoint in _SHARD_ENDPOINTS
         ]
         # Replicas up to 0.3.0 journal a URL's trailing slash, although they do not send it.
         self._paths_by_url = {
@@ -378,8 +380,21 @@ class SendChecker:
         if path == shard.READ_MIRROR.path:
             is_expected = self._is_expected_size(path, record.size_bytes)
         else:
-            is_expected = self._is_fixed_request(path, record.sha256)
+            is_expected = self._is_chain_request(path, record) or self._is_fixed_request(path, record.sha256)
         return is_expected or self._defer_for_chain(record, "the body is not one that this endpoint needs")
+
+    def _is_chain_request(self, path: str, record: SendRecord) -> bool:
+        """Return whether the body is the one that the record's epoch and generation determine."""
+        if record.epoch is None or not 0 <= record.epoch < len(self._chain.notes):
+            return False
+        notes, roster = self._chain.notes[: record.epoch + 1], self._chain.rosters[record.epoch]
+        if path == ADD_ROSTER.path:
+            return _has_body(record, ChainRequest(roster_notes=notes))
+        return (
+            path in (shard.READ_MIRROR_HEAD.path, shard.READ_PROPOSAL.path)
+            and 0 <= record.generation <= roster.generation + 1
+            and _has_body(record, shard.MirrorRequest(roster_notes=notes, generation=record.generation))
+        )
 
     def _is_fixed_request(self, path: str, sha256: bytes) -> bool:
         """Hash only as many requests as needed: their total size is quadratic in the chain's length."""
@@ -430,8 +445,7 @@ class SendChecker:
             leaves=list(self._store.read_leaves("site", record.generation, min(start, size), size)),
             checkpoint=note,
         )
-        body = msgspec.msgpack.encode(delivery)
-        if (record.size_bytes, record.sha256) != (len(body), hashlib.sha256(body).digest()):
+        if not _has_body(record, delivery):
             raise VerificationError("journal", f"the body is not entries {start} to {size - 1} of the log")
         self._justified_sha256 = record.sha256
         return True
@@ -447,12 +461,22 @@ class SendChecker:
     def _defer_for_chain(self, record: SendRecord, reason: str) -> bool:
         # A log that has lost only an unwitnessed roster does not halt, so only the record's epoch shows that.
         has_roster = self._is_log_complete and (record.epoch or 0) < len(self._chain.notes)
-        # Only a recovery's offer to a standard witness journals a checkpoint with an epoch.
-        is_offer = record.epoch is not None and record.url.endswith(witness.ADD_CHECKPOINT_PATH)
+        # A recovery also sends lost rosters to the shard, and a checkpoint to a standard witness of theirs.
+        is_offer = record.epoch is not None and record.url.endswith(_OFFER_PATHS)
         if self._is_chain_final and (has_roster or not (is_offer or record.url.endswith(_RECOVERY_PATHS))):
             raise VerificationError("journal", reason)
         self.needs_newer_chain = True
         return False
+
+
+def _has_body(record: SendRecord, request: ChainRequest) -> bool:
+    """Return whether `record` is of `request`, with its whole chain or with any permitted suffix of it."""
+    link_count = len(request.roster_notes)
+    for first_epoch in (link_count, 0, *range(select_first_epoch(request.roster_notes, 1), link_count)):
+        body = msgspec.msgpack.encode(shorten_chain(request, first_epoch))
+        if len(body) == record.size_bytes and hashlib.sha256(body).digest() == record.sha256:
+            return True
+    return False
 
 
 def _get_claim(record: SendRecord) -> tuple[object, ...]:
@@ -465,9 +489,11 @@ def _get_claim(record: SendRecord) -> tuple[object, ...]:
 def _iterate_fixed_requests(chain: RosterChain) -> Iterator[tuple[str, msgspec.Struct]]:
     """Yield each request whose body depends only on a prefix of `chain`, from the longest prefix."""
     for roster in reversed(chain.rosters):
-        notes = chain.notes[: roster.epoch + 1]
-        yield witness.ADD_ROSTER.path, witness.AddRoster(roster_notes=notes)
         yield witness.REPORT_LOG.path, witness.LogQuery(origin=roster.origin)
+    # Records without an epoch are of version 0.4.0 or earlier.
+    for roster in reversed(chain.rosters[:MAX_FORMAT_2_LINK_COUNT]):
+        notes = chain.notes[: roster.epoch + 1]
+        yield ADD_ROSTER.path, ChainRequest(roster_notes=notes)
         # Before an override, a gate also asks whether the mirror has a successor that it has lost.
         for generation in range(roster.generation + 2):
             request = shard.MirrorRequest(roster_notes=notes, generation=generation)

@@ -1,0 +1,153 @@
+"""Each site's newest roster chain, which decides who may read models and the site's usage records.
+
+It has three sources: the links that the site has sent, which are replicated settings; the site's shard; and
+the last merge. A rotated owner key can sign a second branch, so the last two overrule the first.
+"""
+
+import asyncio
+import zlib
+
+import msgspec
+
+from egressgate.api.admission import SiteAdmission
+from egressgate.api.log import Empty
+from egressgate.api.rosters import ChainRequest
+from egressgate.errors import AuthorizationError, UnavailableError
+from egressgate.ledger.chain import RosterChain, RosterNotes, verify_chain
+from egressgate.lineage.model_ledger import ModelLedger
+from egressgate.modellog.mirrored_chains import MirroredChains
+from egressgate.signedlog.log import SignedLog
+from egressgate.tlog.keys import VerifierKey
+from egressgate.transport.fair_share import FairShare
+from egressgate.transport.interfaces import Request
+
+SITE_ROSTERS_FEATURE = "site-rosters"  # A replica without it ignores the stored links.
+# By origin and first epoch. The value is the links of one request, deflated with the link before them as the
+# dictionary, because every setting is in memory and links repeat most of their text.
+_SETTING_NAME = "site-rosters/1/{}/{}"
+
+
+class SiteRosters:
+    def __init__(self, log: SignedLog[ModelLedger], vendor_key: str) -> None:
+        self.admission = SiteAdmission(
+            vendor_key, self._require_service, self._authorize_site, self._find_chain, log.environment
+        )
+        self._log = log
+        self._mirrored_chains = MirroredChains(log.environment)
+        self._share = FairShare()
+        self._commit_lock = asyncio.Lock()
+
+    async def add_rosters(self, message: ChainRequest, request: Request) -> Empty:
+        """Store the links. That needs neither the site's shard nor the witnesses."""
+        log = self._log
+        log.require_leadership()
+        chain = self.admission.verify_site_chain(message.expand_notes(self._find_chain))
+        origin, notes = chain.enrolment.origin, chain.notes
+        # Anyone can replay stored links, so a replay does not use the share of new ones.
+        await self._share.wait_for_turn((origin, notes[-1] in self._read_notes(origin)[0]), len(request.body))
+        confirmed_count = await self.count_confirmed_links(chain)
+        async with self._commit_lock:
+            await log.confirm_leadership()
+            stored_notes, starts = self._read_notes(origin)
+            start = len(stored_notes)
+            if (fork_epoch := _find_fork_epoch(stored_notes, notes)) is not None:
+                if fork_epoch >= confirmed_count:
+                    raise UnavailableError(_describe_fork(chain, fork_epoch))
+                while start > fork_epoch:  # A crash leaves a prefix of the other branch.
+                    await log.commit_setting(_SETTING_NAME.format(origin, start := starts.pop()), None)
+            if start < len(notes):
+                await log.commit_setting(_SETTING_NAME.format(origin, start), _encode_links(notes, start))
+        await log.features.require_feature(SITE_ROSTERS_FEATURE)
+        return Empty()
+
+    async def confirm_reader(self, request: ChainRequest, signer: VerifierKey) -> int:
+        """Return the slot of the site whose newest known roster lists `signer`."""
+        self._log.check_serving()
+        notes = request.expand_notes(self._find_chain)
+        slot, chain = self._authorize_site(notes, signer), verify_chain(notes)
+        confirmed_count = await self.count_confirmed_links(chain)
+        for known_chain in self._list_chains(chain.enrolment.origin):
+            if (fork_epoch := _find_fork_epoch(known_chain.notes, notes)) is None:
+                chain.select_longer(known_chain).authorize_reader(signer)
+            elif fork_epoch >= confirmed_count:
+                raise AuthorizationError(_describe_fork(chain, fork_epoch))
+        return slot
+
+    async def count_confirmed_links(self, chain: RosterChain) -> int:
+        """Return how many links of `chain` the site's shard or a merge has seen. Raise if it forks there."""
+        merged_count = self._count_merged_links(chain)
+        mirrored = await self._mirrored_chains.check_chain(chain)
+        mirrored_count = min(len(chain.notes), len(mirrored.notes)) if mirrored else 0
+        return max(mirrored_count, merged_count if merged_count <= len(chain.notes) else 0)
+
+    def verify_site_chain(self, roster_notes: RosterNotes) -> RosterChain:
+        """Return the chain of an enrolled site, unless a merge has seen a newer roster of that site."""
+        chain = self.admission.verify_site_chain(roster_notes)
+        if (merged_count := self._count_merged_links(chain)) > len(chain.notes):
+            raise _build_outdated_error(chain, merged_count - 1)
+        return chain
+
+    def _count_merged_links(self, chain: RosterChain) -> int:
+        """Return the length of the site's chain in the last merge. Raise if `chain` contradicts it."""
+        enrolment = chain.enrolment
+        if enrolment.slot is None:
+            raise AuthorizationError(f"the vendor of this model log did not enrol {enrolment.site}")
+        usage = self._log.store.state.find_site(enrolment.slot)
+        if usage is not None and usage.origin != enrolment.origin:
+            raise AuthorizationError(f"slot {enrolment.slot} does not belong to {enrolment.site}")
+        if usage is None or (head := usage.roster_head) is None:
+            return 0
+        if head.epoch < len(chain.notes) and chain.get_link_digest(head.epoch) != head.sha256:
+            raise _build_outdated_error(chain, head.epoch)
+        return head.epoch + 1
+
+    async def _require_service(self) -> None:
+        self._log.check_serving()
+
+    def _authorize_site(self, roster_notes: RosterNotes, signer: VerifierKey) -> int:
+        chain = self.verify_site_chain(roster_notes)
+        chain.authorize_reader(signer)
+        return chain.enrolment.slot or 0
+
+    def _find_chain(self, origin: str) -> RosterChain | None:
+        return max(self._list_chains(origin), key=lambda chain: len(chain.notes), default=None)
+
+    def _list_chains(self, origin: str) -> list[RosterChain]:
+        """Return the shard's last answer, and the stored chain unless it contradicts that."""
+        chains = [mirrored] if (mirrored := self._mirrored_chains.find_chain(origin)) else []
+        notes = self._read_notes(origin)[0]
+        if notes and (mirrored is None or _find_fork_epoch(mirrored.notes, notes) is None):
+            chains.append(verify_chain(notes))
+        return chains
+
+    def _read_notes(self, origin: str) -> tuple[RosterNotes, list[int]]:
+        """Return the stored chain, and the first epoch of each of its settings."""
+        notes: list[str] = []
+        starts = []
+        while value := self._log.store.settings.get(_SETTING_NAME.format(origin, len(notes))):
+            starts.append(len(notes))
+            notes += _decode_links(value, notes[-1] if notes else "")
+        return tuple(notes), starts
+
+
+def _encode_links(notes: RosterNotes, start: int) -> bytes:
+    compressor = zlib.compressobj(zdict=notes[start - 1].encode() if start else b"")
+    return compressor.compress(msgspec.msgpack.encode(notes[start:])) + compressor.flush()
+
+
+def _decode_links(value: bytes, previous_note: str) -> RosterNotes:
+    data = zlib.decompressobj(zdict=previous_note.encode()).decompress(value)
+    return msgspec.msgpack.decode(data, type=RosterNotes)
+
+
+def _find_fork_epoch(notes: RosterNotes, other_notes: RosterNotes) -> int | None:
+    pairs = enumerate(zip(notes, other_notes, strict=False))
+    return next((epoch for epoch, (note, other_note) in pairs if note != other_note), None)
+
+
+def _describe_fork(chain: RosterChain, epoch: int) -> str:
+    return f"{chain.enrolment.site} has sent another roster {epoch}, and its shard has not confirmed this one"
+
+
+def _build_outdated_error(chain: RosterChain, epoch: int) -> AuthorizationError:
+    return AuthorizationError(f"the roster chain of {chain.enrolment.site} lacks epoch {epoch}")
