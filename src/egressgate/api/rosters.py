@@ -53,8 +53,8 @@ class ChainRequest(Message, frozen=True, kw_only=True, omit_defaults=True):
 
 SiteRequest = TypeVar("SiteRequest", bound=ChainRequest)
 
-# On witnesses, shards and the model log. It needs no request signature, because the owner signed each link.
-# Idempotent, and durable before the reply. A shard and the model log get only witnessed links.
+# On witnesses, shards and the model log. The last two get only witnessed links. Anyone may send it, because
+# the owner signed each link; a shard needs any key's signature, and signs its reply. It is durable by then.
 ADD_ROSTER = Endpoint("/v1/add-roster", ChainRequest, Empty, MAX_ROSTER_CHAIN_BYTES)
 
 

@@ -88,18 +88,19 @@ class SiteEndpoints:
         router.add_signed(shard.READ_MIRROR, self._read_page, *options)
         router.add_signed(shard.READ_PROPOSAL, self._read_proposal, *options)
         router.add_signed(shard.READ_LOG_FORMAT, self._read_log_format, settings.shard, settings.key)
-        router.add_endpoint(ADD_ROSTER, self._add_rosters, None)
+        router.add_signed(ADD_ROSTER, self._add_rosters, settings.shard, settings.key)
         router.add_endpoint(READ_KNOWN_CHECKPOINTS, self._read_known_checkpoints, None)
         router.add_endpoint(READ_KNOWN_CHECKPOINTS_BATCH, self._read_known_batch, None)
 
-    async def _add_rosters(self, message: ChainRequest, request: Request) -> Empty:
+    async def _add_rosters(self, message: ChainRequest, _signer: VerifierKey) -> Empty:
         """Put the links on a majority, whatever the site's quota, and also if it has left this shard."""
         self._replica.log.require_loaded()
         notes = message.expand_notes(self._find_chain)
         key = self._admission.verify_site_chain(notes).enrolment.origin
         self._select_chain(notes, snapshot := self._store.get_snapshot(key), accepts_former_site=True)
         # Anyone can replay stored links, so a replay does not use the share of new ones.
-        await self._roster_share.wait_for_turn((key, len(notes) > _count_links(snapshot)), len(request.body))
+        size_bytes = sum(map(len, message.roster_notes))
+        await self._roster_share.wait_for_turn((key, len(notes) > _count_links(snapshot)), size_bytes)
         snapshot, _ = await self._confirm_site(notes, None, accepts_former_site=True)
         if (start := _count_links(snapshot)) < len(notes):
             self._replica.require_feature(ROSTERS_FEATURE)
