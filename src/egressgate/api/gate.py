@@ -107,9 +107,11 @@ class LogHead(Message, frozen=True, kw_only=True):
     delivered_size: int  # The size in the newest stored receipt.
 
 
-class HeadReply(Message, frozen=True, kw_only=True):
+class HeadReply(Message, frozen=True, kw_only=True, omit_defaults=True):
     heads: list[LogHead]  # For each generation that has a witnessed checkpoint here, the oldest first.
     halt_reason: str | None  # Known to the leader only.
+    # By generation: a witnessed checkpoint of a branch that a shard's branch has replaced.
+    forked_checkpoints: dict[int, bytes] = msgspec.field(default_factory=dict)
 
 
 class ReceiptsRequest(Message, frozen=True, kw_only=True):
@@ -161,11 +163,19 @@ class DeliveryState(Message, frozen=True, kw_only=True):
     delay_reason: str | None  # Why the last checkpoint or delivery was delayed; None on a follower.
 
 
-class RecoveryReply(Message, frozen=True, kw_only=True):
+class WithheldRelease(Message, frozen=True, kw_only=True):
+    """A logged release that never leaves, because a shard may have received another branch."""
+
+    window: datetime.date
+    query: str
+
+
+class RecoveryReply(Message, frozen=True, kw_only=True, omit_defaults=True):
     refilled_count: int  # Leaves copied from the mirror.
     # None if the log is complete again. Otherwise a successor log is needed, which names this checkpoint.
     last_witnessed: TreeHead | None
     roster_notes: RosterNotes  # The longest chain that the gate or any witness holds.
+    withheld_releases: tuple[WithheldRelease, ...] = ()
 
 
 class ChainRecoveryRequest(Message, frozen=True, kw_only=True):

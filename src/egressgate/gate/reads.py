@@ -55,7 +55,14 @@ class ReadEndpoints:
             for generation, head in enumerate(self._log.store.heads)
             if head.checkpoint is not None
         ]
-        return gate.HeadReply(heads=heads, halt_reason=self._log.halt_reason)
+        forked_checkpoints = {
+            generation: head.forked_note
+            for generation, head in enumerate(self._log.store.heads)
+            if head.forked_note
+        }
+        return gate.HeadReply(
+            heads=heads, halt_reason=self._log.halt_reason, forked_checkpoints=forked_checkpoints
+        )
 
     async def _read_leaves(self, message: LeavesRequest, _: Request) -> Leaves:
         self._log.check_serving()

@@ -7,7 +7,7 @@ from contextlib import suppress
 from egressgate.api import gate, shard
 from egressgate.api.log import Empty, LeavesRequest
 from egressgate.api.stop import GET_STOP
-from egressgate.audit.checks.fork_evidence import read_checkpoint
+from egressgate.audit.checks.fork_evidence import ForkError, read_checkpoint
 from egressgate.audit.checks.log_copy import Position, SiteCopy, SiteHistory
 from egressgate.audit.checks.receipts import ReceiptIndex, read_receipt_time
 from egressgate.audit.findings import Assessment, Finding, View
@@ -15,7 +15,7 @@ from egressgate.audit.reports.report import convert_to_datetime
 from egressgate.audit.sources.log_reader import LogReader
 from egressgate.audit.sources.peers import Peers, await_reply, record_failure
 from egressgate.audit.store import AuditStore
-from egressgate.errors import EgressGateError, InputError, NotFoundError, UnavailableError
+from egressgate.errors import EgressGateError, InputError, NotFoundError, UnavailableError, VerificationError
 from egressgate.ledger.chain import RosterChain, verify_chain
 from egressgate.ledger.log_state import Leaf
 from egressgate.transport.call_history import Candidate
@@ -187,10 +187,22 @@ class SiteReader(LogReader[SiteCopy, gate.HeadReply]):
         positions = [(log.generation, read_checkpoint(log.checkpoint).size) for log in head.heads]
         for log in head.heads:
             read_page = functools.partial(self._read_leaves, log.generation, timeout_seconds)
-            await self.follower.follow_checkpoint(log.generation, log.checkpoint, read_page)
+            try:
+                await self.follower.follow_checkpoint(log.generation, log.checkpoint, read_page)
+            except ForkError as error:  # The fork of an ended generation must not hide its successor.
+                if log is head.heads[-1]:
+                    raise
+                self._store.save_evidence(error.evidence)
+                findings.violations += self._store.list_forks("site")
         self._served = max(positions, default=(0, 0))
         for log in head.heads:
             await self._read_receipts(log, timeout_seconds)
+        for generation, note in head.forked_checkpoints.items():
+            # It raises `ForkError`, with evidence, unless the discarded branch is the longer one.
+            size = self.follower.compare_checkpoint(generation, note).size
+            raise VerificationError(
+                "fork", f"the gate has replaced a witnessed branch of size {size} in generation {generation}"
+            )
 
     async def _read_leaves(self, generation: int, timeout_seconds: float, start: int, end: int) -> list[Leaf]:
         request = LeavesRequest(generation=generation, start=start, end=end)
