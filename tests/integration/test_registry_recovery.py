@@ -21,7 +21,6 @@ from egressgate.provision.vendor import (
     enrol_site,
     enrol_sites,
     load_vendor_record,
-    write_unstarted_marker,
 )
 from egressgate.transport.config import load_config
 from tests.integration.test_deployment_changes import BUDGET, SERVE_PROGRAM, allocate_addresses
@@ -79,14 +78,19 @@ def test_restored_directory_assigns_no_slot_twice(cluster, registry_directory):
     assert "late" not in read_slots(cluster)
 
 
-def test_first_backup_does_not_let_the_registry_alone_choose_a_slot(cluster):
-    write_unstarted_marker(directory := cluster.directory / "vendor")
-    cluster.run_as("operator", "vendor", "rebuild-registry")
-    assert not list(directory.glob("services-not-started*"))
-    write_unstarted_marker(directory)
+def test_enrolment_needs_a_majority_of_the_model_log(cluster):
     cluster.kill_nodes("model-log-0", "model-log-1")
     run_enrolment(cluster, REQUEST, "--timeout", 3, expected_exit_code=75)
     assert "late" not in read_slots(cluster)
+
+
+@pytest.mark.parametrize("command", [("vendor", "rebuild-registry"), ("model", "recover")])
+def test_model_log_records_a_slot_that_only_the_registry_holds(cluster, registry_directory, command):
+    enrol_sites(cluster.operator_config, [REQUEST])
+    cluster.run_as("operator", *command)
+    (registry_directory / "late.enrolment").unlink()
+    run_enrolment(cluster, replace(REQUEST, site="later"))
+    assert read_slots(cluster)["later"] == 3
 
 
 def test_rebuild_restores_a_lost_registry_and_resolves_a_slot_that_was_assigned_twice(
@@ -168,31 +172,19 @@ def test_enrolment_avoids_a_witness_group_without_a_quorum(cluster):
     assert verify_response(response, vendor_key)[0].witnesses == expected_witnesses
 
 
-def test_first_backup_assigns_no_slot_twice_while_all_services_are_down(tmp_path):
-    def enrol_named_site(name, expected_exit_code):
-        write_json_file(request_file := tmp_path / "request.json", replace(REQUEST, site=name))
-        options = ("--output", tmp_path / name, "--config", directory / "operator.toml", "--timeout", 1)
-        run_cli("vendor", "enrol", request_file, *options, expected_exit_code=expected_exit_code)
-
+def test_new_vendor_assigns_no_slot_before_its_services_start(tmp_path):
     directory, addresses = tmp_path / "vendor", [each.format_socket(0) for each in allocate_addresses(10)]
     groups = {"--witnesses": addresses[:4], "--shard": addresses[4:7], "--model-log": addresses[7:]}
     options = (f"{option}={','.join(group)}" for option, group in groups.items())
     run_cli("vendor", "init", "--dir", directory, "--name", "vendor.example", *options)
-    shutil.copytree(directory, tmp_path / "backup")
-    enrol_named_site("first", 0)
-    enrol_named_site("second", 0)
-    shutil.rmtree(directory)
-    shutil.copytree(tmp_path / "backup", directory)
-    enrol_named_site("third", 75)
+    write_json_file(request_file := tmp_path / "request.json", REQUEST)
+    arguments = ("--output", tmp_path / "response", "--config", directory / "operator.toml", "--timeout", 1)
+    run_cli("vendor", "enrol", request_file, *arguments, expected_exit_code=75)
     assert not list(directory.glob("registry/*.enrolment"))
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-enrolment_reuses_slot_after_restore.md"
-)
 def test_first_disk_snapshot_assigns_no_slot_twice_while_all_services_are_down(cluster, registry_directory):
     cluster.stop_nodes()
-    write_unstarted_marker(cluster.directory / "vendor")
     (registry_directory / "site-0001.enrolment").unlink()
-    run_enrolment(cluster, REQUEST, "--timeout", 30, expected_exit_code=None)
-    assert read_slots(cluster).get("late") != 1
+    run_enrolment(cluster, REQUEST, "--timeout", 1, expected_exit_code=75)
+    assert "late" not in read_slots(cluster)

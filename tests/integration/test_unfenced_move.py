@@ -24,13 +24,15 @@ from egressgate.api.witness import (
     FencingTokens,
     LogQuery,
 )
+from egressgate.cluster.local import DEFAULT_PLAN
 from egressgate.errors import UnavailableError
 from egressgate.node.environment import Environment
 from egressgate.provision.layout import Address
+from egressgate.transport.certificates import read_identity
 from egressgate.transport.config import load_config, load_signing_key
 from egressgate.transport.http_client import create_outbound_client
 from egressgate.transport.interfaces import Request, Response
-from egressgate.transport.retirement_code import compute_retirement_code, read_destroyed_codes
+from egressgate.transport.retirement_code import compute_retirement_code
 from egressgate.transport.rpc import call_endpoint
 from egressgate.transport.signed import Credentials
 from egressgate.witness.config import WitnessConfig
@@ -137,7 +139,7 @@ def test_peer_links_only_with_the_new_copy_of_a_replica(cluster: MachineCluster)
         return cluster.read_metrics("shard-0-1")["peers_connected"]
 
     with run_old_copy("aggregator", old_file):
-        wait_until(lambda: count_links() or "--disk-destroyed" in peer_log.read_text())
+        wait_until(lambda: count_links() or "the minimum is" in peer_log.read_text())
         assert count_links() == 0
         cluster.start_nodes(["shard-0-0"])
         wait_until(count_links)
@@ -155,7 +157,7 @@ def test_peer_links_with_a_replica_whose_move_a_restore_has_undone(cluster: Mach
     def count_links() -> float:
         return cluster.read_metrics(peer.name)["peers_connected"]
 
-    wait_until(lambda: count_links() or "--disk-destroyed" in Path(peer.log_file).read_text())
+    wait_until(lambda: count_links() or "the minimum is" in Path(peer.log_file).read_text())
     assert count_links() == 1
 
 
@@ -174,26 +176,91 @@ def test_fenced_witness_runs_again_after_a_move_back_to_its_machine(cluster: Mac
         assert "--disk-destroyed" not in log_file.read_text()
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-k28c_disk_destroyed_leaves_two_copies.md"
-)
-def test_old_copy_of_a_witness_that_reaches_no_peer_does_not_start(cluster: MachineCluster) -> None:
-    old_file = move_as_destroyed(cluster, "witness-0")
-    cluster.start_nodes(["witness-0"])
-    with run_old_copy("witness", old_file) as log_file:
-        wait_until(lambda: any(text in log_file.read_text() for text in ("listening on", "--disk-destroyed")))
-        assert "listening on" not in log_file.read_text()
+@contextlib.contextmanager
+def undo_changes(directory: Path) -> Iterator[None]:
+    """Restore `directory` after the block, as a disk snapshot does."""
+    backup_directory = shutil.copytree(directory, directory.with_name("backup"))
+    yield
+    shutil.rmtree(directory)
+    backup_directory.rename(directory)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-restored_move_fences_wrong_copy.md"
-)
 def test_move_fences_a_copy_that_a_restored_directory_never_held(cluster: MachineCluster) -> None:
-    directory, (second_address, third_address) = cluster.operator_config.parent, allocate_addresses(15, 16)
-    tls = load_config(directory / "witness-0/node.toml", NodeFilesConfig).tls
-    backup_directory = shutil.copytree(directory, cluster.directory / "backup")
-    move_node(cluster.operator_config, "witness-0", second_address, compute_retirement_code(tls))
-    second_code = compute_retirement_code(tls)
-    shutil.copytree(backup_directory, directory, dirs_exist_ok=True)
-    move_node(cluster.operator_config, "witness-0", third_address, None)
-    assert second_code in read_destroyed_codes(directory / "witness-0/keys/witness.key")
+    directory = cluster.operator_config.parent
+    code = compute_retirement_code(load_config(directory / "witness-0/node.toml", NodeFilesConfig).tls)
+    with undo_changes(directory):
+        move_node(cluster.operator_config, "witness-0", allocate_addresses(16)[0], code)
+        second_file = shutil.copytree(directory / "witness-0", cluster.directory / "second") / "node.toml"
+    runtime_directory = str(cluster.get_node("witness-0").runtime_dir)
+    second_file.write_text(second_file.read_text().replace(runtime_directory, f"{runtime_directory}-second"))
+    move_as_destroyed(cluster, "witness-0")
+    cluster.start_nodes(["witness-1"])
+    cluster.start_nodes(["witness-0"])
+    result = run_cli("witness", "serve", "--config", second_file, expected_exit_code=2)
+    assert "--disk-destroyed" in result.stderr
+    assert cluster.read_metrics("witness-0")
+
+
+def test_undone_move_does_not_fence_the_copy_of_a_later_move(cluster: MachineCluster) -> None:
+    directory = cluster.operator_config.parent
+    code = compute_retirement_code(load_config(directory / "witness-0/node.toml", NodeFilesConfig).tls)
+    environment = Environment(**{field.name: Mock() for field in dataclasses.fields(Environment)})
+
+    def create_service() -> FencedWitnessService:
+        config = load_config(directory / "witness-0/node.toml", WitnessConfig)
+        return FencedWitnessService(config, load_signing_key(config.key_file), environment)
+
+    with undo_changes(directory):
+        move_node(cluster.operator_config, "witness-0", allocate_addresses(15)[0], None)
+        tokens = create_service()._destroyed_tokens
+    assert list(map(create_service()._is_fenced_by, tokens)) == [True, True]
+    move_node(cluster.operator_config, "witness-0", allocate_addresses(16)[0], code)
+    assert not any(map(create_service()._is_fenced_by, tokens))
+
+
+def test_running_shard_replica_refuses_an_old_copy_once_it_has_met_the_new_one(
+    cluster: MachineCluster,
+) -> None:
+    cluster.start_nodes(["shard-0-1"])
+    old_file = move_as_destroyed(cluster, "shard-0-0")
+    cluster.start_nodes(["shard-0-0"])
+    wait_until(lambda: cluster.read_metrics("shard-0-1")["peers_connected"])
+    with run_old_copy("aggregator", old_file):
+        wait_until(
+            lambda: "member 0 has serial 0" in Path(cluster.get_node("shard-0-1").log_file).read_text()
+        )
+
+
+@pytest.mark.parametrize("has_quorum", [True, False])
+@pytest.mark.parametrize(
+    ("group", "role", "command"),
+    [("site-0000-gate", "owner", "gate"), ("model-log", "operator", "aggregator")],
+)
+def test_roster_revokes_the_destroyed_copy_of_a_replica(
+    tmp_path: Path, group: str, role: str, command: str, has_quorum: bool
+) -> None:
+    with provision_machines(tmp_path, [DEFAULT_PLAN]) as cluster:
+        cluster.restart_nodes()
+        (old,), (address,) = cluster.topology.select_by_name([f"{group}-0"]), allocate_addresses(25)
+        stopped_names = [old.name] if has_quorum else [old.name, f"{group}-2"]
+        cluster.kill_nodes(*stopped_names)
+        options = ("--disk-destroyed", "--allow-direct-sites", "--timeout", 120 if has_quorum else 1)
+        result = cluster.run_as(role, "node", "move", old.name, address.format_socket(0), *options)
+        assert result["needs_serial_update"] != has_quorum
+        old_file, runtime_directory = cluster.directory / old.config_file, str(old.runtime_directory)
+        old_file.write_text(old_file.read_text().replace(runtime_directory, f"{runtime_directory}-old"))
+        shutil.move(runtime_directory, f"{runtime_directory}-old")
+        metrics_address = address.format_socket(2, "127.0.0.1")
+        cluster.install_node(
+            replace(old, host=address.host, url=address.url, metrics_address=metrics_address)
+        )
+        cluster.start_nodes(stopped_names)
+        roster = cluster.run_as(role, *(("roster", "show") if has_quorum else ("node", "update-roster")))
+        serial = read_identity(Path(result["directory"]) / "tls/certificate.pem").serial
+        assert (roster["epoch"], [each["serial"] for each in roster["replicas"]]) == (1, [serial, 0, 0])
+
+        peer_log = Path(cluster.get_node(f"{group}-1").log_file)  # It has not received a changed file.
+        with run_old_copy(command, old_file):
+            wait_until(lambda: "member 0 has serial 0" in peer_log.read_text())
+            cluster.run_release()
+            assert cluster.run_as("operator", "model", "merge", "--label", "first")["release_count"] == 2

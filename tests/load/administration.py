@@ -72,6 +72,9 @@ class Administrator:
                 output, errors = await process.communicate()
                 if process.returncode != UnavailableError.exit_code or time.monotonic() > deadline:
                     break
+                pending_file = self._config_file.parent / "log" / "pending-change.json"
+                if "rotate-key" in arguments and pending_file.exists() and "--resume" not in command:
+                    command.append("--resume")
         if process.returncode:
             detail = f"{arguments} exited with {process.returncode} at {time.time():.3f}: {output + errors!r}"
             self._recorder.write_event(ClientFailure(self._site, detail))

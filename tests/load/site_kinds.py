@@ -3,9 +3,11 @@
 import random
 from collections.abc import Sequence
 from pathlib import Path
+from unittest import mock
 
 from msgspec.structs import replace
 
+from egressgate.admin import moves as node_moves
 from egressgate.admin.moves import move_node
 from egressgate.cluster.topology import Node
 from egressgate.errors import RefusedError
@@ -64,4 +66,6 @@ def apply_move(directory: Path, moved_node: Node) -> None:
             return "already moved" in str(error)
         return True
 
-    wait_until(try_move)
+    # Every machine's copy of the site must get the same serial.
+    with mock.patch.object(node_moves, "read_clock_serial", return_value=0):
+        wait_until(try_move)

@@ -7,6 +7,7 @@ from msgspec.structs import replace
 from egressgate.admin.roster_changes import RosterEditor
 from egressgate.aggregator.config import OperatorConfig
 from egressgate.aggregator.proposals import restore_service_proposals
+from egressgate.aggregator.registry import read_verified_files
 from egressgate.aggregator.session import Session, run_operation
 from egressgate.api import vendor
 from egressgate.api.model_log import READ_MODEL_HEAD, ModelHeadRequest
@@ -29,7 +30,7 @@ from egressgate.transport.timing import DEFAULT_TIMEOUT_SECONDS
 def recover_model_log(
     config_file: Path, timeout_seconds: float = DEFAULT_TIMEOUT_SECONDS
 ) -> vendor.RecoveryResult:
-    """Refill a halted model log and its proposals. A complete log that has no mirror gets one."""
+    """Refill a halted model log, its proposals and its slots. A complete log that has no mirror gets one."""
     chain = _read_archived_chain(config_file)
     request = vendor.RecoveryRequest(roster_notes=chain.notes if chain else ())
 
@@ -37,6 +38,7 @@ def recover_model_log(
         group = GroupClient(session.http, session.model_log_urls)
         result = await group.call(vendor.RECOVER_MODEL_LOG, request, timeout_seconds)
         await restore_service_proposals(session)
+        await _restore_reservations(session, load_config(config_file, OperatorConfig))
         return result
 
     result = run_operation(config_file, request_recovery, timeout_seconds)
@@ -65,6 +67,13 @@ def add_missing_mirror(config_file: Path, timeout_seconds: float = DEFAULT_TIMEO
     if editor.get_chain().enrolment.mirror is None:  # An earlier call may have timed out after its commit.
         editor.set_enrolment(enrolment_note)
     return mirror
+
+
+async def _restore_reservations(session: Session, config: OperatorConfig) -> None:
+    """Reservations are outside the tree, so the mirror has none."""
+    enrolments = read_verified_files(config.registry_directory, config.vendor_key).values()
+    next_slot = max((enrolment.slot or 0 for enrolment in enrolments), default=-1) + 1
+    await session.model_log_client.call_leader(vendor.RECORD_SLOTS, vendor.AssignedSlots(next_slot=next_slot))
 
 
 def _read_archived_chain(config_file: Path) -> RosterChain | None:

@@ -1,5 +1,6 @@
 """Moves a node to another address. It keeps its name, its signing keys and its data."""
 
+import time
 from collections.abc import Callable
 from pathlib import Path
 from typing import Any, Literal
@@ -32,12 +33,10 @@ from egressgate.provision.organisation import Organisation
 from egressgate.releaser.config import ReleaserConfig
 from egressgate.shard.config import ShardConfig
 from egressgate.transport import certificates
-from egressgate.transport.config import NodeConfig, TlsConfig, load_config, parse_address
+from egressgate.transport.config import NodeConfig, ReplicaConfig, TlsConfig, load_config, parse_address
 from egressgate.transport.retirement_code import (
-    DESTROYED_CODES_FILE_NAME,
     add_destroyed_code,
     compute_retirement_code,
-    read_destroyed_codes,
 )
 from egressgate.witness.config import WitnessConfig
 
@@ -59,6 +58,8 @@ class MoveResult(msgspec.Struct, frozen=True, kw_only=True):
     needs_roster_update: bool  # The roster of the organisation's own log has the old address.
     direct_sites: list[str]  # They keep the old address.
     needs_certificate: bool  # Another authority issued the node's certificate, which is unchanged.
+    needed_serial: int | None = None  # The lowest that the new certificate of that authority may have.
+    needs_serial_update: bool = False  # The roster of the organisation's own log admits the destroyed copy.
 
 
 class _UnfinishedMove(msgspec.Struct, frozen=True, kw_only=True):
@@ -116,7 +117,12 @@ def move_node(
             check_retirement(old, old_tls, retirement_code)
 
         # 2. Write the configurations, and then the layout. After a crash, the same call repeats the edits.
-        editor = ConfigEditor()
+        editor, serial = ConfigEditor(), _read_serial(old_tls)
+        # A witness's peers may hold the minimum serial of a move that a restore has undone.
+        if retirement_code is None or new.role == "witness":
+            serial = organisation.allocate_serial(new.directory_name, max(serial, read_clock_serial()))
+        if retirement_code is None:
+            _edit_minimum_serials(editor, organisation, new, serial)
         _edit_own_config(editor, organisation, old, new, is_built_in=is_built_in)
         _edit_node_configs(editor, organisation, old, new)
         if isinstance(layout, VendorLayout):
@@ -135,14 +141,12 @@ def move_node(
         else:
             editor.write_changes()
             _write_site_layout(organisation.directory, layout, new)
-        if retirement_code is None:
-            changed_files += _fence_old_copy(
-                organisation, new, move.old_address, old_tls, is_built_in=is_built_in
-            )
+        if retirement_code is None and new.role == "witness":
+            add_destroyed_code(organisation.get_witness_key_file(new), compute_retirement_code(old_tls))
 
         # 3. The new TLS key is last, because it invalidates `retirement_code`.
         if is_built_in:
-            _issue_certificate(organisation, new, old_tls, keeps_old_hosts=bool(direct_sites))
+            _issue_certificate(organisation, new, old_tls, serial, keeps_old_hosts=bool(direct_sites))
         finish_move()
         move_file.unlink()
     return MoveResult(
@@ -157,56 +161,45 @@ def move_node(
         needs_roster_update=address != move.old_address and move.old_address.url in roster_urls,
         direct_sites=direct_sites,
         needs_certificate=not is_built_in,
+        needed_serial=serial if serial and not is_built_in else None,
+        needs_serial_update=retirement_code is None and new in layout.list_replicas(),
     )
 
 
-def _fence_old_copy(
-    organisation: Organisation,
-    node: NodeLayout,
-    old_address: Address,
-    old_tls: TlsConfig,
-    *,
-    is_built_in: bool,
-) -> list[Path]:
-    """Record the code of the destroyed copy, in case it returns. Return the changed files of other nodes."""
-    code = compute_retirement_code(old_tls)
-    if node.role == "witness":
-        add_destroyed_code(organisation.get_witness_key_file(node), code)
-        return []
-    if not is_built_in:  # The new copy may keep the TLS key, and its peers would then refuse it too.
-        return []
-    if old_address != node.address:
-        code += f"@{old_address.format_socket(1)}"
-    key_files = _list_peer_key_files(organisation, node)
-    for key_file in key_files:
-        add_destroyed_code(key_file, code)
-    return [key_file.with_name(DESTROYED_CODES_FILE_NAME) for key_file in key_files]
+def read_clock_serial() -> int:
+    """Return the time in milliseconds. It exceeds the serials of moves that a restored directory lacks."""
+    return time.time_ns() // 10**6
+
+
+def _read_serial(tls: TlsConfig) -> int:
+    identity = certificates.read_identity(tls.certificate_file)
+    return identity.serial if identity else 0
+
+
+def _edit_minimum_serials(
+    editor: ConfigEditor, organisation: Organisation, new: NodeLayout, serial: int
+) -> None:
+    """Revoke every copy of `new` whose certificate has a serial below `serial`."""
+    if new.role == "witness":
+        editor.open_document(organisation.get_config_file(new), WitnessConfig)["minimum_serial"] = serial
+        return
+    members = [node for node in organisation.layout.list_nodes() if node.group == new.group]
+    for path in filter(Path.exists, map(organisation.get_config_file, members)):
+        document = editor.open_document(path, _CONFIG_TYPES[new.role])
+        document.setdefault("peer_serials", [0] * len(members))
+        document["peer_serials"][new.member_id] = serial
 
 
 def _refuse_repeated_move(organisation: Organisation, node: NodeLayout, tls: TlsConfig) -> None:
-    """Raise if an earlier move fenced a copy of `node`. A repeat would fence the copy that replaced it."""
-    line_sets = [set(read_destroyed_codes(path)) for path in _list_peer_key_files(organisation, node)]
-    if node.role == "witness" or not line_sets:
-        return
-    own_lines = read_destroyed_codes(organisation.get_tls_config(node.directory_name).key_file)
-    lines = set.intersection(*line_sets).difference(own_lines)  # No replica lists its own copies.
-    # A restore can bring back the address and the key of a fenced copy.
-    is_moved = any(line.partition("@")[2] != node.address.format_socket(1) for line in lines)
-    if is_moved and compute_retirement_code(tls) not in {line.partition("@")[0] for line in lines}:
+    """Raise if a finished move issued the certificate of `node`. A repeat would revoke the new copy."""
+    config = load_config(organisation.get_config_file(node), _CONFIG_TYPES[node.role])
+    serials = config.peer_serials if isinstance(config, ReplicaConfig) else None
+    if serials and serials[node.member_id] >= max(_read_serial(tls), 1):
         raise RefusedError(
             f"{node.name} was already moved with --disk-destroyed, and has the address "
-            f"{node.address.format_socket(0)}; copy its directory there, and node.toml and "
-            f"tls/{DESTROYED_CODES_FILE_NAME} to each peer. To make the peers refuse its present copy too, "
-            "move it to another host or port"
+            f"{node.address.format_socket(0)}; copy its directory there, and node.toml to each peer. To "
+            "revoke its present copy too, move it to another host or port"
         )
-
-
-def _list_peer_key_files(organisation: Organisation, node: NodeLayout) -> list[Path]:
-    return [
-        organisation.get_tls_config(peer.directory_name).key_file
-        for peer in organisation.layout.list_nodes()
-        if peer.group == node.group and peer.name != node.name and organisation.get_config_file(peer).exists()
-    ]
 
 
 def _find_node(layout: SiteLayout | VendorLayout, name: str) -> NodeLayout:
@@ -303,13 +296,11 @@ def _write_site_layout(directory: Path, layout: SiteLayout, new: NodeLayout) -> 
 
 
 def _issue_certificate(
-    organisation: Organisation, node: NodeLayout, old_tls: TlsConfig, *, keeps_old_hosts: bool
+    organisation: Organisation, node: NodeLayout, old_tls: TlsConfig, serial: int, *, keeps_old_hosts: bool
 ) -> None:
-    """Keep the serial, which a replacement may have raised."""
-    identity = certificates.read_identity(old_tls.certificate_file)
     # With a DNS name among the old hosts, the load balancer no longer matches the common name.
     other_hosts = (
         [*certificates.read_host_names(old_tls.certificate_file), node.name] if keeps_old_hosts else []
     )
     get_retired_key_file(organisation.get_tls_config(node.directory_name)).unlink(missing_ok=True)
-    organisation.issue_node_certificate(node, identity.serial if identity else 0, other_hosts)
+    organisation.issue_node_certificate(node, serial, other_hosts)

@@ -1,4 +1,4 @@
-"""Replaces the old addresses of moved nodes in the roster of their organisation's own log."""
+"""Replaces the old addresses and serials of moved nodes in the roster of their organisation's own log."""
 
 from pathlib import Path
 
@@ -10,12 +10,13 @@ from egressgate.ledger.chain import RosterChain
 from egressgate.ledger.roster import Enrolment, Roster, Witness
 from egressgate.ledger.service_proposal import get_key_name
 from egressgate.provision.layout import NodeLayout, SiteLayout, VendorLayout
+from egressgate.provision.organisation import get_replica_config_type
 from egressgate.provision.vendor import load_vendor_key, load_vendor_record
 from egressgate.transport.config import load_config
 
 
 def update_roster_urls(config_file: Path, timeout_seconds: float) -> Roster:
-    """Log the present URLs of the organisation's witnesses and of the model log's mirror."""
+    """Log the present URLs of the organisation's witnesses and the model log's mirror, and new serials."""
     editor = RosterEditor(config_file, timeout_seconds)
     layout, chain = editor.organisation.layout, editor.get_chain()
     roster = chain.roster
@@ -29,7 +30,18 @@ def update_roster_urls(config_file: Path, timeout_seconds: float) -> Roster:
         witnesses = tuple(replace(each, key=keys.get(get_key_name(each), each.key)) for each in witnesses)
     if witnesses != chain.roster.witnesses:
         roster = editor.set_witnesses(witnesses, chain.roster.witness_threshold).roster
-    return roster
+    return update_roster_serials(editor, roster)
+
+
+def update_roster_serials(editor: RosterEditor, roster: Roster) -> Roster:
+    """Log the serials from the replicas' `peer_serials`, unless `roster` has them."""
+    organisation, serials = editor.organisation, [replica.serial for replica in roster.replicas]
+    highest_serials = serials
+    for node in organisation.layout.list_replicas():
+        if (path := organisation.get_config_file(node)).exists():
+            configured = load_config(path, get_replica_config_type(node)).peer_serials or serials
+            highest_serials = list(map(max, highest_serials, configured))
+    return roster if highest_serials == serials else editor.raise_serials(highest_serials).roster
 
 
 def _update_witnesses(layout: SiteLayout | VendorLayout, chain: RosterChain) -> tuple[Witness, ...]:

@@ -89,6 +89,8 @@ async def rebuild_registry(
         shards = [shard for shard, item in pairs if item is not _NO_REPLY and item.proposal != proposal]
         await publish_proposal(session, shards, proposal)
     slots = [*(enrolment.slot or 0 for enrolment in candidates), *(usage.slot for usage in usages)]
+    assigned = vendor.AssignedSlots(next_slot=max(slots, default=-1) + 1)
+    await session.model_log_client.call_leader(vendor.RECORD_SLOTS, assigned)
     return RegistryRepair(
         restored_sites=sorted(enrolment.site for enrolment in restored),
         moved_sites=sorted(enrolment.site for enrolment in moved),
@@ -96,7 +98,7 @@ async def rebuild_registry(
         unrecovered_sites=sorted({usage.site for usage in usages} - selected.keys()),
         shards_without_proposal=unreachable_shards if proposal is not None else [],
         unreachable_shards=unreachable_shards,
-        next_slot=max(slots, default=-1) + 1,
+        next_slot=assigned.next_slot,
     )
 
 

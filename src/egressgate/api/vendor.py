@@ -123,6 +123,10 @@ class SlotReservation(Message, frozen=True, kw_only=True):
     slot: Count  # In a request, the lowest one that the operator knows to be free.
 
 
+class AssignedSlots(Message, frozen=True, kw_only=True):
+    next_slot: Count  # The operator has an enrolment for the slot before it.
+
+
 class VersionList(Message, frozen=True, kw_only=True):
     checkpoint: bytes
     items: list[LineageItem]  # Every entry up to `checkpoint`, without usage records.
@@ -163,6 +167,8 @@ LIST_VERSIONS = Endpoint("/v1/versions", Empty, VersionList)
 # Unlike the chain of a model head, it includes the rosters that are not witnessed yet.
 READ_COMMITTED_CHAIN = Endpoint("/v1/committed-chain", Empty, RosterView)
 RESERVE_SLOT = Endpoint("/v1/reserve-slot", SlotReservation, SlotReservation)
+# Idempotent. No later reservation returns a slot below `next_slot`.
+RECORD_SLOTS = Endpoint("/v1/record-slots", AssignedSlots, Empty)
 READ_VERSION = Endpoint("/v1/version", VersionRequest, EncodedVersion)
 # Idempotent. RefusedError if the log is still halted after it has adopted all that the mirror holds.
 RECOVER_MODEL_LOG = Endpoint("/v1/recover", RecoveryRequest, RecoveryResult, MAX_ROSTER_CHAIN_BYTES)

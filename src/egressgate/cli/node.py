@@ -3,17 +3,20 @@
 from typing import Annotated
 
 import typer
+from msgspec.structs import replace
 
 from egressgate.admin import moves, retirement, roster_urls
+from egressgate.admin.roster_changes import RosterEditor
 from egressgate.cli.common import (
     ConfigOption,
     JsonOption,
     TimeoutOption,
     create_app,
     format_example,
+    print_progress,
     print_result,
 )
-from egressgate.errors import InputError
+from egressgate.errors import EgressGateError, InputError
 from egressgate.provision.balancer import RELOAD_STEP
 from egressgate.provision.layout import Address
 from egressgate.transport.config import load_config
@@ -51,17 +54,30 @@ def move_node(
     allows_direct_sites: Annotated[
         bool, typer.Option("--allow-direct-sites", help="Move it although sites keep its old address.")
     ] = False,
+    timeout_seconds: TimeoutOption = DEFAULT_TIMEOUT_SECONDS,
     is_json: JsonOption = False,
 ) -> None:
     """Change a node's address, issue its certificate, and update the configurations that name it.
 
-    Give it owner.toml or operator.toml. It prints the remaining steps.
+    Give it owner.toml or operator.toml. It prints the remaining steps. With --disk-destroyed, it revokes the
+    node's earlier copies, and logs that if the node is a replica of a gate or of the model log.
     """
     if (retirement_code is not None) == is_disk_destroyed:
         raise InputError("pass either --retired, with the code from `node retire`, or --disk-destroyed")
     result = moves.move_node(
         config, name, Address.parse_text(address), retirement_code, allows_direct_sites=allows_direct_sites
     )
+    if result.needs_serial_update:
+        try:
+            editor = RosterEditor(config, timeout_seconds)
+            roster_urls.update_roster_serials(editor, editor.read_archived_chain().roster)
+            result = replace(
+                result,
+                needs_serial_update=False,
+                changed_files=[*result.changed_files, editor.organisation.serials_file],
+            )
+        except EgressGateError as error:  # The group may need the moved replica for its quorum.
+            print_progress(f"warning: the log has not confirmed the revocation of the old copy: {error}")
     print_result(result, describe_steps(result), is_json)
 
 
@@ -70,7 +86,10 @@ def describe_steps(result: moves.MoveResult, *, keeps_data: bool = True) -> str:
     steps = [f"Copy {result.directory}{data} to the new machine. Start the node."]
     if result.needs_certificate:
         host = Address.parse_text(result.address).host
-        steps.insert(0, f"Give the node a new TLS key, and a certificate for {host} from your own authority.")
+        serial = f", with serialNumber={result.needed_serial}" if result.needed_serial else ""
+        steps.insert(
+            0, f"Give the node a new TLS key, and a certificate for {host} from your own authority{serial}."
+        )
     if result.needs_balancer_reload:
         steps.append(RELOAD_STEP)
     if result.direct_sites:
@@ -89,6 +108,8 @@ def describe_steps(result: moves.MoveResult, *, keeps_data: bool = True) -> str:
         steps.append(
             "Run `egressgate node update-roster`, because the log's roster has an old address or key."
         )
+    if result.needs_serial_update:
+        steps.append("Run `egressgate node update-roster`. Until then, clients accept the node's old copy.")
     lines = (f"{number}. {step}" for number, step in enumerate(steps, 1))
     return "\n".join([f"The address of {result.node} is now {result.address}.", *lines])
 
@@ -99,6 +120,6 @@ def update_roster(
     timeout_seconds: TimeoutOption = DEFAULT_TIMEOUT_SECONDS,
     is_json: JsonOption = False,
 ) -> None:
-    """Write the addresses of moved nodes, which must be running, to the gate's or model log's roster."""
+    """Log the addresses and serials of moved nodes, which must be running, in the roster."""
     roster = roster_urls.update_roster_urls(config, timeout_seconds)
     print_result(roster, f"Roster {roster.epoch} has the present addresses.", is_json)

@@ -40,7 +40,6 @@ app = create_app(
 )
 
 _CONFIG = "--config vendor/operator.toml"
-_UNCHECKED_SLOT_TEXT = "the model log has never answered, so the registry alone chose the slot"
 _ADDRESSES = "HOST:PORT,..."
 
 
@@ -102,7 +101,6 @@ def initialize_vendor(
         enrolment_token_key=load_token_key(vendor_key_file) if vendor_key_file else None,
         owner_token_key=load_token_key(owner_key_file) if owner_key_file else None,
     ).vendor_key
-    vendor.write_unstarted_marker(directory)
     nodes = {node.name: directory / node.directory_name for node in layout.list_nodes()}
     text = f"Created {len(nodes)} node directories in {directory}.\nPublish the vendor key: {vendor_key}"
     if public_url is not None:
@@ -130,7 +128,7 @@ def enrol_site(
     """
     request = read_json_file(request_file, EnrolmentRequest)
     response, repair = vendor.enrol_site(config, request, shard, timeout_seconds)
-    for line in _describe_repair(repair) if repair else [_UNCHECKED_SLOT_TEXT]:
+    for line in _describe_repair(repair):
         print_progress(f"warning: {line}")
     create_directory(output_file.parent)
     with open_output_file(output_file, keeps_permissions=True) as file:

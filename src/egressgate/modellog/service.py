@@ -36,7 +36,7 @@ from egressgate.modellog.merge_reports import read_report, store_report
 from egressgate.modellog.mirror import GENERATION, ModelMirror
 from egressgate.modellog.proposals import ProposalEndpoints
 from egressgate.modellog.site_rosters import SITE_ROSTERS_FEATURE, SiteRosters
-from egressgate.modellog.slots import reserve_slot
+from egressgate.modellog.slots import record_slots, reserve_slot
 from egressgate.modellog.withdrawals import WITHDRAWAL_FEATURE, WithdrawalRegistry
 from egressgate.node.environment import Environment
 from egressgate.signedlog.log import SignedLog, refuse_invalid_entry
@@ -138,6 +138,7 @@ class ModelLogService:
         router.add_endpoint(REPORT_SERIALS, lambda message, _: record_serials(self.log, message), roles)
         router.add_endpoint(vendor.SUBMIT_VERSION, self._submit_version, roles)
         router.add_endpoint(vendor.RESERVE_SLOT, lambda message, _: reserve_slot(self.log, message), roles)
+        router.add_endpoint(vendor.RECORD_SLOTS, lambda message, _: record_slots(self.log, message), roles)
         router.add_endpoint(vendor.RECOVER_MODEL_LOG, self._recover_log, roles)
         router.add_endpoint(
             CHANGE_ROSTER, lambda message, _: self._mirror.change_roster(message.roster), roles

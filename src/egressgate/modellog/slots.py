@@ -2,7 +2,8 @@
 
 import msgspec
 
-from egressgate.api.vendor import SlotReservation
+from egressgate.api.log import Empty
+from egressgate.api.vendor import AssignedSlots, SlotReservation
 from egressgate.errors import InputError
 from egressgate.lineage.model_ledger import MAX_SLOT_COUNT, ModelLedger
 from egressgate.signedlog.log import SignedLog
@@ -13,14 +14,32 @@ _LAST_RESERVATION_SETTING = "last-slot/1"
 async def reserve_slot(log: SignedLog[ModelLedger], request: SlotReservation) -> SlotReservation:
     """Reserve the lowest slot from `request.slot` on that is above every earlier reservation."""
     await log.confirm_leadership()
-    if (value := log.store.settings.get(_LAST_RESERVATION_SETTING)) is not None:
-        previous = msgspec.msgpack.decode(value, type=SlotReservation)
-        if previous.slot < MAX_SLOT_COUNT:  # Release 0.3.0 stored any slot.
-            if previous.origin == request.origin:
-                return previous
-            request = SlotReservation(origin=request.origin, slot=max(request.slot, previous.slot + 1))
+    if (previous := _read_last_reservation(log)) is not None:
+        if previous.origin == request.origin:
+            return previous
+        request = SlotReservation(origin=request.origin, slot=max(request.slot, previous.slot + 1))
+    await _commit_reservation(log, request)
+    return request
+
+
+async def record_slots(log: SignedLog[ModelLedger], request: AssignedSlots) -> Empty:
+    """Reserve the slots of sites that were enrolled before the log ran, or before it lost its disks."""
+    await log.confirm_leadership()
+    previous = _read_last_reservation(log)
+    if request.next_slot > (previous.slot + 1 if previous else 0):
+        await _commit_reservation(log, SlotReservation(origin="", slot=request.next_slot - 1))
+    return Empty()
+
+
+def _read_last_reservation(log: SignedLog[ModelLedger]) -> SlotReservation | None:
+    if (value := log.store.settings.get(_LAST_RESERVATION_SETTING)) is None:
+        return None
+    reservation = msgspec.msgpack.decode(value, type=SlotReservation)
+    return reservation if reservation.slot < MAX_SLOT_COUNT else None  # Release 0.3.0 stored any slot.
+
+
+async def _commit_reservation(log: SignedLog[ModelLedger], request: SlotReservation) -> None:
     if request.slot >= MAX_SLOT_COUNT:
         raise InputError(f"cannot reserve slot {request.slot}: the last slot is {MAX_SLOT_COUNT - 1}")
-    # The record names `value`, so of two concurrent reservations one is rejected, and its client retries.
+    # The record names the previous value, so one of two concurrent reservations is rejected and retried.
     await log.commit_setting(_LAST_RESERVATION_SETTING, msgspec.msgpack.encode(request))
-    return request

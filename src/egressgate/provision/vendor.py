@@ -17,7 +17,7 @@ from egressgate.aggregator.registry_repair import RegistryRepair, rebuild_regist
 from egressgate.aggregator.session import Session, run_operation
 from egressgate.api.log import Bootstrap
 from egressgate.api.witness import FIND_LONGER_LOGS, LogSizes
-from egressgate.errors import ConflictError, EgressGateError, InputError, NotFoundError, UnavailableError
+from egressgate.errors import ConflictError, EgressGateError, InputError, NotFoundError
 from egressgate.ledger.chain import TrustAnchor
 from egressgate.ledger.roster import Enrolment, Mirror, Witness
 from egressgate.lineage.model_ledger import MAX_SLOT_COUNT
@@ -33,16 +33,10 @@ from egressgate.shard.config import ShardConfig
 from egressgate.storage.files import read_bounded_text, write_file
 from egressgate.tlog.keys import KeyType, MessageSigner, generate_signing_key
 from egressgate.transport.config import load_config, load_signing_key, write_config
-from egressgate.transport.interfaces import Request
 from egressgate.transport.rpc import call_endpoint
-from egressgate.transport.timing import CALL_TIMEOUT_SECONDS
 
 VENDOR_FILE_NAME = "vendor.json"
 OPERATOR_CONFIG_FILE_NAME = "operator.toml"
-# An empty file from `vendor init`, which the first check of the registry against the services removes.
-UNSTARTED_FILE_NAME = "services-not-started"
-# The change time of that file, which no copy of it has.
-UNSTARTED_CTIME_FILE_NAME = f"{UNSTARTED_FILE_NAME}.ctime"
 ORIGIN_SUFFIX_BYTES = 16
 
 WitnessGroups = tuple[tuple[Witness, ...], ...]
@@ -184,15 +178,12 @@ def add_shard(
 
 def enrol_site(
     config_file: Path, request: EnrolmentRequest, shard: str | None, timeout_seconds: float
-) -> tuple[str, RegistryRepair | None]:
-    """Enrol a site in a slot that the services confirm to be free. Return its response, and the repairs.
+) -> tuple[str, RegistryRepair]:
+    """Enrol a site in a slot that the model log assigns. Return its response, and the registry's repairs.
 
-    The directory may have been restored from a backup, so its registry alone does not decide. The repairs
-    are None for a new vendor whose services have never answered, and still do not.
+    The directory may have been restored from a backup, so its registry only gives a lower bound.
     """
     groups = load_vendor_record(config_file.parent).witness_groups
-    if not _have_services_started(config_file, timeout_seconds):
-        return enrol_sites(config_file, [request], shard)[0], None
     repair = repair_registry(config_file, timeout_seconds, requires_unused_shards=False)
 
     def reserve_slot(origin: str, min_slot: int) -> int:
@@ -230,49 +221,11 @@ def repair_registry(
     """Run `rebuild_registry` while no other command enrols a site."""
     config = load_config(config_file, OperatorConfig)
     with hold_lock(config_file.parent / "lock"):
-        repair = run_operation(
+        return run_operation(
             config_file,
             lambda session: rebuild_registry(session, config, requires_unused_shards=requires_unused_shards),
             timeout_seconds,
         )
-        for name in (UNSTARTED_FILE_NAME, UNSTARTED_CTIME_FILE_NAME):
-            (config_file.parent / name).unlink(missing_ok=True)
-    return repair
-
-
-def write_unstarted_marker(directory: Path) -> None:
-    write_file(directory / UNSTARTED_FILE_NAME, b"")
-    write_file(directory / UNSTARTED_CTIME_FILE_NAME, _read_marker_ctime(directory))
-
-
-def _read_marker_ctime(directory: Path) -> bytes:
-    return b"%d\n" % (directory / UNSTARTED_FILE_NAME).stat().st_ctime_ns
-
-
-def _has_original_marker(directory: Path) -> bool:
-    """A copy of the marker, as from a backup, says nothing of the enrolments since it was made."""
-    with contextlib.suppress(FileNotFoundError):
-        return (directory / UNSTARTED_CTIME_FILE_NAME).read_bytes() == _read_marker_ctime(directory)
-    return False
-
-
-def _have_services_started(config_file: Path, timeout_seconds: float) -> bool:
-    """A disk snapshot restores the original marker, so one replica that answers outweighs it."""
-
-    async def is_listening(session: Session, url: str) -> bool:
-        with contextlib.suppress(UnavailableError):
-            await session.http.send_request(
-                url, Request("GET", "/"), min(timeout_seconds, CALL_TIMEOUT_SECONDS)
-            )
-            return True
-        return False
-
-    async def probe_replicas(session: Session) -> bool:
-        config = load_config(config_file, OperatorConfig)
-        urls = (*config.model_log_urls, *config.shards[0].urls)
-        return any(await asyncio.gather(*(is_listening(session, url) for url in urls)))
-
-    return not _has_original_marker(config_file.parent) or run_operation(config_file, probe_replicas)
 
 
 def enrol_sites(
@@ -285,7 +238,8 @@ def enrol_sites(
 ) -> list[str]:
     """Add each site to the registry and return its signed response. A repeat gets the same enrolment.
 
-    The default `reserve_slot` is only for a vendor whose services have never run.
+    The default `reserve_slot` is only for a directory that the caller has just created, and that no
+    backup can therefore hold without these sites.
     """
     config = load_config(config_file, OperatorConfig)
     record = load_vendor_record(config_file.parent)

@@ -85,12 +85,14 @@ class NodeConfig(Config, frozen=True, kw_only=True):
 
 
 class ReplicaConfig(NodeConfig, frozen=True, kw_only=True):
-    """Settings of one member of a replica group. `member_id` is its index in both lists."""
+    """Settings of one member of a replica group. `member_id` is its index in each list."""
 
     member_id: int
     peer_listen: str
     peer_addresses: list[str]
     peer_names: list[str]
+    # The lowest certificate serial of each member, from `node move --disk-destroyed`. A roster can raise it.
+    peer_serials: list[int] | None = None
 
     def __post_init__(self) -> None:
         super().__post_init__()
@@ -99,6 +101,8 @@ class ReplicaConfig(NodeConfig, frozen=True, kw_only=True):
             raise ValueError(f"peer_addresses must have 3 or 5 entries, not {member_count}")
         if len(self.peer_names) != member_count or len(set(self.peer_names)) != member_count:
             raise ValueError(f"peer_names must have {member_count} distinct entries, one per peer address")
+        if self.peer_serials is not None and len(self.peer_serials) != member_count:
+            raise ValueError(f"peer_serials must have {member_count} entries, one per peer address")
         if not 0 <= self.member_id < member_count:
             raise ValueError(f"member_id must be between 0 and {member_count - 1}, not {self.member_id}")
         for address in (self.peer_listen, *self.peer_addresses):

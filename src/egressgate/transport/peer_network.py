@@ -243,7 +243,10 @@ class TlsPeerNetwork:
         self._config = config
         self._role = identity.role
         self._destroyed_codes = read_refused_codes(config)
-        self._peers = {index: _Peer() for index in range(len(config.peer_names)) if index != config.member_id}
+        serials = enumerate(config.peer_serials or [0] * len(config.peer_names))
+        self._peers = {
+            index: _Peer(minimum_serial=serial) for index, serial in serials if index != config.member_id
+        }
         self._receiver: PeerReceiver | None = None
         self._resolver = Resolver()
         self._is_serving = False
@@ -363,6 +366,10 @@ class TlsPeerNetwork:
         peer.links.append(link)
         for other in superseded_links:
             other.close()
+        if (
+            self._role == "shard"
+        ):  # It has no roster, and would otherwise need a restart to refuse an old copy.
+            self.set_minimum_serial(link.member_id, link.serial)
 
     def report_stall(self, member_id: int) -> None:
         self._peers[member_id].link_failure.set()

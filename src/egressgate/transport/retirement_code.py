@@ -30,7 +30,8 @@ def compute_certificate_code(certificate: x509.Certificate) -> str:
 def read_destroyed_codes(key_file: Path) -> list[str]:
     """Return the codes of the copies that were declared destroyed, oldest first.
 
-    A witness has its own beside its signing key, and a replica has its group's beside its TLS key.
+    A witness has its own beside its signing key, and a replica may have its group's beside its TLS key,
+    from moves by version 0.4.0.
     """
     path = key_file.with_name(DESTROYED_CODES_FILE_NAME)
     try:

@@ -3,6 +3,7 @@
 from pathlib import Path
 
 from egressgate.errors import FormatError
+from egressgate.ledger.canonical import Count
 from egressgate.tlog.keys import parse_verifier_key
 from egressgate.transport.config import NodeConfig
 
@@ -15,6 +16,8 @@ class WitnessConfig(NodeConfig, frozen=True, kw_only=True):
     # The other witnesses, from which this one catches up after a reboot. It has no default, because a witness
     # without peers forgets what it cosigned if it loses its disk.
     peer_urls: tuple[str, ...]
+    # From `node move --disk-destroyed`. Each copy of this witness with a lower certificate serial must stop.
+    minimum_serial: Count | None = None
 
     def __post_init__(self) -> None:
         super().__post_init__()

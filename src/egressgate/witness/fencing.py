@@ -1,7 +1,8 @@
 """Stops a copy of a witness that returns after `node move --disk-destroyed`.
 
-A fencing token names one copy, and only a holder of the witness's key can compute it. The new copy gives its
-peers the tokens of the destroyed ones. A witness that receives its own token stops for good.
+Only a holder of the witness's key can compute a fencing token. The new copy gives its peers one that names a
+minimum serial, which covers copies that the administrator's directory never held. It adds one for each
+destroyed TLS key, which a copy of version 0.4.0 needs. A witness that a received token covers stops for good.
 """
 
 import asyncio
@@ -17,6 +18,7 @@ from egressgate.errors import EgressGateError, InputError, UnavailableError
 from egressgate.node.environment import Environment
 from egressgate.storage.files import write_file
 from egressgate.tlog.keys import SigningKey
+from egressgate.transport.certificates import read_identity
 from egressgate.transport.interfaces import Request, Response
 from egressgate.transport.retirement_code import compute_retirement_code, read_destroyed_codes
 from egressgate.transport.rpc import Call
@@ -28,6 +30,7 @@ from egressgate.witness.service import WitnessService
 MIN_DELAY_SECONDS = 1.0
 MAX_DELAY_SECONDS = 60.0
 MAX_SITE_DELAY_SECONDS = 3600.0  # For a site's own witness without tokens. Every site has the same peers.
+_SERIAL_BYTES = 8
 
 
 class FencedWitnessService(WitnessService):
@@ -43,6 +46,12 @@ class FencedWitnessService(WitnessService):
         # A new copy lists itself if it has kept the TLS key, which another authority certified.
         self._own_token = None if own_code in codes else _compute_token(key, own_code)
         self._destroyed_tokens = [_compute_token(key, code) for code in codes[-MAX_FENCING_TOKEN_COUNT:]]
+        if config.minimum_serial is not None:
+            serial_token = _compute_serial_token(key, config.minimum_serial)
+            self._destroyed_tokens = [*self._destroyed_tokens, serial_token][-MAX_FENCING_TOKEN_COUNT:]
+        identity = read_identity(config.tls.certificate_file)
+        self._own_serial = max(identity.serial if identity else 0, config.minimum_serial or 0)
+        self._token_key = key
         self._peer_tokens: list[bytes] = []  # Not durable, because the peers repeat them.
         self._call = Call(EXCHANGE_FENCING_TOKENS, FencingTokens(tokens=self._destroyed_tokens), None)
         self._unchecked_urls = set(config.peer_urls)  # They have answered no exchange since the start.
@@ -82,11 +91,16 @@ class FencedWitnessService(WitnessService):
         response, tokens = await self._http.send_request(peer_url, request, timeout_seconds), []
         with contextlib.suppress(EgressGateError):
             tokens = self._call.decode_reply(response).tokens
-        if self._own_token in tokens:
+        if any(map(self._is_fenced_by, tokens)):
             self._fenced.set()
             raise InputError("this copy is fenced")
         if response.status in (HTTPStatus.OK, HTTPStatus.NOT_FOUND):
             self._unchecked_urls.discard(peer_url)
+
+    def _is_fenced_by(self, token: bytes) -> bool:
+        serial = int.from_bytes(token[:_SERIAL_BYTES])
+        is_outdated = serial > self._own_serial and token == _compute_serial_token(self._token_key, serial)
+        return is_outdated or token == self._own_token
 
     async def _wait_until_fenced(self) -> None:
         await self._fenced.wait()
@@ -117,3 +131,7 @@ def _compute_token(key: SigningKey, retirement_code: str) -> bytes:
     return hashlib.sha256(
         key.sign_message(f"egressgate/fencing-token/v1 {retirement_code}".encode())
     ).digest()
+
+
+def _compute_serial_token(key: SigningKey, serial: int) -> bytes:
+    return serial.to_bytes(_SERIAL_BYTES) + _compute_token(key, f"serial {serial}")[_SERIAL_BYTES:]

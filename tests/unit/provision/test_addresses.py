@@ -18,6 +18,7 @@ from egressgate.cli.node import describe_steps
 from egressgate.cluster.local import DEFAULT_PLAN
 from egressgate.cluster.provisioning import SiteDefinition, provision_cluster
 from egressgate.errors import InputError, RefusedError
+from egressgate.gate.config import GateConfig
 from egressgate.modellog.config import ModelLogConfig
 from egressgate.owner.policy import build_budget
 from egressgate.provision.layout import NodeSettings, SiteLayout, VendorLayout
@@ -28,7 +29,7 @@ from egressgate.shard.config import ShardConfig
 from egressgate.transport import certificates
 from egressgate.transport.config import load_config
 from egressgate.transport.interfaces import PeerIdentity
-from egressgate.transport.retirement_code import read_destroyed_codes
+from egressgate.transport.retirement_code import add_destroyed_code, read_destroyed_codes
 from egressgate.witness.config import WitnessConfig
 from tests.integration.test_interrupted_commands import iterate_kills
 from tests.support.cluster import run_cli
@@ -57,6 +58,15 @@ def retire_in_directory(config_file: Path, name: str) -> str:
     config = load_config(config_file.parent / name / "node.toml", NodeFilesConfig)
     config.data_directory.mkdir(exist_ok=True)
     return retire_node(config)
+
+
+def read_serial(config_file: Path, name: str) -> int:
+    return certificates.read_identity(config_file.parent / name / "tls/certificate.pem").serial
+
+
+def assert_peer_accepts_only_the_newest_copy(config_file: Path, old_serial: int) -> None:
+    minimum_serial = load_config(config_file.parent / "gate-0/node.toml", GateConfig).peer_serials[1]
+    assert old_serial < minimum_serial == read_serial(config_file, "gate-1")
 
 
 def read_files(directory: Path) -> dict[Path, bytes]:
@@ -236,7 +246,8 @@ def test_move_keeps_the_tls_files_of_another_authority(tmp_path: Path) -> None:
     result = moves.move_node(config_file, "gate-1", allocate_addresses(25)[0], None)
     assert read_files(directory) == files
     assert "certificate for 127.0.0.25" in describe_steps(result)
-    assert not list(config_file.parent.glob("*/tls/destroyed-copies"))
+    minimum_serial = load_config(config_file.parent / "gate-0/node.toml", GateConfig).peer_serials[1]
+    assert minimum_serial > 0 and f"serialNumber={minimum_serial}" in describe_steps(result)
 
 
 def test_repeat_of_a_finished_move_does_not_fence_the_new_copy(tmp_path: Path) -> None:
@@ -247,8 +258,9 @@ def test_repeat_of_a_finished_move_does_not_fence_the_new_copy(tmp_path: Path) -
     with pytest.raises(RefusedError, match="already moved"):
         moves.move_node(config_file, "gate-1", address, None)
     assert read_files(config_file.parent) == files
+    old_serial = read_serial(config_file, "gate-1")
     moves.move_node(config_file, "gate-1", next_address, None)
-    assert len(read_destroyed_codes(config_file.parent / "gate-0/tls/key.pem")) == 2
+    assert_peer_accepts_only_the_newest_copy(config_file, old_serial)
 
 
 def test_move_that_keeps_the_address_can_be_repeated_after_a_restore(tmp_path: Path) -> None:
@@ -265,27 +277,31 @@ def test_move_of_a_peer_without_a_directory_is_not_taken_for_a_repeat(tmp_path: 
     _, config_file = provision_directories(tmp_path, None)
     shutil.rmtree(moves.move_node(config_file, "gate-2", allocate_addresses(25)[0], None).directory)
     moves.move_node(config_file, "gate-1", load_site_record(config_file.parent).layout.replicas[1], None)
-    assert len(read_destroyed_codes(config_file.parent / "gate-0/tls/key.pem")) == 2
+    assert_peer_accepts_only_the_newest_copy(config_file, 0)
+    assert load_config(config_file.parent / "gate-0/node.toml", GateConfig).peer_serials[2] > 0
 
 
 def test_move_after_an_undone_move_and_a_replacement_is_no_repeat(tmp_path: Path) -> None:
     _, config_file = provision_directories(tmp_path, None)
     backup_directory = shutil.copytree(config_file.parent, tmp_path / "backup")
     moves.move_node(config_file, "gate-1", allocate_addresses(25)[0], None)
+    old_serial = read_serial(config_file, "gate-1")
     shutil.copytree(backup_directory, config_file.parent, dirs_exist_ok=True)
     organisation = RosterEditor(config_file).organisation
     write_replacement(organisation, node := organisation.layout.list_replicas()[1], 1, 0)
     moves.move_node(config_file, "gate-1", node.address, None)
-    assert len(read_destroyed_codes(config_file.parent / "gate-0/tls/key.pem")) == 2
+    assert_peer_accepts_only_the_newest_copy(config_file, old_serial)
 
 
 def test_replacement_still_refuses_the_destroyed_copy_of_a_peer(tmp_path: Path) -> None:
     _, config_file = provision_directories(tmp_path, None)
     moves.move_node(config_file, "gate-1", allocate_addresses(25)[0], None)
+    add_destroyed_code(config_file.parent / "gate-0/tls/key.pem", "0" * 12)  # As a move by 0.4.0 did.
     codes = (path := config_file.parent / "gate-0/tls/destroyed-copies").read_text()
     organisation = RosterEditor(config_file).organisation
     write_replacement(organisation, organisation.layout.list_replicas()[0], 1, 0)
     assert path.read_text() == codes
+    assert_peer_accepts_only_the_newest_copy(config_file, 0)
 
 
 @pytest.mark.parametrize(("is_external", "trusts_built_in"), [(False, True), (True, False), (True, True)])
