@@ -58,6 +58,9 @@ Each bug that was found in or after 0.3.0 has its own `bug-NAME.md`: how it show
 - [token-keys](token-keys.md): Keys in a PKCS#11 token
 - [kubernetes-registry](kubernetes-registry.md): The registry on Kubernetes
 - [slot-assignment](slot-assignment.md): Who assigns a slot
+- [directory-is-no-authority](directory-is-no-authority.md): An administrator's directory is never the authority
+- [undecidable-returning-witness](undecidable-returning-witness.md): A destroyed witness returns, and reaches no peer
+- [older-programs](older-programs.md): Programs of 0.3.0 and older no longer interoperate
 - [public-url-and-moves](public-url-and-moves.md): One public URL, and moving nodes
 - [service-proposals](service-proposals.md): Proposing another shard, other witnesses or other URLs
 - [local-cluster](local-cluster.md): The local cluster
