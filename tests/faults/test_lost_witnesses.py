@@ -53,6 +53,7 @@ def test_gate_that_has_diverged_sends_no_second_copy(create_scenario: Callable[.
         cluster.run_as("owner", "policy", command)
     start_shard_until_halted(scenario)
     assert cluster.run_as("owner", "gate", "recover")["successor"]["origin"].endswith("/1")
+    cluster.run_as("owner", "policy", "resume")
     scenario.release(batch, status="refused", input_index=1)
     cluster.set_clock(NEXT_QUARTER)
     for clients in scenario.clients.values():

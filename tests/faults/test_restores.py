@@ -23,6 +23,8 @@ def restore_site(scenario: Scenario, disk: str, lost_batch: Batch) -> None:
 
 
 def verify_successor(scenario: Scenario) -> None:
+    scenario.cluster.run_as("owner", "policy", "resume")
+    scenario.release(status="refused")
     scenario.cluster.set_clock(NEXT_QUARTER)
     for clients in scenario.clients.values():
         clients.reset_windows(1)

@@ -147,6 +147,7 @@ class Forfeit(Closed):
 
 class StartSuccessor(Action, tag="start-successor"):
     budget: SetBudget
+    next_budget: SetBudget | None
     lifetime_cap: SetLifetimeCap | None
     plan_sha256: Digest | None
     is_closed: bool

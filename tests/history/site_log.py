@@ -174,11 +174,8 @@ class SiteLog(SignedLog):
                 raise ValueError("start-successor is not command 1 of a successor in format 3")
             if payload:
                 self._approve_plan(payload)
-            self._budget, self._lifetime_cap, self._forfeit = (
-                action.budget,
-                action.lifetime_cap,
-                action.forfeit,
-            )
+            self._budget = action.next_budget or action.budget
+            self._lifetime_cap, self._forfeit = action.lifetime_cap, action.forfeit
             self._is_paused, self._is_closed = True, action.is_closed
         elif isinstance(action, schema.Pause):
             self._is_paused = True

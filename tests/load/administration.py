@@ -59,6 +59,10 @@ class Administrator:
     async def run_command(self, *arguments: object) -> bool:
         return await self._fetch_result(*arguments) is not None
 
+    async def recover_gate(self) -> None:
+        if (recovery := await self._fetch_result("gate", "recover")) and recovery["successor"]:
+            await self.run_command("policy", "resume")
+
     async def _fetch_result(self, *arguments: object) -> Any:
         """Repeat the command after each timeout, as the runbooks say. Record a failure, and return None."""
         options = ("--config", self._config_file, "--json", "--timeout", COMMAND_TIMEOUT_SECONDS)

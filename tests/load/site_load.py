@@ -142,7 +142,7 @@ class SiteLoad:
                 self._release_until(clients, RESTORE_TIME_FRACTION),
             )
             await asyncio.sleep(MAX_FAULT_SECONDS)
-            await owner.run_command("gate", "recover")
+            await owner.recover_gate()
             await clients.release_batch(Batch(withdrawn_window, query_names), CALL_TIMEOUT_SECONDS)
             await self._release_until(clients, 1)
 

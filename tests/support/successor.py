@@ -11,7 +11,8 @@ from tests.support.site_log import SiteLogBuilder
 def build_start(ledger: SiteLedger, *lost_actions: Action) -> StartSuccessor:
     """Return the start of a successor with the policy of `ledger`, all of which has a receipt."""
     return StartSuccessor(
-        budget=ledger.next_budget or ledger.budget,
+        budget=ledger.budget,
+        next_budget=ledger.next_budget,
         lifetime_cap=ledger.lifetime_cap,
         plan_sha256=compute_payload_digest(ledger.plan or b""),
         is_closed=ledger.is_closed,

@@ -10,11 +10,12 @@ from egressgate.audit.config import AuditorConfig
 from egressgate.audit.reports.report import AuditReport
 from egressgate.errors import RefusedError, UnavailableError
 from egressgate.ledger.commands import SetBudget
+from egressgate.ledger.forfeit import list_lost_periods
 from egressgate.ledger.period import convert_to_date
 from egressgate.ledger.site_ledger import SiteLedger
 from egressgate.owner.archive import Archive
 from egressgate.owner.client import Owner
-from egressgate.owner.lifetime import compute_forfeited_rho
+from egressgate.privacy.accounting import compute_rho_cap
 from egressgate.provision.site import AUDITOR_CONFIG_FILE_NAME
 from egressgate.transport.config import load_config
 
@@ -78,7 +79,11 @@ def _compute_uncounted_rho(
         (state for state in successor.snapshots.values() if state.period), successor.state
     ).time
     budgets = [action for action in actions if isinstance(action, SetBudget)]
-    max_rho = known.period.rho_spent + compute_forfeited_rho(known.period, budgets, end_seconds)
+    rho_cap = max(compute_rho_cap(budget.epsilon, budget.delta) for budget in budgets)
+    lost_periods = list_lost_periods(
+        known.period.end, {budget.period_length for budget in budgets}, end_seconds
+    )
+    max_rho = max(rho_cap, known.period.highest_rho_cap) + len(lost_periods) * rho_cap
     first_date, last_date = convert_to_date(known.period.start), convert_to_date(max(end_seconds, known.time))
     if known.period.is_forfeited:  # Its calendar bounds may include a predecessor's earlier periods.
         first_date = known.closed_through or first_date

@@ -52,8 +52,8 @@ def recover_gate(
     """Bring back a gate that halted because most of its replicas lost data.
 
     The log is refilled from the aggregator's mirror. If the mirror lacks witnessed entries, or the log has
-    diverged from it, a successor log starts, which forfeits the rest of the period's budget.
-    A healthy gate is left unchanged.
+    diverged from it, a successor log starts. It forfeits the rest of the period's budget, and is paused until
+    `egressgate policy resume`. A healthy gate is left unchanged.
     """
     owner = Owner(config, timeout_seconds)
     recovery = owner.recover_gate(
@@ -62,7 +62,11 @@ def recover_gate(
     if (policy_file := config.parent / POLICY_FILE_NAME).exists():  # A successor has another origin.
         write_file(policy_file, owner.archive.read_chain().roster.format_policy().encode())
     stop_text = "\nReleases are stopped. `egressgate policy resume` ends the stop."
-    print_result(recovery, _describe_recovery(recovery) + stop_text * recovery.is_stopped, is_json)
+    print_result(
+        recovery,
+        _describe_recovery(recovery) + stop_text * (recovery.is_stopped and not recovery.successor),
+        is_json,
+    )
 
 
 def _describe_recovery(recovery: Recovery) -> str:
@@ -72,20 +76,20 @@ def _describe_recovery(recovery: Recovery) -> str:
     lines = [
         f"{refill_text} Even so, {successor.cause or 'the log is incomplete'}.",
         *([f"At least {count} witnessed entries are lost."] if (count := successor.lost_entry_count) else []),
-        f"The successor log {successor.origin} has the newest budget, plan, withdrawals and pause state.",
-        f"{successor.restored_command_count} lost policy changes were restored from the owner's own copies.",
+        f"The successor log {successor.origin} has the strictest limits and all the withdrawals that "
+        "the gate, the mirror and the owner's archive show. Its auditors need version 0.5.0 or later.",
     ]
-    if names := ", ".join(successor.unacknowledged_commands):
-        lines.append(
-            f"The gate never acknowledged the last {names}, so the successor has the stricter limits, or is "
-            "paused. Check `egressgate policy show`, and then repeat the change or resume."
-        )
-    if successor.has_conflicting_commands:
-        lines.append(
-            "The owner's archive and the gate's log have conflicting commands, so the successor is paused, "
-            "with the stricter budget and cap of both. Check `egressgate policy show`, and then resume."
-        )
+    if names := ", ".join(successor.differing_settings or ()):
+        lines.append(f"Those sources differ in: {names.replace('_', ' ')}.")
+    if names := ", ".join(successor.unacknowledged_commands or ()):
+        lines.append(f"The gate never acknowledged the last {names}. Repeat any change that is missing.")
     if successor.forfeited_until is not None:
         lines.append(f"Forfeited: all remaining budget until {successor.forfeited_until:%Y-%m-%d %H:%M} UTC.")
+    if successor.closed_through is None:
+        lines.append("The site stays closed.")
+    else:
         lines.append(f"Closed for good: every unreleased window up to {successor.closed_through}.")
+        lines.append(
+            "Releases are paused. Review `egressgate policy show`, then run `egressgate policy resume`."
+        )
     return "\n".join(lines)

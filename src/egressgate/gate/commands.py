@@ -15,7 +15,7 @@ from egressgate.gate.pending_stop import get_pending_stop
 from egressgate.gate.periods import GateLog, estimate_time, find_reached_time, update_command_time
 from egressgate.gate.policy_version import check_policy_version, get_policy_version
 from egressgate.gate.withdrawals import exceeds_date, find_command_index, select_withdrawal_time
-from egressgate.ledger.commands import Action, ActivateFormat, Command, Pause, Resume, Withdraw
+from egressgate.ledger.commands import Action, ActivateFormat, Command, Pause, Resume, SetBudget, Withdraw
 from egressgate.ledger.entries import CommandEntry
 from egressgate.ledger.formats import LOG_FORMAT, LogFeature
 from egressgate.ledger.period import convert_to_date
@@ -119,6 +119,15 @@ async def _select_entry_time(log: GateLog, draft: Draft[SiteLedger], action: Act
     is_time_agreed = await update_command_time(log, draft)
     if isinstance(action, Withdraw):
         return select_withdrawal_time(log, draft, action, is_time_agreed)
+    ledger = draft.state
+    # Without `forfeit`, a successor's budget decides how long its first period is forfeited.
+    if (
+        isinstance(action, SetBudget)
+        and log.store.generation
+        and not ledger.forfeit
+        and ledger.needs_period(0)
+    ):
+        raise UnavailableError(f"the successor log's first period is not open yet: {log.delay_reason}")
     if not is_time_agreed and log.get_last_round() is None:
         raise UnavailableError(log.delay_reason or "the time is not confirmed yet")
     return draft.time_seconds

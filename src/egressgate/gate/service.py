@@ -21,7 +21,8 @@ from egressgate.api.proposals import PROBE_PROPOSAL
 from egressgate.api.serial_reports import REPORT_SERIALS
 from egressgate.api.shard import Proposal
 from egressgate.api.stop import GET_STOP, STOP, StopReply
-from egressgate.api.withdrawals import GET_WITHDRAWN, LIST_WITHDRAWALS
+from egressgate.api.successor import GET_PREDECESSOR
+from egressgate.api.withdrawals import GET_WITHDRAWN
 from egressgate.errors import InputError, UpgradeNeededError
 from egressgate.gate import recovery, successor
 from egressgate.gate.access import check_client_certificate, get_roster_view
@@ -48,7 +49,7 @@ from egressgate.gate.reads import READER_ROLES, ReadEndpoints, is_read_path
 from egressgate.gate.release import find_released_queries, run_release
 from egressgate.gate.sequencer import Sequencer
 from egressgate.gate.stop import STOP_FEATURE, log_stops_forever, read_stop_state, stop_releases
-from egressgate.gate.withdrawals import list_withdrawals, predict_refusals
+from egressgate.gate.withdrawals import predict_refusals
 from egressgate.ledger.remaining_runs import count_remaining_runs
 from egressgate.ledger.site_ledger import SiteLedger
 from egressgate.node.environment import Environment
@@ -110,7 +111,7 @@ class GateService:
         router.add_endpoint(GET_TIME, lambda *_: read_time(log), owner)
         router.add_endpoint(STOP, self._stop_releases, owner)
         router.add_endpoint(GET_WITHDRAWN, lambda message, _: predict_refusals(log, message), ("releaser",))
-        router.add_endpoint(LIST_WITHDRAWALS, lambda *_: list_withdrawals(log), owner)
+        router.add_endpoint(GET_PREDECESSOR, lambda *_: successor.read_predecessor(log), owner)
         router.add_endpoint(
             REPORT_SERIALS, lambda message, _: record_serials(log, message), ("releaser", "owner")
         )

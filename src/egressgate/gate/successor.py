@@ -1,45 +1,97 @@
 """The gate's side of the start of a successor log."""
 
+import asyncio
+from collections.abc import AsyncIterator, Iterable, Sequence
+
 from egressgate.api.log import Acknowledgement, Bootstrap
-from egressgate.errors import RefusedError, UnavailableError
+from egressgate.api.successor import Branch, Predecessor
+from egressgate.errors import ConflictError, RefusedError, UnavailableError
+from egressgate.gate.commands import FORMAT_FEATURES
 from egressgate.gate.periods import GateLog
 from egressgate.gate.recovery import prepare_successor
 from egressgate.gate.withdrawals import read_withdrawals
 from egressgate.ledger.chain import verify_chain
-from egressgate.ledger.commands import Command
+from egressgate.ledger.commands import Action, Forfeit
 from egressgate.ledger.entries import CommandEntry
-from egressgate.ledger.log_state import build_genesis_leaf
+from egressgate.ledger.log_state import MAX_RUN_LENGTH, Entry, Leaf, build_genesis_leaf
+from egressgate.ledger.period import convert_to_date
 from egressgate.ledger.site_ledger import SiteLedger
-from egressgate.ledger.statement import parse_statement
 from egressgate.signedlog.draft import Draft
 from egressgate.signedlog.log import refuse_invalid_entry
 from egressgate.transport.timing import CALL_TIMEOUT_SECONDS
 
 
+async def read_predecessor(log: GateLog) -> Predecessor:
+    """Return what this gate knows of the policy and the spend that a successor must inherit."""
+    await log.confirm_leadership()
+    store, heads = log.store, list(log.store.heads)
+    branches = [Branch(ledger=store.state, withdrawals=list(read_withdrawals(log).values()))]
+    later_actions: list[Action] = []
+    for generation, head in reversed(list(enumerate(heads))):
+        async for leaves in _iterate_leaves(log, generation, head.delivered_size, head.size):
+            later_actions += _list_actions(SiteLedger.decode_entry(leaf.entry) for leaf in leaves)
+        ledger, earlier_actions = branches[0].ledger, []
+        if generation < len(heads) - 1 or head.delivered_size < head.size or ledger.period is None:
+            ledger = SiteLedger()
+            async for leaves in _iterate_leaves(log, generation, 0, head.delivered_size):
+                entries, _ = ledger.apply_leaves(leaves)
+                earlier_actions += _list_actions(entries)
+        if ledger.period is not None:
+            return Predecessor(branches=branches, receipted_ledger=ledger, later_actions=later_actions)
+        later_actions += earlier_actions
+    return Predecessor(branches=branches, receipted_ledger=None, later_actions=later_actions)
+
+
 async def start_successor(log: GateLog, bootstrap: Bootstrap) -> Acknowledgement:
-    """Start the next generation. Its ledger counts the open period as spent and closes earlier windows."""
+    """Commit the genesis entry and every command of `bootstrap` in one record."""
     await log.confirm_leadership()
     if log.store.state.roster_notes[: len(bootstrap.roster_notes)] != bootstrap.roster_notes:
         draft = Draft(SiteLedger())
+        entries = [CommandEntry(time=0, command=note) for note, _ in bootstrap.commands]
         with refuse_invalid_entry():
             draft.add_leaves([build_genesis_leaf(verify_chain(bootstrap.roster_notes).notes)])
-            for command_note, payload in bootstrap.commands:
-                draft.add_entry(CommandEntry(time=draft.time_seconds, command=command_note), payload)
+            for entry, (_, payload) in zip(entries, bootstrap.commands, strict=True):
+                draft.add_entry(entry, payload)
+        if (forfeit := draft.state.forfeit) is None:
+            raise RefusedError("a successor log needs `egressgate gate recover` of version 0.5.0 or later")
+        await log.features.require_feature(FORMAT_FEATURES[draft.state.log_format])
         await prepare_successor(log, draft.state.chain)
-        _require_undelivered_withdrawals(log, bootstrap)
+        _verify_inheritance(log, forfeit, draft.state.is_closed, _list_actions(entries))
         await log.start_generation(draft)
-    # The forfeited period is the first to open, so the recovery is not finished until it has.
+    # The log needs nothing more from its owner. The wait only lets the command report a delay's cause.
     if not await log.wait_as_leader(lambda: not log.store.state.needs_period(0), CALL_TIMEOUT_SECONDS):
-        raise UnavailableError(log.delay_reason or "the successor log has not opened its period yet")
+        reason = log.delay_reason or "the witnesses have not answered yet"
+        raise UnavailableError(f"the successor log has started, but its first period is not open: {reason}")
     return await log.acknowledge_leaf(0)
 
 
-def _require_undelivered_withdrawals(log: GateLog, bootstrap: Bootstrap) -> None:
-    """Raise unless `bootstrap` repeats each withdrawal without a receipt, which no merge would ever see."""
-    actions = {parse_statement(note, Command).body.action for note, _ in bootstrap.commands}
+def _verify_inheritance(log: GateLog, forfeit: Forfeit, is_closed: bool, actions: Sequence[Action]) -> None:
+    # 1. The successor covers this log, which a refill may have extended since the owner read it.
+    ledger = log.store.state
+    if (
+        forfeit.forfeited_until < (ledger.period.end if ledger.period else 0)
+        or forfeit.closed_through < convert_to_date(ledger.time)
+        or (ledger.is_closed and not is_closed)
+    ):
+        raise ConflictError(
+            "the log has entries that the successor omits; run `egressgate gate recover` again"
+        )
+    # 2. It repeats each withdrawal without a receipt, which no merge would otherwise see.
     for index, withdrawal in read_withdrawals(log).items():
         if index >= log.store.head.delivered_size and withdrawal not in actions:
             raise RefusedError(
                 f"the successor omits the undelivered withdrawal in entry {index}; "
-                "run `egressgate gate recover` of version 0.3.0 or later"
+                "run `egressgate gate recover` again"
             )
+
+
+async def _iterate_leaves(log: GateLog, generation: int, start: int, end: int) -> AsyncIterator[list[Leaf]]:
+    while start < end:
+        leaves = log.store.read_leaves(generation, start, min(end, start + MAX_RUN_LENGTH))
+        yield leaves
+        start += len(leaves)
+        await asyncio.sleep(0)  # Heartbeats go out between pages.
+
+
+def _list_actions(entries: Iterable[Entry]) -> list[Action]:
+    return [entry.parse_command().action for entry in entries if isinstance(entry, CommandEntry)]

@@ -7,7 +7,7 @@ import datetime
 import statistics
 from collections.abc import Mapping
 
-from egressgate.api.withdrawals import Withdrawals, WithdrawnReply, WithdrawnRequest
+from egressgate.api.withdrawals import WithdrawnReply, WithdrawnRequest
 from egressgate.errors import InputError, UnavailableError
 from egressgate.gate.periods import GateLog, estimate_time
 from egressgate.ledger.commands import Receipt, Withdraw
@@ -135,11 +135,6 @@ async def predict_refusals(log: GateLog, request: WithdrawnRequest) -> Withdrawn
     await log.confirm_leadership()
     refusals = WithdrawalIndex(log).find_refusals(request.window, request.queries, estimate_time(log))
     return WithdrawnReply(refusals=refusals)
-
-
-async def list_withdrawals(log: GateLog) -> Withdrawals:
-    await log.confirm_leadership()
-    return Withdrawals(withdrawals=list(read_withdrawals(log).values()))
 
 
 def read_withdrawals(log: GateLog) -> Mapping[int, Withdraw]:

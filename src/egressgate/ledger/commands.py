@@ -114,7 +114,8 @@ class Forfeit(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=T
 class StartSuccessor(_Action, frozen=True, kw_only=True, tag="start-successor"):
     """Set the whole policy of a successor log, and pause it. The plan is the leaf's payload."""
 
-    budget: SetBudget  # Of the periods after the forfeited one.
+    budget: SetBudget
+    next_budget: SetBudget | None  # It takes effect after the forfeited period.
     lifetime_cap: SetLifetimeCap | None
     plan_sha256: Digest | None
     is_closed: bool

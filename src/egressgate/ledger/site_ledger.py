@@ -336,9 +336,10 @@ class SiteLedger(LogState, kw_only=True, dict=True):
             if self.forfeit is not None:
                 self.closed_through = max(self.closed_through, self.forfeit.closed_through)
                 self._raise_earlier_rho(compute_earlier_rho(self.forfeit, entry.time))
+        else:
+            self.budget, self.next_budget = self.next_budget or self.budget, None
+            self.plan, self.next_plan = self.next_plan or self.plan, None
         self.period = period
-        self.budget, self.next_budget = self.next_budget or self.budget, None
-        self.plan, self.next_plan = self.next_plan or self.plan, None
 
     def _apply_stop(self, entry: StopEntry) -> None:
         self.require_feature(LogFeature.STOP_ENTRY)
@@ -412,11 +413,12 @@ class SiteLedger(LogState, kw_only=True, dict=True):
         forfeit = start.forfeit
         _compute_cap(SetBudget(epsilon=forfeit.highest_epsilon, delta=forfeit.highest_delta))
         _compute_cap(start.budget)
+        _compute_cap(start.next_budget or start.budget)
         if start.lifetime_cap is not None:
             _compute_cap(start.lifetime_cap)
         if plan_bytes:
             self._approve_plan(plan_bytes)
-        self.budget, self.lifetime_cap = start.budget, start.lifetime_cap
+        self.budget, self.next_budget, self.lifetime_cap = start.budget, start.next_budget, start.lifetime_cap
         self.is_paused, self.is_closed = True, start.is_closed
         self.forfeit = forfeit
         self._raise_earlier_rho(forfeit.earlier_rho)

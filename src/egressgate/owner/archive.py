@@ -14,7 +14,7 @@ import msgspec
 
 from egressgate.api.log import Acknowledgement
 from egressgate.ledger.chain import RosterChain, RosterNotes, TrustAnchor, verify_chain
-from egressgate.ledger.commands import Close, Command, Pause, Resume, Withdraw
+from egressgate.ledger.commands import Close, Command, Pause, Resume, StartSuccessor, Withdraw
 from egressgate.ledger.period import convert_to_date
 from egressgate.ledger.site_ledger import SiteLedger
 from egressgate.ledger.statement import parse_statement
@@ -32,16 +32,16 @@ class CommandCopy(msgspec.Struct, frozen=True, kw_only=True):
     payload: bytes
     acknowledgement: Acknowledgement | None = None  # None if the outcome is unknown, or in a bootstrap.
     log_time: int = 0  # Of the ledger that the command was signed for; 0 if unknown.
+    # Earlier commands with this sequence number and an unknown outcome. The log can have one of them instead.
+    alternatives: tuple["CommandCopy", ...] = ()
 
     @property
     def command(self) -> Command:
         return parse_statement(self.note, Command).body
 
-    @property
-    def is_unconfirmed_closure(self) -> bool:
-        """A copy without `log_time` is from a bootstrap, or from 0.3.0, which wrote no closure marker."""
-        is_confirmed = self.acknowledgement or not self.log_time
-        return not is_confirmed and isinstance(self.command.action, Close)
+    def list_candidates(self) -> list["CommandCopy"]:
+        """Return each command that the log can have at this sequence number."""
+        return [*self.alternatives, msgspec.structs.replace(self, alternatives=())]
 
     def find_withdrawal(self) -> Withdraw | None:
         """Return the command's withdrawal, ending by its own date, so that repeating it adds no window."""
@@ -126,15 +126,19 @@ class Archive:
         is_confirmed = False  # A later acknowledgement confirms every earlier sequence number.
         for copy in reversed(self.list_commands(generation, ledger.next_sequence if is_same_log else 0)):
             is_confirmed = is_confirmed or copy.acknowledgement is not None
-            if is_confirmed and isinstance(action := copy.command.action, Pause | Resume | Close):
+            if is_confirmed and isinstance(
+                action := copy.command.action, Pause | Resume | Close | StartSuccessor
+            ):
                 return not isinstance(action, Resume)
         return False
 
     def confirm_closure(self, generation: int) -> None:
         """Record that the gate has logged the closure, so that a successor repeats it."""
-        # The marker is a separate file, because a command of 0.3.0 can overwrite the closure's copy.
         path = self.directory / _CLOSURE_DIRECTORY_NAME / f"{generation}.json"
-        if not path.exists() and any(copy.is_unconfirmed_closure for copy in self.list_commands(generation)):
+        if not path.exists() and not any(
+            copy.acknowledgement and isinstance(copy.command.action, Close)
+            for copy in self.list_commands(generation)
+        ):
             write_json_file(path, _ClosureMarker())
 
     def store_stop(self) -> None:

@@ -29,8 +29,7 @@ from egressgate.ledger.remaining_runs import find_exhausted_cap
 from egressgate.owner.archive import Archive
 from egressgate.owner.config import OwnerConfig
 from egressgate.owner.files import hold_lock
-from egressgate.owner.lifetime import submit_activation
-from egressgate.owner.limits import BuildChange, LimitChange, submit_limits
+from egressgate.owner.limits import BuildChange, LimitChange, submit_activation, submit_limits
 from egressgate.owner.policy import Policy, summarize_policy
 from egressgate.owner.recovery import Recovery, recover_log
 from egressgate.owner.session import (
@@ -205,13 +204,10 @@ class Owner(LogClient):
     def recover_gate(
         self, *, skips_former_shard: bool = False, skips_lost_witnesses: bool = False
     ) -> Recovery:
-        time_seconds = int(read_time_seconds(self.config.clock_file))
-
         async def recover_stop_and_log(session: LogSession) -> Recovery:
             is_stopped = await restore_stop(session)  # First, because a recovered gate admits releases.
             recovery = await recover_log(
                 session,
-                time_seconds,
                 skips_former_shard=skips_former_shard,
                 skips_lost_witnesses=skips_lost_witnesses,
             )

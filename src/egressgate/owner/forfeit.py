@@ -31,7 +31,7 @@ def build_forfeit(
     forfeits = [start.forfeit for start in starts]
     limits = [
         *later_actions,
-        *(limit for start in starts for limit in (start.budget, start.lifetime_cap)),
+        *(limit for start in starts for limit in (start.next_budget or start.budget, start.lifetime_cap)),
         *(limit for each in ledgers for limit in (each.next_budget or each.budget, each.lifetime_cap)),
     ]
     # A budget that a pending one had replaced by the last receipt opens no further period.

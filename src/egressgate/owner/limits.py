@@ -11,7 +11,7 @@ from egressgate.api.log import Acknowledgement
 from egressgate.errors import EgressGateError, RefusedError, VerificationError
 from egressgate.ledger.commands import Action, ActivateFormat, SetBudget, SetLifetimeCap
 from egressgate.ledger.entries import CommandEntry
-from egressgate.ledger.formats import FIRST_FORMATS, LogFeature
+from egressgate.ledger.formats import FIRST_FORMATS, LOG_FORMAT, LogFeature
 from egressgate.ledger.site_ledger import SiteLedger
 from egressgate.ledger.weakening import Limits, list_weakenings
 from egressgate.owner.policy import Policy, build_approval, summarize_policy
@@ -29,6 +29,14 @@ class LimitChange(NamedTuple):
 
 
 BuildChange = Callable[[Policy], LimitChange]
+
+
+async def submit_activation(session: LogSession) -> Acknowledgement | None:
+    """Activate the newest format. Return None if it is active already."""
+    ledger = await fetch_command_base(session)
+    if ledger.log_format >= LOG_FORMAT:
+        return None
+    return await submit_action(session, ledger, ActivateFormat(format=LOG_FORMAT))
 
 
 async def submit_limits(

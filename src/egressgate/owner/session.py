@@ -152,14 +152,16 @@ async def submit_note(
     # The copy is stored first: the gate may log the command even if no reply arrives.
     copy = CommandCopy(note=note, payload=payload, log_time=log_time)
     replaced_copy = session.archive.find_command(generation, copy)
-    session.archive.store_command(generation, copy)
+    candidates = replaced_copy.list_candidates() if replaced_copy else []
+    alternatives = tuple(each for each in candidates if each.command.action != copy.command.action)
+    session.archive.store_command(generation, msgspec.structs.replace(copy, alternatives=alternatives))
     try:
         request = gate.CommandRequest(command=note, payload=payload)
         acknowledgement = await session.call_endpoint(gate.SUBMIT_COMMAND, request)
     except AuthorizationError:
         raise  # An attempt before a revocation may have been logged.
     except (RefusedError, InputError):
-        if replaced_copy is None or replaced_copy.note == note:
+        if replaced_copy is None or (replaced_copy.note == note and not alternatives):
             session.archive.remove_command(generation, copy)
         else:  # It timed out, and may be the command that took the sequence number.
             session.archive.store_command(generation, replaced_copy)

@@ -19,8 +19,9 @@ import msgspec
 from egressgate.errors import ConflictError, RefusedError, UnavailableError
 from egressgate.owner.archive import Archive, CommandCopy
 from egressgate.owner.recovery import recover_log
-from egressgate.owner.session import LogSession
+from egressgate.owner.session import LogSession, fetch_policy
 from egressgate.owner.signer import Signer, write_key_file
+from egressgate.owner.stop import submit_resume
 from egressgate.privacy.accounting import compute_rho_cap
 from tests.simulation.outcome import RunSummary
 from tests.simulation.runtime.disk import EMPTY_BACKUP
@@ -87,7 +88,11 @@ class RestoreSchedule(SystemSchedule):
         async with self._recovery_lock, asyncio.timeout(timeout_seconds):
             deadline_seconds = get_loop_seconds() + timeout_seconds
             session = LogSession(self._clients.owner, self._signer, self._archive, deadline_seconds)
-            recovery = await recover_log(session, int(self.world.get_time_seconds()))
+            recovery = await recover_log(session)
+            if (
+                await fetch_policy(session)
+            ).ledger.is_paused:  # An earlier attempt may have started the successor.
+                await submit_resume(session, None)
         self._history.counts.update(
             refills=int(recovery.refilled_count > 0), successors=int(bool(recovery.successor))
         )

@@ -13,15 +13,15 @@ import pytest
 from msgspec.structs import replace
 
 from egressgate.api import gate
-from egressgate.api.log import Empty, LeavesRequest
-from egressgate.api.withdrawals import LIST_WITHDRAWALS
+from egressgate.api.log import Empty
+from egressgate.api.successor import GET_PREDECESSOR
 from egressgate.api.witness import ADD_ROSTER, AddRoster
 from egressgate.errors import UnavailableError, VerificationError
 from egressgate.ledger.commands import Close, Pause, Resume, SetBudget, SetLifetimeCap, Withdraw
+from egressgate.ledger.period import compute_period_bounds
 from egressgate.ledger.roster import Mirror
 from egressgate.owner.archive import Archive, CommandCopy
 from egressgate.owner.client import Owner
-from egressgate.owner.divergence import is_last_command_shared
 from egressgate.owner.limits import LimitChange, submit_limits
 from egressgate.owner.recovery import Recovery, build_next_roster, recover_log
 from egressgate.owner.session import LogSession, submit_action
@@ -50,9 +50,6 @@ from tests.unit.gate.test_recovery import start_new_witnesses
 
 QUARTER_SECONDS = 91 * 86_400
 YEARLY_BUDGET = SetBudget(epsilon="8", delta="1e-6", period_length="year")
-FORFEITS_PENDING_PERIOD = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-successor_forfeits_pending_period.md"
-)
 
 
 def simulate_owner(scenario):
@@ -119,7 +116,7 @@ async def move_to_new_shard(site: SimulatedSite, session: LogSession) -> None:
 
 
 async def recover_site(site: SimulatedSite, session: LogSession, **options: bool) -> Recovery:
-    return await recover_log(session, int(site.world.get_time_seconds()), **options)
+    return await recover_log(session, **options)
 
 
 async def check_lossless_recovery(site: SimulatedSite, session: LogSession, stopped_hosts=()) -> None:
@@ -217,6 +214,7 @@ async def test_second_successor_names_the_last_checkpoint_of_the_first(site, ses
     await site.release_window()
     restore_hosts(hosts, backups)
     await recover_site(site, session)
+    await submit_resume(session, None)
     site.world.time_offset_seconds += QUARTER_SECONDS
     size = (await site.release_window(-91))[-1].index + 1
     restore_hosts(hosts, backups)
@@ -225,7 +223,7 @@ async def test_second_successor_names_the_last_checkpoint_of_the_first(site, ses
 
 
 @simulate_owner
-async def test_repeated_recovery_sets_the_pending_budget_and_reports_the_successor(site, session):
+async def test_repeated_recovery_reports_the_successor_once(site, session):
     budget = SetBudget(epsilon="1", delta="1e-6", period_length="month")
     await submit_action(session, await site.fetch_ledger(), budget)
     await asyncio.sleep(2)
@@ -250,8 +248,7 @@ async def test_repeated_recovery_sets_the_pending_budget_and_reports_the_success
     assert (await recover_site(site, session)).successor is None
 
 
-@pytest.mark.parametrize("owner_time_seconds", [START_TIME_SECONDS, START_TIME_SECONDS + 9 * QUARTER_SECONDS])
-def test_wrong_owner_clock_does_not_change_the_inherited_spend(tmp_path: Path, owner_time_seconds: int):
+def test_inherited_spend_follows_the_time_of_both_quorums(tmp_path: Path):
     @simulate_site()
     async def run_scenario(site: SimulatedSite) -> None:
         session, hosts = open_session(site, tmp_path), site.gates + site.shards
@@ -262,7 +259,7 @@ def test_wrong_owner_clock_does_not_change_the_inherited_spend(tmp_path: Path, o
         site.world.time_offset_seconds += QUARTER_SECONDS
         await site.release_window(-91)
         restore_hosts(hosts, backups)
-        await recover_log(session, owner_time_seconds)
+        await recover_log(session)
         ledger = await site.fetch_ledger()
         assert ledger.lifetime_cap.earlier_rho == 2 * ledger.period.rho_cap
 
@@ -310,12 +307,12 @@ def test_successor_names_the_size_of_standard_witnesses_in_a_lost_roster(tmp_pat
 @pytest.mark.parametrize(
     ("action", "is_relaxation", "new_policy"),
     [
-        (Resume(), True, (False, "8", "100")),
-        (SetBudget(epsilon="9", delta="1e-6"), True, (True, "9", "100")),
-        (SetBudget(epsilon="8", delta="1e-6", period_length="week"), True, (True, "8", "100")),
-        (SetBudget(epsilon="7", delta="1e-6"), False, (True, "7", "100")),
-        (SetLifetimeCap(epsilon="101", delta="1e-6"), True, (True, "8", "101")),
-        (SetLifetimeCap(epsilon="99", delta="1e-6"), False, (True, "8", "99")),
+        (Resume(), True, ("8", "100")),
+        (SetBudget(epsilon="9", delta="1e-6"), True, ("9", "100")),
+        (SetBudget(epsilon="8", delta="1e-6", period_length="week"), True, ("8", "100")),
+        (SetBudget(epsilon="7", delta="1e-6"), False, ("7", "100")),
+        (SetLifetimeCap(epsilon="101", delta="1e-6"), True, ("8", "101")),
+        (SetLifetimeCap(epsilon="99", delta="1e-6"), False, ("8", "99")),
     ],
 )
 def test_successor_omits_only_an_unacknowledged_relaxation(
@@ -338,8 +335,9 @@ def test_successor_omits_only_an_unacknowledged_relaxation(
         restore_hosts(hosts)
         assert (await recover_site(site, session)).successor is not None
         ledger = await site.fetch_ledger()
-        policy = ledger.is_paused, (ledger.next_budget or ledger.budget).epsilon, ledger.lifetime_cap.epsilon
-        assert policy == ((True, "8", "100") if is_relaxation and not is_acknowledged else new_policy)
+        policy = ledger.budget.epsilon, ledger.lifetime_cap.epsilon
+        assert policy == (("8", "100") if is_relaxation and not is_acknowledged else new_policy)
+        assert ledger.is_paused
         expected_length = getattr(action, "period_length", "quarter") if is_acknowledged else "quarter"
         assert (ledger.next_budget or ledger.budget).period_length == expected_length
 
@@ -423,13 +421,13 @@ def test_recovery_follows_the_last_acknowledged_pause_state(
 @pytest.mark.parametrize(
     ("lengths", "elapsed_quarter_count", "is_change_lost", "expected_length"),
     [
-        pytest.param(["year"], 0, False, "quarter", marks=FORFEITS_PENDING_PERIOD),
-        pytest.param(["year"], 0, True, "quarter", marks=FORFEITS_PENDING_PERIOD),
+        (["year"], 0, False, "quarter"),
+        (["year"], 0, True, "quarter"),
         (["year"], 1, False, "year"),
         (["year"], 1, True, "year"),
         (["year", "quarter"], 1, False, "year"),
         (["year", "quarter"], 1, True, "year"),
-        pytest.param(["year", "quarter"], 4, False, "quarter", marks=FORFEITS_PENDING_PERIOD),
+        (["year", "quarter"], 4, False, "quarter"),
         (["year", "quarter"], 4, True, "year"),  # The archive does not show that it preceded the rollover.
     ],
 )
@@ -453,8 +451,10 @@ def test_successor_forfeits_only_a_period_that_can_be_open(
         restore_hosts(hosts, backups)
         await recover_site(site, session)
         ledger = await site.fetch_ledger()
-        assert ledger.period.is_forfeited and ledger.budget.period_length == expected_length
-        assert (ledger.next_budget or ledger.budget) == budget
+        assert ledger.period.is_forfeited
+        assert ledger.period.end == compute_period_bounds(ledger.time, expected_length)[1]
+        # The gate still has the longer, stricter period that a lost change replaced.
+        assert (ledger.next_budget or ledger.budget) == (YEARLY_BUDGET if is_change_lost else budget)
 
     run_scenario()
 
@@ -477,13 +477,11 @@ def test_successor_repeats_a_command_whose_sequence_number_the_gate_reused(tmp_p
         await submit_action(session, await site.fetch_ledger(), action)
         await asyncio.sleep(5)
         await site.restore_gates(newer_backups)
-        with mock.patch("egressgate.owner.client.read_time_seconds", return_value=START_TIME_SECONDS):
-            recovery = await Owner.recover_gate(client)
-        assert recovery.successor.restored_command_count == 1
+        recovery = await Owner.recover_gate(client)
         is_pause = isinstance(action, Pause)
         assert recovery.is_stopped == is_pause
-        assert recovery.successor.has_conflicting_commands and (await site.fetch_ledger()).is_paused
-        withdrawals = (await site.call_gate("owner", LIST_WITHDRAWALS, Empty())).withdrawals
+        assert (await site.fetch_ledger()).is_paused
+        withdrawals = (await site.call_gate("owner", GET_PREDECESSOR, Empty())).branches[0].withdrawals
         assert withdrawals == ([] if is_pause else [action])
 
     run_scenario()
@@ -597,7 +595,7 @@ def test_successor_forfeits_a_year_that_the_diverged_gate_cancelled(tmp_path: Pa
         assert (await recover_site(site, session)).successor is not None
         ledger = await site.fetch_ledger()
         assert ledger.period.is_forfeited and ledger.period.end == lost_ledger.period.end
-        assert (ledger.next_budget or ledger.budget) == budget and ledger.budget.epsilon == "2"
+        assert (ledger.next_budget or ledger.budget) == replace(budget, period_length="year")
 
     run_scenario()
 
@@ -613,7 +611,7 @@ async def interrupt_recovery(site: SimulatedSite, session: LogSession, budget: S
     kill_hosts(hosts)
     restore_hosts(hosts, backups)
     with (
-        mock.patch("egressgate.owner.recovery._finish_successor", side_effect=UnavailableError("timeout")),
+        mock.patch("egressgate.owner.recovery._report_successor", side_effect=UnavailableError("timeout")),
         pytest.raises(UnavailableError, match=r"^timeout$"),
     ):
         await recover_site(site, session)
@@ -629,19 +627,13 @@ async def test_interrupted_recovery_keeps_a_pending_lower_yearly_budget(site, se
     assert await interrupt_recovery(site, session, budget) == budget
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-interrupted_recovery_drops_pending_budget.md"
-)
 @simulate_owner
 async def test_interrupted_recovery_keeps_the_limits_of_a_pending_shorter_period(site, session) -> None:
     budget = SetBudget(epsilon="0.1", delta="1e-7", period_length="week", lookback_days=3)
     assert replace(await interrupt_recovery(site, session, budget), period_length="week") == budget
-    assert (await site.fetch_ledger()).budget.period_length == "quarter"
+    assert (await site.fetch_ledger()).period.end == compute_period_bounds(START_TIME_SECONDS, "quarter")[1]
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-interrupted_recovery_drops_pending_budget.md"
-)
 @simulate_owner
 async def test_interrupted_recovery_keeps_a_pending_shorter_period(site, session) -> None:
     budget = SetBudget(epsilon="2", delta="1e-6", period_length="week")
@@ -677,10 +669,10 @@ def test_successor_has_the_stricter_budget_of_an_unwitnessed_branch(tmp_path: Pa
             await submit_action(session, await site.fetch_ledger(), action)
         await asyncio.sleep(5)
         await site.restore_gates(newer_backups)
-        successor = (await recover_log(session, START_TIME_SECONDS)).successor
+        successor = (await recover_log(session)).successor
         ledger = await site.fetch_ledger()
         assert (ledger.next_budget or ledger.budget).epsilon == (archived_epsilon or "4")
-        assert ledger.is_paused == successor.has_conflicting_commands == (archived_epsilon != "50")
+        assert ledger.is_paused and successor.differing_settings == ("budget",) * (archived_epsilon != "50")
 
     run_scenario()
 
@@ -712,7 +704,7 @@ def test_stale_archive_does_not_override_delivered_commands(tmp_path: Path, is_r
         await submit_action(session, await site.fetch_ledger(), Pause())
         await site.restore_gates(backups)
         start_hosts(site.shards)
-        assert (await recover_log(stale_session, START_TIME_SECONDS)).successor.has_conflicting_commands
+        assert (await recover_log(stale_session)).successor is not None
         ledger = await site.fetch_ledger()
         assert ledger.is_paused and (ledger.next_budget or ledger.budget).epsilon == "2"
 
@@ -727,7 +719,7 @@ def test_stale_archive_does_not_override_delivered_commands(tmp_path: Path, is_r
         pytest.param(False, START_DATE + datetime.timedelta(5), id="old_future_withdrawal"),
     ],
 )
-def test_unwitnessed_command_of_a_single_branch_is_no_conflict(
+def test_successor_keeps_an_unwitnessed_restriction_before_a_lost_raise(
     tmp_path: Path, has_stop: bool, last_window: datetime.date | None
 ) -> None:
     @simulate_site()
@@ -757,11 +749,11 @@ def test_unwitnessed_command_of_a_single_branch_is_no_conflict(
             await submit_action(session, await site.fetch_ledger(), Pause())
         await site.restore_gates(backups)
         start_hosts(site.shards)
-        with mock.patch("egressgate.owner.client.read_time_seconds", return_value=START_TIME_SECONDS):
-            recovery = await Owner.recover_gate(client)
-        assert not recovery.successor.has_conflicting_commands
-        ledger = await site.fetch_ledger()
-        assert ledger.is_paused == has_stop and (ledger.next_budget or ledger.budget).epsilon == "12"
+        recovery = await Owner.recover_gate(client)
+        assert recovery.successor.differing_settings == ("budget",)
+        (branch,) = (await site.call_gate("owner", GET_PREDECESSOR, Empty())).branches
+        assert branch.ledger.budget.epsilon == ("4" if has_stop else "8")
+        assert branch.withdrawals == ([] if has_stop else [action.limit_range(START_DATE)])
 
     run_scenario()
 
@@ -819,7 +811,7 @@ def test_diverged_archive_does_not_override_an_undelivered_command_that_it_lacks
             await submit_action(session, await site.fetch_ledger(), action)
         start_hosts(site.shards)
         await asyncio.sleep(120)
-        assert (await recover_site(site, stale_session)).successor.has_conflicting_commands
+        assert (await recover_site(site, stale_session)).successor is not None
         assert (await site.fetch_ledger()).budget.epsilon == "2"
 
     run_scenario()
@@ -844,14 +836,14 @@ def test_acknowledged_closure_of_an_abandoned_branch_closes_the_successor(tmp_pa
         restore_hosts(hosts, backups)
         await submit_action(session, await site.fetch_ledger(), SetBudget(epsilon="2", delta="1e-6"))
         await lose_command(site, session, Pause())
-        assert (await recover_site(site, stale_session)).successor.has_conflicting_commands
+        assert (await recover_site(site, stale_session)).successor is not None
         assert (await site.fetch_ledger()).is_closed
 
     run_scenario()
 
 
 @simulate_owner
-async def test_recovery_across_a_period_boundary_keeps_the_spend_and_the_pending_budget(site, session):
+async def test_recovery_across_a_period_boundary_counts_every_possible_period(site, session):
     change = LimitChange(lifetime_cap=SetLifetimeCap(epsilon="100", delta="1e-6"))
     await submit_limits(session, lambda _: change, 0)
     await site.release_window()
@@ -868,14 +860,14 @@ async def test_recovery_across_a_period_boundary_keeps_the_spend_and_the_pending
     await recover_site(site, session)
     ledger = await site.fetch_ledger()
     assert ledger.period.is_forfeited and ledger.period.start == period.end
-    assert ledger.next_budget == budget and ledger.lifetime_cap.earlier_rho == period.rho_cap
+    assert ledger.budget == replace(budget, period_length="quarter")
+    assert ledger.lifetime_cap.earlier_rho == 3 * period.rho_cap  # The first quarter, April and May.
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-two_timed_out_commands_cause_false_conflict.md"
-)
 @simulate_owner
-async def test_two_timed_out_commands_at_one_sequence_number_are_no_conflict(site, session) -> None:
+async def test_timed_out_command_that_a_later_one_replaced_does_not_restrict_the_successor(
+    site, session
+) -> None:
     await site.release_window(1)
     kill_hosts(site.witnesses + site.gates)
     start_hosts(site.gates)
@@ -889,7 +881,8 @@ async def test_two_timed_out_commands_at_one_sequence_number_are_no_conflict(sit
     if (await site.fetch_ledger()).budget.epsilon != "7":
         pytest.fail("the gate did not log the first command")
     await lose_command(site, session, SetBudget(epsilon="12", delta="1e-6"))
-    assert not (await recover_site(site, session)).successor.has_conflicting_commands
+    assert (await recover_site(site, session)).successor.differing_settings == ("budget",)
+    assert (await site.fetch_ledger()).budget.epsilon == "7"
 
 
 def test_unsigned_command_of_a_newer_format_does_not_block_a_pause(tmp_path: Path) -> None:
@@ -898,21 +891,7 @@ def test_unsigned_command_of_a_newer_format_does_not_block_a_pause(tmp_path: Pat
     Signer(tmp_path / "keys", tmp_path).remove_resume_signatures()
 
 
-@simulate_owner
-async def test_equal_last_bootstrap_command_does_not_rule_out_a_conflict(site, session) -> None:
-    await site.release_window()
-    await asyncio.sleep(5)
-    ledger = await site.fetch_ledger()
-    assert await is_last_command_shared(session, ledger)
-    first_copy, *later_copies = session.archive.list_commands(0)
-    command = replace(first_copy.command, action=SetBudget(epsilon="2", delta="1e-6"))
-    (note,) = session.signer.sign_statements([command], ledger.chain.roster.owner_key)
-    session.archive.store_command(0, replace(first_copy, note=note))
-    assert later_copies and session.archive.list_commands(0)[1:] == later_copies
-    assert not await is_last_command_shared(session, ledger)
-
-
-def test_successor_reads_no_release_if_the_last_command_is_delivered(tmp_path: Path) -> None:
+def test_successor_downloads_no_entry(tmp_path: Path) -> None:
     @simulate_site()
     async def run_scenario(site: SimulatedSite) -> None:
         session = open_session(site, tmp_path)
@@ -924,9 +903,10 @@ def test_successor_reads_no_release_if_the_last_command_is_delivered(tmp_path: P
         await submit_action(session, await site.fetch_ledger(), Pause())
         await site.restore_gates(backups)
         start_hosts(site.shards)
-        with mock.patch("egressgate.owner.lifetime.LeavesRequest", wraps=LeavesRequest) as request_type:
-            assert (await recover_log(session, START_TIME_SECONDS)).successor is not None
-        assert request_type.call_count == 0 and (await site.fetch_ledger()).is_paused
+        with mock.patch.object(session.client, "call", wraps=session.client.call) as call_gate:
+            assert (await recover_log(session)).successor is not None
+        assert gate.READ_LEAVES not in [call.args[0] for call in call_gate.call_args_list]
+        assert (await site.fetch_ledger()).is_paused
 
     run_scenario()
 

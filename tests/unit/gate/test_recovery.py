@@ -8,11 +8,11 @@ from msgspec.structs import replace
 
 from egressgate.api import gate
 from egressgate.api.log import CHANGE_ROSTER, Bootstrap, Empty, RosterChange
-from egressgate.api.withdrawals import LIST_WITHDRAWALS
+from egressgate.api.successor import GET_PREDECESSOR
 from egressgate.api.witness import ADD_ROSTER, REPORT_LOG, AddRoster, LogReport
 from egressgate.errors import ConflictError, RefusedError, UnavailableError
 from egressgate.ledger.chain import verify_chain
-from egressgate.ledger.commands import Command, SetBudget, Withdraw
+from egressgate.ledger.commands import Resume, SetBudget, Withdraw, build_opening_commands
 from egressgate.ledger.roster import Replica, Witness
 from egressgate.owner.recovery import build_next_roster
 from egressgate.tlog.checkpoint import Checkpoint
@@ -22,10 +22,12 @@ from egressgate.transport.router import Router
 from egressgate.transport.rpc import call_endpoint
 from tests.simulation.runtime.loop import wait_until
 from tests.support.site_log import START_DATE, derive_key
+from tests.support.successor import build_start, list_opening_actions
 from tests.unit.gate.site import list_statuses, simulate_site
 
 
 def sign_successor(site, last_witnessed, withdrawals=(), roster_notes=()) -> Bootstrap:
+    """The last command is the resume that an owner signs after a review."""
     chain = verify_chain(roster_notes or site.keys.ledger.roster_notes)
     generation = chain.roster.generation + 1
     log_key = site.keys.log_key.rename_key(chain.enrolment.format_origin(generation)).verifier
@@ -36,15 +38,14 @@ def sign_successor(site, last_witnessed, withdrawals=(), roster_notes=()) -> Boo
         log_key=log_key.encode(),
         last_witnessed=last_witnessed,
     )
-    plan_action = site.keys.ledger.decode_entry(site.keys.leaves[2].entry).parse_command().action
-    actions = [(SetBudget(epsilon="8", delta="1e-6"), b""), (plan_action, site.keys.ledger.plan)]
-    actions += [(withdrawal, b"") for withdrawal in withdrawals]
+    budget, ledger = SetBudget(epsilon="8", delta="1e-6"), site.find_leader().program.log.store.state
+    ledger = replace(ledger, budget=budget, plan=site.keys.ledger.plan)
+    actions = list_opening_actions(build_start(ledger), ledger.plan)
+    actions += [(action, b"") for action in (*withdrawals, Resume())]
+    unsigned = build_opening_commands(log_key.name, [action for action, _ in actions])
     commands = tuple(
-        (
-            Command(origin=log_key.name, sequence=sequence, action=action).sign_note(site.keys.owner_key),
-            payload,
-        )
-        for sequence, (action, payload) in enumerate(actions)
+        (command.sign_note(site.keys.owner_key), payload)
+        for command, (_, payload) in zip(unsigned, actions, strict=True)
     )
     return Bootstrap(roster_notes=(*chain.notes, roster), commands=commands)
 
@@ -119,7 +120,7 @@ async def test_successor_must_repeat_an_undelivered_withdrawal(site):
     last_witnessed = (await site.call_gate("owner", gate.RECOVER, Empty())).last_witnessed
     with pytest.raises(RefusedError, match="omits the undelivered withdrawal"):
         await site.call_gate("owner", gate.START_SUCCESSOR, sign_successor(site, last_witnessed))
-    withdrawals = (await site.call_gate("owner", LIST_WITHDRAWALS, Empty())).withdrawals
+    withdrawals = (await site.call_gate("owner", GET_PREDECESSOR, Empty())).branches[0].withdrawals
     assert withdrawals == [Withdraw(last_window=START_DATE)]
     await site.call_gate("owner", gate.START_SUCCESSOR, sign_successor(site, last_witnessed, withdrawals))
 

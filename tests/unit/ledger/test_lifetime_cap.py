@@ -1,4 +1,4 @@
-"""Format 2: the cap on the spend of all periods, and the spend that a successor log inherits."""
+"""Format 2: the cap on the spend of all periods."""
 
 import datetime
 import random
@@ -8,12 +8,11 @@ import msgspec
 import pytest
 
 from egressgate.errors import VerificationError
-from egressgate.ledger.commands import Action, ActivateFormat, Command, SetBudget, SetLifetimeCap
+from egressgate.ledger.commands import Action, ActivateFormat, SetLifetimeCap
 from egressgate.ledger.entries import CommandEntry
 from egressgate.ledger.log_state import Leaf
 from egressgate.ledger.period import SECONDS_PER_DAY, convert_to_date
 from egressgate.ledger.site_ledger import SiteLedger
-from egressgate.owner.lifetime import list_successor_actions
 from egressgate.privacy.accounting import compute_rho_cap
 from egressgate.releaser.sending.estimates import estimate_charges
 from tests.support.site_log import START_DATE, SiteLogBuilder, assert_rejected
@@ -72,49 +71,6 @@ def test_cap_needs_format_2_and_counts_the_spend_before_it() -> None:
     assert_rejected(log, build_command(log, build_cap("0")), "format")
     log.append_command(build_cap("20", earlier_rho=5))
     assert_rejected(log, build_command(log, build_cap("20", earlier_rho=4)), "earlier-spend")
-
-
-def test_successor_inherits_real_spend_and_each_forfeited_period_at_the_highest_cap() -> None:
-    log = create_capped_log("100")
-    log.append_night()
-    real_rho = log.ledger.lifetime_rho
-    log.time_seconds += QUARTER_SECONDS
-    log.append_night(convert_to_date(log.time_seconds))
-    recovery_seconds = log.time_seconds + 2 * QUARTER_SECONDS
-    assert list_successor_actions(log.ledger, [], recovery_seconds) == [
-        ActivateFormat(format=2),
-        build_cap("100", real_rho + 3 * PERIOD_RHO),
-    ]
-    origin = log.ledger.chain.roster.origin
-    actions = (SetBudget(epsilon="9", delta="1e-6"), build_cap("90"))
-    lost = [Command(origin=origin, sequence=0, action=action) for action in actions]
-    expected_cap = build_cap("90", real_rho + 3 * compute_rho_cap("9", "1e-6"))
-    assert list_successor_actions(log.ledger, lost, recovery_seconds)[-1] == expected_cap
-
-
-def test_second_successor_does_not_forfeit_one_period_twice() -> None:
-    log = create_capped_log("100")
-    for _ in range(2):
-        actions = list_successor_actions(log.ledger, [], log.time_seconds)
-        assert actions[-1] == build_cap("100", PERIOD_RHO)
-        log.start_successor()
-        for action in actions:
-            log.append_command(action)
-        log.enable_releases()
-
-
-def test_successor_of_a_log_that_is_wholly_lost_has_no_lifetime_budget_left() -> None:
-    log = SiteLogBuilder()
-    assert list_successor_actions(log.ledger, [], log.time_seconds) == []
-    lost = [
-        Command(origin="lost", sequence=0, action=each)
-        for each in (ActivateFormat(format=2), build_cap("20"))
-    ]
-    actions = list_successor_actions(log.ledger, lost, log.time_seconds)
-    log.start_successor()
-    for action in actions:
-        log.append_command(action)
-    assert log.ledger.compute_remaining_lifetime_rho() == 0
 
 
 def test_stored_log_of_format_2_replays() -> None:

@@ -35,7 +35,7 @@ def test_successor_begins_with_the_whole_policy_and_paused() -> None:
     plan = log.ledger.plan
     begin_successor(log, build_start(log.ledger))
     ledger = log.ledger
-    assert (ledger.budget, ledger.plan, ledger.is_paused) == (WEEKLY_BUDGET, plan, True)
+    assert (ledger.next_budget, ledger.plan, ledger.is_paused) == (WEEKLY_BUDGET, plan, True)
     assert ledger.lifetime_cap == build_cap("100", PERIOD_RHO)
 
 
@@ -146,5 +146,5 @@ def test_stored_successor_of_format_3_replays() -> None:
     data = (Path(__file__).parents[2] / "fixtures" / "format-3-successor.json").read_bytes()
     ledger = SiteLedger()
     ledger.apply_leaves(msgspec.json.decode(data, type=list[Leaf]))
-    assert (ledger.budget, ledger.lifetime_cap) == (WEEKLY_BUDGET, build_cap("100", PERIOD_RHO))
+    assert (ledger.next_budget, ledger.lifetime_cap) == (WEEKLY_BUDGET, build_cap("100", PERIOD_RHO))
     assert (str(convert_to_date(ledger.period.end)), ledger.is_paused) == ("2027-04-01", True)

@@ -1,17 +1,15 @@
 """The owner's operations against a simulated gate, where they overlap with other commands."""
 
 import asyncio
-import calendar
 
 import pytest
-from msgspec.structs import replace
 
+from egressgate.api.successor import Branch, Predecessor
 from egressgate.errors import ConflictError, RefusedError, UnavailableError
 from egressgate.ledger.commands import Pause, SetBudget, Withdraw
-from egressgate.ledger.period import SECONDS_PER_DAY
-from egressgate.owner.recovery import select_restored_actions
 from egressgate.owner.session import LogSession, fetch_current_ledger, submit_action
 from egressgate.owner.stop import submit_pause, submit_resume, submit_stop
+from egressgate.owner.successor import draft_successor
 from tests.support.site_log import START_DATE
 from tests.unit.gate.site import SimulatedSite
 from tests.unit.gate.test_owner_recovery import (
@@ -43,35 +41,11 @@ async def test_successor_repeats_a_lost_withdrawal_only_up_to_its_date(
     kill_hosts(site.shards)
     with pytest.raises(UnavailableError):
         await submit_action(session.limit_time(10), await fetch_current_ledger(session), Withdraw())
-    copies = session.archive.list_commands(0, ledger.next_sequence)
-    actions, _ = select_restored_actions(ledger, [], copies, ledger.time + 5 * SECONDS_PER_DAY)
+    predecessor = Predecessor(
+        branches=[Branch(ledger=ledger, withdrawals=[])], receipted_ledger=ledger, later_actions=[]
+    )
+    actions = draft_successor(session.archive, predecessor, generation=1).actions
     assert [action.last_window for action, _ in actions[-2:]] == [START_DATE] * 2
-
-
-@simulate_owner
-async def test_successor_does_not_grant_a_quarterly_epsilon_weekly(
-    site: SimulatedSite, session: LogSession
-) -> None:
-    weekly = SetBudget(epsilon="1", delta="1e-7", period_length="week")
-    quarterly = SetBudget(epsilon="8", delta="1e-6")
-    time_seconds = calendar.timegm((2027, 3, 30, 0, 0, 0))  # This week ends after its quarter.
-    ledger = replace(await fetch_current_ledger(session), budget=weekly, next_budget=quarterly)
-    actions, next_budget = select_restored_actions(ledger, [], [], time_seconds)
-    assert (actions[0][0], next_budget) == (weekly, quarterly)
-    ledger = replace(ledger, budget=quarterly, next_budget=None)
-    actions, next_budget = select_restored_actions(ledger, [], [], time_seconds, branch_lengths=["week"])
-    assert (actions[0][0], next_budget) == (quarterly, None)
-
-
-@simulate_owner
-async def test_successor_forfeits_the_former_epsilon_if_a_shorter_period_is_pending(
-    site: SimulatedSite, session: LogSession
-) -> None:
-    quarterly = SetBudget(epsilon="50", delta="1e-6")
-    weekly = SetBudget(epsilon="2", delta="1e-6", period_length="week")
-    ledger = replace(await fetch_current_ledger(session), budget=quarterly, next_budget=weekly)
-    actions, next_budget = select_restored_actions(ledger, [], [], ledger.time)
-    assert (actions[0][0], next_budget) == (quarterly, weekly)
 
 
 @simulate_owner
@@ -86,9 +60,6 @@ async def test_resume_that_waited_does_not_end_a_later_pause(
     assert (await site.fetch_ledger()).is_paused
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-shared_last_command_hides_stale_archive.md"
-)
 @simulate_owner
 async def test_restored_archive_does_not_repeat_an_abandoned_command(
     site: SimulatedSite, session: LogSession
@@ -108,4 +79,4 @@ async def test_restored_archive_does_not_repeat_an_abandoned_command(
     if (await recover_site(site, session)).successor is None:
         pytest.fail("the recovery started no successor")
     ledger = await site.fetch_ledger()
-    assert ledger.is_paused or ledger.budget.epsilon != "50"
+    assert ledger.is_paused and ledger.budget.epsilon == "8"

@@ -67,17 +67,17 @@ def test_successors_take_the_stricter_value_of_each_budget_field(
         await submit_action(session, await site.fetch_ledger(), BUDGET)
         actions = [(replace(BUDGET, **change), b"") for change in changes]
         await archive_unsent_actions(site, session, actions, has_log_time)
-        for expected_names in (("set-budget",) * (changes != [expected_changes]), ()):
+        for expected_names in (("set-budget",) * has_log_time, ()):
             assert (await start_successor(site, session)).unacknowledged_commands == expected_names
             ledger = await site.fetch_ledger()
             assert (ledger.next_budget or ledger.budget) == replace(BUDGET, **expected_changes)
-            assert not ledger.is_paused
+            assert ledger.is_paused
 
     run_scenario()
 
 
 @pytest.mark.parametrize("is_acknowledged", [False, True])
-def test_successors_are_paused_after_an_unacknowledged_plan(tmp_path: Path, is_acknowledged: bool) -> None:
+def test_successors_have_the_plan_that_was_signed_last(tmp_path: Path, is_acknowledged: bool) -> None:
     @simulate_site()
     async def run_scenario(site: SimulatedSite) -> None:
         session, ledger = open_session(site, tmp_path), await site.fetch_ledger()
@@ -89,7 +89,7 @@ def test_successors_are_paused_after_an_unacknowledged_plan(tmp_path: Path, is_a
         for _ in range(2):
             await start_successor(site, session)
             ledger = await site.fetch_ledger()
-            assert (ledger.plan, ledger.is_paused) == (approval[1], not is_acknowledged)
+            assert (ledger.plan, ledger.is_paused) == (approval[1], True)
 
     run_scenario()
 
@@ -103,7 +103,7 @@ async def test_successor_omits_a_closure_that_was_never_sent(site: SimulatedSite
     await submit_action(session, ledger, Resume())
     assert (await start_successor(site, session)).unacknowledged_commands == ()
     ledger = await site.fetch_ledger()
-    assert (ledger.is_paused, ledger.is_closed) == (False, False)
+    assert (ledger.is_paused, ledger.is_closed) == (True, False)
 
 
 @simulate_owner
@@ -111,8 +111,8 @@ async def test_successors_repeat_a_closure_that_the_gate_has_shown(site: Simulat
     await archive_unsent_actions(site, session, [(Close(), b"")])
     await site.submit_action(Close())
     assert (await fetch_policy(session)).ledger.is_closed
-    for _ in range(2):
-        assert (await start_successor(site, session)).unacknowledged_commands == ()
+    for expected_names in (("close",), ()):
+        assert (await start_successor(site, session)).unacknowledged_commands == expected_names
         assert (await site.fetch_ledger()).is_closed
 
 
@@ -150,9 +150,6 @@ async def test_override_is_refused_without_a_closure_that_the_gate_has_shown(
         await _check_no_command_is_lost(session)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-successor_repeats_unsent_closure.md"
-)
 @simulate_owner
 async def test_successor_omits_a_closure_that_0_3_0_never_sent(site: SimulatedSite, session: LogSession):
     await archive_unsent_actions(site, session, [(Close(), b"")], has_log_time=False)

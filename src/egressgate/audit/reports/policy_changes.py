@@ -122,7 +122,7 @@ def _compare_action(old: Limits, action: commands.Action, state: SiteLedger) -> 
                 differences += setting_differences
                 weakenings += setting_weakenings
                 # As with separate commands, the plan is judged under the new budget.
-                old = dataclasses.replace(old, budget=action.budget, next_budget=None)
+                old = dataclasses.replace(old, budget=action.next_budget or action.budget, next_budget=None)
         case commands.SetBudget():
             differences = _compare_fields(old.budget, action, _BUDGET_FIELD_NAMES)
             if old.next_budget is not None and old.next_budget != action:
@@ -148,7 +148,11 @@ def _list_settings(start: commands.StartSuccessor) -> list[commands.Action]:
     """Return the separate actions that would set the policy of `start`."""
     approval = commands.ApprovePlan(plan_sha256=start.plan_sha256) if start.plan_sha256 else None
     closure = commands.Close() if start.is_closed else None
-    return [each for each in (start.budget, start.lifetime_cap, approval, closure) if each is not None]
+    return [
+        each
+        for each in (start.next_budget or start.budget, start.lifetime_cap, approval, closure)
+        if each is not None
+    ]
 
 
 def _format_budget(budget: commands.SetBudget) -> str:

@@ -1,0 +1,24 @@
+"""What a halted gate tells its owner about the log that a successor replaces."""
+
+from egressgate.api.log import Empty, Message
+from egressgate.ledger.commands import Action, Withdraw
+from egressgate.ledger.site_ledger import SiteLedger
+from egressgate.transport.rpc import Endpoint
+
+
+class Branch(Message, frozen=True, kw_only=True):
+    """The newest state of one copy of the log, witnessed or not."""
+
+    ledger: SiteLedger
+    withdrawals: list[Withdraw]  # Each ends by the date on which it was logged.
+
+
+class Predecessor(Message, frozen=True, kw_only=True):
+    branches: list[Branch]  # The gate's own, and then that of each mirror that conflicts with it.
+    # The state at the last receipt that covers a period entry. Lost entries can branch off anywhere after it.
+    receipted_ledger: SiteLedger | None
+    later_actions: list[Action]  # Of every branch's commands after that receipt.
+
+
+# Role owner. Leader only.
+GET_PREDECESSOR = Endpoint("/v1/predecessor", Empty, Predecessor)

@@ -1,0 +1,75 @@
+"""Builds and signs the one record with which a successor log begins, complete and paused."""
+
+import itertools
+from typing import NamedTuple
+
+from egressgate.api.successor import Predecessor
+from egressgate.errors import RefusedError
+from egressgate.ledger.canonical import encode_canonical
+from egressgate.ledger.commands import Action, ActivateFormat, StartSuccessor
+from egressgate.ledger.formats import LOG_FORMAT
+from egressgate.ledger.log_state import compute_payload_digest
+from egressgate.owner.archive import Archive, CommandCopy
+from egressgate.owner.forfeit import build_forfeit
+from egressgate.owner.policy_sources import (
+    combine_policies,
+    iterate_archived_policies,
+    list_differing_settings,
+    read_branch_policy,
+    split_pending_budget,
+)
+
+
+class SuccessorDraft(NamedTuple):
+    actions: list[tuple[Action, bytes]]  # The first commands' actions and payloads.
+    lost_copies: list[CommandCopy]  # The archive's commands that follow the gate's last one.
+    differing_settings: tuple[str, ...]
+
+    def list_unacknowledged_types(self) -> tuple[str, ...]:
+        """Omit a bootstrap's commands, which have no `log_time` and are not acknowledged one by one."""
+        copies = itertools.takewhile(lambda copy: not copy.acknowledgement, reversed(self.lost_copies))
+        return tuple(
+            sorted({str(copy.command.action.__struct_config__.tag) for copy in copies if copy.log_time})
+        )
+
+
+def draft_successor(archive: Archive, predecessor: Predecessor, generation: int) -> SuccessorDraft:
+    """Return the start of `generation`. It depends on no clock, so detached signatures stay valid."""
+    generations = [archive.list_commands(each) for each in range(generation)]
+    policies = [read_branch_policy(branch) for branch in predecessor.branches]
+    gate_position = policies[0].position
+    policies += iterate_archived_policies(generations, gate_position)
+    policy = combine_policies(policies)
+    if policy.budget is None:
+        raise RefusedError(
+            f"neither the gate nor the mirror has a budget; restore {archive.directory} from a backup"
+        )
+
+    def list_copies(position: tuple[int, int]) -> list[CommandCopy]:
+        return [
+            copy
+            for index, copies in enumerate(generations)
+            for copy in copies
+            if (index, copy.command.sequence) >= position
+        ]
+
+    ledgers, receipted = [branch.ledger for branch in predecessor.branches], predecessor.receipted_ledger
+    signed_copies = list_copies(receipted.command_position if receipted else (0, 0))
+    signed_actions = [each.command.action for copy in signed_copies for each in copy.list_candidates()]
+    budget, next_budget = split_pending_budget(ledgers, policy.budget)
+    start = StartSuccessor(
+        budget=budget,
+        next_budget=next_budget,
+        lifetime_cap=policy.lifetime_cap,
+        plan_sha256=compute_payload_digest(policy.plan or b""),
+        is_closed=policy.is_closed or bool(archive.list_lost_closure_files(ledgers[0])),
+        forfeit=build_forfeit(ledgers, receipted, predecessor.later_actions + signed_actions),
+    )
+    # A merge sees only ordinary withdrawals, so the statement does not hold them itself.
+    withdrawals = sorted(policy.withdrawals, key=encode_canonical)
+    actions: list[tuple[Action, bytes]] = [
+        (ActivateFormat(format=LOG_FORMAT), b""),
+        (start, policy.plan or b""),
+        *((withdrawal, b"") for withdrawal in withdrawals),
+    ]
+    return SuccessorDraft(actions, list_copies(gate_position), list_differing_settings(policies))

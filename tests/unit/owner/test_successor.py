@@ -1,0 +1,181 @@
+"""The record with which `gate recover` begins a successor log."""
+
+import asyncio
+import dataclasses
+import itertools
+import json
+from pathlib import Path
+
+import msgspec
+import pytest
+from msgspec.structs import replace
+
+from egressgate.api import gate
+from egressgate.api.log import Bootstrap, Empty
+from egressgate.api.successor import GET_PREDECESSOR
+from egressgate.errors import ConflictError, RefusedError, UnavailableError
+from egressgate.ledger.commands import Action, SetBudget, SetLifetimeCap, Withdraw
+from egressgate.ledger.entries import CommandEntry
+from egressgate.ledger.log_state import build_genesis_leaf
+from egressgate.ledger.period import convert_to_date
+from egressgate.ledger.site_ledger import SiteLedger
+from egressgate.owner.bootstrap import sign_bootstrap
+from egressgate.owner.policy_sources import SourcePolicy, combine_policies
+from egressgate.owner.recovery import _build_successor_roster, recover_log
+from egressgate.owner.session import LogSession, submit_action
+from egressgate.owner.signer import (
+    SignatureNeededError,
+    Signer,
+    read_unsigned_statement,
+    write_detached_signature,
+)
+from egressgate.privacy.accounting import compute_rho_cap
+from egressgate.signedlog.draft import Draft
+from tests.support.site_log import START_DATE
+from tests.support.successor import build_start, list_opening_actions
+from tests.unit.gate.site import SimulatedSite, simulate_site
+from tests.unit.gate.test_mirror_check import take_backups
+from tests.unit.gate.test_owner_recovery import (
+    QUARTER_SECONDS,
+    kill_hosts,
+    open_session,
+    restore_hosts,
+    simulate_owner,
+)
+
+BUDGET = SetBudget(epsilon="8", delta="1e-6")
+WEEKLY_BUDGET = SetBudget(epsilon="1", delta="1e-6", period_length="week")
+
+
+async def lose_release(site: SimulatedSite) -> None:
+    await site.release_window(1)
+    hosts = site.gates + site.shards
+    backups = take_backups(hosts)
+    await site.release_window()
+    restore_hosts(hosts, backups)
+
+
+async def sign_actions(session: LogSession, actions: list[tuple[Action, bytes]]) -> Bootstrap:
+    reply = await session.call_endpoint(gate.RECOVER_FROM_CHAIN, gate.ChainRecoveryRequest())
+    chain = session.archive.read_chain()
+    roster = _build_successor_roster(chain, reply.recovery.last_witnessed)
+    return sign_bootstrap(session.signer, session.archive, chain.notes, roster, actions)
+
+
+async def commit_successor_of_format_1(site: SimulatedSite, session: LogSession) -> None:
+    bootstrap, draft = await sign_actions(session, [(BUDGET, b"")]), Draft(SiteLedger())
+    draft.add_leaves([build_genesis_leaf(bootstrap.roster_notes)])
+    draft.add_entry(CommandEntry(time=0, command=bootstrap.commands[0][0]))
+    await site.find_leader().program.log.start_generation(draft)
+
+
+def test_order_of_the_sources_has_no_effect() -> None:
+    withdrawals = [Withdraw(last_window=START_DATE, queries=(name,)) for name in ("tasks", "update")]
+    policies = [
+        SourcePolicy(position=(0, 3), budget=BUDGET, lifetime_cap=SetLifetimeCap(epsilon="9", delta="1e-5")),
+        SourcePolicy(position=(0, 3), budget=WEEKLY_BUDGET, withdrawals=frozenset(withdrawals[:1])),
+        SourcePolicy(
+            position=(1, 2), lifetime_cap=SetLifetimeCap(epsilon="100", delta="1e-6"), is_closed=True
+        ),
+        SourcePolicy(
+            position=(0, 9),
+            budget=SetBudget(epsilon="1.0", delta="1e-7", lookback_days=3, runs_per_period=1000),
+            withdrawals=frozenset(withdrawals[1:]),
+        ),
+    ]
+    assert {combine_policies(each) for each in itertools.permutations(policies)} == {
+        SourcePolicy(
+            position=(1, 2),
+            budget=SetBudget(epsilon="1", delta="1e-7", lookback_days=3),
+            lifetime_cap=SetLifetimeCap(epsilon="9", delta="1e-6"),
+            withdrawals=frozenset(withdrawals),
+            is_closed=True,
+        )
+    }
+
+
+@simulate_owner
+async def test_one_batch_of_detached_signatures_stays_valid_for_a_quarter(site, session) -> None:
+    await submit_action(
+        session, await site.fetch_ledger(), Withdraw(first_window=START_DATE, queries=("tasks",))
+    )
+    await lose_release(site)
+    directory = session.archive.directory
+    session = dataclasses.replace(session, signer=Signer(directory / "no-keys", directory))
+    with pytest.raises(SignatureNeededError) as caught:
+        await recover_log(session)
+    for file in caught.value.statement_files:
+        write_detached_signature(read_unsigned_statement(file), file, site.keys.owner_key)
+    site.world.time_offset_seconds += QUARTER_SECONDS
+    successor, ledger = (await recover_log(session)).successor, await site.fetch_ledger()
+    assert successor.closed_through == convert_to_date(int(site.world.get_time_seconds()))
+    assert f"{successor.forfeited_until:%F}" == "2027-07-01"
+    assert ledger.earlier_rho == 2 * ledger.period.rho_cap
+
+
+@simulate_owner
+async def test_each_timed_out_command_at_one_sequence_number_counts(site, session) -> None:
+    ledger, hosts = await site.fetch_ledger(), site.gates + site.shards
+    withdrawal = Withdraw(last_window=START_DATE)
+    kill_hosts(hosts)
+    for action in (replace(BUDGET, epsilon="50"), withdrawal, replace(BUDGET, epsilon="6")):
+        with pytest.raises(UnavailableError):
+            await submit_action(session.limit_time(1), ledger, action)
+    restore_hosts(hosts)
+    await recover_log(session)
+    (branch,) = (await session.call_endpoint(GET_PREDECESSOR, Empty())).branches
+    assert (branch.ledger.budget.epsilon, branch.withdrawals) == ("6", [withdrawal])
+    assert branch.ledger.earlier_rho == compute_rho_cap("50", "1e-6")
+
+
+@simulate_owner
+async def test_gate_refuses_a_successor_that_forfeits_less_than_its_own_log_shows(site, session) -> None:
+    await lose_release(site)
+    with pytest.raises(RefusedError, match=r"version 0\.5\.0"):
+        await session.call_endpoint(gate.START_SUCCESSOR, await sign_actions(session, [(BUDGET, b"")]))
+    ledger = await site.fetch_ledger()
+    start = build_start(ledger)
+    start = replace(start, forfeit=replace(start.forfeit, forfeited_until=ledger.period.end - 1))
+    bootstrap = await sign_actions(session, list_opening_actions(start, ledger.plan))
+    with pytest.raises(ConflictError, match="entries that the successor omits"):
+        await session.call_endpoint(gate.START_SUCCESSOR, bootstrap)
+
+
+@simulate_owner
+async def test_successor_of_format_1_takes_no_budget_before_its_first_period(site, session) -> None:
+    await lose_release(site)
+    for host in site.gates:
+        host.clock_skew_seconds = -3600
+    await commit_successor_of_format_1(site, session)
+    with pytest.raises(UnavailableError, match="first period"):
+        await submit_action(session.limit_time(30), await site.fetch_ledger(), WEEKLY_BUDGET)
+    for host in site.gates:
+        host.clock_skew_seconds = 0
+    await submit_action(session, await site.fetch_ledger(), WEEKLY_BUDGET)
+    assert str(convert_to_date((await site.fetch_ledger()).period.end)) == "2027-04-01"
+
+
+@pytest.mark.parametrize("has_later_budget", [False, True])
+def test_recovery_logs_the_budget_that_0_4_0_deferred(tmp_path: Path, has_later_budget: bool) -> None:
+    @simulate_site()
+    async def run_scenario(site: SimulatedSite) -> None:
+        session, path = open_session(site, tmp_path), tmp_path / "unfinished-recovery.json"
+        await lose_release(site)
+        await commit_successor_of_format_1(site, session)
+        await asyncio.sleep(5)
+        ledger = await site.fetch_ledger()
+        fields = {
+            "format": 1,
+            "refilled_count": 0,
+            "successor": {"origin": ledger.chain.roster.origin, "cause": None, "lost_entry_count": 2},
+            "bootstrap_command_count": 1,
+            "next_budget": msgspec.to_builtins(WEEKLY_BUDGET),
+        }
+        path.write_text(json.dumps(fields))
+        if has_later_budget:
+            await submit_action(session, ledger, BUDGET)
+        await recover_log(session)
+        assert (await site.fetch_ledger()).next_budget == (None if has_later_budget else WEEKLY_BUDGET)
+        assert not path.exists()
+
+    run_scenario()
