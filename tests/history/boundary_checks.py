@@ -12,7 +12,14 @@ import msgspec
 
 from tests.history import schema
 from tests.history.events import Exchange, decode_body, inflate_body
-from tests.history.formats import Checkpoint, decode_canonical, parse_checkpoint, parse_statement
+from tests.history.formats import (
+    Checkpoint,
+    compute_digest,
+    decode_canonical,
+    parse_checkpoint,
+    parse_note,
+    parse_statement,
+)
 from tests.history.site_history import SiteHistory
 from tests.history.violations import Kind
 
@@ -23,7 +30,7 @@ HEADER_PATTERNS = {
     "content-type": re.compile(r"application/(msgpack|octet-stream)|text/plain(; charset=utf-8)?"),
     "content-encoding": re.compile(r"deflate"),
     "egressgate-heartbeats": re.compile(r"1"),
-    "egressgate-roster-epoch": re.compile(r"[0-9]{1,3}"),
+    "egressgate-roster-epoch": re.compile(r"[0-9]{1,5}"),
     "egressgate-signer": re.compile(r"[A-Za-z0-9+/]+=*"),
     "egressgate-nonce": re.compile(r"[0-9a-f]{32}"),
     "egressgate-signature": re.compile(r"v1 [A-Za-z0-9+/]{86}=="),
@@ -88,9 +95,8 @@ def _decode_request(history: SiteHistory, exchange: Exchange) -> object:
         raise ValueError("the body is longer than its fields, so one of them is repeated or padded")
     if isinstance(request, schema.ReportRequest):
         history.find_log(request.origin)
-    notes = request.roster_notes if isinstance(request, schema.AddRosterRequest) else []
-    if notes != history.logs[-1].roster_notes[: len(notes)]:
-        raise ValueError("roster_notes is not a prefix of the log's roster chain")
+    if isinstance(request, schema.AddRosterRequest):
+        _check_roster_suffix(request, history.logs[-1].roster_notes)
     if isinstance(request, schema.GenerationRequest) and request.generation >= len(history.logs):
         raise ValueError(f"the site has no generation {request.generation}")
     return request
@@ -142,3 +148,15 @@ def _check_receipt(history: SiteHistory, exchange: Exchange, subject: str) -> No
         receipt = parse_statement(reply.receipt, "receipt", schema.Receipt, None)
         root = bytes.fromhex(receipt.root)
         history.check_tree_head(receipt.origin, receipt.size, root, f"the receipt for {subject}")
+
+
+def _check_roster_suffix(request: schema.AddRosterRequest, log_notes: list[str]) -> None:
+    start = request.roster_base.epoch + 1 if request.roster_base else 0
+    if start > len(log_notes) or request.roster_notes != log_notes[start : start + len(request.roster_notes)]:
+        raise ValueError("roster_notes is not a range of the log's roster chain")
+    if request.roster_base is not None:
+        enrolment_note = parse_statement(log_notes[0], "roster", schema.Roster, None).enrolment
+        origin = parse_statement(enrolment_note, "enrolment", schema.Enrolment, None).origin
+        sha256 = compute_digest(parse_note(log_notes[start - 1]).text.encode())
+        if (request.roster_base.origin, request.roster_base.sha256) != (origin, sha256):
+            raise ValueError("roster_base is not a link of the log's roster chain")

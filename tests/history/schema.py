@@ -268,23 +268,30 @@ class UsageRecord(Closed):
     ranges: list[UsageRange]
 
 
-class AddRosterRequest(Closed):
+class RosterBase(Closed):
+    origin: str
+    epoch: Count
+    sha256: Digest
+
+
+class AddRosterRequest(Closed, kw_only=True, omit_defaults=True):
     roster_notes: list[str]
+    roster_base: RosterBase | None = None
 
 
 class ReportRequest(Closed):
     origin: str
 
 
-class GenerationRequest(AddRosterRequest):
+class GenerationRequest(AddRosterRequest, kw_only=True):
     generation: Count
 
 
-class MirrorRequest(GenerationRequest):
+class MirrorRequest(GenerationRequest, kw_only=True):
     start: Count
 
 
-class DeliverRequest(MirrorRequest):
+class DeliverRequest(MirrorRequest, kw_only=True):
     leaves: list[tuple[bytes, bytes]]
     checkpoint: bytes
 
@@ -299,6 +306,7 @@ class MirrorHeadReply(Closed):
 REQUEST_TYPES: dict[tuple[str, str], type[Closed]] = {
     ("witness", "/v1/add-roster"): AddRosterRequest,
     ("witness", "/v1/report"): ReportRequest,
+    ("shard", "/v1/add-roster"): AddRosterRequest,
     ("shard", "/v1/deliver"): DeliverRequest,
     ("shard", "/v1/mirror-head"): GenerationRequest,
     ("shard", "/v1/mirror"): MirrorRequest,

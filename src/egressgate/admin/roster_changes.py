@@ -30,6 +30,7 @@ from egressgate.admin.replacement import (
     require_signing_majority,
     write_replacement,
 )
+from egressgate.admin.revocation import confirm_revocation
 from egressgate.admin.witness_keys import find_key_mismatches
 from egressgate.aggregator.config import OperatorConfig
 from egressgate.api.log import Empty
@@ -45,7 +46,7 @@ from egressgate.errors import (
     VerificationError,
 )
 from egressgate.ledger.canonical import compute_digest, encode_canonical
-from egressgate.ledger.chain import MAX_EPOCH_COUNT, RosterChain, verify_chain
+from egressgate.ledger.chain import RosterChain, verify_chain
 from egressgate.ledger.revocation import (
     ClientRole,
     compute_minimum_serials,
@@ -76,6 +77,7 @@ from egressgate.transport.timing import CALL_TIMEOUT_SECONDS, DEFAULT_TIMEOUT_SE
 logger = logging.getLogger(__name__)
 
 _ROSTER_GROWTH_BYTES = 512  # A successor's roster adds a checkpoint, and a later key may have a longer name.
+_MAX_REISSUE_COUNT = 1024
 _KEY_CHANGES = "revoke-certificate", "rotate-key"
 _RESUME_ADVICE = "To finish this change with the same keys, repeat the command with --resume"
 
@@ -309,7 +311,7 @@ class RosterEditor:
 
     def _restore_owner_access(self) -> None:
         """Reissue the owner's certificate until the gate accepts it. A backup may hold a revoked one."""
-        for _ in range(MAX_EPOCH_COUNT):
+        for _ in range(_MAX_REISSUE_COUNT):
             try:
                 self.get_chain()
                 return
@@ -350,6 +352,9 @@ class RosterEditor:
                 # 3. Delete the replaced keys. The pending file remains until the change is confirmed.
                 self._install_keys(self.read_archived_chain())
                 write_json_file(self._pending_file, replace(pending, is_submitted=False))
+                if request.creates_keys and not self._is_model_log:  # Its mirror precedes its witnesses.
+                    witnessed = verify_chain(self.read_archived_chain().notes[: pending.roster.epoch + 1])
+                    asyncio.run(confirm_revocation(self._config_file, witnessed, deadline))
                 check_result()
             except UnavailableError as error:
                 if request.creates_keys:

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import functools
 import random
 from collections.abc import Awaitable, Callable, Collection, Iterator
 from pathlib import Path
@@ -16,6 +17,7 @@ from egressgate.api import shard
 from egressgate.api.log import Empty
 from egressgate.api.model_log import READ_MODEL_HEAD, ModelHeadRequest
 from egressgate.api.proposals import PROBE_PROPOSAL, ProbeRequest
+from egressgate.api.rosters import call_with_chain
 from egressgate.api.witness import REPORT_LOG, LogQuery
 from egressgate.audit.config import AuditorConfig
 from egressgate.audit.findings import PendingProposal
@@ -204,10 +206,12 @@ async def _wait_for_mirror(
 ) -> None:
     client = peers.get_shard_client(mirror := chain.list_mirrors()[-1])
     request = shard.MirrorRequest(roster_notes=chain.notes, generation=chain.roster.generation)
+    call = functools.partial(client.call, timeout_seconds=timeout_seconds)
     with contextlib.suppress(TimeoutError, UnavailableError):
         async with asyncio.timeout(timeout_seconds):
             while True:
-                if (await client.call(shard.READ_MIRROR_HEAD, request, timeout_seconds)).size > roster_index:
+                head = await call_with_chain(call, shard.READ_MIRROR_HEAD, request, 0, stores_links=False)
+                if head.size > roster_index:
                     return
                 await asyncio.sleep(POLL_INTERVAL_SECONDS)
     raise UnavailableError(

@@ -12,9 +12,10 @@ from typing import Annotated, Self
 
 import msgspec
 
-from egressgate.api.log import MAX_ROSTER_CHAIN_BYTES, Empty, Message
+from egressgate.api import rosters
+from egressgate.api.log import Message
 from egressgate.ledger.canonical import Count
-from egressgate.ledger.chain import MAX_EPOCH_COUNT, RosterNotes
+from egressgate.ledger.chain import RosterNotes
 from egressgate.tlog.checkpoint import Checkpoint
 from egressgate.transport.rpc import Endpoint
 
@@ -27,8 +28,7 @@ MAX_FENCING_TOKEN_COUNT = 256
 MAX_BATCHED_LOG_BYTES = 32 * 2**10  # Bounds the reply to an unauthenticated request.
 
 
-class AddRoster(Message, frozen=True, kw_only=True):
-    roster_notes: Annotated[RosterNotes, msgspec.Meta(max_length=MAX_EPOCH_COUNT)]
+AddRoster = rosters.ChainRequest
 
 
 class LogQuery(Message, frozen=True, kw_only=True, omit_defaults=True):
@@ -103,7 +103,7 @@ class FencingTokens(Message, frozen=True, kw_only=True):
 
 
 # Needs no request signature, because the owner signed the chain. Idempotent, and durable before the reply.
-ADD_ROSTER = Endpoint("/v1/add-roster", AddRoster, Empty, MAX_ROSTER_CHAIN_BYTES)
+ADD_ROSTER = rosters.ADD_ROSTER
 # Signed by any key; the audience is the name of the witness's key, which signs the reply. It reports only
 # durable state, and a witness without its marker first catches up on the log.
 REPORT_LOG = Endpoint("/v1/report", LogQuery, LogReport)

@@ -2,7 +2,6 @@
 
 from collections.abc import Mapping
 
-from egressgate.api.long_chains import PROBE_LONG_CHAINS, confirm_long_chains
 from egressgate.node.environment import Environment
 from egressgate.node.waiting import open_task_scope
 from egressgate.shard.missing_sites import MissingSiteCounter
@@ -17,7 +16,6 @@ class ShardService:
     def __init__(self, settings: ShardSettings, environment: Environment, peers: PeerNetwork) -> None:
         self.replica = ShardReplica(settings, environment, peers)
         self._router = Router()
-        self._router.add_endpoint(PROBE_LONG_CHAINS, confirm_long_chains, None)
         self._sites = SiteEndpoints(self.replica)
         self._sites.add_routes(self._router)
         self._missing_sites = MissingSiteCounter(self.replica)

@@ -43,7 +43,7 @@ from egressgate.transport.fair_share import FairShare
 from egressgate.transport.interfaces import Request
 from egressgate.transport.router import Router
 
-# Of the roster chains of all generations of one log, which every merge reads.
+# Of the roster chains of a log's ended generations, which every merge reads.
 MAX_SITE_CHAIN_BYTES = 16 * 2**20
 
 logger = logging.getLogger(__name__)
@@ -337,11 +337,12 @@ def _check_chain_size(snapshot: Snapshot, chain: RosterChain) -> None:
     notes_by_origin = {mirror.origin: mirror.ledger.roster_notes for mirror in snapshot.mirrors}
     if len(notes_by_origin.get(chain.roster.origin, ())) < len(chain.notes):
         notes_by_origin[chain.roster.origin] = chain.notes
-        size_bytes = sum(len(note.encode()) for notes in notes_by_origin.values() for note in notes)
+        ended_chains = sorted(notes_by_origin.values(), key=len)[:-1]
+        size_bytes = sum(len(note.encode()) for notes in ended_chains for note in notes)
         if size_bytes > MAX_SITE_CHAIN_BYTES:
             raise VerificationError(
                 "roster-size",
-                f"the roster chains of all generations have {size_bytes} bytes; "
+                f"the roster chains of the ended generations have {size_bytes} bytes; "
                 f"the limit is {MAX_SITE_CHAIN_BYTES}",
             )
 

@@ -196,9 +196,18 @@ class Outbound:
         )
 
     async def send_checkpoint(
-        self, attempt: WitnessAttempt, note: Note, old_size: int, proof: list[bytes], epoch: int | None = None
+        self,
+        attempt: WitnessAttempt,
+        note: Note,
+        old_size: int,
+        proof: list[bytes],
+        epoch: int | None = None,
+        next_chain: RosterChain | None = None,
     ) -> Response:
-        """Send a C2SP `add-checkpoint` request. `epoch` is that of a lost roster which names the witness."""
+        """Send a C2SP `add-checkpoint` request.
+
+        If the log's own roster does not name the witness, the lost roster `epoch` or `next_chain` does.
+        """
         roster = self._get_chain().roster
         checkpoint = roster.verify_replica_signatures(note)
         request = Request(
@@ -209,6 +218,7 @@ class Outbound:
         )
         client = self._create_client(
             attempt.via,
+            next_chain,
             generation=roster.generation,
             tree_size=checkpoint.size,
             root=checkpoint.root,
@@ -218,16 +228,19 @@ class Outbound:
             attempt.target, request, attempt.timeout_seconds
         )
 
-    async def send_roster(self, attempt: WitnessAttempt) -> None:
+    async def send_roster(self, attempt: WitnessAttempt, next_chain: RosterChain | None = None) -> None:
+        """Send the log's own chain. `next_chain` only approves a witness that is not in it."""
         chain = self._get_chain()
 
         async def send_page(page: ChainRequest) -> None:
-            client = self._create_client(attempt.via, generation=chain.roster.generation, epoch=page.epoch)
+            client = self._create_client(
+                attempt.via, next_chain, generation=chain.roster.generation, epoch=page.epoch
+            )
             await call_endpoint(
                 attempt.bind_client(client), attempt.target, ADD_ROSTER, page, attempt.timeout_seconds
             )
 
-        await add_rosters(send_page, chain.notes, select_first_epoch(chain.notes, 0))
+        await add_rosters(send_page, chain.notes, select_first_epoch(chain.notes, self.count_omitted_links()))
 
     async def send_mirror_rosters(self, chain: RosterChain, mirror: Mirror) -> None:
         """Return once a majority of `mirror` stores `chain`, which must be final."""
@@ -237,7 +250,12 @@ class Outbound:
         await add_rosters(send_page, chain.notes, chain.roster.epoch)
 
     async def fetch_report(
-        self, attempt: WitnessAttempt, target: Witness, roster: Roster | None = None
+        self,
+        attempt: WitnessAttempt,
+        target: Witness,
+        roster: Roster | None = None,
+        *,
+        lists_trees: bool = False,
     ) -> witness.LogReport:
         """Ask for the generation of `roster`, by default the log's own."""
         roster = roster or self._get_chain().roster
@@ -246,7 +264,7 @@ class Outbound:
             attempt.bind_client(client),
             attempt.target,
             witness.REPORT_LOG,
-            witness.LogQuery(origin=roster.origin),
+            witness.LogQuery(origin=roster.origin, lists_trees=lists_trees),
             attempt.timeout_seconds,
             self._create_credentials(self._get_chain(), parse_verifier_key(target.key).name, target.key),
         )
@@ -362,11 +380,16 @@ class Outbound:
     def _list_relay_ids(self) -> Sequence[int]:
         return self.relays.list_relay_ids() if self.relays else ()
 
-    def _create_client(self, via: int | None, **description: Any) -> HttpClient:
+    def _create_client(
+        self, via: int | None, next_chain: RosterChain | None = None, /, **description: Any
+    ) -> HttpClient:
         """`description` has the fields of a `SendRecord` that say what the requests carry."""
         if via is None or self.relays is None:
             return _JournalledClient(
-                self._environment, self.journal, self._get_approving_chain, **description
+                self._environment,
+                self.journal,
+                lambda: next_chain or self._get_approving_chain(),
+                **description,
             )
         return self.relays.create_client(via, **description)
 

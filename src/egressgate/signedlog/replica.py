@@ -8,6 +8,8 @@ import msgspec
 
 from egressgate.api.log import Bootstrap
 from egressgate.errors import CorruptStateError, InputError, NotLeaderError, UpgradeNeededError
+from egressgate.ledger.formats import LogFeature
+from egressgate.ledger.site_ledger import SiteLedger
 from egressgate.node.environment import Environment
 from egressgate.node.waiting import ChangeSignal
 from egressgate.raft.node import RaftNode, RaftTiming
@@ -85,7 +87,8 @@ class LogReplica(Generic[State]):
         self.calls = CallDispatcher()
         self.calls.add_handler(CosignRequest, self.signer.handle_cosign_request)
         self.key_check = KeyCheck(self.node, self.store, keyring, self.calls)
-        self.connection_check = ConnectionCheck(self.node, self.store, environment, self.calls)
+        self.connection_check = ConnectionCheck(self.node, self.store, environment, self.outbound, self.calls)
+        self.outbound.count_omitted_links = lambda: self.count_witnessed_links() * self.has_roster_digests()
         self.outbound.relays = RelayClient(self.node, self.calls, environment.random)
         self.relay_server = RelayServer(self.node, self.calls, self.outbound)
         self.node.set_call_handler(self.calls.handle_call)
@@ -98,6 +101,14 @@ class LogReplica(Generic[State]):
         self._peers = peers
         self._timing = settings.timing
         self._enforced_roster_note = ""
+
+    def count_witnessed_links(self) -> int:
+        return max((head.checkpoint.epoch + 1 for head in self.store.heads if head.checkpoint), default=0)
+
+    def has_roster_digests(self) -> bool:
+        """Return whether the log's format excludes readers that need its whole chain in each request."""
+        state = self.store.state
+        return isinstance(state, SiteLedger) and state.supports_feature(LogFeature.COMMAND_CHAIN)
 
     @property
     def may_have_lost_entries(self) -> bool:

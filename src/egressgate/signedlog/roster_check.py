@@ -1,6 +1,7 @@
 """Checks of a roster before it is committed. Until its handover is witnessed, the log admits nothing else."""
 
 import asyncio
+import functools
 from collections.abc import Collection
 from typing import Any
 
@@ -13,9 +14,17 @@ from egressgate.ledger.roster import Roster
 from egressgate.node.environment import Environment
 from egressgate.raft.node import RaftNode
 from egressgate.signedlog.member_calls import CallDispatcher
+from egressgate.signedlog.outbound import Outbound
 from egressgate.signedlog.store import LogStore
+from egressgate.signedlog.witness_admission import (
+    WitnessRefusedError,
+    list_new_witnesses,
+    require_cosignature,
+)
 from egressgate.tlog.keys import parse_verifier_key
-from egressgate.transport.timing import CALL_TIMEOUT_SECONDS
+from egressgate.transport.call_history import CallHistory, Candidate
+from egressgate.transport.calls import run_call
+from egressgate.transport.timing import CALL_TIMEOUT_SECONDS, LIVE_SERVER_OVERDUE_SECONDS
 
 
 def changes_only_witness_urls(current: Roster, roster: Roster) -> bool:
@@ -36,18 +45,24 @@ class _ConnectionRequest(msgspec.Struct, frozen=True, array_like=True, tag="conn
 
 
 class ConnectionCheck:
-    """Completes TLS handshakes with new witness URLs. No roster approves a request to them yet."""
+    """Completes a TLS handshake with each new witness URL, and asks each new witness for a cosignature."""
 
     def __init__(
-        self, node: RaftNode, store: LogStore[Any], environment: Environment, calls: CallDispatcher
+        self,
+        node: RaftNode,
+        store: LogStore[Any],
+        environment: Environment,
+        outbound: Outbound,
+        calls: CallDispatcher,
     ) -> None:
         self._node = node
         self._store = store
         self._environment = environment
+        self._outbound = outbound
         calls.add_handler(_ConnectionRequest, self._report_errors)
 
     async def require_witness_connections(self, chain: RosterChain) -> int | None:
-        """Raise if the handover to the last roster of `chain` needs a new URL that no member reaches.
+        """Raise if the handover to the last roster of `chain` needs a witness that no member can use.
 
         If this member reaches too few of them, return the ID of a follower that reaches enough, if any.
         """
@@ -58,7 +73,10 @@ class ConnectionCheck:
             keys = [key for key, url in urls.items() if url not in failed_urls]
             return all(roster.has_witness_quorum(keys) for roster in rosters)
 
-        if has_quorums(errors := await self._collect_errors(chain)):
+        stored, state = self._store.head.checkpoint, self._store.state
+        if list_new_witnesses(chain) and (stored is None or stored.epoch < state.chain.roster.epoch):
+            raise UnavailableError("the roster is not logged, because the previous one is not witnessed yet")
+        if has_quorums(errors := await self._collect_errors(chain, raises_refusal=True)):
             return None
         connected_ids: list[int] = []
 
@@ -76,7 +94,7 @@ class ConnectionCheck:
         if not has_quorums(set(errors).intersection(*await asyncio.gather(*map(fetch_errors, follower_ids)))):
             causes = "; ".join(errors.values())
             raise UnavailableError(
-                f"the roster is not logged, because its witnesses are unreachable: {causes}"
+                f"the roster is not logged, because it would have no witness quorum: {causes}"
             )
         return next(iter(connected_ids), None)
 
@@ -85,15 +103,30 @@ class ConnectionCheck:
         chain = verify_chain((*self._store.state.roster_notes, request.roster_note))
         return msgspec.msgpack.encode(await self._collect_errors(chain))
 
-    async def _collect_errors(self, chain: RosterChain) -> dict[str, str]:
-        errors: dict[str, str] = {}
+    async def _collect_errors(self, chain: RosterChain, *, raises_refusal: bool = False) -> dict[str, str]:
+        errors: dict[str, EgressGateError] = {}
+        new_witnesses = {each.url: each for each in list_new_witnesses(chain)}
 
-        async def check_connection(url: str) -> None:
-            try:
+        async def check_witness(url: str) -> None:
+            try:  # A mistyped URL then gets no request, and no record in the send journal.
                 await self._environment.check_connection(url, CALL_TIMEOUT_SECONDS)
             except EgressGateError as error:
-                errors[url] = str(error)
+                errors[url] = error
+            if url in new_witnesses and url not in errors:
+                answers = await run_call(
+                    CallHistory(self._environment.random),
+                    [Candidate(url)],
+                    functools.partial(
+                        require_cosignature, self._store, self._outbound, chain, new_witnesses[url]
+                    ),
+                    LIVE_SERVER_OVERDUE_SECONDS,
+                    fails_fast=True,
+                )
+                errors.update(answers.errors)
 
         current_urls, next_urls = ({each.url for each in roster.witnesses} for roster in chain.rosters[-2:])
-        await asyncio.gather(*map(check_connection, sorted(next_urls - current_urls)))
-        return errors
+        await asyncio.gather(*map(check_witness, sorted((next_urls - current_urls) | new_witnesses.keys())))
+        for url, error in errors.items():
+            if raises_refusal and isinstance(error, WitnessRefusedError):
+                raise UnavailableError(f"the roster is not logged, because of the witness at {url}: {error}")
+        return {url: f"{url}: {error}" for url, error in errors.items()}

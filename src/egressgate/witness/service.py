@@ -10,7 +10,6 @@ from msgspec.structs import replace
 
 from egressgate.api import witness as messages
 from egressgate.api.log import Empty
-from egressgate.api.long_chains import PROBE_LONG_CHAINS, confirm_long_chains
 from egressgate.errors import AuthorizationError, FormatError, InputError, NotFoundError, VerificationError
 from egressgate.ledger.chain import RosterChain
 from egressgate.node.environment import Environment
@@ -58,7 +57,6 @@ class WitnessService:
         router.add_endpoint(messages.READ_KNOWN_CHECKPOINTS, self._read_known_checkpoints, None)
         router.add_endpoint(messages.READ_KNOWN_CHECKPOINTS_BATCH, self._read_known_batch, None)
         router.add_endpoint(messages.FIND_LONGER_LOGS, self._find_longer_logs, None)
-        router.add_endpoint(PROBE_LONG_CHAINS, confirm_long_chains, None)
         router.add_signed(messages.REPORT_LOG, self._report_log, key.verifier.name, key)
 
     async def run(self) -> None:
@@ -192,12 +190,15 @@ class WitnessService:
         return Response(200, record.cosigned.encode(), _TEXT_HEADERS)
 
     async def _add_roster(self, message: messages.AddRoster, request: Request) -> Empty:
+        sites = self._logs.sites
+        notes = message.expand_notes(lambda origin: sites[origin].chain if origin in sites else None)
+
         async def store_chain() -> None:
-            abandoned_chain = await self._logs.find_abandoned_chain(message.roster_notes)
-            chain = self._logs.add_chain(message.roster_notes, abandoned_chain)
+            abandoned_chain = await self._logs.find_abandoned_chain(notes)
+            chain = self._logs.add_chain(notes, abandoned_chain)
             await self._logs.wait_until_durable(chain.roster.origin)
 
-        origin = self._logs.verify_admitted_chain(message.roster_notes[:1]).enrolment.origin
+        origin = self._logs.verify_admitted_chain(notes[:1]).enrolment.origin
         await self._share.run_in_turn((origin, "roster"), len(request.body), store_chain)
         return Empty()
 

@@ -463,7 +463,6 @@ async def test_roster_whose_witness_quorum_is_unreachable_is_not_logged(site):
     assert (await site.fetch_ledger()).roster_notes == notes
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-unusable_roster_stops_releases.md")
 @simulate_site()
 async def test_roster_with_wrong_keys_for_reachable_witnesses_stops_no_release(site):
     witnesses = tuple(

@@ -6,12 +6,14 @@ from contextlib import suppress
 from functools import partial
 
 from egressgate.api import model_log
+from egressgate.api.rosters import SiteRequest
 from egressgate.api.witness import LogReport
 from egressgate.audit.checks.log_copy import SiteHistory
 from egressgate.audit.checks.usage import ModelCopy, convert_to_leaf, create_model_history
 from egressgate.audit.findings import Assessment
 from egressgate.audit.sources.log_reader import LogReader
 from egressgate.audit.sources.peers import Peers, await_reply
+from egressgate.audit.sources.site_calls import call_as_site
 from egressgate.audit.sources.witness_reader import read_witnesses
 from egressgate.audit.store import AuditStore
 from egressgate.errors import UnavailableError, VerificationError
@@ -21,7 +23,7 @@ from egressgate.ledger.roster import Witness
 from egressgate.lineage.manifest import Manifest, verify_model
 from egressgate.tlog.keys import parse_verifier_key
 from egressgate.transport.group_client import GroupClient
-from egressgate.transport.rpc import Endpoint, Message, Reply
+from egressgate.transport.rpc import Endpoint, Reply
 from egressgate.transport.signed import ReplyKeyError
 from egressgate.transport.timing import MAX_COSIGNATURE_AGE_SECONDS
 
@@ -89,17 +91,25 @@ class ModelReader(LogReader[ModelCopy, model_log.ModelHead]):
                     self._relayed_reports[witness] = (timestamp, report)
 
     async def _call_signed(
-        self, endpoint: Endpoint[Message, Reply], message: Message, timeout_seconds: float
+        self, endpoint: Endpoint[SiteRequest, Reply], message: SiteRequest, timeout_seconds: float
     ) -> Reply:
         """The log key signs the reply, and may have been rotated since the last head."""
         with suppress(ReplyKeyError):
-            return await self._get_signed_client().call(
-                endpoint, message, timeout_seconds, is_download=True, raises_key_error=True
+            return await call_as_site(
+                self._site,
+                self._get_signed_client(),
+                endpoint,
+                message,
+                timeout_seconds,
+                is_download=True,
+                raises_key_error=True,
             )
         with suppress(UnavailableError):  # Without a leader, another replica may still use the known key.
             if notes := (await self._read_head(True, timeout_seconds)).roster_notes:
                 self.history.add_chain(verify_chain(notes))
-        return await self._get_signed_client().call(endpoint, message, timeout_seconds, is_download=True)
+        return await call_as_site(
+            self._site, self._get_signed_client(), endpoint, message, timeout_seconds, is_download=True
+        )
 
     def _get_signed_client(self) -> GroupClient:
         log_key = _require_chain(self.history.chain).roster.log_key

@@ -1,13 +1,16 @@
 """Reads what the vendor proposes to a site. A proposal is no evidence, so it never affects a verdict."""
 
+import functools
 from collections.abc import Collection
 from contextlib import suppress
 
 from egressgate.api import shard
 from egressgate.api.proposals import READ_SERVICE_PROPOSAL, SiteProposalRequest
+from egressgate.api.rosters import call_with_chain
 from egressgate.audit.checks.log_copy import SiteHistory
 from egressgate.audit.findings import PendingProposal
 from egressgate.audit.sources.peers import Peers
+from egressgate.audit.sources.site_calls import count_omitted_links
 from egressgate.errors import EgressGateError, NotFoundError, VerificationError
 from egressgate.ledger.canonical import compute_digest
 from egressgate.ledger.chain import RosterChain
@@ -48,7 +51,9 @@ class ProposalReader:
                 min(timeout_seconds, CALL_TIMEOUT_SECONDS),
             )
             with suppress(EgressGateError):
-                self._proposals = await fetch_proposals(client, self._model_log, chain, timeout_seconds)
+                self._proposals = await fetch_proposals(
+                    client, self._model_log, chain, timeout_seconds, count_omitted_links(self._site)
+                )
 
     def list_pending(self) -> list[PendingProposal] | None:
         """Return the proposals that the verified log has not accepted, or None if they are unknown."""
@@ -73,10 +78,17 @@ async def fetch_service_note(
 
 
 async def fetch_proposals(
-    mirror: ShardClient, model_log: GroupClient, chain: RosterChain, timeout_seconds: float
+    mirror: ShardClient,
+    model_log: GroupClient,
+    chain: RosterChain,
+    timeout_seconds: float,
+    omitted_link_count: int = 0,
 ) -> Proposals:
     request = shard.MirrorRequest(roster_notes=chain.notes, generation=chain.roster.generation)
-    note = (await mirror.call(shard.READ_PROPOSAL, request, timeout_seconds)).proposal
+    call = functools.partial(mirror.call, timeout_seconds=timeout_seconds)
+    note = (
+        await call_with_chain(call, shard.READ_PROPOSAL, request, omitted_link_count, stores_links=False)
+    ).proposal
     plan = parse_statement(note, PlanProposal).verify_signer(chain.enrolment.vendor_key) if note else None
     note = await fetch_service_note(model_log, chain, timeout_seconds)
     return plan, verify_service_proposal(note, chain) if note else None

@@ -6,6 +6,7 @@ from contextlib import suppress
 
 from egressgate.api import gate, shard
 from egressgate.api.log import Empty, LeavesRequest
+from egressgate.api.rosters import select_first_epoch, shorten_chain
 from egressgate.api.stop import GET_STOP
 from egressgate.audit.checks.fork_evidence import ForkError, read_checkpoint
 from egressgate.audit.checks.log_copy import Position, SiteCopy, SiteHistory
@@ -14,6 +15,7 @@ from egressgate.audit.findings import Assessment, Finding, View
 from egressgate.audit.reports.report import convert_to_datetime
 from egressgate.audit.sources.log_reader import LogReader
 from egressgate.audit.sources.peers import Peers, await_reply, record_failure
+from egressgate.audit.sources.site_calls import call_as_site, count_omitted_links
 from egressgate.audit.store import AuditStore
 from egressgate.errors import EgressGateError, InputError, NotFoundError, UnavailableError, VerificationError
 from egressgate.ledger.chain import RosterChain, verify_chain
@@ -124,6 +126,7 @@ class SiteReader(LogReader[SiteCopy, gate.HeadReply]):
         if chain is None or (mirror := chain.enrolment.mirror) is None:
             return True
         request = shard.MirrorRequest(roster_notes=chain.notes, generation=generation)
+        request = shorten_chain(request, select_first_epoch(chain.notes, count_omitted_links(self.history)))
         credentials = self._peers.create_credentials(mirror.shard, mirror.key)
 
         async def read_head(attempt: Attempt[str]) -> shard.MirrorHead:
@@ -151,13 +154,19 @@ class SiteReader(LogReader[SiteCopy, gate.HeadReply]):
         async def read_page(start: int, _end: int) -> list[Leaf]:
             request = shard.MirrorReadRequest(roster_notes=chain.notes, generation=generation, start=start)
             page = await await_reply(
-                client.call(shard.READ_MIRROR, request, timeout_seconds, is_download=True)
+                call_as_site(
+                    self.history, client, shard.READ_MIRROR, request, timeout_seconds, is_download=True
+                )
             )
             notes.extend(page.receipts)
             return page.leaves
 
         request = shard.MirrorRequest(roster_notes=chain.notes, generation=generation)
-        head = await await_reply(client.call(shard.READ_MIRROR_HEAD, request, timeout_seconds, is_probe=True))
+        head = await await_reply(
+            call_as_site(
+                self.history, client, shard.READ_MIRROR_HEAD, request, timeout_seconds, is_probe=True
+            )
+        )
         if head.checkpoint is None:
             return 0
         async with self._follow_lock:
