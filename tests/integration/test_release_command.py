@@ -132,7 +132,7 @@ def test_rows_that_release_refuses_do_not_hold_a_scheduled_day_back(
     rows = "".join(f'{unit},indemnity,accepted,"the \\"cap\\", as agreed"\n' for unit in units)
     (day_directory / "a.csv").write_text(f"contract_id,clause_type,verdict,note\n{rows}")
     (day_directory / "b.jsonl").write_text('{"contract_id": 7, "Verdict": "\\ud83d", "verdict": 1}\n')
-    (day_directory / "_SUCCESS").touch()
+    assert "Files: 2." in run_cli("outcomes", "seal", day_directory).stdout
     arguments = ("release", day_directory, "--window", window, "--config", config)
     assert "backslash" in run_cli(*arguments, expected_exit_code=2).stderr
     config.write_text(f'field_quoting = "backslash"\n{config.read_text()}')

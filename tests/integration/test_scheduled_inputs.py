@@ -64,6 +64,7 @@ DAYS = {
     "cut surrogate pair": Day({"a.jsonl": append_json_row(verdict="\ud83d", hours=0)}, (10, 20)),
     "large unused value": Day({"a.jsonl": append_json_row(note="x" * 5_000_000)}, (11, 22)),
     "keys that differ in case": Day({"a.jsonl": append_json_row(Hours=3)}, (11, 20), "duplicate_key"),
+    "copy": Day({"a.csv": CSV, "a (1).csv": CSV}, (10, 40), "copy_name"),
     # One contract must count as one unit.
     "float units": Day({"a.csv": CSV, "b.csv": CSV.replace(",accepted", ".0,accepted")}, (10, 40)),
     "units that differ in case": Day(CASE_VARIANTS, (10, 20), "ambiguous_unit"),
@@ -102,7 +103,6 @@ DAYS = {
     "truncated Parquet": Day({"a.parquet": encode_parquet(TABLE)[:-9]}, "a.parquet: unreadable parquet file"),
     "missing column": Day({"a.csv": CSV.replace("hours", "other")}, "a.csv: missing column 'hours'"),
     "undeclared quoting": Day({"a.tsv": CSV.replace(",", "\t")}, "set field_quoting"),
-    "copy": Day({"a.csv": CSV, "a (1).csv": CSV}, "named as copies"),
     "Delta table": Day({"a.parquet": encode_parquet(TABLE), "_delta_log/0.json": "{}"}, "a Delta Lake table"),
 }
 
@@ -163,12 +163,14 @@ def test_unit_matching_applies_to_the_command_and_the_schedule(
     cluster: RunningCluster, tmp_path: Path, unit_matching: str, expected: tuple[int, int]
 ) -> None:
     yesterday = TODAY - datetime.timedelta(days=1)
-    arguments = ("release", publish_day(tmp_path, yesterday, CASE_VARIANTS), "--window", TODAY, "--config")
+    for window in (yesterday, TODAY):
+        publish_day(tmp_path, window, CASE_VARIANTS)
+    arguments = ("release", tmp_path, "--window", TODAY, "--config")
     assert "unit_matching" in run_cli(*arguments, cluster.get_config("releaser"), expected_exit_code=2).stderr
     with run_releaser(cluster, f'unit_matching = "{unit_matching}"', directory=str(tmp_path)) as releaser:
         wait_until(lambda: releaser.list_messages(f"window {yesterday} is logged"))
     run_cli(*arguments, releaser.config_file, "--dry-run")
-    assert f"Ignored: {tmp_path}/{yesterday}/_SUCCESS" in run_cli(*arguments, releaser.config_file).stdout
+    assert f"Ignored: {tmp_path}/{TODAY}/_SUCCESS" in run_cli(*arguments, releaser.config_file).stdout
     assert fetch_delivered_values(cluster, yesterday) == fetch_delivered_values(cluster, TODAY) == expected
 
 
@@ -195,6 +197,7 @@ def test_day_waits_for_the_register_and_then_has_only_its_units(
         (tmp_path / "new.csv").rename(register)
         wait_until(lambda: releaser.list_messages(f"window {yesterday} is logged"))
         assert releaser.read_metrics()['releaser_skipped_total{cause="unregistered_unit"}'] == 7
+    directory = directory.rename(directory.with_name(str(TODAY)))
     result = run_cli("release", directory, "--window", TODAY, "--config", releaser.config_file)
     assert "For an unregistered unit: 7." in result.stdout
     assert fetch_delivered_values(cluster, yesterday) == fetch_delivered_values(cluster, TODAY) == (3, 6)

@@ -75,6 +75,7 @@ async def run_store_releaser(
     with serve_object_store(root) as url_template:
         schedule = {
             "uri": url_template.format("bucket/days"),
+            "completion": "success-file",
             "retry_interval_seconds": STORE_INTERVAL_SECONDS,
         }
         async with _run_scheduler(directory / "sites" / clients.site, schedule):

@@ -34,6 +34,7 @@ INTERNAL_ERROR_EXIT_CODE = 70  # EX_SOFTWARE. Python's default, 1, would read as
 COMMAND_SUMMARIES = {
     "demo": "Run the whole system locally on a synthetic task.",
     "cluster": "Start, inspect and stop a local cluster.",
+    "outcomes": "Prepare a day's outcome files for release.",
     "release": "Clip outcome files and release them through the gate.",
     "budget": "Show the privacy budget that is spent and left.",
     "audit": "Verify what left the site, when, and which models used it.",

@@ -52,6 +52,10 @@ def release_outcomes(
             help="The model version that the updates were computed on. Default: that in _SUCCESS.",
         ),
     ] = None,
+    allow_partial: Annotated[
+        bool,
+        typer.Option("--allow-partial", help="Accept a subset of the files that the day's manifest lists."),
+    ] = False,
     is_dry_run: Annotated[
         bool, typer.Option("--dry-run", help="Show skipped rows and cost; charge and send nothing.")
     ] = False,
@@ -73,6 +77,7 @@ def release_outcomes(
                         window_date,
                         query_names=names,
                         base_version=base_version,
+                        allow_partial=allow_partial,
                         timeout_seconds=timeout_seconds,
                     )
                 return await client.release(
@@ -80,6 +85,7 @@ def release_outcomes(
                     window_date,
                     query_names=names,
                     base_version=base_version,
+                    allow_partial=allow_partial,
                     timeout_seconds=timeout_seconds,
                 )
             except (UnavailableError, RefusedError) as error:

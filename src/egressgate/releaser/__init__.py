@@ -13,6 +13,7 @@ if TYPE_CHECKING:
     from egressgate.releaser.config import ReleaserConfig
     from egressgate.releaser.reports import DryRunReport, Estimate, Release, ReleaseReport
     from egressgate.releaser.results import Diagnostics, QueryDiagnostics, Totals
+    from egressgate.releaser.sealing import SealReport, seal_outcomes
     from egressgate.releaser.totals import compute_totals
     from egressgate.releaser.writer import OutcomeWriter
 
@@ -26,12 +27,14 @@ __all__ = [
     "ReleaseClient",
     "ReleaseReport",
     "ReleaserConfig",
+    "SealReport",
     "Totals",
     "compute_totals",
     "release_outcomes",
+    "seal_outcomes",
 ]
 
 # The modules with the fewest dependencies come first.
 __getattr__ = create_lazy_getattr(
-    __name__, __all__, ("writer", "config", "results", "reports", "client", "totals")
+    __name__, __all__, ("writer", "config", "results", "reports", "sealing", "client", "totals")
 )

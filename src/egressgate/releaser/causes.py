@@ -77,6 +77,10 @@ class Cause(Enum):
         "files have the same content, so their rows would count twice; remove the copy, or join the files "
         "if each row does count"
     )
+    COPY_NAME = (
+        "files are named as copies of one file, or differ only in format or compression, so their rows may "
+        "count twice; remove the copy, or rename one if their rows differ"
+    )
     OVERSIZED_ROW = (
         f"a row is longer than the limit of {MAX_ROW_SIZE_BYTES // 2**20} MiB "
         f"({MAX_ARROW_ROW_SIZE_BYTES // 2**20} MiB in Arrow) or more than 512 levels deep, "

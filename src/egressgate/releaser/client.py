@@ -54,7 +54,7 @@ from egressgate.releaser.sending.manual_days import (
 from egressgate.releaser.sending.pause_record import get_pause_file, read_pause, store_pause
 from egressgate.releaser.sending.verification import verify_reply
 from egressgate.releaser.sources.client_calls import ClientCalls
-from egressgate.releaser.sources.files import Location, find_outcome_files
+from egressgate.releaser.sources.files import FileListing, Location, find_outcome_files
 from egressgate.releaser.sources.marker import check_base_version
 from egressgate.releaser.sources.store import FileEntry
 from egressgate.releaser.totals import compute_totals_in_thread
@@ -255,20 +255,23 @@ class ReleaseClient:
         *,
         query_names: Collection[str] = (),
         base_version: int | None = None,
+        allow_partial: bool = False,
         wait_for: WaitFor = "delivered",
         timeout_seconds: float = DEFAULT_TIMEOUT_SECONDS,
     ) -> ReleaseReport:
         """Release the named queries (default: all) over outcome files or directories.
 
-        `base_version` defaults to that of the files' completion marker.
+        `base_version` defaults to that of the files' completion marker. `allow_partial` permits a subset of
+        the files that it lists. A directory of days stands for that of `window`.
         Raises InputError for bad input, and UnavailableError if the gate does not return its plan in time.
         Once the totals are submitted, refusals and timeouts are statuses in the report.
         """
         query_names = tuple(query_names)  # An exhausted iterator would select every query.
         check_base_version(base_version)
         try:
+            files = await _find_files(outcomes, window, allow_partial, calls := ClientCalls())
             return await self._release_files(
-                outcomes, window, query_names, base_version, wait_for, timeout_seconds
+                files, calls, window, query_names, base_version, wait_for, timeout_seconds
             )
         except InputError as error:
             # A repeat needs no files, because the gate returns each original without its totals.
@@ -293,15 +296,15 @@ class ReleaseClient:
 
     async def _release_files(
         self,
-        outcomes: Location | Iterable[Location],
+        files: FileListing,
+        calls: ClientCalls,
         window: datetime.date,
         query_names: Collection[str],
         base_version: int | None,
         wait_for: WaitFor,
         timeout_seconds: float,
     ) -> ReleaseReport:
-        loop, calls = asyncio.get_running_loop(), ClientCalls()
-        files = await calls.close_if_cancelled(asyncio.to_thread(find_outcome_files, outcomes, calls))
+        loop = asyncio.get_running_loop()
         base_version = files.choose_base_version(base_version)
         attempt_id = self._random.randbytes(16)
         deadline = loop.time() + timeout_seconds
@@ -393,12 +396,12 @@ class ReleaseClient:
         *,
         query_names: Collection[str] = (),
         base_version: int | None = None,
+        allow_partial: bool = False,
         timeout_seconds: float = DEFAULT_TIMEOUT_SECONDS,
     ) -> DryRunReport:
         """Read the outcomes and report skipped rows and cost. The totals are discarded, not sent."""
         check_base_version(base_version)
-        calls = ClientCalls()
-        files = await calls.close_if_cancelled(asyncio.to_thread(find_outcome_files, outcomes, calls))
+        files = await _find_files(outcomes, window, allow_partial, calls := ClientCalls())
         files.choose_base_version(base_version)
         ledger = await self.fetch_ledger(timeout_seconds)
         if ledger.plan is None:
@@ -504,6 +507,7 @@ def release_outcomes(
     *,
     query_names: Collection[str] = (),
     base_version: int | None = None,
+    allow_partial: bool = False,
     timeout_seconds: float = DEFAULT_TIMEOUT_SECONDS,
 ) -> ReleaseReport:
     """Run `ReleaseClient.release` once, from code that has no event loop."""
@@ -515,6 +519,7 @@ def release_outcomes(
                 window,
                 query_names=query_names,
                 base_version=base_version,
+                allow_partial=allow_partial,
                 timeout_seconds=timeout_seconds,
             )
 
@@ -523,6 +528,15 @@ def release_outcomes(
 
 async def _fetch_roster_view(http: HttpClient, url: str, timeout_seconds: float) -> RosterView:
     return await call_endpoint(http, url, GET_ROSTER, Empty(), timeout_seconds)
+
+
+async def _find_files(
+    outcomes: Location | Iterable[Location], window: datetime.date, allow_partial: bool, calls: ClientCalls
+) -> FileListing:
+    _check_window(window)
+    return await calls.close_if_cancelled(
+        asyncio.to_thread(find_outcome_files, outcomes, calls, window=window, allow_partial=allow_partial)
+    )
 
 
 def _require_plan(encoded_plan: bytes | None) -> bytes:

@@ -6,7 +6,6 @@ from enum import IntEnum
 import msgspec
 
 from egressgate.releaser.causes import Cause
-from egressgate.releaser.parts.part_format import ROW_PART_SUFFIX, TABLE_PART_SUFFIX
 
 
 class RowStatus(IntEnum):
@@ -40,9 +39,11 @@ class Diagnostics(msgspec.Struct, frozen=True):
     null_unit_row_count: int
     queries: dict[str, QueryDiagnostics]
     causes: dict[str, int] = {}
-    ignored_files: list[str] = []  # Markers, checksums, and further links to a file that was read.
+    ignored_files: list[str] = []  # Markers, checksums, second links, and what a manifest leaves out.
     unregistered_unit_row_count: int = 0
     duplicate_row_count: int = 0  # Repetitions under `row_id_column`, which `row_count` includes.
+    unlisted_file_count: int = 0  # The ignored files that their manifest does not know.
+    omitted_file_count: int = 0  # The files of the day that `allow_partial` left out.
 
     def list_warnings(self) -> list[str]:
         """Describe each cause and query whose input looks wrong. No text holds a count or a cell."""
@@ -51,11 +52,12 @@ class Diagnostics(msgspec.Struct, frozen=True):
             cause_warnings.append(
                 "unregistered_unit: rows were skipped because unit_register lacks their unit"
             )
-        if any(path.endswith((ROW_PART_SUFFIX, TABLE_PART_SUFFIX)) for path in self.ignored_files):
+        if self.unlisted_file_count:
             cause_warnings.append(
-                "ignored_part: a part of OutcomeWriter was left out, because the marker does not list it or "
-                "it is a second link to a part; see the ignored files"
+                "unlisted_file: the marker does not list a file, so it was left out; see the ignored files"
             )
+        if self.omitted_file_count:
+            cause_warnings.append("partial_day: the totals lack some of the day's files")
         return cause_warnings + self._list_query_warnings()
 
     def _list_query_warnings(self) -> list[str]:

@@ -21,9 +21,9 @@ from egressgate.releaser.options import (
 )
 from egressgate.releaser.readers.segments import list_segments, read_segments
 from egressgate.releaser.results import Diagnostics, QueryDiagnostics, RowStatus, Totals
-from egressgate.releaser.sources.checksums import verify_checksums
+from egressgate.releaser.sources.checksums import verify_while_reading
 from egressgate.releaser.sources.concurrency import check_cancellation
-from egressgate.releaser.sources.copies import check_reordered_files, find_equal_files
+from egressgate.releaser.sources.copies import find_copies
 from egressgate.releaser.sources.files import (
     FileListing,
     Location,
@@ -54,6 +54,7 @@ def compute_totals(
     unit_register: Location | None = None,
     memory_limit_mib: int = DEFAULT_MEMORY_LIMIT_MIB,
     is_unattended: bool = False,
+    allow_partial: bool = False,
 ) -> Totals:
     """Compute the totals of the named queries (default: all) from outcome files and directories.
 
@@ -71,7 +72,7 @@ def compute_totals(
         unit_register=unit_register,
         memory_limit_mib=memory_limit_mib,
     )
-    files = find_outcome_files(outcomes)
+    files = find_outcome_files(outcomes, allow_partial=allow_partial)
     return compute_file_totals(encode_plan(plan), files, query_names, thread_count, options=options)
 
 
@@ -109,7 +110,6 @@ def compute_file_totals(
         if options.unit_register is None
         else load_register(options.unit_register, layout, causes, cancellation)
     )
-    verify_checksums(files.checksums, cancellation)
     segments = list_segments(files, layout)
     is_prefetching = any(segment.prefetched_ranges for segment in segments)
     if thread_count is None:
@@ -125,15 +125,6 @@ def compute_file_totals(
     def skip_unregistered_units(batch: EncodedBatch) -> EncodedBatch:
         return register.skip_other_units(batch) if register else batch
 
-    def read_unit_hashes(file: OutcomeFile, limit: int) -> set[int]:
-        hashes: set[int] = set()
-        with closing(read_segments(list_segments([file], layout), 1, budget)) as batches:
-            for batch, _ in batches:
-                hashes.update(skip_unregistered_units(batch).units.list_key_hashes())
-                if len(hashes) >= limit:
-                    break
-        return hashes
-
     def read_batches() -> Generator[EncodedBatch, None, None]:
         """Batches arrive in file order, so each unit's rows are added in the same order in every run."""
         is_first_pass = next(pass_indexes) == 0
@@ -148,13 +139,13 @@ def compute_file_totals(
                 yield batch
 
     counts, pass_indexes, formats = _RowCounts(), count(), {file.format for file in files}
-    sums = sum_rows(read_batches, layout, max(1, thread_count), budget.sums_bytes)
-    with convert_file_errors("cannot compare the outcome files"):
+    with verify_while_reading(files.checksums, cancellation):
+        sums = sum_rows(read_batches, layout, max(1, thread_count), budget.sums_bytes)
+    if options.row_id_column is None:  # Otherwise the rows of a copy count once.
         column_names = compile_layout(encoded_plan, frozenset(), options).column_names
-        causes.add_anomalies(
-            find_equal_files(counts.by_file, counts.boundary_unit_hashes, read_unit_hashes, column_names)
-        )
-        check_reordered_files(counts.by_file, counts.unit_checksums, read_unit_hashes, column_names)
+        keys = counts.boundary_unit_hashes, counts.unit_checksums
+        with convert_file_errors("cannot compare the outcome files"):
+            causes.add_anomalies(find_copies(files, counts.by_file, *keys, column_names))
     query_diagnostics = {query.name: sums.results[query.name][1] for query in layout.queries}
     causes.add_anomalies(_list_table_anomalies(layout, sums, query_diagnostics))
     return Totals(
@@ -168,6 +159,8 @@ def compute_file_totals(
             files.ignored_paths,
             counts.unregistered_unit_count,
             sums.duplicate_row_count,
+            files.unlisted_file_count,
+            files.omitted_file_count,
         ),
     )
 

@@ -106,7 +106,10 @@ def test_narrow_release_is_announced_only_inside_the_site(
         assert (await release).exit_code == 0
         assert len(connection_times) == 1
         await site.submit_action(Pause())
-        assert (await site.create_client().release(day_directory, START_DATE)).exit_code == 3
+        next_directory = await asyncio.to_thread(
+            day_directory.rename, day_directory.with_name(str(START_DATE))
+        )
+        assert (await site.create_client().release(next_directory, START_DATE)).exit_code == 3
         assert len(connection_times) == 1
 
     connection_times: list[float] = []

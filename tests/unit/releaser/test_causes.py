@@ -70,7 +70,7 @@ CASES = [
 
 def test_every_cause_has_a_case() -> None:
     """The tests of discovery, framing, units, declared units and duplicates have the others."""
-    other_causes = {Cause.EQUAL_FILES, Cause.UNQUOTED_DELIMITER, Cause.MIXED_FORMAT_UNIT}
+    other_causes = {Cause.EQUAL_FILES, Cause.COPY_NAME, Cause.UNQUOTED_DELIMITER, Cause.MIXED_FORMAT_UNIT}
     other_causes |= {
         Cause.WRONG_TYPE_UNIT,
         Cause.UNMATCHED_UNIT,

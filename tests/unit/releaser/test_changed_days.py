@@ -7,6 +7,7 @@ import os
 import shutil
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from pathlib import Path
 from typing import Any
 from unittest import mock
@@ -22,6 +23,7 @@ from egressgate.privacy.plan import decode_plan
 from egressgate.releaser.client import ReleaseClient
 from egressgate.releaser.config import ReleaserConfig, ScheduleConfig
 from egressgate.releaser.options import ReadOptions
+from egressgate.releaser.sealing import seal_outcomes
 from egressgate.releaser.sending.manual_days import (
     get_manual_days_file,
     read_manual_attempts,
@@ -39,12 +41,14 @@ from tests.unit.releaser.test_scheduler import (
     SEND_TIME_SECONDS,
     list_released_ages,
     publish_day,
-    run_scheduler,
 )
+from tests.unit.releaser.test_scheduler import run_scheduler as run_default_scheduler
 
 pytestmark = pytest.mark.usefixtures("inline_threads")
 
 OTHER_CSV = CSV.replace("a,", "b,")  # Of the same size, with one unit.
+
+run_scheduler = partial(run_default_scheduler, completion="success-file")  # No digest reveals a change.
 
 
 def replace_file(path: Path, text: str) -> None:
@@ -454,7 +458,8 @@ def test_file_that_was_modified_after_an_unrecorded_release_is_reported(
         await asyncio.sleep(120)  # The file system's clock may be ahead.
         if has_later_entry:
             await asyncio.sleep(600)
-            await site.create_client().release(day_directory, START_DATE - datetime.timedelta(days=2))
+            other_directory = publish_day(tmp_path / "other", 2).directory
+            await site.create_client().release(other_directory, START_DATE - datetime.timedelta(days=2))
         async with run_scheduler(site, tmp_path) as scheduler:
             await asyncio.sleep(2 * INTERVAL_SECONDS)
         assert bool(scheduler.metrics.changed_windows) == is_late
@@ -617,19 +622,80 @@ def test_marker_that_is_copied_before_its_parts_holds_the_day_back_until_they_ar
     assert "a.csv: the marker lists this file, but it is missing" in caplog.text
 
 
-@pytest.mark.xfail(strict=True, reason="an early marker without a list looks like a day without rows")
+@pytest.mark.parametrize("marker_text", ["", '{"committer": "magic"}'])
 def test_empty_marker_that_precedes_its_files_releases_no_empty_table(
-    tmp_path: Path, submissions: list[tuple[int, int | None]]
+    tmp_path: Path,
+    submissions: list[tuple[int, int | None]],
+    caplog: pytest.LogCaptureFixture,
+    marker_text: str,
 ) -> None:
     async def scenario(site: ClientSite) -> None:
-        async with run_scheduler(site, tmp_path):
-            await list_released_ages(site, 0)
+        async with run_default_scheduler(site, tmp_path) as scheduler:
+            assert await list_released_ages(site, 0) == []
             path.write_text(CSV)
-            await list_released_ages(site, 1)
+            assert await list_released_ages(site, 1) == []
+            assert scheduler.metrics.day_counts == {"held_back": 1}
+            seal_outcomes(path.parent)
+            assert await list_released_ages(site, 2) == [1]
 
     (path := publish_unlisted_day(tmp_path) / "a.csv").unlink()
+    path.with_name("_SUCCESS").write_text(marker_text)
     run_scenario(scenario)
     assert submissions == [(2, None)]
+    assert "egressgate outcomes seal" in caplog.text and 'completion = "success-file"' in caplog.text
+
+
+@pytest.mark.parametrize("offset_seconds", [-15, -3])
+def test_changed_file_of_a_manifest_holds_the_day_back_until_it_is_sealed_again(
+    tmp_path: Path,
+    submissions: list[tuple[int, int | None]],
+    caplog: pytest.LogCaptureFixture,
+    offset_seconds: int,
+) -> None:
+    async def scenario(site: ClientSite) -> None:
+        async with run_default_scheduler(site, tmp_path):
+            await sleep_until_offset(site, offset_seconds)
+            CHANGES["rewritten"](day_directory)
+            assert await list_released_ages(site, 1) == []
+            seal_outcomes(day_directory)
+            assert await list_released_ages(site, 2) == [1]
+
+    day_directory = publish_day(tmp_path, 1).directory
+    run_scenario(scenario)
+    assert submissions == [(1, None)]
+    assert "a.csv: the file does not match its sha256 checksum" in caplog.text
+
+
+@pytest.mark.parametrize(("is_listed", "expected_warning"), [(False, "unlisted_file"), (True, "equal_files")])
+def test_copy_of_a_file_raises_an_alert_and_does_not_delay_the_day(
+    tmp_path: Path, caplog: pytest.LogCaptureFixture, is_listed: bool, expected_warning: str
+) -> None:
+    async def scenario(site: ClientSite) -> None:
+        async with run_default_scheduler(site, tmp_path) as scheduler:
+            assert await list_released_ages(site, 0) == [1]
+        assert scheduler.metrics.warning_count == 1
+
+    text = CSV + "".join(f'{index},"[1,0,0,0]"\n' for index in range(200))
+    writer = publish_day(tmp_path, 1, text, is_complete=not is_listed)
+    (writer.directory / "b.csv").write_text(text)
+    writer.mark_complete()
+    run_scenario(scenario)
+    assert expected_warning in caplog.text
+
+
+@pytest.mark.parametrize("is_late", [False, True])
+def test_file_that_a_manifest_lacks_is_reported_without_a_record_of_the_release(
+    tmp_path: Path, is_late: bool
+) -> None:
+    async def scenario(site: ClientSite) -> None:
+        await site.create_client().release(day_directory, START_DATE - datetime.timedelta(days=1))
+        if is_late:
+            CHANGES["added"](day_directory)
+        assert await is_change_reported(site, tmp_path) == is_late
+
+    (day_directory := publish_unlisted_day(tmp_path)).joinpath("superseded.csv").write_text(CSV)
+    seal_outcomes(day_directory, ["a.csv"])
+    run_scenario(scenario)
 
 
 @pytest.mark.parametrize("offset_seconds", [-15, -8])

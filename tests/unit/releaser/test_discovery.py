@@ -62,7 +62,8 @@ def test_each_file_is_read_once_or_listed_or_refused(tmp_path: Path, seed: int) 
     random_source = random.Random(seed)
     read_names = random_source.sample(READ_NAMES, random_source.randint(1, len(READ_NAMES)))
     ignored_names = random_source.sample(IGNORED_NAMES, 5)
-    write_files(tmp_path, *read_names, *ignored_names)
+    write_files(tmp_path, *read_names)
+    write_files(tmp_path, *ignored_names, text='{"unit": "a"}\n')
     locations = [tmp_path, tmp_path.as_uri(), tmp_path / read_names[0]][: 1 + seed % 3]
     assert find_outcome_files(locations).ignored_paths == sorted(
         f"{tmp_path}/{name}" for name in ignored_names
@@ -117,11 +118,15 @@ def test_file_name_that_is_not_utf8_is_an_input_error(tmp_path: Path) -> None:
 @pytest.mark.parametrize(
     "name", ["a.csv.gz", "a.parquet", "a.txt", "a (1).csv", "a copy.csv", "a - Copy.csv", "Copy of a.csv"]
 )
-def test_file_that_is_named_as_a_copy_is_refused(tmp_path: Path, name: str) -> None:
+def test_file_that_is_named_as_a_copy_is_refused_unless_unattended(tmp_path: Path, name: str) -> None:
     write_files(tmp_path, "a.csv")
     (tmp_path / name).write_bytes(gzip.compress(CSV.encode()) if name.endswith(".gz") else CSV.encode())
-    with pytest.raises(InputError, match=r"cop(y|ies)"):
-        find_outcome_files(tmp_path)
+    if name.endswith(".parquet"):
+        write_table(tmp_path / name, {"unit": ["a", "b"]})
+    with pytest.raises(InputError, match="named as copies"):
+        compute_totals(PLAN, tmp_path)
+    diagnostics = compute_totals(PLAN, tmp_path, is_unattended=True).diagnostics
+    assert (diagnostics.row_count, diagnostics.causes) == (4, {"copy_name": 1})
 
 
 @pytest.mark.parametrize("row_count", [2, 9999])
@@ -227,15 +232,15 @@ def test_named_file_from_before_a_hive_table_became_transactional_is_refused(
 def test_databricks_files_must_be_those_that_were_committed(tmp_path: Path) -> None:
     old_name, new_name = "part-0-tid-1-x.csv", "part-0-tid-2-x.csv"
     write_files(tmp_path, old_name, "_started_1")
-    with pytest.raises(InputError, match=f"{old_name} is uncommitted"):
+    with pytest.raises(InputError, match=f"{old_name}: .* is uncommitted"):
         find_outcome_files(tmp_path)
     write_files(tmp_path, "_committed_1", text=json.dumps({"added": [old_name], "removed": []}))
     assert compute_values(PLAN, tmp_path) == {"rows": [2]}
     write_files(tmp_path, "_committed_2", text=json.dumps({"added": [new_name], "removed": [old_name]}))
-    with pytest.raises(InputError, match=f"{old_name} is uncommitted or superseded"):
+    with pytest.raises(InputError, match=f"{old_name}: .* is uncommitted or superseded"):
         find_outcome_files(tmp_path)
     (tmp_path / old_name).unlink()
-    with pytest.raises(InputError, match=f"{new_name} is missing"):
+    with pytest.raises(InputError, match=f"{new_name}: .* is missing"):
         find_outcome_files(tmp_path)
     write_files(tmp_path, new_name)
     assert compute_values(PLAN, tmp_path) == {"rows": [2]}
@@ -293,7 +298,9 @@ def test_large_equal_files_are_copies_only_under_an_unread_partition_that_names_
     write_files(tmp_path, f"{column}=1/a.csv", f"{column}=2/a.csv", text=text)
     if is_refused:
         with pytest.raises(InputError, match="same content"):
-            compute_totals(plan, tmp_path, ["rows"], is_unattended=True)
+            compute_totals(plan, tmp_path, ["rows"])
+        diagnostics = compute_totals(plan, tmp_path, ["rows"], is_unattended=True).diagnostics
+        assert diagnostics.causes == {"equal_files": 1}
     else:
         assert compute_totals(plan, tmp_path, ["rows"]).diagnostics.row_count == 2 * unit_count
 
@@ -309,9 +316,10 @@ def test_large_export_with_the_same_lines_in_another_order_is_refused(
         ("b.csv", (units[::-1], values[:: -1 if is_copy else 1])),
     ):
         write_files(tmp_path, name, text="unit,x\n" + "".join(map("{},{}\n".format, *columns)))
-    if (unit_count, is_copy) == (100, True):
+    if is_copy:
         with pytest.raises(InputError, match="same content"):
-            compute_totals(PLAN, tmp_path, is_unattended=True)
+            compute_totals(PLAN, tmp_path)
+        assert compute_totals(PLAN, tmp_path, is_unattended=True).diagnostics.causes == {"equal_files": 1}
     else:
         assert compute_totals(PLAN, tmp_path).diagnostics.row_count == 400
 
@@ -321,34 +329,11 @@ def test_large_export_with_the_same_lines_in_another_order_is_refused(
     [
         ("run0-part{}.csv", "run1-part{}.csv"),
         ("{}.csv", "retry/{}.csv"),
-        ("attempt=a/{}.csv", "attempt=b/{}.csv"),
         [f"part-{{:05}}-{uuid.UUID(int=run_index)}.csv" for run_index in range(2)],
-        [f"{uuid.UUID(int=run_index).hex}-{{}}.csv" for run_index in range(2)],
-    ],
-)
-def test_small_parts_are_refused_only_if_every_file_has_a_copy(tmp_path: Path, templates: list[str]) -> None:
-    for index in range(34):
-        names = (template.format(index) for template in templates)
-        write_files(tmp_path, *names, text=f"unit\na{index}\nb{index}\nc{index}\n")
-    with pytest.raises(InputError, match="same content"):
-        compute_totals(PLAN, tmp_path, is_unattended=True)
-    write_files(tmp_path, "c.csv")
-    diagnostics = compute_totals(PLAN, tmp_path, is_unattended=True).diagnostics
-    assert diagnostics.causes == ({} if "=" in templates[0] else {"equal_files": 34})
-
-
-@pytest.mark.parametrize(
-    "templates",
-    [
         ("dates-{}.csv", "parties-{}.csv"),
         ("check1/{}.csv", "check2/{}.csv"),
         ("a{:031}.csv", "b{:031}.csv"),
-        pytest.param(
-            ("run1-{}.csv", "run2-{}.csv"),
-            marks=pytest.mark.xfail(
-                strict=True, raises=InputError, reason="it has the names and the bytes of a repeated export"
-            ),
-        ),
+        ("run1-{}.csv", "run2-{}.csv"),
     ],
 )
 def test_correct_day_whose_parts_all_have_an_equal_part_is_read(tmp_path: Path, templates: list[str]) -> None:
@@ -357,6 +342,8 @@ def test_correct_day_whose_parts_all_have_an_equal_part_is_read(tmp_path: Path, 
         write_files(tmp_path, *(template.format(index) for template in templates), text=text)
     diagnostics = compute_totals(PLAN, tmp_path, is_unattended=True).diagnostics
     assert (diagnostics.row_count, diagnostics.causes) == (204, {"equal_files": 34})
+    with pytest.raises(InputError, match="same content"):
+        compute_totals(PLAN, tmp_path)
 
 
 @pytest.mark.xfail(strict=True, reason="a second export in other parts looks like a table with repeated rows")

@@ -149,44 +149,18 @@ def test_row_part_with_more_lines_than_rows_is_an_error(tmp_path: Path, line_end
 
 
 @pytest.mark.parametrize("file_format", ["parquet", "csv.gz", "egrows"])
-def test_equal_files_are_a_repeated_export_from_100_units(tmp_path: Path, file_format: str) -> None:
-    def export_twice(unit_count: int) -> None:
-        units = [index % unit_count for index in range(120)]
-        for index in range(2):
-            path = write_table(tmp_path / f"{index}.{file_format}", {"unit": [*units, None], "x": [1] * 121})
-            if path.suffix == ".gz":
-                path.write_bytes(gzip.compress(path.read_bytes(), mtime=index))
-
-    export_twice(99)
-    assert compute_total(tmp_path) == 240
-    export_twice(100)
-    with pytest.raises(InputError, match="same content"):
-        compute_total(tmp_path)
-
-
-@pytest.mark.parametrize(
-    ("part_count", "unit_count", "stride", "is_refused"),
-    [
-        (10, 10, 10, True),
-        (2, 99, 99, True),
-        (9, 11, 11, False),
-        (20, 9, 9, True),
-        (60, 2, 2, False),
-        (20, 10, 1, False),
-    ],
-)
-def test_repeated_export_counts_the_distinct_units_of_all_its_parts(
-    tmp_path: Path, part_count: int, unit_count: int, stride: int, is_refused: bool
+@pytest.mark.parametrize("unit_count", [2, 100])
+def test_equal_files_never_hold_an_unattended_day_back(
+    tmp_path: Path, file_format: str, unit_count: int
 ) -> None:
-    for start in range(0, part_count * stride, stride):
-        for attempt in "ab" if unit_count >= 10 else ("run0-", "run1-"):
-            units = range(start, start + unit_count)
-            write_table(tmp_path / f"{attempt}{start}.parquet", {"unit": units, "x": [1] * unit_count})
-    if is_refused:
-        with pytest.raises(InputError, match="same content"):
-            compute_total(tmp_path)
-    else:
-        assert compute_total(tmp_path) == 2 * part_count * unit_count
+    units = [index % unit_count for index in range(120)]
+    for index in range(2):
+        path = write_table(tmp_path / f"{index}.{file_format}", {"unit": [*units, None], "x": [1] * 121})
+        if path.suffix == ".gz":
+            path.write_bytes(gzip.compress(path.read_bytes(), mtime=index))
+    assert compute_total(tmp_path) == 240
+    with pytest.raises(InputError, match="same content"):
+        compute_totals(build_plan(QUERY), tmp_path)
 
 
 @pytest.mark.parametrize(("row", "expected_total"), [("1,2,0,0", 3), ("0,2,x,1", 3), ("1,x,5,unit", 1)])

@@ -34,11 +34,14 @@ def writer(tmp_path: Path) -> OutcomeWriter:
 
 
 def test_marker_lists_every_outcome_file(writer: OutcomeWriter, tmp_path: Path) -> None:
+    contents = {name: (writer.directory / name).read_bytes() for name in ("export/a.jsonl", "first.egrows")}
     expected = {
         "egressgate_format": 1,
         "base_version": 3,
         "egressgate_parts": ["export/a.jsonl", "first.egrows"],
-        "egressgate_sha256": {},
+        "egressgate_size_bytes": {name: len(data) for name, data in contents.items()},
+        "egressgate_sha256": {name: hashlib.sha256(data).hexdigest() for name, data in contents.items()},
+        "egressgate_excluded": None,
         "egressgate_restored_sha256": {},
     }
     assert json.loads((writer.directory / "_SUCCESS").read_text()) == expected
@@ -53,8 +56,11 @@ def test_missing_part_is_refused(writer: OutcomeWriter, name: str) -> None:
         compute_totals(PLAN, writer.directory)
 
 
-def test_unlisted_export_is_refused(writer: OutcomeWriter) -> None:
-    (writer.directory / "late.csv").write_text("unit,x\n")
+def test_unlisted_export_is_left_out_of_a_manifest_and_refused_by_a_bare_list(writer: OutcomeWriter) -> None:
+    (writer.directory / "late.csv").write_text('unit,x\nb,"[1,1]"\n')
+    diagnostics = compute_totals(PLAN, writer.directory).diagnostics
+    assert diagnostics.row_count == 2 and diagnostics.list_warnings()[0].startswith("unlisted_file")
+    (writer.directory / "_SUCCESS").write_text('{"egressgate_parts": ["./export/a.jsonl", "first.egrows"]}')
     with pytest.raises(InputError, match=r"late\.csv: the marker does not list this file"):
         compute_totals(PLAN, writer.directory)
 
@@ -67,7 +73,7 @@ def test_unlisted_part_of_a_refused_writer_is_left_out_with_a_warning(writer: Ou
     assert "the marker does not list" in diagnostics.list_warnings()[0]
 
 
-@pytest.mark.parametrize("text", ["", "done", '{"egressgate_format":1,"base_version":3}', '{"parts": 7}'])
+@pytest.mark.parametrize("text", ["", '{"egressgate_format":1,"base_version":3}', '{"parts": 7}'])
 def test_marker_without_a_list_covers_every_file(writer: OutcomeWriter, text: str) -> None:
     (writer.directory / "_SUCCESS").write_text(text)
     assert compute_values(PLAN, writer.directory) == {"q": [2, 4]}
@@ -79,13 +85,22 @@ def test_marker_of_version_0_2_can_be_written_again(writer: OutcomeWriter) -> No
     assert (writer.directory / "_SUCCESS").read_text() == text
 
 
-@pytest.mark.parametrize("part_count", [0, 20_000, 30_000])
-def test_first_mebibyte_of_any_marker_is_one_that_version_0_2_reads(part_count: int) -> None:
-    marker = Marker(base_version=3, parts=tuple(f"{index:032x}.egrows" for index in range(part_count)))
-    data = encode_marker(marker)
-    assert parse_marker(data) == marker
-    fields = json.loads(data[: 2**20])
-    assert (fields.get("egressgate_format", 1), fields["base_version"]) == (1, 3)
+@pytest.mark.parametrize(
+    "text", ["done", "{'egressgate_parts': ['b.csv']}", '["a.csv"]', '{"base_version": "3"}']
+)
+@pytest.mark.parametrize("name", ["", "first.egrows"])
+def test_marker_that_is_neither_empty_nor_valid_is_refused(
+    writer: OutcomeWriter, text: str, name: str
+) -> None:
+    (writer.directory / "_SUCCESS").write_text(text)
+    with pytest.raises(InputError, match="_SUCCESS must be empty, or JSON"):
+        compute_totals(PLAN, writer.directory / name)
+
+
+def test_stored_marker_with_a_padded_head_is_read() -> None:
+    marker = Marker(base_version=3, parts=tuple(f"{index:032x}.egrows" for index in range(30_000)))
+    data = b'{"egressgate_continued":true,"base_version":3}'.ljust(2**20) + encode_marker(marker)
+    assert parse_marker(data) == parse_marker(encode_marker(marker)) == marker
     for size_bytes in (len(data) // 3, len(data) - 1):
         with pytest.raises(InputError):
             parse_marker(data[:size_bytes])
@@ -105,7 +120,7 @@ def test_marker_in_another_encoding_is_refused(writer: OutcomeWriter, encoding: 
 
 def test_named_file_that_is_not_listed_is_refused(writer: OutcomeWriter) -> None:
     (path := writer.directory / "stale.csv").write_text("unit,x\n")
-    with pytest.raises(InputError, match=r"stale\.csv: the marker does not list this file.*edit"):
+    with pytest.raises(InputError, match=r"stale\.csv: the marker does not list this file.*seal"):
         compute_totals(PLAN, [writer.directory / "first.egrows", path])
 
 
@@ -114,11 +129,11 @@ def test_named_late_part_is_left_out(writer: OutcomeWriter, tmp_path: Path, temp
     (link := tmp_path / "latest").symlink_to(day := writer.directory)
     (day / "late.egrows").write_bytes((day / "first.egrows").read_bytes())
     locations = [template.format(day=day, link=link, name=name) for name in ("late.egrows", "first.egrows")]
-    diagnostics = compute_totals(PLAN, locations).diagnostics
-    assert diagnostics.row_count == 1
+    diagnostics = compute_totals(PLAN, [*locations, day / "export"]).diagnostics
+    assert diagnostics.row_count == 2
     assert "the marker does not list" in diagnostics.list_warnings()[0]
     with pytest.raises(InputError, match="the marker lists none of the named parts"):
-        compute_totals(PLAN, locations[0])
+        compute_totals(PLAN, locations[0], allow_partial=True)
 
 
 @pytest.fixture
@@ -159,8 +174,11 @@ def test_named_partitions_are_checked_like_their_day(
 
 
 @pytest.mark.parametrize("name", ["k=a", "k=b/n=1/part.jsonl"])
-def test_subset_of_a_complete_day_can_be_named(partitioned_day: Path, name: str) -> None:
-    assert compute_values(PLAN, partitioned_day / name) == {"q": [1, 2]}
+def test_subset_of_a_complete_day_needs_allow_partial(partitioned_day: Path, name: str) -> None:
+    with pytest.raises(InputError, match=r"no argument includes it.*--allow-partial"):
+        compute_totals(PLAN, partitioned_day / name)
+    diagnostics = compute_totals(PLAN, partitioned_day / name, allow_partial=True).diagnostics
+    assert diagnostics.row_count == 1 and diagnostics.list_warnings()[0].startswith("partial_day")
 
 
 @pytest.mark.parametrize("readable_names", [("k=a",), ("k=a", "_SUCCESS")])
@@ -174,10 +192,10 @@ def test_named_partition_needs_no_permission_for_its_day(
 
     find_file = LocalStore.find_file
     monkeypatch.setattr(LocalStore, "find_file", find_permitted_file)
-    assert compute_values(PLAN, partitioned_day / "k=a") == {"q": [1, 2]}
+    totals = compute_totals(PLAN, partitioned_day / "k=a", allow_partial="_SUCCESS" in readable_names)
+    assert totals.diagnostics.row_count == 1
 
 
-@pytest.mark.xfail(strict=True, reason="A checksum list outside the arguments reveals no missing file")
 def test_named_partitions_lack_a_file_of_the_checksum_list(partitioned_day: Path) -> None:
     (partitioned_day / "_SUCCESS").write_text("")
     (partitioned_day / PARTITIONED_PARTS[-1]).unlink()
@@ -185,7 +203,6 @@ def test_named_partitions_lack_a_file_of_the_checksum_list(partitioned_day: Path
         compute_totals(PLAN, sorted(partitioned_day.glob("k=*")))
 
 
-@pytest.mark.xfail(strict=True, reason="Only a key=value directory is attributed to the directory above it")
 def test_named_subdirectory_that_is_no_partition_is_checked_like_its_day(writer: OutcomeWriter) -> None:
     (writer.directory / "export/stale.csv").write_text("unit,x\n")
     with pytest.raises(InputError, match="does not list"):

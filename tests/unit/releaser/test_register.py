@@ -87,8 +87,8 @@ def test_register_without_a_unit_is_an_error(
 def test_register_that_is_replaced_while_it_is_read_is_read_again(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
-    def list_and_replace(location: Path) -> FileListing:
-        files = find_outcome_files(location)
+    def list_and_replace(location: Path, allow_partial: bool) -> FileListing:
+        files = find_outcome_files(location, allow_partial=allow_partial)
         write_table(tmp_path / "next.csv", {"unit": ["a", "b"]}).replace(register)
         monkeypatch.undo()
         return files

@@ -19,6 +19,7 @@ from egressgate.privacy.plan import parse_plan_toml
 from egressgate.releaser.client import ReleaseClient
 from egressgate.releaser.config import ScheduleConfig
 from egressgate.releaser.results import Totals
+from egressgate.releaser.sealing import seal_outcomes
 from egressgate.releaser.sending.scheduler import Scheduler
 from egressgate.releaser.sources.files import FileListing
 from egressgate.releaser.totals import compute_file_totals
@@ -46,13 +47,18 @@ def publish_day(
 
 @contextlib.asynccontextmanager
 async def run_scheduler(
-    site: ClientSite, directory: Path, interval_seconds: int = INTERVAL_SECONDS, **options: Any
+    site: ClientSite,
+    directory: Path,
+    interval_seconds: int = INTERVAL_SECONDS,
+    completion: Any = "manifest",
+    **options: Any,
 ) -> AsyncIterator[Scheduler]:
     config = ScheduleConfig(
         directory=directory,
         send_time=datetime.time(3, 1),
         retry_interval_seconds=interval_seconds,
         catch_up_days=4,
+        completion=completion,
     )
     scheduler = Scheduler(config, site.create_client, site.get_time_seconds, **options)
     task = asyncio.create_task(scheduler.run())
@@ -133,6 +139,7 @@ def test_unreadable_day_delays_only_itself_and_logs_no_data(
             assert await list_released_ages(site, 0) == [1]
             assert (scheduler.metrics.day_counts, scheduler.metrics.is_ready()) == ({"held_back": 1}, False)
             (broken_day.directory / "a.csv").write_text(CSV.replace(",0]", "]"))
+            seal_outcomes(broken_day.directory)
             assert await list_released_ages(site, 1) == [1, 2]
             assert scheduler.metrics.warning_count == 1
             assert (scheduler.metrics.day_counts, scheduler.metrics.is_ready()) == ({}, True)

@@ -20,6 +20,7 @@ from egressgate.errors import FileChangedError, InputError
 from egressgate.privacy.plan import Query
 from egressgate.releaser.client import ReleaseClient
 from egressgate.releaser.config import ScheduleConfig
+from egressgate.releaser.sealing import seal_outcomes
 from egressgate.releaser.sending.scheduler import Scheduler
 from egressgate.releaser.sources import object_store, store_urls
 from egressgate.releaser.sources.day_directories import DayDirectories
@@ -332,12 +333,12 @@ def test_short_listing_that_is_truncated_after_an_empty_marker_is_continued(root
     assert count_rows(root, replace_listing(objects)) == 3  # This store ignores start-after.
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="no reply of this store has the key")
-def test_short_listing_that_is_truncated_after_an_empty_marker_is_refused(root: Path) -> None:
-    (root / "bucket/day/_SUCCESS").touch()
-    (root / "bucket/day/b.csv").write_bytes(DATA)
-    with pytest.raises(InputError):
-        count_rows(root, replace_listing({"day/_SUCCESS": b"", "day/a.csv": DATA}))
+def test_short_listing_that_is_truncated_after_a_manifest_is_refused(root: Path) -> None:
+    (root / "bucket/day/b.csv").write_text("unit\nc\n")
+    seal_outcomes(root / "bucket/day")
+    objects = {"day/_SUCCESS": (root / "bucket/day/_SUCCESS").read_bytes(), "day/a.csv": DATA}
+    with pytest.raises(InputError, match=r"b\.csv: the marker lists this file, but it is missing"):
+        count_rows(root, replace_listing(objects))
 
 
 @pytest.mark.parametrize(
@@ -401,14 +402,13 @@ def test_store_that_rejects_start_after_is_refused_only_after_a_full_page(root: 
         count_rows(root, reject_offset)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=InputError, reason="journal/bug-store_without_start_after_is_refused.md"
-)
 def test_complete_day_of_1000_keys_is_read_from_a_store_that_rejects_start_after(root: Path) -> None:
     def reject_offset(request: StoreRequest) -> StoreResponse | None:
         return StoreResponse(400) if "start-after" in request.query else replace_listing(objects)(request)
 
-    objects = {f"day/.{index:03}": b"" for index in range(999)} | {"day/a.csv": DATA}
+    seal_outcomes(root / "bucket/day")
+    objects = {f"day/._{index:03}": b"0" for index in range(998)}
+    objects |= {"day/_SUCCESS": (root / "bucket/day/_SUCCESS").read_bytes(), "day/a.csv": DATA}
     assert count_rows(root, reject_offset) == 2
 
 
@@ -570,4 +570,6 @@ def test_marker_above_a_partition_applies_if_it_is_readable(root: Path, name: st
         with pytest.raises(InputError, match=r"b\.csv: the marker lists this file, but it is missing"):
             compute_totals(PLAN, url)
         (root / "bucket/day/b.csv").write_bytes(DATA)
-        assert compute_totals(PLAN, url).diagnostics.row_count == 2
+        with pytest.raises(InputError, match="--allow-partial"):
+            compute_totals(PLAN, url)
+        assert compute_totals(PLAN, url, allow_partial=True).diagnostics.row_count == 2

@@ -271,11 +271,20 @@ def test_delayed_upload_does_not_undo_a_replacement_in_a_standard_format(
         assert compute_values(PLAN, url) == {"q": [row_count, row_count]}
 
 
-@pytest.mark.xfail(strict=True, raises=InputError, reason="journal/bug-old_agent_replacement_holds_day.md")
-def test_unconditional_replacement_of_a_flagged_part_may_overlap_completion(url: str, tmp_path: Path) -> None:
-    writer = OutcomeWriter(url, WINDOW)
-    data = (path := tmp_path / writer.write_rows([{"unit": "a", "x": [1, 2]}], name="a")).read_bytes()
-    writer.write_rows([{"unit": "a", "x": [3, 4]}], name="a")
-    writer.mark_complete()
-    path.write_bytes(data)  # An agent of 0.3.0 uploads this, finds its name in the marker, and returns.
-    assert compute_values(PLAN, url) == {"q": [1, 2]}
+def test_completing_a_day_downloads_no_large_part_of_any_writer(tmp_path: Path) -> None:
+    def keep_metadata(request: StoreRequest) -> StoreResponse | None:
+        if not request.path.endswith(".egtable"):
+            return None
+        methods.add(request.method)
+        if request.method == "PUT":
+            metadata.extend(each for each in request.headers.items() if each[0].startswith("x-amz-meta-"))
+        response = answer_request(tmp_path / request.path, request)
+        return response._replace(headers=(*response.headers, *metadata))
+
+    methods, metadata = set[str](), list[tuple[str, str]]()
+    with serve_object_store(tmp_path, keep_metadata) as template:
+        table = pa.table({"unit": range(5000), "x": [[1.0, 2.0]] * 5000})
+        OutcomeWriter(url := template.format("bucket/days"), WINDOW).write_table(table)
+        OutcomeWriter(url, WINDOW).mark_complete()
+        assert methods == {"PUT", "HEAD"}
+        assert compute_values(PLAN, url) == {"q": pytest.approx([5000, 10_000])}

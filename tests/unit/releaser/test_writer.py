@@ -2,7 +2,6 @@
 
 import contextlib
 import datetime
-import fcntl
 import functools
 import itertools
 import os
@@ -169,23 +168,8 @@ def test_call_that_interrupts_another_neither_waits_nor_changes_a_completed_day(
             assert set(released_values) == {len(returned_names)}
         return is_interrupted
 
-    lock_file = fcntl.flock
-    monkeypatch.setattr(fcntl, "flock", lambda descriptor, mode: lock_file(descriptor, mode | fcntl.LOCK_NB))
     monkeypatch.setattr(os, "fsync", lambda _: None)
     assert len(list(itertools.takewhile(run_interleaving, itertools.count()))) > 5
-
-
-def test_inherited_descriptor_keeps_no_lock(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
-    def lock_and_duplicate(descriptor: int, mode: int) -> None:
-        lock_file(descriptor, mode)
-        stack.callback(os.close, os.dup(descriptor))  # As a fork does.
-
-    writer, lock_file = OutcomeWriter(tmp_path, WINDOW), fcntl.flock
-    monkeypatch.setattr(fcntl, "flock", lock_and_duplicate)
-    with contextlib.ExitStack() as stack:
-        writer.write_rows([])
-        stack.callback(os.close, descriptor := os.open(writer.directory, os.O_RDONLY))
-        assert lock_file(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB) is None
 
 
 def test_every_new_ancestor_directory_is_synced(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:

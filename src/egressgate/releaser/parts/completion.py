@@ -1,13 +1,15 @@
 """What completing a day means to OutcomeWriter, in a file system and in an object store."""
 
 import hashlib
+from collections.abc import Callable, Mapping
 from pathlib import PurePath
 
 from egressgate.errors import ConflictError
 from egressgate.releaser.parts.part_format import add_nonce
+from egressgate.releaser.sources.checksums import compute_sha256_digests
 from egressgate.releaser.sources.file_names import is_ignored_path
 from egressgate.releaser.sources.marker import Marker
-from egressgate.releaser.sources.store import Store
+from egressgate.releaser.sources.store import FileEntry, Store
 
 # Every version of the releaser ignores a name that starts with "._".
 PENDING_MARKER_FILE_NAME = "._SUCCESS.pending"
@@ -18,19 +20,38 @@ def get_replacement_flag_path(directory: str, name: str) -> str:
     return f"{directory}/._{name}.replaced"
 
 
-def build_marker(store: Store, directory: str, base_version: int | None) -> Marker:
-    """Return a marker that lists the outcome files that are now under `directory`."""
-    entries = {entry.path: entry for entry in store.list_files(directory)}
-    names = tuple(path.removeprefix(f"{directory}/") for path in entries if not is_ignored_path(path))
-    digests, restored_digests = {}, {}
-    for name in names:
-        if get_replacement_flag_path(directory, name) in entries:
-            data = store.read_file(entries[f"{directory}/{name}"])
-            digests[name] = hashlib.sha256(data).hexdigest()
-            restored_digests[name] = hashlib.sha256(build_restored_part(name, data)).hexdigest()
+def build_manifest(directory: str, digests: Mapping[FileEntry, str], base_version: int | None) -> Marker:
+    """Return the marker that lists the files of `digests`, which are under `directory`."""
+    entries = {entry.path.removeprefix(f"{directory}/"): entry for entry in sorted(digests)}
     return Marker(
-        base_version=base_version, parts=names, sha256_digests=digests, restored_digests=restored_digests
+        base_version=base_version,
+        parts=tuple(entries),
+        sizes_bytes={path: entry.size_bytes for path, entry in entries.items()},
+        sha256_digests={path: digests[entry] for path, entry in entries.items()},
     )
+
+
+def build_marker(
+    store: Store,
+    directory: str,
+    base_version: int | None,
+    find_digests: Callable[[list[FileEntry]], dict[FileEntry, str]] = lambda _: {},
+) -> Marker:
+    """Return the manifest of the outcome files that are now under `directory`.
+
+    Only the files for which `find_digests` has no SHA-256 digest are read.
+    """
+    entries = {entry.path: entry for entry in store.list_files(directory)}
+    outcome_entries = [entry for path, entry in entries.items() if not is_ignored_path(path)]
+    digests = find_digests(outcome_entries)
+    other_entries = [entry for entry in outcome_entries if entry not in digests]
+    digests.update(zip(other_entries, compute_sha256_digests(store, other_entries), strict=True))
+    manifest = build_manifest(directory, digests, base_version)
+    for name in manifest.sha256_digests:
+        if get_replacement_flag_path(directory, name) in entries:
+            data = build_restored_part(name, store.read_file(entries[f"{directory}/{name}"]))
+            manifest.restored_digests[name] = hashlib.sha256(data).hexdigest()
+    return manifest
 
 
 def build_restored_part(name: str, data: bytes) -> bytes:

@@ -6,7 +6,6 @@ parts. Only one rename of a staged file succeeds, so a part is either listed or 
 No call waits for another, so a fork, a signal handler or a paused process blocks nobody.
 """
 
-import fcntl
 import os
 import uuid
 from collections.abc import Callable, Iterator
@@ -43,7 +42,7 @@ class LocalDay:
     def publish_part(
         self, name: str, write_content: Callable[[BinaryIO], object], check_conflicts: Callable[[], None]
     ) -> None:
-        with self._stage_file(write_content) as path, _share_directory_lock(self.directory):
+        with self._stage_file(write_content) as path:
             if self._pending_path.exists():
                 raise build_completion_error(self.directory)
             check_conflicts()
@@ -55,13 +54,17 @@ class LocalDay:
 
     def publish_marker(self, base_version: int | None) -> Marker:
         """Return the day's marker, which may be an earlier one."""
-        with _share_directory_lock(self.directory):
-            while (marker := read_marker(LOCAL_STORE, str(self._marker_path))) is None:
-                self._attempt_completion(base_version)
+        while (marker := read_marker(LOCAL_STORE, str(self._marker_path))) is None:
+            self._attempt_completion(base_version)
         sync_directory(self.directory)
         with suppress(OSError):
             self._pending_path.unlink()
         return marker
+
+    def replace_marker(self, marker: Marker) -> None:
+        with self._stage_file(lambda file: file.write(encode_marker(marker))) as path:
+            path.replace(self._marker_path)
+        sync_directory(self.directory)
 
     def _attempt_completion(self, base_version: int | None) -> None:
         with suppress(FileExistsError):
@@ -94,15 +97,3 @@ class LocalDay:
         finally:
             staged_path.unlink(missing_ok=True)
             temporary_path.unlink(missing_ok=True)
-
-
-@contextmanager
-def _share_directory_lock(directory: Path) -> Iterator[None]:
-    """Exclude this host's writers of 0.3.0, which stage no file, and hold this lock exclusively."""
-    descriptor = os.open(directory, os.O_RDONLY | os.O_DIRECTORY)
-    try:
-        fcntl.flock(descriptor, fcntl.LOCK_SH)
-        yield
-    finally:
-        fcntl.flock(descriptor, fcntl.LOCK_UN)  # A forked child may hold a copy of the descriptor.
-        os.close(descriptor)

@@ -3,7 +3,7 @@
 Completing a day takes four steps, which any writer may finish:
 
 1. Create the pending marker, which holds `base_version`.
-2. List the parts.
+2. List the parts, with their sizes and digests.
 3. Create the marker with that list, unless it exists.
 4. Delete the pending marker.
 
@@ -11,8 +11,8 @@ A writer uploads its part, and then looks for the pending marker and the marker,
 neither, step 2 has not started, and will list the part. Otherwise it looks its part up in the marker.
 
 Every upload names the version that it replaces, so a delayed copy of a request undoes no later write. A
-replacement can still arrive after step 2. Its writer therefore first flags the part, and step 2 records the
-digest of each flagged part. The writer then restores those rows, and the releaser accepts no others.
+replacement can still arrive after step 2. Its writer therefore first flags the part, and step 2 also records
+the digest that it has once restored. The writer then restores those rows, and the releaser accepts no others.
 """
 
 import hashlib
@@ -32,6 +32,7 @@ from egressgate.releaser.parts.completion import (
     get_replacement_flag_path,
 )
 from egressgate.releaser.parts.part_format import add_nonce
+from egressgate.releaser.sources.concurrency import map_requests
 from egressgate.releaser.sources.marker import MARKER_FILE_NAME, Marker, encode_marker, read_marker
 from egressgate.releaser.sources.store import (
     BadRequestError,
@@ -44,6 +45,7 @@ if TYPE_CHECKING:
     from egressgate.releaser.sources.object_store import ObjectStore
 
 _MAX_ATTEMPT_COUNT = 100
+_MAX_DOWNLOADED_SIZE_BYTES = 2**16  # Up to this size, a part takes no longer to fetch than its metadata.
 
 
 class _Upload(NamedTuple):
@@ -119,6 +121,19 @@ class StoreDay:
                 raise build_change_error(self._marker_path)
         return marker
 
+    def replace_marker(self, marker: Marker) -> None:
+        store, path = self._store, self._marker_path
+        try:
+            store.write_file(path, encode_marker(marker), store.find_file(path))
+        except FileExistsError:  # It may be from an attempt of this call whose reply was lost.
+            if read_marker(store, path) != marker:
+                raise build_change_error(path) from None
+
+    def _fetch_digests(self, entries: list[FileEntry]) -> dict[FileEntry, str]:
+        entries = [entry for entry in entries if entry.size_bytes > _MAX_DOWNLOADED_SIZE_BYTES]
+        digests = map_requests(self._store.fetch_recorded_digest, entries, is_local=False)
+        return {entry: digest for entry, digest in zip(entries, digests, strict=True) if digest}
+
     def _finish_completion(self) -> Marker | None:
         """Run steps 2 to 4 if there is a pending marker. Return the marker, if the day then has one."""
         pending_marker = None
@@ -129,7 +144,9 @@ class StoreDay:
         # S3 also refuses a conditional write while another is in progress, which may yet fail.
         for _ in range(_MAX_ATTEMPT_COUNT):
             with suppress(FileChangedError):  # A flagged part was replaced after the listing.
-                own_marker = build_marker(self._store, str(self.directory), pending_marker.base_version)
+                own_marker = build_marker(
+                    self._store, str(self.directory), pending_marker.base_version, self._fetch_digests
+                )
                 self._create_file(self._marker_path, encode_marker(own_marker))
             if (marker := read_marker(self._store, self._marker_path)) is not None:
                 with suppress(OSError):  # An agent need not have the permission to delete.

@@ -4,7 +4,7 @@ import os
 import zlib
 from array import array
 from collections.abc import Iterable, Iterator
-from itertools import chain, count
+from itertools import accumulate, chain, count
 from typing import NamedTuple
 
 import pyarrow as pa
@@ -87,6 +87,9 @@ def _concatenate_files(files: list[OutcomeFile]) -> pa.Buffer:
     if all(file.is_local and file.prefetched is None for file in files):
         paths = os.fsencode("\0".join([text for file in files for text in (file.path, file.version)]))
         if read_files(paths, sizes.tobytes(), output):
+            for file, end in zip(files, accumulate(sizes), strict=True):
+                if file.digest is not None:
+                    file.digest.add_range(0, output[end - file.size_bytes : end])
             return buffer
     for file in files:
         output[offset : offset + file.size_bytes] = file.read_range(0, file.size_bytes)

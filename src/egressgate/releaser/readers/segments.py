@@ -27,7 +27,12 @@ from egressgate.releaser.readers.read_ahead import read_ahead
 from egressgate.releaser.readers.workers import Workers
 from egressgate.releaser.sources.file_names import FileFormat
 from egressgate.releaser.sources.outcome_file import OutcomeFile
-from egressgate.releaser.sources.prefetch import PrefetchedFile, Prefetcher, SegmentRanges
+from egressgate.releaser.sources.prefetch import (
+    PrefetchedFile,
+    Prefetcher,
+    SegmentRanges,
+    fits_one_request,
+)
 from egressgate.releaser.sums.batches import encode_anomalies
 from egressgate.releaser.sums.layout import Layout
 from egressgate.releaser.sums.resources import MemoryBudget, count_thread_shares
@@ -112,7 +117,7 @@ def _enable_prefetching(files: Sequence[OutcomeFile]) -> list[OutcomeFile]:
         entries_by_store[file.store].append(file.entry)
     slow_stores = [store for store, entries in entries_by_store.items() if store.has_latency(entries)]
     return [
-        replace(file, prefetched=PrefetchedFile(file.store, file.entry))
+        replace(file, prefetched=PrefetchedFile(file.store, file.entry, file.digest))
         if file.store in slow_stores and not (file.is_local and file.format == "arrow" and not file.is_small)
         else file  # The columns of a large Arrow file are read side by side, and the kernel reads ahead.
         for file in files
@@ -195,7 +200,9 @@ def _list_file_segments(file: OutcomeFile, layout: Layout) -> list[FileSegment]:
         if not isinstance(segment, parquet.RowGroupSegment):
             memory_bytes = segment.memory_bytes if isinstance(segment, arrow.ArrowSegment) else 0
             return FileSegment(partial(read_segment, segment), file.forecast_ranges(), memory_bytes)
-        ranges = file.forecast_ranges(segment.stored_ranges)
+        # A digest needs the other columns too, so one request for the whole file saves a second download.
+        is_whole = file.digest and len(segments) == 1 and fits_one_request(file.size_bytes)
+        ranges = file.forecast_ranges(None if is_whole else segment.stored_ranges)
         return FileSegment(
             partial(read_segment, segment),
             ranges,
@@ -205,7 +212,8 @@ def _list_file_segments(file: OutcomeFile, layout: Layout) -> list[FileSegment]:
 
     reader = _PART_READERS.get(file.format) or _READERS[file.format]
     with _attribute_errors(file):
-        return list(map(describe_segment, reader.list_segments(file, layout)))
+        segments = list(reader.list_segments(file, layout))
+        return list(map(describe_segment, segments))
 
 
 @contextmanager

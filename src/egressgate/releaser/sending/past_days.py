@@ -78,13 +78,9 @@ class PastDayMonitor:
                 known_versions = self._sent_days.get_file_versions().get(window)
                 if known_versions is not None and versions.without_change_times <= known_versions:
                     continue  # Deleting a sent day's files is normal.
-                has_late_file = known_versions is None and await asyncio.to_thread(
-                    self._directories.has_modification,
-                    window,
-                    await client.fetch_release_time(ledger, window) + CLOCK_TOLERANCE_SECONDS,
-                    time_seconds + CLOCK_TOLERANCE_SECONDS,  # A time in the future shows nothing.
-                )
-                if known_versions is not None or has_late_file:
+                if known_versions is not None or await self._has_late_file(
+                    client, ledger, window, time_seconds
+                ):
                     await asyncio.to_thread(self._sent_days.record_change, window)
                     self._metrics.changed_windows.add(window)
                     logger.error(
@@ -94,6 +90,17 @@ class PastDayMonitor:
                     )
                 await asyncio.to_thread(self._sent_days.record_day, window, versions.without_change_times)
         self._metrics.changed_windows = set(self._sent_days.get_changed_windows())
+
+    async def _has_late_file(
+        self, client: ReleaseClient, ledger: SiteLedger, window: datetime.date, time_seconds: float
+    ) -> bool:
+        """Judge a day whose release left no record of its files on this host."""
+        return await asyncio.to_thread(
+            self._directories.has_modification,
+            window,
+            await client.fetch_release_time(ledger, window) + CLOCK_TOLERANCE_SECONDS,
+            time_seconds + CLOCK_TOLERANCE_SECONDS,  # A time in the future shows nothing.
+        ) or await asyncio.to_thread(self._directories.has_unlisted_file, window)
 
     async def _apply_manual_attempts(
         self, client: ReleaseClient, ledger: SiteLedger, window: datetime.date, attempts: list[ManualAttempt]

@@ -1,8 +1,9 @@
 """Releases each completed day at a fixed time, so that no row decides whether or when a release leaves.
 
 Reading starts one lead time, half a retry interval, before a send time, and the totals wait in memory. A row
-that cannot be used is skipped and counted. A day is held back if a file is malformed, or if its files
-change before the send time. The gate's ledger says which days are released.
+that cannot be used is skipped and counted. A day is held back if it lacks a manifest or differs from it, if a
+file is malformed, or if its files change before the send time. The gate's ledger says which days are
+released.
 """
 
 import asyncio
@@ -31,7 +32,7 @@ from egressgate.releaser.sending.schedule_metrics import DayState, ScheduleMetri
 from egressgate.releaser.sending.sent_days import SentDays
 from egressgate.releaser.sources.day_directories import DayDirectories, DayVersions
 from egressgate.releaser.sources.file_names import redact_partition_values
-from egressgate.releaser.sources.marker import Marker
+from egressgate.releaser.sources.marker import MARKER_FILE_NAME, Marker
 from egressgate.releaser.sources.store import FileEntry
 from egressgate.releaser.sums.register import is_current_entry, list_register_entries
 from egressgate.releaser.totals import compute_totals_in_thread
@@ -357,6 +358,12 @@ class Scheduler:
         if (marker := await asyncio.to_thread(self._directories.read_marker, window)) is None:
             is_expected = is_newest or await asyncio.to_thread(self._directories.has_day, window)
             return "incomplete" if is_expected else None
+        if marker.parts is None and self._config.completion == "manifest":
+            raise InputError(
+                f"its {MARKER_FILE_NAME} lists no files, so the day may be incomplete; "
+                'run `egressgate outcomes seal` on its directory, or set completion = "success-file" '
+                "in [schedule] if the marker always follows the last file"
+            )
         schedule = ledger.get_schedule()
         estimates = estimate_charges(ledger, schedule.plan.queries if schedule else (), window, time_seconds)
         if ledger.plan is None or all(estimate.status == "refused" for estimate in estimates):

@@ -36,7 +36,12 @@ def start_request(coroutine: Coroutine[object, object, Result]) -> Future[Result
     return asyncio.run_coroutine_threadsafe(coroutine, loop)
 
 
-def map_requests(function: Callable[[Item], Result], items: Sequence[Item], is_local: bool) -> list[Result]:
+def map_requests(
+    function: Callable[[Item], Result],
+    items: Sequence[Item],
+    is_local: bool,
+    thread_count: int = _THREAD_COUNT,
+) -> list[Result]:
     """Call `function` on threads. If `is_local`, stay on this thread for as long as the calls do not wait."""
     if not threading.main_thread().is_alive():  # From then on, a ThreadPoolExecutor refuses work.
         return list(map(function, items))
@@ -49,7 +54,7 @@ def map_requests(function: Callable[[Item], Result], items: Sequence[Item], is_l
         if (wait_count := wait_count + 1 if has_waited else 0) == _MAX_CONSECUTIVE_WAIT_COUNT:
             break
     if remaining_items := items[len(results) :]:
-        with ThreadPoolExecutor(_THREAD_COUNT, "store") as executor:
+        with ThreadPoolExecutor(thread_count, "store") as executor:
             results += executor.map(function, remaining_items)
     return results
 

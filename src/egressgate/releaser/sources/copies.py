@@ -1,4 +1,8 @@
-"""Finds outcome files that may hold the same rows as another, which would then be counted twice."""
+"""Finds outcome files that may hold the same rows as another, which would then be counted twice.
+
+One unit can decide whether two files are equal, so each finding is an Anomaly, which holds no scheduled day
+back.
+"""
 
 import hashlib
 import posixpath
@@ -11,13 +15,13 @@ from functools import partial
 
 import pyarrow as pa
 
-from egressgate.errors import InputError
 from egressgate.privacy.plan import normalize_label
 from egressgate.releaser.causes import Anomaly, Cause
 from egressgate.releaser.sources.concurrency import map_requests
 from egressgate.releaser.sources.file_names import remove_copy_affix, split_file_name
 from egressgate.releaser.sources.outcome_file import OutcomeFile
 from egressgate.releaser.sources.prefetch import Prefetcher
+from egressgate.releaser.sources.row_counts import count_rows
 
 _SAMPLE_SIZE_BYTES, _BLOCK_SIZE_BYTES = 4096, 2**18
 # Separate calls of OutcomeWriter can write the same few rows. It gives each such part a random name.
@@ -28,94 +32,74 @@ _RUN_NAME = (
     "(ed)?[ _-]?(id|uuid|no|num|number|at|date|time|timestamp|ts)?"
 )
 _RUN_PARTITION_PATTERN = re.compile(rf"(.*[ _-])?{_RUN_NAME}", re.IGNORECASE)
-# In a path: such a name with its value, or the UUID that Spark and pyarrow give all parts of one write.
-_RUN_LABEL_PATTERN = re.compile(
-    rf"(?<![a-z]){_RUN_NAME}(?![a-z])(=[^/]*|[ _-]?\d+)?|[0-9a-f]{{8}}(-?[0-9a-f]{{4}}){{6}}", re.IGNORECASE
-)
 _MAX_COINCIDENT_ROW_COUNT = 9
-_MIN_REPEATED_PART_UNIT_COUNT, _MIN_REPEATED_EXPORT_UNIT_COUNT = 10, 100
-_MIN_WHOLE_DAY_PART_UNIT_COUNT = 3
+# Smaller files are not compared across runs, nor in another order of their lines.
+_MIN_REPEATED_EXPORT_ROW_COUNT = 100
 
 
-def check_copy_names(files: Sequence[OutcomeFile]) -> None:
-    """Raise InputError if the name of a file marks it as a copy or a conversion of another."""
-    for group in _group_files([files], _get_original_stem):
-        _check_related_names(group)
-
-
-def find_equal_files(
+def find_copies(
+    files: Sequence[OutcomeFile],
     row_counts: Mapping[OutcomeFile, int],
-    boundary_unit_hashes: Mapping[OutcomeFile, Hashable],
-    read_unit_hashes: Callable[[OutcomeFile, int], set[int]],
+    byte_keys: Mapping[OutcomeFile, Hashable],
+    line_keys: Mapping[OutcomeFile, Hashable],
     column_names: Collection[str],
 ) -> Iterator[Anomaly]:
-    """Yield an Anomaly for each group of files that have rows and the same bytes.
+    """Yield an Anomaly for each group of files that are named as copies, or have the same bytes or lines.
 
-    One unit's rows can decide whether two files of a few units are equal, so an unattended pass can neither
-    refuse the day nor leave one of the files out. Equal files of many units are an export that was repeated,
-    and raise InputError, also if the export has many small parts. `read_unit_hashes` may stop at a limit.
-
-    Files are no copies if they differ in a partition. One that names a run of the exporter, and is not among
-    the `column_names` that the plan reads, excuses only few units.
+    Only files of one size are compared: by bytes if they have equal `byte_keys`, and by lines if they have
+    equal `line_keys`. Files are no copies if they differ in a partition, unless it names a run of the
+    exporter and is not among the `column_names` that the plan reads.
     """
 
     def get_key(file: OutcomeFile) -> Hashable:
         name, row_count = posixpath.basename(file.path), row_counts[file]
+        if row_count >= _MIN_REPEATED_EXPORT_ROW_COUNT:
+            return row_count, _select_partitions(file, column_names)
         is_own_part = row_count <= _MAX_COINCIDENT_ROW_COUNT and _GENERATED_NAME_PATTERN.fullmatch(name)
-        return row_count, _select_partitions(file, column_names), name if is_own_part else None
+        return row_count, frozenset(file.partition_values.items()), name if is_own_part else None
 
-    groups = _group_files(
-        _group_files(
-            [list(boundary_unit_hashes)], lambda file: (file.size_bytes, boundary_unit_hashes[file])
-        ),
-        get_key,
-    )
+    def group_candidates(keys: Mapping[OutcomeFile, Hashable]) -> list[list[OutcomeFile]]:
+        return _group_files(_group_files([list(keys)], lambda file: (file.size_bytes, keys[file])), get_key)
+
+    yield from _find_copy_names(files)
+    line_keys = {
+        file: key for file, key in line_keys.items() if row_counts[file] >= _MIN_REPEATED_EXPORT_ROW_COUNT
+    }
+    groups = group_candidates({file: key for file, key in byte_keys.items() if file not in line_keys})
     for hash_files in (_hash_samples, partial(_hash_contents, hash_stream=_hash_bytes)):
         groups = _group_by_hashes(groups, hash_files)
-    # Bytes alone do not show that small parts are copies: two checks that every unit passed have equal parts.
-    is_whole_day = sum(map(len, groups)) == len(boundary_unit_hashes) and _are_named_as_runs(groups)
-    min_unit_count = _MIN_WHOLE_DAY_PART_UNIT_COUNT if is_whole_day else _MIN_REPEATED_PART_UNIT_COUNT
-    repeated_hashes: set[int] = set()
-    has_enough_rows = sum(row_counts[group[0]] for group in groups) >= _MIN_REPEATED_EXPORT_UNIT_COUNT
-    for group in groups:
-        if has_enough_rows and row_counts[group[0]] >= min_unit_count:
-            hashes = read_unit_hashes(group[0], _MIN_REPEATED_EXPORT_UNIT_COUNT)
-            repeated_hashes |= hashes if len(hashes) >= min_unit_count else set()
-        if len(repeated_hashes) >= _MIN_REPEATED_EXPORT_UNIT_COUNT:
-            raise InputError(f"{_join_paths(group)}: {Cause.EQUAL_FILES.value}")
-        for copies in _group_files([group], lambda file: frozenset(file.partition_values.items())):
-            yield Anomaly(Cause.EQUAL_FILES, _join_paths(copies), len(copies) - 1)
+    groups += _group_by_hashes(group_candidates(line_keys), partial(_hash_contents, hash_stream=_hash_lines))
+    yield from (Anomaly(Cause.EQUAL_FILES, _join_paths(group), len(group) - 1) for group in groups)
 
 
-def check_reordered_files(
-    row_counts: Mapping[OutcomeFile, int],
-    unit_checksums: Mapping[OutcomeFile, int],
-    read_unit_hashes: Callable[[OutcomeFile, int], set[int]],
-    column_names: Collection[str],
-) -> None:
-    """Raise InputError if two text files of many units have the same lines, in any order."""
+def find_copies_without_plan(digests: Mapping[OutcomeFile, str]) -> Iterator[Anomaly]:
+    """Like `find_copies`, for files whose rows have not been read."""
 
-    def get_key(file: OutcomeFile) -> Hashable:
-        return file.size_bytes, row_counts[file], unit_checksums[file], _select_partitions(file, column_names)
+    def count_first_rows(file: OutcomeFile) -> int:
+        return min(count_rows(file, _MIN_REPEATED_EXPORT_ROW_COUNT), _MIN_REPEATED_EXPORT_ROW_COUNT)
 
-    files = [file for file in unit_checksums if row_counts[file] >= _MIN_REPEATED_EXPORT_UNIT_COUNT]
-    for group in _group_by_hashes(
-        _group_files([files], get_key), partial(_hash_contents, hash_stream=_hash_lines)
-    ):
-        if (
-            len(read_unit_hashes(group[0], _MIN_REPEATED_EXPORT_UNIT_COUNT))
-            >= _MIN_REPEATED_EXPORT_UNIT_COUNT
-        ):
-            raise InputError(f"{_join_paths(group)}: {Cause.EQUAL_FILES.value}")
+    # A gzip header holds the file's name, and a text file may have its lines in another order.
+    groups = _group_files(
+        [list(digests)], lambda file: (file.size_bytes, file.format in ("csv", "jsonl") or digests[file])
+    )
+    files = [file for group in groups for file in group]
+    counts = map_requests(count_first_rows, files, all(file.is_local for file in files))
+    row_counts = {file: count for file, count in zip(files, counts, strict=True) if count}
+    byte_keys = {file: file.codec or digests[file] for file in row_counts}
+    line_keys = {file: None for file in row_counts if file.format in ("csv", "jsonl") and not file.codec}
+    return find_copies(list(digests), row_counts, byte_keys, line_keys, column_names=())
 
 
-def _are_named_as_runs(groups: list[list[OutcomeFile]]) -> bool:
-    """Return whether the files of each group, and no others, have one path but for the label of a run."""
-    part_names = [
-        {tuple(re.findall(r"[^\W_]+", _RUN_LABEL_PATTERN.sub(" ", file.path))) for file in group}
-        for group in groups
-    ]
-    return sum(map(len, part_names)) == len(set().union(*part_names)) == len(groups)
+def _find_copy_names(files: Sequence[OutcomeFile]) -> Iterator[Anomaly]:
+    """Yield an Anomaly for each file whose name marks it as a copy or a conversion of another."""
+    for related_files in _group_files([files], _get_original_stem):
+        groups = _group_files([related_files], lambda file: split_file_name(file.path)[0]) or [
+            group
+            for group in _group_files([related_files], lambda file: split_file_name(file.path)[1])
+            # "a (1).csv" beside "a (2).csv" is a numbered series unless "a.csv" is there too.
+            if any(split_file_name(file.path)[0] == _get_original_stem(file) for file in group)
+        ]
+        yield from (Anomaly(Cause.COPY_NAME, _join_paths(group), len(group) - 1) for group in groups)
 
 
 def _select_partitions(file: OutcomeFile, column_names: Collection[str]) -> Hashable:
@@ -131,18 +115,6 @@ def _group_by_hashes(
 ) -> list[list[OutcomeFile]]:
     files = [file for group in groups for file in group]
     return _group_files(groups, dict(zip(files, hash_files(files), strict=True)).get)
-
-
-def _check_related_names(files: list[OutcomeFile]) -> None:
-    for group in _group_files([files], lambda file: split_file_name(file.path)[0]):
-        raise InputError(
-            f"{_join_paths(group)} differ only in format or compression; remove the copy, "
-            "or rename one if their rows differ"
-        )
-    for group in _group_files([files], lambda file: split_file_name(file.path)[1]):
-        # "a (1).csv" beside "a (2).csv" is a numbered series unless "a.csv" is there too.
-        if any(split_file_name(file.path)[0] == _get_original_stem(file) for file in group):
-            raise InputError(f"{_join_paths(group)} are named as copies of one file; remove or rename them")
 
 
 def _group_files(

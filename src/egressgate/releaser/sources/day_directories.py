@@ -13,7 +13,7 @@ from egressgate.errors import InputError
 from egressgate.releaser.sources.client_calls import ClientCalls
 from egressgate.releaser.sources.file_names import is_ignored_path
 from egressgate.releaser.sources.files import FileListing, convert_file_errors, list_outcome_files
-from egressgate.releaser.sources.locations import Location, list_unresolved_paths, resolve_location
+from egressgate.releaser.sources.locations import Location, resolve_location
 from egressgate.releaser.sources.marker import MARKER_FILE_NAME, Marker, read_marker
 from egressgate.releaser.sources.store import FileEntry
 
@@ -52,8 +52,7 @@ class DayDirectories:
             return read_marker(self._store, path)
 
     def list_files(self, window: datetime.date) -> tuple[FileListing, DayVersions]:
-        unresolved_paths = [f"{each}/{window}" for each in list_unresolved_paths(self._location)]
-        files = list_outcome_files(self._store, path := self._get_day_path(window), unresolved_paths)
+        files = list_outcome_files(self._store, path := self._get_day_path(window))
         return files, _hash_versions(path, files.entries)
 
     def list_versions(self, window: datetime.date) -> DayVersions:
@@ -65,6 +64,15 @@ class DayDirectories:
         with convert_file_errors(path := self._get_day_path(window)):
             times = self._store.list_modification_times(path)
         return any(start_seconds < times[each] < end_seconds for each in times if not is_ignored_path(each))
+
+    def has_unlisted_file(self, window: datetime.date) -> bool:
+        """Return whether the day's marker lists its files, and does not know one of those that are there."""
+        if (marker := self.read_marker(window)) is None or marker.parts is None:
+            return False
+        known_paths = marker.list_paths().union(marker.excluded_paths or ())
+        with convert_file_errors(path := self._get_day_path(window)):
+            paths = {entry.path.removeprefix(f"{path}/") for entry in self._store.list_files(path)}
+        return not all(map(is_ignored_path, paths - known_paths))
 
     def select_versions(self, window: datetime.date, entries: Sequence[FileEntry]) -> DayVersions | None:
         """Return the versions of those `entries` that are in the day's directory, or None if none is.

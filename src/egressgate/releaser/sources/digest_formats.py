@@ -18,7 +18,6 @@ _FIELD_SEPARATOR = re.compile(r'[,;|\t"]|\s\s|:\s')
 class StatedDigest(NamedTuple):
     name: str
     digest: str  # Hexadecimal.
-    is_name_exact: bool  # Otherwise `name` may include other fields of its line.
 
 
 def parse_digests(data: bytes, digest_size_bytes: int) -> list[StatedDigest]:
@@ -26,11 +25,11 @@ def parse_digests(data: bytes, digest_size_bytes: int) -> list[StatedDigest]:
     is_utf16 = data.startswith((codecs.BOM_UTF16_LE, codecs.BOM_UTF16_BE))  # As after `>` in PowerShell.
     text = data.decode("utf-16" if is_utf16 else "utf-8-sig", "replace")
     if len(data) == digest_size_bytes and "\ufffd" in text:  # As from `openssl dgst -binary`.
-        return [StatedDigest(NO_NAME, data.hex(), is_name_exact=False)]
+        return [StatedDigest(NO_NAME, data.hex())]
     lines = [line for line in map(str.strip, text.splitlines()) if not line.startswith("#")]
     matches = (_DIGEST_LINE.fullmatch(line) or _TAGGED_DIGEST_LINE.fullmatch(line) for line in lines)
     return [
-        StatedDigest(_normalize_name(match["name"] or NO_NAME), match["digest"], is_name_exact=True)
+        StatedDigest(_normalize_name(match["name"] or NO_NAME), match["digest"])
         for match in matches
         if match is not None and len(match["digest"]) == 2 * digest_size_bytes
     ] or _search_digests(lines, digest_size_bytes)
@@ -54,9 +53,9 @@ def _search_digests(lines: list[str], size_bytes: int) -> list[StatedDigest]:
         names = [field for field in fields if is_known_suffix(split_file_name(field)[1])]
         all_digests += digests
         if len(digests) == len(names) == 1:
-            named_digests.append(StatedDigest(_normalize_name(names[0]), digests[0], is_name_exact=False))
+            named_digests.append(StatedDigest(_normalize_name(names[0]), digests[0]))
     if not named_digests and len(all_digests) == 1:
-        return [StatedDigest(NO_NAME, all_digests[0], is_name_exact=False)]
+        return [StatedDigest(NO_NAME, all_digests[0])]
     return named_digests
 
 

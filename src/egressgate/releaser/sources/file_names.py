@@ -23,10 +23,27 @@ _FORMATS_BY_SUFFIX: dict[str, FileFormat] = {
 _CODECS_BY_SUFFIX = {".gz": "gzip", ".bz2": "bz2", ".zst": "zstd"}
 _TEMPORARY_SUFFIXES = (".tmp", ".temp", ".part", ".partial", ".inprogress", ".crdownload", "._copying_", "~")
 
+_ALGORITHMS = ("md5", "sha1", "sha256", "sha512")
+_ALGORITHM = f"({'|'.join(_ALGORITHMS)})"
+CHECKSUM_NAME = re.compile(rf"{_ALGORITHM}sums(?:\.txt)?$|(.+)\.{_ALGORITHM}$", re.IGNORECASE)
+COMMIT_MARKER_NAME = re.compile(r"_(started|committed)_\d+")
+PARQUET_SUMMARY_NAME = re.compile("_metadata")
+REDSHIFT_MANIFEST_NAME = re.compile(".*manifest")  # After the prefix that UNLOAD gives each file.
+ATHENA_MANIFEST_NAME = re.compile(r"[0-9a-f-]{36}-manifest\.csv")  # After the query's ID.
+# The lists that can be found without the permission to list their directory.
+FIXED_LIST_NAMES = {MARKER_FILE_NAME, "_metadata", "manifest"} | {
+    name + suffix
+    for algorithm in _ALGORITHMS
+    for name in (f"{algorithm}sums", f"{algorithm.upper()}SUMS")
+    for suffix in ("", ".txt")
+}
+
 # The only files that a directory may hold beside its outcomes: a release cannot be repeated with more rows.
 _IGNORED_NAME = re.compile(
     rf"""{MARKER_FILE_NAME} | _(started|committed)_(vacuum)?\d+    # Commit markers of Hadoop and Databricks.
     | _metadata | _common_metadata                                 # Copies of Parquet footers.
+    | {REDSHIFT_MANIFEST_NAME.pattern} | {ATHENA_MANIFEST_NAME.pattern}
+    | .+\.(csv|txt)\.metadata | [0-9a-f-]{{36}}\.metadata          # Athena's description of the columns.
     | .*_\$folder\$ | \.keep | \.gitkeep | readme(\.md|\.txt)?     # Directory markers and descriptions.
     | \.ds_store | \._.+ | thumbs\.db | desktop\.ini               # Metadata of macOS and Windows.
     | .+\.(crc|md5|sha1|sha256|sha512) | (md5|sha1|sha256|sha512)sums(\.txt)?
@@ -49,6 +66,23 @@ def is_ignored_path(path: str) -> bool:
     return _IGNORED_NAME.fullmatch(path.rpartition("/")[2]) is not None
 
 
+def is_list_name(name: str) -> bool:
+    """Return whether a sidecar with this name can describe several outcome files."""
+    if CHECKSUM_NAME.fullmatch(name):
+        return not has_outcome_suffix(name.rpartition(".")[0])
+    patterns = COMMIT_MARKER_NAME, REDSHIFT_MANIFEST_NAME, ATHENA_MANIFEST_NAME
+    return name in FIXED_LIST_NAMES or any(pattern.fullmatch(name) for pattern in patterns)
+
+
+def list_checksum_names(name: str) -> list[str]:
+    """Return the names of the sidecars that can hold the checksum of the file `name` alone."""
+    return [f".{name}.crc", *(f"{name}.{algorithm}" for algorithm in _ALGORITHMS)]
+
+
+def has_outcome_suffix(path: str) -> bool:
+    return is_known_suffix(split_file_name(path)[1]) and not is_ignored_path(path)
+
+
 def check_published_path(relative_path: str) -> None:
     """Refuse a path that marks its file as hidden or unfinished: its rows may or may not be outcomes."""
     directory, _, file_name = relative_path.rpartition("/")
@@ -68,7 +102,8 @@ def _check_published_name(name: str) -> None:
     if name.startswith((".", "_")) or name.lower().endswith(_TEMPORARY_SUFFIXES):
         raise InputError(
             f"{name!r} is a hidden or temporary name, but the file may hold rows; "
-            "rename it to include it, or move it out of the directory"
+            "rename it to include it, move it out of the directory, "
+            "or list the day's files with `egressgate outcomes seal --files-from`"
         )
 
 

@@ -3,9 +3,7 @@
 import os
 import re
 from collections.abc import Hashable
-from contextlib import suppress
 from os import PathLike
-from pathlib import Path
 from typing import TYPE_CHECKING
 from urllib.parse import unquote, urlsplit
 
@@ -31,17 +29,6 @@ def is_url(location: Location) -> bool:
 def has_url_component(location: Location) -> bool:
     """Return whether a local path holds a URL that was joined to a directory, or that lost its slashes."""
     return _URL_COMPONENT.search(os.fspath(location)) is not None
-
-
-def list_unresolved_paths(location: Location) -> tuple[str, ...]:
-    """Return the absolute paths of a local `location`. Only `$PWD` keeps the working directory's links."""
-    if is_url(location):
-        return ()
-    paths = [os.path.abspath(location)]  # noqa: PTH100
-    with suppress(OSError):
-        if (directory := Path(os.environ.get("PWD", ""))).is_absolute() and directory.samefile("."):
-            paths.append(os.path.normpath(directory / location))
-    return tuple(dict.fromkeys(paths))
 
 
 def check_location(location: Location) -> None:

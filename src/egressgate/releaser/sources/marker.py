@@ -1,35 +1,52 @@
-"""The completion marker, which says that a day's directory will not change again, and may list its parts."""
+"""The completion marker, which says that a day's directory will not change again.
+
+A marker that lists each file with its size and digest is a manifest.
+"""
 
 import posixpath
-from collections.abc import Collection
 
 import msgspec
 
 from egressgate.errors import InputError, UpgradeNeededError
 from egressgate.ledger.entries import ModelVersion
-from egressgate.releaser.parts.part_format import ROW_PART_SUFFIX, TABLE_PART_SUFFIX
 from egressgate.releaser.sources.store import FileEntry, Store
 
 MARKER_FILE_NAME = "_SUCCESS"  # The name that Hadoop and Spark write, too.
 MARKER_FORMAT = 1
-MAX_MARKER_SIZE_BYTES = 2**28
-# A releaser of 0.2.0 parses only this much, so a larger marker follows a padded head without the list.
-_HEAD_SIZE_BYTES = 2**20
-_PARTS_FIELD, _CONTINUED_FIELD = "egressgate_parts", "egressgate_continued"
-_DIGESTS_FIELD = "egressgate_sha256"
+MAX_LIST_SIZE_BYTES = 2**28  # Of a marker, or of any other list of files.
+# OutcomeWriter 0.3.0 and 0.4.0 stored a marker of more than this size after a padded head without the list.
+_HEAD_SIZE_BYTES, _HEAD_PREFIX = 2**20, b'{"egressgate_continued"'
 
 
 class Marker(msgspec.Struct, frozen=True):
-    """An empty file has the defaults. Unknown fields are ignored, because other tools write their own."""
+    """An empty file has the defaults. Unknown fields are ignored, because other tools write their own.
+
+    Every path is relative to the marker's directory. A releaser of 0.4.0 reads each path in `parts` and
+    `sha256_digests` as a file of the main table, so any other file needs a field of its own.
+    """
 
     egressgate_format: int = MARKER_FORMAT
     base_version: int | None = None
-    # The path of every outcome file, relative to the marker's directory.
-    parts: tuple[str, ...] | None = msgspec.field(default=None, name=_PARTS_FIELD)
-    # By path, for any of those files. OutcomeWriter lists the parts that an upload could still replace.
-    sha256_digests: dict[str, str] = msgspec.field(default_factory=dict, name=_DIGESTS_FIELD)
-    # Of the same parts, after OutcomeWriter has undone a late replacement, which gives them another nonce.
+    parts: tuple[str, ...] | None = msgspec.field(default=None, name="egressgate_parts")
+    sizes_bytes: dict[str, int] | None = msgspec.field(default=None, name="egressgate_size_bytes")
+    sha256_digests: dict[str, str] = msgspec.field(default_factory=dict, name="egressgate_sha256")
+    # Of a part after OutcomeWriter has undone a late replacement, which gives it another nonce.
     restored_digests: dict[str, str] = msgspec.field(default_factory=dict, name="egressgate_restored_sha256")
+    # The files that `outcomes seal` found and left out.
+    excluded_paths: tuple[str, ...] | None = msgspec.field(default=None, name="egressgate_excluded")
+
+    @property
+    def is_manifest(self) -> bool:
+        """If so, `parts` selects the day's files. Otherwise it must equal them."""
+        return self.parts is not None and self.sizes_bytes is not None
+
+    @property
+    def is_sealed(self) -> bool:
+        """If so, `outcomes seal` has applied every other rule about the directory's files."""
+        return self.is_manifest and self.excluded_paths is not None
+
+    def list_paths(self) -> set[str]:
+        return set(map(posixpath.normpath, {*(self.parts or ()), *self.sha256_digests}))
 
 
 def check_base_version(base_version: object) -> None:
@@ -40,66 +57,36 @@ def check_base_version(base_version: object) -> None:
 
 
 def encode_marker(marker: Marker) -> bytes:
-    data = msgspec.json.encode(marker)
-    if len(data) <= _HEAD_SIZE_BYTES:
-        return data
-    head = msgspec.json.encode({_CONTINUED_FIELD: True, "base_version": marker.base_version})
-    return head.ljust(_HEAD_SIZE_BYTES) + data
+    if len(data := msgspec.json.encode(marker)) > MAX_LIST_SIZE_BYTES:
+        raise InputError(
+            f"{MARKER_FILE_NAME} would exceed the limit of {MAX_LIST_SIZE_BYTES} bytes; write fewer files"
+        )
+    return data
 
 
-def parse_marker(data: bytes) -> Marker:
+def parse_marker(data: bytes, path: str = MARKER_FILE_NAME) -> Marker:
     try:
-        if data.startswith(f'{{"{_CONTINUED_FIELD}"'.encode()):
+        if data.startswith(_HEAD_PREFIX):
             marker = msgspec.json.decode(data[_HEAD_SIZE_BYTES:], type=Marker)
         else:
             marker = msgspec.json.decode(data.decode("utf-8-sig").strip() or "{}", type=Marker)
     except (ValueError, RecursionError):
-        example = f'{{"base_version": 3, "{_PARTS_FIELD}": ["a.csv"]}}'
-        raise InputError(f"{MARKER_FILE_NAME} must be empty, or JSON such as {example}, in UTF-8") from None
+        example = '{"base_version": 3, "egressgate_parts": ["a.csv"]}'
+        raise InputError(
+            f"{path} must be empty, or JSON such as {example}, in UTF-8; correct it, "
+            "or remove it and run `egressgate outcomes seal`"
+        ) from None
     if marker.egressgate_format > MARKER_FORMAT:
-        raise UpgradeNeededError(f"upgrade needed: {MARKER_FILE_NAME} has format {marker.egressgate_format}")
+        raise UpgradeNeededError(f"upgrade needed: {path} has format {marker.egressgate_format}")
     return marker
 
 
 def read_marker(store: Store, path: str) -> Marker | None:
     entry = store.find_file(path)
-    return None if entry is None else parse_marker(_read_marker_bytes(store, entry))
+    return None if entry is None else parse_marker(read_list_file(store, entry), path)
 
 
-def _read_marker_bytes(store: Store, entry: FileEntry) -> bytes:
-    if entry.size_bytes > MAX_MARKER_SIZE_BYTES:
-        raise InputError(f"{entry.path} is larger than the limit of {MAX_MARKER_SIZE_BYTES} bytes")
+def read_list_file(store: Store, entry: FileEntry) -> bytes:
+    if entry.size_bytes > MAX_LIST_SIZE_BYTES:
+        raise InputError(f"{entry.path} is larger than the limit of {MAX_LIST_SIZE_BYTES} bytes")
     return bytes(store.read_file(entry)) if entry.size_bytes else b""
-
-
-def read_listed_marker(store: Store, entry: FileEntry) -> Marker:
-    """Without a field of `Marker`, the marker of another tool need not be JSON for `egressgate release`."""
-    data = _read_marker_bytes(store, entry)
-    text = data.replace(b"\0", b"")  # In UTF-16 and UTF-32, zero bytes separate the ASCII characters.
-    return parse_marker(data) if b'"egressgate_' in text or b'"base_version"' in text else Marker()
-
-
-def resolve_listed_paths(marker_path: str, marker: Marker) -> set[str]:
-    prefix = marker_path.removesuffix(MARKER_FILE_NAME)
-    return {prefix + posixpath.normpath(name) for name in (*(marker.parts or ()), *marker.sha256_digests)}
-
-
-def find_late_parts(marker_path: str, marker: Marker, outcome_paths: Collection[str]) -> set[str]:
-    """Return the parts of OutcomeWriter that the marker does not list, for which it raised ConflictError.
-
-    Raises InputError for any other difference between the list and the files under the marker's directory.
-    """
-    prefix = marker_path.removesuffix(MARKER_FILE_NAME)
-    listed_paths = resolve_listed_paths(marker_path, marker)
-    remedy = f"or edit {_PARTS_FIELD} and {_DIGESTS_FIELD} in {MARKER_FILE_NAME}"
-    if missing_paths := listed_paths.difference(outcome_paths):
-        raise InputError(
-            f"{min(missing_paths)}: the marker lists this file, but it is missing; add it, {remedy}"
-        )
-    if marker.parts is None:
-        return set()
-    unlisted_paths = {path for path in outcome_paths if path.startswith(prefix)} - listed_paths
-    for path in sorted(unlisted_paths):
-        if not path.endswith((ROW_PART_SUFFIX, TABLE_PART_SUFFIX)):
-            raise InputError(f"{path}: the marker does not list this file; remove it, {remedy}")
-    return unlisted_paths

@@ -26,6 +26,17 @@ PAGE_KEY_COUNT = 1000
 _REJECTION_PATTERN = re.compile(r"status code: (400|501) ")  # From a store without `start-after`.
 
 
+class UnconfirmedListingError(OSError):
+    """The listing ended with a full page, and the store cannot say whether more keys follow `objects`."""
+
+    def __init__(self, objects: "list[ObjectMeta]") -> None:
+        super().__init__(
+            f"the listing ended after {len(objects)} keys, but the store may have more, "
+            "because it does not support ListObjectsV2"
+        )
+        self.objects = objects
+
+
 class _ListingCursor:
     """A position in the listing of `prefix`: after `start_after`, or at the start."""
 
@@ -112,10 +123,7 @@ async def list_objects(
         # The client ignores IsTruncated, so it takes any page without a continuation token for the last.
         if (last_key := max(objects)[0]) == start_after:
             if not page:
-                raise OSError(
-                    f"the listing ended after {key_count} keys, but the store may have more, "
-                    "because it does not support ListObjectsV2"
-                )
+                raise UnconfirmedListingError(list(objects.values()))
             break
         start_after = last_key
         cursor, key_count = _ListingCursor(clients, calls, hedger, prefix, start_after), 0

@@ -1,6 +1,7 @@
 """One bucket or container of S3, Google Cloud Storage or Azure Blob Storage, through the obstore client."""
 
 import asyncio
+import hashlib
 import os
 import re
 from collections.abc import Awaitable, Callable, Coroutine, Iterator, Sequence
@@ -17,8 +18,8 @@ from obstore.store import MemoryStore
 from egressgate.releaser.sources.client_calls import ClientCalls
 from egressgate.releaser.sources.concurrency import map_requests, start_request
 from egressgate.releaser.sources.hedging import Hedger
-from egressgate.releaser.sources.marker import MARKER_FILE_NAME
-from egressgate.releaser.sources.object_listing import fetch_first_page, list_objects
+from egressgate.releaser.sources.marker import MARKER_FILE_NAME, read_marker
+from egressgate.releaser.sources.object_listing import UnconfirmedListingError, fetch_first_page, list_objects
 from egressgate.releaser.sources.replaced_keys import restore_replaced_keys
 from egressgate.releaser.sources.store import BadRequestError, FileEntry, build_change_error
 from egressgate.releaser.sources.store_urls import BucketUrl, build_clients
@@ -29,6 +30,7 @@ if TYPE_CHECKING:
 Result = TypeVar("Result")
 
 _THREAD_COUNT_VARIABLE = "TOKIO_WORKER_THREADS"
+_DIGEST_ATTRIBUTE = "egressgatesha256"  # Azure allows no hyphen in the name, and proxies drop an underscore.
 _MAX_BODY_RETRY_COUNT = 2
 _UPLOAD_HEDGE_DELAY_SECONDS = 10
 _UPLOAD_BACKOFFS_SECONDS = (0.025, 0.1, 0.5, *[2] * 15)
@@ -84,7 +86,13 @@ class ObjectStore:
         def list_page_after(path: str) -> list[FileEntry]:
             return list(map(self._describe_object, self._fetch_first_page(key, _get_key(path))))
 
-        entries = list(map(self._describe_object, self._list_objects(key := _get_key(directory))))
+        key = _get_key(directory)
+        try:
+            entries = list(map(self._describe_object, self._list_objects(key)))
+        except UnconfirmedListingError as error:
+            entries = list(map(self._describe_object, error.objects))
+            if not self._has_all_listed_files(directory, entries):
+                raise
         entries = sorted(restore_replaced_keys(self, entries, list_page_after), key=lambda entry: entry.path)
         markers = self._find_directory_markers(directory, entries)
         return [entry for entry in entries if entry.size_bytes or entry.path not in markers]
@@ -155,7 +163,7 @@ class ObjectStore:
 
         A request whose reply was lost is repeated, so the conflicting object can be from this call.
         """
-        key = _get_key(path)
+        key, attributes = _get_key(path), {_DIGEST_ATTRIBUTE: hashlib.sha256(data).hexdigest()}
 
         async def put_object() -> "PutResult":
             mode: obstore.PutMode = "create"
@@ -165,11 +173,25 @@ class ObjectStore:
                     raise FileExistsError(f"{path} was replaced")
                 mode = {"e_tag": metadata["e_tag"], "version": metadata["version"] or ""}
             start_upload = partial(
-                obstore.put_async, self._clients.uploads, key, data, mode=mode, use_multipart=False
+                obstore.put_async,
+                self._clients.uploads,
+                key,
+                data,
+                attributes=attributes,
+                mode=mode,
+                use_multipart=False,
             )
             return await self._run_upload(start_upload, len(data))
 
         return self._build_entry(path, len(data), self._run_request(_retry_after_expiry(put_object))["e_tag"])
+
+    def fetch_recorded_digest(self, entry: FileEntry) -> str | None:
+        """Return the SHA-256 digest that `write_file` stored with this version of an object, if any."""
+        with suppress(FileNotFoundError):
+            metadata, attributes = self._fetch_attributes(entry.path)
+            if _get_version(metadata["e_tag"]) == entry.version:
+                return attributes.get(_DIGEST_ATTRIBUTE)
+        raise build_change_error(entry.path)
 
     def delete_file(self, path: str) -> None:
         """Remove `path` if it exists."""
@@ -221,6 +243,11 @@ class ObjectStore:
             lambda: hedger.run_request(partial(self._calls.run_call, start_call))
         )
 
+    def _has_all_listed_files(self, directory: str, entries: list[FileEntry]) -> bool:
+        marker = read_marker(self, f"{directory}/{MARKER_FILE_NAME}")
+        paths = {entry.path.removeprefix(f"{directory}/") for entry in entries}
+        return marker is not None and marker.parts is not None and marker.list_paths() <= paths
+
     def _find_directory_markers(self, directory: str, entries: list[FileEntry]) -> set[str]:
         """Consoles and Hadoop write an empty object `NAME/` for a directory. The client lists it as NAME."""
         paths = {entry.path for entry in entries if entry.size_bytes == 0}
@@ -232,13 +259,16 @@ class ObjectStore:
 
     def _is_file(self, path: str) -> bool:
         """On Azure, Hadoop and blobfuse write an empty blob NAME with the metadata `hdi_isfolder` instead."""
-        options: GetOptions = {"head": True}
         with suppress(FileNotFoundError):
-            start_call = partial(obstore.get_async, self._clients.reads, _get_key(path), options=options)
-            response = self._run_request(self._run_hedged_call(self._reads, start_call))
-            attributes = {name.lower(): value.lower() for name, value in response.attributes.items()}
-            return response.meta["size"] > 0 or attributes.get("hdi_isfolder") != "true"
+            metadata, attributes = self._fetch_attributes(path)
+            return metadata["size"] > 0 or attributes.get("hdi_isfolder") != "true"
         return False
+
+    def _fetch_attributes(self, path: str) -> "tuple[ObjectMeta, dict[str, str]]":
+        options: GetOptions = {"head": True}
+        start_call = partial(obstore.get_async, self._clients.reads, _get_key(path), options=options)
+        response = self._run_request(self._run_hedged_call(self._reads, start_call))
+        return response.meta, {name.lower(): value.lower() for name, value in response.attributes.items()}
 
     def _describe_object(self, metadata: "ObjectMeta") -> FileEntry:
         return self._build_entry(
@@ -260,6 +290,8 @@ class ObjectStore:
     def _convert_errors(self) -> Iterator[None]:
         try:
             yield
+        except UnconfirmedListingError:
+            raise
         except (BaseError, OSError) as error:
             summary = _URL_PATTERN.sub("URL", str(error).partition("\n\nDebug source:")[0])
             message = self._url.redact_secrets(" ".join(summary.split()))

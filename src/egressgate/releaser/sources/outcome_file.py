@@ -15,6 +15,7 @@ from egressgate.releaser.sources.file_names import FileFormat
 from egressgate.releaser.sources.local_store import open_listed_file
 from egressgate.releaser.sources.prefetch import PrefetchedFile, SegmentRanges
 from egressgate.releaser.sources.range_file import RangeFile
+from egressgate.releaser.sources.running_digest import RunningDigest
 from egressgate.releaser.sources.store import FileEntry, Store
 
 MAX_SMALL_FILE_SIZE_BYTES = 2**20
@@ -33,6 +34,7 @@ class OutcomeFile:
     # The Hive partition columns in `path`. They supply the columns that the file lacks.
     partition_values: Mapping[str, str | None] = field(default_factory=dict, compare=False)
     prefetched: PrefetchedFile | None = field(default=None, compare=False)
+    digest: RunningDigest | None = field(default=None, compare=False)  # `read_range` adds to it.
 
     def __hash__(self) -> int:
         return hash(self.path)
@@ -57,9 +59,12 @@ class OutcomeFile:
 
     def read_range(self, start: int, end: int) -> bytes | memoryview:
         """Return stored bytes, without decompression."""
-        if self.prefetched is None:
-            return self.store.read_file(self.entry, start, end)
-        return self.prefetched.read_range(start, end)
+        if self.prefetched is not None:
+            return self.prefetched.read_range(start, end)
+        data = self.store.read_file(self.entry, start, end)
+        if self.digest is not None:
+            self.digest.add_range(start, data)
+        return data
 
     @contextmanager
     def open_raw(self) -> Iterator[pa.NativeFile]:

@@ -13,6 +13,7 @@ from operator import attrgetter
 import pyarrow as pa
 
 from egressgate.releaser.sources.request_queue import RangeRequest, RangeRequestQueue
+from egressgate.releaser.sources.running_digest import RunningDigest
 from egressgate.releaser.sources.store import FileEntry, Store
 
 DEFAULT_CAPACITY_BYTES = 42 * 2**20  # That of the lowest memory limit.
@@ -63,8 +64,8 @@ class _SegmentBlocks:
 class PrefetchedFile:
     """A file with latency. `blocks`, sorted by start, belong to the open Prefetcher, if there is one."""
 
-    def __init__(self, store: Store, entry: FileEntry) -> None:
-        self.store, self.entry = store, entry
+    def __init__(self, store: Store, entry: FileEntry, digest: RunningDigest | None = None) -> None:
+        self.store, self.entry, self._digest = store, entry, digest
         self.blocks: list[_RangeBlock] = []
 
     def read_range(self, start: int, end: int) -> memoryview:
@@ -82,7 +83,10 @@ class PrefetchedFile:
         index = bisect_right(self.blocks, start, key=_get_start) - 1
         if index < 0 or (block := self.blocks[index]).end <= start:
             return memoryview(self.store.read_file(self.entry, start, end))
-        return block.segment.prefetcher.read_block(block)[start - block.start : end - block.start]
+        data = block.segment.prefetcher.read_block(block)
+        if self._digest is not None:
+            self._digest.add_range(block.start, data)
+        return data[start - block.start : end - block.start]
 
 
 # What one segment reads. It reads each range from start to end, and the ranges of one file side by side.
@@ -168,7 +172,7 @@ class Prefetcher:
         """Yield the coalesced ranges of one file, each with the size of its blocks."""
         total_bytes = sum(map(len, spans))
         # Other segments keep the connections busy, and a reader gets a whole range without a copy.
-        is_small = total_bytes <= _MAX_UNDIVIDED_BLOCK_COUNT * MAX_BLOCK_SIZE_BYTES
+        is_small = fits_one_request(total_bytes)
         for span in filter(
             None, _coalesce_ranges(spans, self._segment_capacity_bytes if is_small else MAX_BLOCK_SIZE_BYTES)
         ):
@@ -212,6 +216,10 @@ class Prefetcher:
         segment.pending_blocks.clear()
         for block in segment.blocks:
             self._release_block(block)
+
+
+def fits_one_request(size_bytes: int) -> bool:
+    return size_bytes <= _MAX_UNDIVIDED_BLOCK_COUNT * MAX_BLOCK_SIZE_BYTES
 
 
 def _coalesce_ranges(spans: Sequence[range], max_size_bytes: int) -> Iterator[range]:

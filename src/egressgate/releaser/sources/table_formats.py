@@ -6,14 +6,12 @@ Such a directory keeps superseded and deleted rows on disk, so a sum over its fi
 import posixpath
 import re
 from collections import defaultdict
-from collections.abc import Collection, Iterable
+from collections.abc import Iterable
 from contextlib import suppress
-
-import msgspec
 
 from egressgate.errors import InputError
 from egressgate.releaser.sources.concurrency import map_requests
-from egressgate.releaser.sources.store import FileEntry, Store, convert_file_errors
+from egressgate.releaser.sources.store import Store, convert_file_errors
 
 _UUID = "[0-9a-f]{8}(?:-[0-9a-f]{4}){3}-[0-9a-f]{12}"
 _HIVE_WRITE_ID = r"1?\d{7}"  # Not a date, as in base_20270210.
@@ -44,13 +42,6 @@ _EXPORT_ADVICE = (
     "whose files include superseded and deleted rows; "
     "export the current rows to Parquet with the table's own library"
 )
-_COMMIT_MARKER_NAME = re.compile(r"_committed_\d+")
-_MAX_COMMIT_MARKER_SIZE_BYTES = 64 * 2**20
-
-
-class _CommitMarker(msgspec.Struct):
-    added: list[str] = []
-    removed: list[str] = []
 
 
 def check_table_paths(paths: Iterable[str]) -> None:
@@ -124,35 +115,3 @@ def check_enclosing_directories(store: Store, directories: Iterable[str]) -> lis
         return None
 
     return list(filter(None, map_requests(check_metadata_path, sorted(metadata_paths), store.is_local)))
-
-
-def check_commit_markers(
-    store: Store, data_paths: Collection[str], other_entries: Iterable[FileEntry]
-) -> None:
-    """Raise InputError unless the files that Databricks wrote are those that its commit markers list."""
-    added: set[str] = set()
-    removed: set[str] = set()
-    directories = set()
-    for entry in other_entries:
-        directory, name = posixpath.split(entry.path)
-        if name.startswith(("_started_", "_committed_")):
-            directories.add(directory)
-        if _COMMIT_MARKER_NAME.fullmatch(name):
-            data = store.read_file(entry, end=_MAX_COMMIT_MARKER_SIZE_BYTES)
-            try:
-                marker = msgspec.json.decode(data, type=_CommitMarker)
-            except (ValueError, RecursionError):
-                raise InputError(f"{entry.path} is not a valid Databricks commit marker") from None
-            added.update(f"{directory}/{name}" for name in marker.added)
-            removed.update(f"{directory}/{name}" for name in marker.removed)
-    if not directories:
-        return
-    written = {
-        path
-        for path in data_paths
-        if path in added or path in removed or ("-tid-" in path and posixpath.dirname(path) in directories)
-    }
-    if mismatched := written ^ (added - removed):
-        path = min(mismatched)
-        state = "is uncommitted or superseded" if path in written else "is missing"
-        raise InputError(f"{path} {state}, according to the Databricks _committed_ markers beside it")

@@ -6,6 +6,7 @@ from collections.abc import Iterator
 from contextlib import closing, contextmanager, suppress
 from dataclasses import replace
 from itertools import compress
+from pathlib import Path
 from typing import NamedTuple
 
 from egressgate.errors import FileChangedError, InputError
@@ -16,7 +17,7 @@ from egressgate.releaser.readers.segments import list_segments, read_segments
 from egressgate.releaser.results import RowStatus
 from egressgate.releaser.sources.checksums import verify_checksums
 from egressgate.releaser.sources.concurrency import check_cancellation
-from egressgate.releaser.sources.files import Location, find_outcome_files
+from egressgate.releaser.sources.files import FileListing, Location, find_outcome_files
 from egressgate.releaser.sources.local_store import LOCAL_STORE
 from egressgate.releaser.sources.store import FileEntry, convert_file_errors
 from egressgate.releaser.sums.batches import EncodedBatch
@@ -41,7 +42,12 @@ class UnitRegister(NamedTuple):
 def list_register_entries(location: Location | None) -> list[FileEntry]:
     """Return a value that changes whenever the register does."""
     with _attribute_errors():
-        return [] if location is None else find_outcome_files(location).entries
+        return [] if location is None else _find_register_files(location).entries
+
+
+def _find_register_files(location: Location) -> FileListing:
+    """A single file may be one of several tables that a list beside it describes."""
+    return find_outcome_files(location, allow_partial=Path(location).is_file())
 
 
 def is_current_entry(entry: FileEntry) -> bool:
@@ -78,7 +84,7 @@ def _read_register(
         privacy_unit=outcome_layout.unit_column, queries=(Query(name="units", kind="count", clip_norm=1),)
     )
     hashes, anomalies = [], []
-    files = find_outcome_files(location)
+    files = _find_register_files(location)
     verify_checksums(files.checksums, cancellation)
     segments = list_segments(files, compile_layout(encode_plan(plan), frozenset(), options))
     thread_count = choose_thread_count(files, len(segments), options.memory_limit_mib)

@@ -1,0 +1,197 @@
+"""`seal_outcomes` and `outcomes seal`, on a local disk and in an object store."""
+
+import datetime
+import gzip
+import json
+from collections.abc import Iterator
+from pathlib import Path
+
+import pyarrow as pa
+import pytest
+
+from egressgate.cli.main import run_command
+from egressgate.errors import FileChangedError, InputError
+from egressgate.releaser import OutcomeWriter, compute_totals, seal_outcomes, sealing
+from tests.support.object_store import StoreRequest, serve_object_store
+from tests.unit.releaser.outcomes import FORMATS, write_table
+from tests.unit.releaser.test_discovery import PLAN, write_files
+
+
+@pytest.fixture
+def day(tmp_path: Path) -> Path:
+    (directory := tmp_path / "bucket/2027-02-10").mkdir(parents=True)
+    return directory
+
+
+@pytest.fixture(params=["local", "store"])
+def location(request: pytest.FixtureRequest, tmp_path: Path, day: Path) -> Iterator[str]:
+    with serve_object_store(tmp_path) as template:
+        yield str(day) if request.param == "local" else template.format(f"bucket/{day.name}")
+
+
+def count_rows(location: str | Path) -> int:
+    diagnostics = compute_totals(PLAN, location).diagnostics
+    assert diagnostics.list_warnings() == []
+    return diagnostics.row_count
+
+
+@pytest.mark.parametrize("file_format", FORMATS)
+@pytest.mark.parametrize("row_count", [3, 1500])
+def test_well_formed_replacement_of_a_sealed_file_is_refused(
+    day: Path, location: str, monkeypatch: pytest.MonkeyPatch, file_format: str, row_count: int
+) -> None:
+    def write_part(name: str, label: str) -> int:
+        columns = {"unit": range(row_count), "label": [label] * row_count}
+        return write_table(day / f"{name}.{file_format}", columns).stat().st_size
+
+    for module in ("files", "outcome_file"):
+        monkeypatch.setattr(f"egressgate.releaser.sources.{module}.MAX_SMALL_FILE_SIZE_BYTES", 4096)
+    size_bytes = write_part("a", "a") + write_part("b", "b")
+    report = seal_outcomes(location)
+    assert (report.file_count, report.size_bytes, report.warnings) == (2, size_bytes, [])
+    assert count_rows(location) == 2 * row_count
+    write_part("b", "c")
+    with pytest.raises(InputError, match=rf"b\.{file_format}: the file does not match its sha256 checksum"):
+        compute_totals(PLAN, location, is_unattended=True)
+
+
+@pytest.mark.parametrize("file_format", FORMATS)
+@pytest.mark.parametrize("row_count", [3, 150_000])
+def test_verifying_a_sealed_object_needs_no_second_download(
+    tmp_path: Path, day: Path, monkeypatch: pytest.MonkeyPatch, file_format: str, row_count: int
+) -> None:
+    def count_bytes(request: StoreRequest) -> None:
+        if request.method == "GET" and request.path.endswith(path.name):
+            sizes_bytes.append(len(range(path.stat().st_size)[request.byte_slice]))
+
+    monkeypatch.setattr("egressgate.releaser.sources.hedging._MAX_ATTEMPT_COUNT", 1)
+    path = write_table(day / f"a.{file_format}", {"unit": range(10**9, 10**9 + row_count)})
+    seal_outcomes(day)
+    sizes_bytes: list[int] = []
+    with serve_object_store(tmp_path, count_bytes) as template:
+        assert count_rows(template.format(f"bucket/{day.name}")) == row_count
+    assert 1 <= sum(sizes_bytes) / path.stat().st_size < 1.2
+
+
+def test_sealing_again_keeps_the_base_version_and_reports_changes(day: Path, location: str) -> None:
+    write_files(day, "a.csv", "k=1/b.csv")
+    (marker_path := day / "_SUCCESS").write_text('{"base_version": 3}')
+    first_report, first_status = seal_outcomes(location), marker_path.stat()
+    assert (seal_outcomes(location), marker_path.stat().st_ctime_ns) == (
+        first_report,
+        first_status.st_ctime_ns,
+    )
+    write_files(day, "c.csv")
+    report = seal_outcomes(location)
+    assert report.base_version == 3 and "such as c.csv" in report.warnings[0]
+    assert count_rows(location) == 6
+    (day / "a.csv").unlink()
+    with pytest.raises(InputError, match=r"a\.csv: the marker lists this file, but it is missing"):
+        seal_outcomes(location)
+
+
+def test_named_files_are_exactly_those_that_are_read(day: Path, location: str) -> None:
+    write_files(
+        day, "a.csv", "unit=a/_b/part.csv", "a (1).csv", "_temporary/0/b.csv", "job.log", "_started_1"
+    )
+    (day / "MD5SUMS").write_text(f"{'0' * 32}  /raw/a.csv\n")
+    url = f"{location.partition('?')[0]}/a.csv"
+    report = seal_outcomes(location, [url, "./a.csv", "unit=a/_b/part.csv", "MD5SUMS"])
+    assert report.excluded_files == ["_temporary/0/b.csv", "a (1).csv", "job.log"]
+    assert count_rows(location) == 4
+
+
+def test_files_that_were_left_out_stay_out_when_a_day_is_sealed_again(day: Path) -> None:
+    writer = OutcomeWriter(day.parent, datetime.date(2027, 2, 10))
+    writer.write_rows([{"unit": "a"}], "first")
+    writer.mark_complete()
+    write_table(day / "refused.egrows", {"unit": ["b"]})
+    for _ in range(2):
+        assert seal_outcomes(day).excluded_files == ["refused.egrows"]
+    assert count_rows(day) == 1
+
+
+@pytest.mark.parametrize(
+    ("name", "text", "files", "expected_error"),
+    [
+        ("_temporary/b.csv", "unit\n", None, "hidden or temporary"),
+        ("a copy.csv", "unit\n", None, "named as copies.*--files-from"),
+        ("MD5SUMS", f"{'0' * 32}  b.csv", None, "it is missing"),
+        ("a.csv.md5", "0" * 32, ["a.csv"], "does not match"),
+        ("_delta_log/0.json", "{}", ["a.csv"], "Delta Lake"),
+        ("2027-02-09/b.csv", "unit\n", None, "different days"),
+        ("b.log", "", ["b.log"], "unknown format"),
+        ("../b.csv", "unit\n", ["../b.csv"], "has no such file"),
+        ("b.csv", "unit\n", "a.csv", "not one path"),
+    ],
+)
+def test_refused_day_gets_no_marker(
+    day: Path, location: str, name: str, text: str, files: list[str] | None, expected_error: str
+) -> None:
+    write_files(day, "a.csv")
+    write_files(day, name, text=text)
+    with pytest.raises(InputError, match=expected_error):
+        seal_outcomes(location, files)
+    assert not (day / "_SUCCESS").exists()
+
+
+@pytest.mark.parametrize("file_format", [*FORMATS, "csv.gz"])
+def test_equal_files_with_rows_are_sealed_only_if_they_are_named(day: Path, file_format: str) -> None:
+    def export_twice(units: list[str]) -> None:
+        for index, name in enumerate(names):
+            path = write_table(day / name, {"unit": pa.array(units, pa.string())})
+            if path.suffix == ".gz":
+                path.write_bytes(gzip.compress(path.read_bytes(), mtime=index))
+
+    names = [f"a.{file_format}", f"b.{file_format}"]
+    export_twice([])
+    assert seal_outcomes(day).file_count == 2
+    export_twice(["a"])
+    with pytest.raises(InputError, match="same content"):
+        seal_outcomes(day)
+    assert seal_outcomes(day, names).file_count == 2
+
+
+def test_export_with_its_lines_in_another_order_is_not_sealed(day: Path) -> None:
+    write_table(day / "a.csv", {"unit": range(200)})
+    write_table(day / "b.csv", {"unit": range(200)[::-1]})
+    with pytest.raises(InputError, match="same content"):
+        seal_outcomes(day)
+
+
+def test_empty_day_needs_a_marker_or_an_empty_list(location: str) -> None:
+    with pytest.raises(InputError, match=r"holds no outcome files|no such file"):
+        seal_outcomes(location)
+    assert "empty table" in seal_outcomes(location, []).warnings[0]
+    assert seal_outcomes(location).file_count == count_rows(location) == 0
+
+
+def test_day_that_grows_while_it_is_hashed_is_not_sealed(day: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    write_files(day, "a.csv")
+    monkeypatch.setattr(sealing, "verify_checksums", lambda _: write_files(day, "b.csv"))
+    with pytest.raises(FileChangedError):
+        seal_outcomes(day)
+    assert not (day / "_SUCCESS").exists()
+
+
+@pytest.mark.parametrize("encoding", ["utf-8", "utf-8-sig", "utf-16"])
+@pytest.mark.parametrize("separator", ["\n", "\r\n", "\0"])
+def test_command_reads_a_list_as_shells_and_editors_save_it(
+    day: Path,
+    monkeypatch: pytest.MonkeyPatch,
+    capsys: pytest.CaptureFixture[str],
+    encoding: str,
+    separator: str,
+) -> None:
+    write_files(day, "a.csv", "é b.csv", "c.csv", "old.csv")
+    monkeypatch.chdir(day.parent)
+    monkeypatch.setattr("egressgate.cli.outcomes.prepare_process", lambda: None)
+    lines = ["é b.csv", "", f"{day.name}/a.csv", f"{day}/c.csv", ""]
+    Path("list").write_bytes(separator.join(lines).encode(encoding))
+    assert (
+        run_command(["outcomes", "seal", day.name, "--files-from", "list", "--base-version", "2", "--json"])
+        == 0
+    )
+    report = json.loads(capsys.readouterr().out)
+    assert (report["file_count"], report["base_version"], report["excluded_files"]) == (3, 2, ["old.csv"])
+    assert run_command(["outcomes", "seal", day.name, "--files-from", "absent"]) == 2
