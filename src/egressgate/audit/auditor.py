@@ -21,7 +21,7 @@ from egressgate.api.replica_serials import refuse_replaced_replicas
 from egressgate.audit.bundles.records import VerdictRecord
 from egressgate.audit.bundles.writer import write_bundle
 from egressgate.audit.checks.log_copy import Eviction, create_site_history
-from egressgate.audit.checks.periods import assess_lifetime_cap, assess_recoveries
+from egressgate.audit.checks.periods import assess_forfeits, assess_recoveries
 from egressgate.audit.checks.receipts import ReceiptIndex
 from egressgate.audit.checks.usage import assess_usage, find_merged_position, list_versions
 from egressgate.audit.config import AuditorConfig
@@ -320,7 +320,7 @@ class Auditor:
         assessment.merge(Assessment(violations=self._model.assess_view().violations))
         assessment.merge(assess_recoveries(self._records.site))
         assessment.merge(assess_recoveries(self._records.model))
-        assessment.merge(assess_lifetime_cap(self._records.site, self._records.receipts))
+        assessment.merge(assess_forfeits(self._records.site, self._records.receipts))
         assessment.merge(assess_conditions(self._records))
         if assessment.state == "ok" and not self._records.site.copies:
             assessment.lags.append(Finding("unavailable", "gate: the site log has no witnessed entry yet"))

@@ -19,7 +19,7 @@ from egressgate.audit.checks.fork_evidence import (
     verify_evidence,
 )
 from egressgate.audit.checks.log_copy import Copy, LogHistory, create_site_history
-from egressgate.audit.checks.periods import assess_lifetime_cap, assess_recoveries
+from egressgate.audit.checks.periods import assess_forfeits, assess_recoveries
 from egressgate.audit.checks.receipts import ReceiptIndex
 from egressgate.audit.checks.usage import assess_usage, convert_to_leaf, create_model_history
 from egressgate.audit.findings import Assessment, Coverage, Finding
@@ -158,7 +158,7 @@ class _BundleVerifier:
         assessment.merge(assess_usage(site, model, is_site_current, set()))
         assessment.merge(assess_recoveries(site))
         assessment.merge(assess_recoveries(model))
-        assessment.merge(assess_lifetime_cap(site, self._records.receipts))
+        assessment.merge(assess_forfeits(site, self._records.receipts))
         assessment.merge(assess_conditions(self._records))
         assessment.violations += forks
         if verdicts:

@@ -8,6 +8,7 @@ import msgspec
 from egressgate.audit.checks.log_copy import Copy, LogCopy, LogHistory, SiteCopy, SiteHistory, State
 from egressgate.audit.checks.receipts import ReceiptIndex
 from egressgate.audit.findings import Assessment, Finding
+from egressgate.ledger.commands import SetBudget
 from egressgate.ledger.period import Period, compute_period_bounds, convert_to_date
 from egressgate.ledger.roster import UNKNOWN_ROOT, Roster, TreeHead
 from egressgate.privacy.accounting import compute_epsilon, compute_rho_cap
@@ -70,7 +71,7 @@ def _align_first_period(
 ) -> None:
     """Give a successor's first period and the one of `rows` that it continues the same bounds.
 
-    The successor's ledger lacks the earlier periods, so its first one has the full calendar bounds.
+    The successor's ledger lacks the earlier periods, so its first one can have other bounds.
     It admits no release, and stands for the period that was open on `recovery_date`.
     """
     bounds = start, end = successor_rows[0].start, successor_rows[0].end
@@ -122,9 +123,10 @@ def _list_lost_periods(history: SiteHistory, generation: int, receipts: ReceiptI
     budgets += [first_state.budget] if first_state.budget else []
     if not budgets:
         return []
-    highest = max(budgets, key=lambda budget: compute_rho_cap(budget.epsilon, budget.delta))
+    limits: list[SetBudget | Period] = [*budgets, *([first_state.period] if first_state.period else [])]
+    highest = max(limits, key=lambda limit: compute_rho_cap(limit.epsilon, limit.delta))
     rho_cap = compute_rho_cap(highest.epsilon, highest.delta)
-    length = (ledger.next_budget or ledger.budget or highest).period_length
+    length = (ledger.next_budget or ledger.budget or budgets[-1]).period_length
     bounds = [(ledger.period.start, ledger.period.end)] if ledger.period else []
     time_seconds = bounds[-1][1] if bounds else ledger.time or first_state.time
     while 0 < time_seconds <= first_state.time:
@@ -205,9 +207,21 @@ def assess_recoveries(history: LogHistory[Copy]) -> Assessment:
     return assessment
 
 
-def assess_lifetime_cap(history: SiteHistory, receipts: ReceiptIndex) -> Assessment:
-    """Check the earlier spend that the owner stated. Replay enforces the cap from there on."""
-    assessment = Assessment()
+def assess_forfeits(history: SiteHistory, receipts: ReceiptIndex) -> Assessment:
+    """Check what each successor forfeits against the earlier logs. Replay enforces it from there on.
+
+    A shortfall is no violation, because this auditor may hold entries that the owner has lost.
+    """
+    assessment, earlier_end = Assessment(), 0
+    for generation, log in history.copies.items():
+        periods = [state.period for state in log.snapshots.values() if state.period]
+        if periods and periods[0].end < earlier_end:
+            detail = (
+                f"generation {generation} has a new budget from {convert_to_date(periods[0].end)}, but "
+                f"a period of an earlier generation lasts until {convert_to_date(earlier_end)}"
+            )
+            assessment.warnings.append(Finding("forfeit-understated", detail))
+        earlier_end = max([earlier_end, *(period.end for period in periods)])
     ledger = history.newest_copy.state if history.newest_copy else None
     if ledger and (cap := ledger.lifetime_cap) and ledger.chain.roster.generation > 0:
         rho, stated_rho = (

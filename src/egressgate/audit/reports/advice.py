@@ -105,6 +105,10 @@ _ADVICE = {
     "successor-log": Advice("The owner started a new log after a loss of data.", _REVIEW_ACTION),
     "roster-override": Advice("The owner replaced a quorum without its consent.", _REVIEW_ACTION),
     "usage-lost": Advice("A model used releases whose entries the site has lost.", _REVIEW_ACTION),
+    "forfeit-understated": Advice(
+        "A successor log has a new budget inside a period of an earlier log.",
+        "Run `egressgate policy pause`, and resume when that period has ended.",
+    ),
     "lifetime-understated": Advice(
         "The lifetime cap does not count all that earlier logs spent.",
         "Run `egressgate policy set-budget --lifetime-epsilon` again.",
