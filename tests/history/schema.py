@@ -281,6 +281,7 @@ class AddRosterRequest(Closed, kw_only=True, omit_defaults=True):
 
 class ReportRequest(Closed):
     origin: str
+    lists_trees: bool = False
 
 
 class GenerationRequest(AddRosterRequest, kw_only=True):

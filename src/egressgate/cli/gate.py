@@ -36,7 +36,7 @@ def recover_gate(
         bool,
         typer.Option(
             "--skip-former-shard",
-            help="Recover without the shard that the site left. Entries that only it holds are lost.",
+            help="Do not wait for a shard that the site left. Entries that only it holds are lost.",
         ),
     ] = False,
     skips_lost_witnesses: Annotated[
@@ -51,8 +51,8 @@ def recover_gate(
 ) -> None:
     """Bring back a gate that halted because most of its replicas lost data.
 
-    The log is refilled from the aggregator's mirror. If the mirror lacks witnessed entries, or the log has
-    diverged from it, a successor log starts. It forfeits the rest of the period's budget, and is paused until
+    The log is refilled from all of the site's shards. If they lack witnessed entries, or the log has
+    diverged, a successor log starts. It forfeits the rest of the period's budget, and is paused until
     `egressgate policy resume`. A healthy gate is left unchanged.
     """
     owner = Owner(config, timeout_seconds)
@@ -64,9 +64,20 @@ def recover_gate(
     stop_text = "\nReleases are stopped. `egressgate policy resume` ends the stop."
     print_result(
         recovery,
-        _describe_recovery(recovery) + stop_text * (recovery.is_stopped and not recovery.successor),
+        _describe_recovery(recovery)
+        + _describe_omissions(recovery)
+        + stop_text * (recovery.is_stopped and not recovery.successor),
         is_json,
     )
+
+
+def _describe_omissions(recovery: Recovery) -> str:
+    text = ""
+    if count := recovery.abandoned_roster_count:
+        text += f"\nThe log has replaced the archive's last {count} roster changes. Repeat any that you need."
+    if recovery.withheld_releases:
+        text += "\nThese logged releases never leave, because a shard may have received other noise for them:"
+    return text + "".join(f"\n  {each.window} {each.query}" for each in recovery.withheld_releases)
 
 
 def _describe_recovery(recovery: Recovery) -> str:

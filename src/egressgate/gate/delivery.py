@@ -13,6 +13,7 @@ from egressgate.errors import (
     UnreachableError,
     VerificationError,
 )
+from egressgate.gate.deliverable_entries import get_deliverable_size
 from egressgate.gate.periods import GateLog
 from egressgate.ledger.log_state import Leaf
 from egressgate.ledger.roster import Mirror
@@ -25,9 +26,9 @@ logger = logging.getLogger(__name__)
 
 
 class Deliverer:
-    def __init__(self, log: GateLog, request_copy: Callable[[int], None]) -> None:
+    def __init__(self, log: GateLog, request_copy: Callable[[], None]) -> None:
         self._log = log
-        self._request_copy = request_copy  # Takes an ended generation whose mirror may extend it.
+        self._request_copy = request_copy  # For a mirror that may extend an ended generation.
         self._is_running = False  # Only a leader delivers.
         # Kept across terms, to last through a long outage.
         self._backoff = Backoff(log.environment.random, sleep=self._wait_for_retry)
@@ -102,16 +103,15 @@ class Deliverer:
     def _may_send(self, generation: int, mirror_size: int) -> bool:
         log = self._log
         return (
-            mirror_size < get_deliverable_size(log, generation) and log.may_deliver and not self._is_moving()
+            mirror_size < get_deliverable_size(log, generation)
+            and log.may_deliver
+            and self._is_shard_witnessed()
         )
 
-    def _is_moving(self) -> bool:
-        """Whether no witnessed roster names the shard yet, so that no client could verify its receipt."""
-        if self._log.halt_reason is not None:
-            # A halted log gets no checkpoint. Its successor will name the shard, and waits for this delivery.
-            return False
+    def _is_shard_witnessed(self) -> bool:
+        """Whether a witnessed roster of the newest generation names the shard, as its receipts require."""
         chain, checkpoint = self._log.store.state.chain, self._log.store.head.checkpoint
-        return checkpoint is not None and chain.rosters[checkpoint.epoch].enrolment != chain.roster.enrolment
+        return checkpoint is not None and chain.rosters[checkpoint.epoch].enrolment == chain.roster.enrolment
 
     async def _complete_mirrors(self) -> None:
         log = self._log
@@ -127,7 +127,7 @@ class Deliverer:
                 # Nothing is sent to this mirror until its head is a prefix, as that of an emptied shard is.
                 self._observed_generations.add(generation)
                 self._mirror_sizes[generation] = get_deliverable_size(log, generation)
-                self._request_copy(generation)
+                self._request_copy()
 
     async def _complete_mirror(self, generation: int) -> None:
         """Send what the mirror lacks. No leaf goes to a mirror whose head is not a prefix of the log."""
@@ -223,13 +223,3 @@ class Deliverer:
 
 def _count_bytes(leaves: list[Leaf]) -> int:
     return sum(len(leaf.entry) + len(leaf.payload) for leaf in leaves)
-
-
-def get_deliverable_size(log: GateLog, generation: int) -> int:
-    """Return how many entries of `generation` may leave.
-
-    An ended generation only refills a shard with what has left before. Its other entries may be a second
-    history, with other noise for releases that the shard once held.
-    """
-    head = log.store.heads[generation]
-    return head.witnessed_size if generation == log.store.generation else head.delivered_size

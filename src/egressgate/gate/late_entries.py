@@ -1,14 +1,21 @@
-"""Copies the entries that a shard regains after their generation has ended. Merges use them like any others.
+"""Copies the entries that any shard regains after their generation has ended. Merges use them too.
 
-A shard replica that was down during the recovery can hold them. The gate's copy refills an emptied shard.
+A shard replica that was down during the recovery can hold them, and so can a skipped former shard. The
+deliverer sends the gate's copy to the current shard.
 """
 
+import asyncio
 import logging
 
-from egressgate.errors import EgressGateError, NotLeaderError
-from egressgate.gate.periods import GateLog
+from msgspec.structs import replace
 
-LATE_ENTRIES_FEATURE = "late-entries"  # Every replica can decode `ExtendEndedLog`.
+from egressgate.errors import EgressGateError, NotLeaderError
+from egressgate.gate.deliverable_entries import list_incomplete_generations
+from egressgate.gate.periods import GateLog
+from egressgate.ledger.roster import Mirror
+from egressgate.signedlog.config import DEFAULT_RECHECK_INTERVAL_SECONDS
+from egressgate.signedlog.refill import list_shards
+from egressgate.transport.timing import LIVE_SERVER_OVERDUE_SECONDS
 
 logger = logging.getLogger(__name__)
 
@@ -16,24 +23,72 @@ logger = logging.getLogger(__name__)
 class LateEntryCopier:
     def __init__(self, log: GateLog) -> None:
         self._log = log
-        self._requested_generations: set[int] = set()
+        self._is_requested = False
+        self._read_urls: set[str] = set()  # The shard replicas that this leader has read in this generation.
+        # The shard keys and generations in which both branches have receipts. Each read would be a download.
+        self._forks: set[tuple[str, int]] = set()
+        self._failed_urls: set[str] = set()  # Those whose last failure is in the process's log.
 
-    def request_copy(self, generation: int) -> None:
-        """Request one attempt. The deliverer calls it after each head that exceeds the ended `generation`."""
-        self._requested_generations.add(generation)
+    def request_copy(self) -> None:
+        self._is_requested = True
         self._log.notify_waiters()
 
     async def copy_forever(self) -> None:
         """A leader task, so a slow or failed download delays no delivery."""
-        log = self._log
+        log, generation, loop = self._log, 0, asyncio.get_running_loop()
+
+        def is_due() -> bool:
+            return self._is_requested or log.store.generation != generation
+
         while True:
-            await log.wait_as_leader(
-                lambda: bool(self._requested_generations) and log.features.is_enabled(LATE_ENTRIES_FEATURE)
+            await log.wait_as_leader(lambda: log.store.generation > 0 and log.may_deliver)
+            if log.store.generation != generation:
+                self._read_urls.clear()
+            self._is_requested, generation = False, log.store.generation
+            mirrors, recheck_time = (
+                list_shards(log.store.state.chain),
+                loop.time() + DEFAULT_RECHECK_INTERVAL_SECONDS,
             )
-            generation = self._requested_generations.pop()
+            await asyncio.gather(*map(self._copy_shard, mirrors))
+            while list_incomplete_generations(log, log.store.state.chain) and (
+                awaited_mirrors := self._list_awaited_replicas(mirrors)
+            ):
+                if (
+                    await log.wait_as_leader(is_due, LIVE_SERVER_OVERDUE_SECONDS)
+                    or loop.time() > recheck_time
+                ):
+                    break
+                await asyncio.gather(*map(self._copy_shard, awaited_mirrors))
+            else:
+                await log.wait_until_recheck(is_due)
+
+    def _list_awaited_replicas(self, mirrors: list[Mirror]) -> list[Mirror]:
+        """Return the unread replicas, except those of a silent former shard, which may be removed."""
+        return [
+            replace(mirror, urls=(url,))
+            for mirror in mirrors
+            if mirror is mirrors[0] or not self._read_urls.isdisjoint(mirror.urls)
+            for url in mirror.urls
+            if url not in self._read_urls
+        ]
+
+    async def _copy_shard(self, mirror: Mirror) -> None:
+        """Ask each replica, because one alone may hold a delivery that a majority's answer omits."""
+        log = self._log
+        for url in mirror.urls:
             try:
-                await log.get_mirror().extend_ended_log(generation)
+                for generation in range(log.store.generation):
+                    if (mirror.key, generation) not in self._forks:
+                        chain, replica = log.store.state.chain, replace(mirror, urls=(url,))
+                        result = await log.refiller.copier.copy_generation(chain, generation, replica)
+                        if result.conflicting_branch is not None:
+                            self._forks.add((mirror.key, generation))
             except NotLeaderError:
-                raise
+                return  # The caller's next wait raises it, after every shard's task has ended.
             except EgressGateError as error:
-                logger.warning("the mirror of the ended generation %d was not copied: %s", generation, error)
+                if url not in self._failed_urls:
+                    logger.warning("the ended generations were not compared with %s: %s", url, error)
+                self._failed_urls.add(url)
+            else:
+                self._read_urls.add(url)
+                self._failed_urls.discard(url)

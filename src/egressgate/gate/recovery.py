@@ -1,20 +1,27 @@
 """Brings back a log that halted because most of its replicas lost acknowledged entries."""
 
-from egressgate.api.gate import ChainRecoveryReply, ChainRecoveryRequest, RecoveryReply
+from collections.abc import Collection
+
+from egressgate.api.gate import ChainRecoveryReply, ChainRecoveryRequest, RecoveryReply, WithheldRelease
 from egressgate.errors import AuthorizationError, ConflictError, RefusedError, UnavailableError
+from egressgate.gate.deliverable_entries import (
+    commit_proven_sizes,
+    iterate_withheld_releases,
+    list_incomplete_generations,
+)
 from egressgate.gate.periods import GateLog
+from egressgate.ledger.abandoned_branches import find_fork_epoch
 from egressgate.ledger.canonical import MAX_COUNT
 from egressgate.ledger.chain import RosterChain, RosterNotes, verify_chain
-from egressgate.ledger.roster import UNKNOWN_ROOT, TreeHead
+from egressgate.ledger.log_state import format_roster_key
+from egressgate.ledger.roster import UNKNOWN_ROOT, Mirror, TreeHead
 from egressgate.signedlog.log import refuse_invalid_entry
 from egressgate.signedlog.rollback_check import (
-    MIRROR_SOURCE,
     Rollback,
-    describe_difference,
     find_claimed_size,
+    find_forked_mirror,
 )
 from egressgate.tlog.merkle import EMPTY_ROOT
-from egressgate.transport.timing import CALL_TIMEOUT_SECONDS
 
 
 async def recover_log(log: GateLog, *, skips_former_shard: bool = False) -> RecoveryReply:
@@ -24,15 +31,22 @@ async def recover_log(log: GateLog, *, skips_former_shard: bool = False) -> Reco
 
 
 async def recover_from_chain(log: GateLog, request: ChainRecoveryRequest) -> ChainRecoveryReply:
-    """Copy the missing leaves back from the mirror, and report whether the log needs a successor."""
+    """Copy the missing leaves back from the shards, and report whether the log needs a successor."""
     await log.confirm_leadership()
     refiller, archived = log.refiller, _accept_archive(log, request.roster_notes)
     await refiller.survey_witnesses(archived)
     try:
-        refilled_count = await refiller.refill_log(archived, skips_former_shard=request.skips_former_shard)
+        refill = await refiller.refill_log(archived)
     except AuthorizationError:
         await refiller.transfer_to_key_holder(archived)
         raise
+    needed_shards = _list_needed_shards(log, refiller.select_chain(archived), refill.shard_errors)
+    if needed_shards and not request.skips_former_shard:
+        raise UnavailableError(
+            f"{needed_shards[0].shard}, a shard that the site left, may hold lost entries; retry when it "
+            "answers, or pass --skip-former-shard if the vendor has removed it: "
+            + refill.shard_errors[needed_shards[0].key]
+        )
     reports, failure = await refiller.survey_witnesses(archived)  # The mirror may have shown a longer chain.
     rollback = await refiller.recheck_log()
     if rollback is not None and failure is not None and not request.skips_lost_witnesses:
@@ -41,10 +55,17 @@ async def recover_from_chain(log: GateLog, request: ChainRecoveryRequest) -> Cha
             f"or pass --skip-lost-witnesses if it is lost permanently: {failure}"
         )
     chain = refiller.select_chain(archived if rollback else None)
+    proven_sizes = await commit_proven_sizes(
+        log, chain, refill, rollback, has_skipped_shard=bool(needed_shards)
+    )
     recovery = RecoveryReply(
-        refilled_count=refilled_count,
+        refilled_count=refill.refilled_count,
         last_witnessed=_select_last_witnessed(log, chain, rollback) if rollback else None,
         roster_notes=chain.notes,
+        withheld_releases=tuple(
+            WithheldRelease(window=entry.window, query=entry.query)
+            for entry in iterate_withheld_releases(log, proven_sizes)
+        ),
     )
     witness_times = [report.time_seconds for report in reports if report.time_seconds]
     return ChainRecoveryReply(
@@ -52,12 +73,29 @@ async def recover_from_chain(log: GateLog, request: ChainRecoveryRequest) -> Cha
     )
 
 
+def _list_needed_shards(log: GateLog, chain: RosterChain, unread_keys: Collection[str]) -> list[Mirror]:
+    """Return the unread former shards that may hold an entry for which the log has no receipt."""
+    store, mirrors = log.store, chain.list_mirrors()
+
+    def is_delivered_through(epoch: int) -> bool:
+        if epoch >= len(store.state.roster_notes):
+            return False
+        generation = chain.rosters[epoch].generation
+        index = store.find_index(generation, format_roster_key(chain.notes[epoch]))
+        has_receipt = index is not None and index < store.heads[generation].delivered_size
+        return has_receipt and not list_incomplete_generations(log, verify_chain(chain.notes[:epoch]))
+
+    move_epochs = {mirror.key: epoch for epoch, mirror in enumerate(mirrors, 1) if mirror.key in unread_keys}
+    return [mirrors[epoch - 1] for epoch in move_epochs.values() if not is_delivered_through(epoch)]
+
+
 def _accept_archive(log: GateLog, roster_notes: RosterNotes) -> RosterChain:
     """Return the owner's chain. A roster that the log lacks can be logged again, but a successor cannot."""
     own_chain = log.store.state.chain
     with refuse_invalid_entry():
-        archived = verify_chain(roster_notes or own_chain.notes).verify_anchor(own_chain.anchor)
-        own_chain.select_longer(archived)
+        archived = verify_chain(roster_notes or own_chain.notes[:1]).verify_anchor(own_chain.anchor)
+    if find_fork_epoch(log.store.get_witnessed_chain().notes, archived.notes) is not None:
+        return log.store.get_witnessed_chain()  # A witnessed roster has replaced one of the archive.
     if archived.roster.generation > own_chain.roster.generation:
         log.refiller.add_archive("the owner's archive", archived)
     return archived
@@ -80,31 +118,18 @@ async def prepare_successor(log: GateLog, successor: RosterChain) -> None:
     ):
         raise ConflictError("the successor does not name the newest roster and the last witnessed checkpoint")
     await log.admit_chain(successor.notes, roster)
-    # A log that has lost the roster of a move knows only the former shard, which may be removed.
-    if not rollback.blocks_delivery and chain.roster.mirror == log.store.state.chain.roster.mirror:
-        await _wait_for_delivery(log)
-
-
-async def _wait_for_delivery(log: GateLog) -> None:
-    """An ended generation delivers nothing new, so its witnessed entries must leave first."""
-    store = log.store
-    if not await log.wait_as_leader(
-        lambda: store.head.delivered_size >= store.head.witnessed_size, CALL_TIMEOUT_SECONDS
-    ):
-        raise UnavailableError("the log's witnessed entries have not reached the mirror yet")
 
 
 def _select_last_witnessed(log: GateLog, chain: RosterChain, rollback: Rollback) -> TreeHead:
     """Return the newest generation's largest checkpoint, or the mirror's if the log has diverged from it."""
     origin = chain.roster.origin
+    if (forked := find_forked_mirror(rollback, log.store)) is not None and forked.origin == origin:
+        return TreeHead(forked.size, forked.root.hex())
     is_current = origin == log.store.state.chain.roster.origin
     heads = [log.get_last_witnessed() if is_current else TreeHead(0, EMPTY_ROOT.hex())]
     for report in rollback.reports:
         if report.checkpoint is not None and report.checkpoint.origin == origin:
-            head = TreeHead(report.checkpoint.size, report.checkpoint.root.hex())
-            if report.source == MIRROR_SOURCE and describe_difference(report, log.store) is not None:
-                return head
-            heads.append(head)
+            heads.append(TreeHead(report.checkpoint.size, report.checkpoint.root.hex()))
     head = max(heads, key=lambda head: (head.size, head.root))
     claimed_size = min(find_claimed_size(rollback.reports, chain.roster.generation), MAX_COUNT)
     return TreeHead(claimed_size, UNKNOWN_ROOT) if claimed_size > head.size else head

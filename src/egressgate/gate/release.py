@@ -9,7 +9,8 @@ import msgspec
 from egressgate.api.gate import ReleaseOutcome, ReleaseReply, ReleaseRequest, WindowQueries, WindowRequest
 from egressgate.api.policy_version import PolicyVersion
 from egressgate.errors import SignatureError
-from egressgate.gate.delivery import Deliverer, get_deliverable_size
+from egressgate.gate.deliverable_entries import get_deliverable_size
+from egressgate.gate.delivery import Deliverer
 from egressgate.gate.event_log import log_release
 from egressgate.gate.periods import GateLog
 from egressgate.gate.sequencer import Sequencer
@@ -117,7 +118,7 @@ def _find_releases(
         key = format_release_key(request.window, query)
         for generation in reversed(range(len(store.heads))):
             index = store.find_index(generation, key)
-            # A predecessor log's undelivered entries never left, and never will.
+            # A predecessor log's other entries never left, and never will.
             if index is not None and (
                 generation == store.generation or index < get_deliverable_size(log, generation)
             ):

@@ -37,7 +37,7 @@ from egressgate.gate.commands import (
 from egressgate.gate.config import GateConfig
 from egressgate.gate.delivery import Deliverer
 from egressgate.gate.former_mirrors import notify_former_mirrors_forever
-from egressgate.gate.late_entries import LATE_ENTRIES_FEATURE, LateEntryCopier
+from egressgate.gate.late_entries import LateEntryCopier
 from egressgate.gate.missed_rosters import MissedRosters
 from egressgate.gate.noise_supply import NoiseSupply
 from egressgate.gate.path_check import PathChecker
@@ -54,6 +54,7 @@ from egressgate.ledger.remaining_runs import count_remaining_runs
 from egressgate.ledger.site_ledger import SiteLedger
 from egressgate.node.environment import Environment
 from egressgate.privacy.noise import SAMPLERS, DrawNoise
+from egressgate.signedlog.mirror_copy import DISCARD_FEATURE
 from egressgate.signedlog.replica import ReplicaSettings, load_settings
 from egressgate.signedlog.serial_reports import record_serials
 from egressgate.transport.interfaces import PeerNetwork, Request, Response
@@ -80,7 +81,7 @@ class GateService:
         peers: PeerNetwork,
         draw_noise: DrawNoise,
     ) -> None:
-        feature_names = [STOP_FEATURE, *FORMAT_FEATURES.values(), LONG_CHAIN_FEATURE, LATE_ENTRIES_FEATURE]
+        feature_names = [STOP_FEATURE, *FORMAT_FEATURES.values(), LONG_CHAIN_FEATURE, DISCARD_FEATURE]
         self.log = log = GateLog(settings, SiteLedger, environment, peers, feature_names)
         self._bootstrap = settings.bootstrap
         self._noise_supply = noise_supply = NoiseSupply(log, draw_noise)

@@ -11,7 +11,7 @@ from egressgate.gate.periods import GateLog
 from egressgate.gate.recovery import prepare_successor
 from egressgate.gate.withdrawals import read_withdrawals
 from egressgate.ledger.chain import verify_chain
-from egressgate.ledger.commands import Action, Forfeit
+from egressgate.ledger.commands import Action, Forfeit, Withdraw
 from egressgate.ledger.entries import CommandEntry
 from egressgate.ledger.log_state import MAX_RUN_LENGTH, Entry, Leaf, build_genesis_leaf
 from egressgate.ledger.period import convert_to_date
@@ -27,6 +27,16 @@ async def read_predecessor(log: GateLog) -> Predecessor:
     store, heads = log.store, list(log.store.heads)
     branches = [Branch(ledger=store.state, withdrawals=list(read_withdrawals(log).values()))]
     later_actions: list[Action] = []
+    branch_entries: list[CommandEntry] = []
+    for ledger, command_entries in log.refiller.conflicting_branches:
+        actions = _list_actions(command_entries)
+        withdrawals = [
+            action.limit_range(convert_to_date(entry.time))
+            for entry, action in zip(command_entries, actions, strict=True)
+            if isinstance(action, Withdraw)
+        ]
+        branches.append(Branch(ledger=ledger, withdrawals=withdrawals))
+        branch_entries += command_entries
     for generation, head in reversed(list(enumerate(heads))):
         async for leaves in _iterate_leaves(log, generation, head.delivered_size, head.size):
             later_actions += _list_actions(SiteLedger.decode_entry(leaf.entry) for leaf in leaves)
@@ -37,8 +47,10 @@ async def read_predecessor(log: GateLog) -> Predecessor:
                 entries, _ = ledger.apply_leaves(leaves)
                 earlier_actions += _list_actions(entries)
         if ledger.period is not None:
+            later_actions += _list_actions(each for each in branch_entries if each.time >= ledger.time)
             return Predecessor(branches=branches, receipted_ledger=ledger, later_actions=later_actions)
         later_actions += earlier_actions
+    later_actions += _list_actions(branch_entries)
     return Predecessor(branches=branches, receipted_ledger=None, later_actions=later_actions)
 
 

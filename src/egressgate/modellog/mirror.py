@@ -87,10 +87,10 @@ class ModelMirror:
             chain = verify_chain(archived_notes).verify_anchor(self._log.store.state.chain.anchor)
             self._log.refiller.add_archive("the operator's archive", chain)
         async with self._recovery_lock:
-            refilled_count = await self._log.refiller.refill_log()
+            refill = await self._log.refiller.refill_log()
             if (rollback := await self._log.refiller.recheck_log()) is not None:
                 raise RefusedError(f"{rollback.reason.partition(';')[0]}. {self._describe_remedy(rollback)}")
-        return refilled_count
+        return refill.refilled_count
 
     def _describe_remedy(self, rollback: Rollback) -> str:
         if self._log.refiller.select_chain().enrolment.mirror is None:

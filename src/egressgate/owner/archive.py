@@ -13,6 +13,8 @@ from typing import Literal
 import msgspec
 
 from egressgate.api.log import Acknowledgement
+from egressgate.errors import VerificationError
+from egressgate.ledger.abandoned_branches import find_fork_epoch
 from egressgate.ledger.chain import RosterChain, RosterNotes, TrustAnchor, verify_chain
 from egressgate.ledger.commands import Close, Command, Pause, Resume, StartSuccessor, Withdraw
 from egressgate.ledger.period import convert_to_date
@@ -89,6 +91,23 @@ class Archive:
         if chain != stored_chain:
             write_json_file(path, _ChainCopy(roster_notes=chain.notes))
         return chain
+
+    def discard_abandoned_rosters(self, roster_notes: RosterNotes) -> int:
+        """Adopt `roster_notes` if the stored chain diverges from it. Return how many rosters that drops."""
+        stored_chain = self.find_chain()
+        if stored_chain is None or not (epoch := find_fork_epoch(stored_chain.notes, roster_notes)):
+            return 0
+        if stored_chain.roster.owner_key != stored_chain.rosters[epoch - 1].owner_key:
+            raise VerificationError(
+                "roster-fork",
+                f"the gate's roster {epoch} was signed by an owner key that {self.directory} has replaced; "
+                "unless that key is stolen, restore a backup of the archive without that rotation",
+            )
+        chain = verify_chain(roster_notes).verify_anchor(self.anchor)
+        abandoned_file = self.directory / f"rosters-abandoned-{stored_chain.head_sha256[:16]}.json"
+        write_json_file(abandoned_file, _ChainCopy(roster_notes=stored_chain.notes))
+        write_json_file(self.directory / "rosters.json", _ChainCopy(roster_notes=chain.notes))
+        return len(stored_chain.notes) - epoch
 
     def store_command(self, generation: int, copy: CommandCopy) -> None:
         write_json_file(self._get_command_file(generation, copy), copy)

@@ -31,7 +31,7 @@ from egressgate.owner.config import OwnerConfig
 from egressgate.owner.files import hold_lock
 from egressgate.owner.limits import BuildChange, LimitChange, submit_activation, submit_limits
 from egressgate.owner.policy import Policy, summarize_policy
-from egressgate.owner.recovery import Recovery, recover_log
+from egressgate.owner.recovery import Recovery, recover_log, restore_stop_before_refill
 from egressgate.owner.session import (
     LogSession,
     check_recovered_commands,
@@ -44,7 +44,6 @@ from egressgate.owner.stop import (
     PauseResult,
     fetch_command_base,
     fetch_stop,
-    restore_stop,
     submit_pause,
     submit_resume,
     submit_stop,
@@ -205,7 +204,7 @@ class Owner(LogClient):
         self, *, skips_former_shard: bool = False, skips_lost_witnesses: bool = False
     ) -> Recovery:
         async def recover_stop_and_log(session: LogSession) -> Recovery:
-            is_stopped = await restore_stop(session)  # First, because a recovered gate admits releases.
+            is_stopped = await restore_stop_before_refill(session)  # A recovered gate admits releases.
             recovery = await recover_log(
                 session,
                 skips_former_shard=skips_former_shard,

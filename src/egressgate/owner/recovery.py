@@ -9,7 +9,8 @@ import msgspec
 from egressgate.api import gate
 from egressgate.api.log import Empty
 from egressgate.api.successor import GET_PREDECESSOR
-from egressgate.errors import ConflictError
+from egressgate.errors import ConflictError, RefusedError
+from egressgate.ledger.abandoned_branches import find_fork_epoch
 from egressgate.ledger.chain import RosterChain
 from egressgate.ledger.commands import SUCCESSOR_START_SEQUENCE
 from egressgate.ledger.roster import Roster, TreeHead
@@ -18,6 +19,7 @@ from egressgate.owner.bootstrap import sign_bootstrap
 from egressgate.owner.legacy_recovery import submit_deferred_budget
 from egressgate.owner.policy import summarize_policy
 from egressgate.owner.session import LogSession, fetch_policy, submit_note
+from egressgate.owner.stop import restore_stop, submit_stop
 from egressgate.owner.successor import draft_successor
 from egressgate.tlog.checkpoint import parse_checkpoint
 from egressgate.tlog.keys import parse_verifier_key
@@ -45,6 +47,21 @@ class Recovery(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     refilled_count: int  # Entries copied back from the aggregator's mirror.
     successor: Successor | None
     is_stopped: bool = False  # A stop is in force: the archive's, or one that the gate's disks hold.
+    withheld_releases: tuple[gate.WithheldRelease, ...] = ()
+    abandoned_roster_count: int = 0  # The archive's last rosters, which the log has replaced by others.
+
+
+async def restore_stop_before_refill(session: LogSession) -> bool:
+    """Like `restore_stop`, also if the gate or the archive still holds an abandoned roster."""
+    ledger, archive = (await session.call_endpoint(gate.GET_POLICY, Empty())).ledger, session.archive
+    chain = archive.find_chain()
+    if chain is None or not (epoch := find_fork_epoch(chain.notes, ledger.roster_notes)):
+        return await restore_stop(session)
+    shared_ledger = msgspec.structs.replace(ledger, roster_notes=ledger.roster_notes[:epoch])
+    if archive.has_stop() or archive.has_lost_pause(shared_ledger, is_diverged=True):
+        with contextlib.suppress(RefusedError):
+            return await submit_stop(session) is not None
+    return False
 
 
 async def recover_log(
@@ -56,6 +73,7 @@ async def recover_log(
     """Refill the log from its mirror, and start a successor log if that leaves it halted."""
     reply = await _request_refill(session, skips_former_shard, skips_lost_witnesses)
     refill = reply.recovery
+    abandoned_roster_count = session.archive.discard_abandoned_rosters(refill.roster_notes)
     started = None
     if refill.last_witnessed is None:
         # The gate can lose a roster that it committed before any witness saw it, and still be consistent.
@@ -66,7 +84,12 @@ async def recover_log(
     else:
         started = await _start_successor(session, refill)
     await submit_deferred_budget(session)
-    return Recovery(refilled_count=refill.refilled_count, successor=await _report_successor(session, started))
+    return Recovery(
+        refilled_count=refill.refilled_count,
+        successor=await _report_successor(session, started),
+        withheld_releases=refill.withheld_releases,
+        abandoned_roster_count=abandoned_roster_count,
+    )
 
 
 async def _request_refill(

@@ -74,7 +74,7 @@ class SignedLog(Generic[State]):
         self.environment = environment
         self.store: LogView[State] = replica.store
         self.features = FeatureNegotiator(replica, feature_names)
-        self.refiller = Refiller(replica, self._get_publisher, self.get_mirror)
+        self.refiller = Refiller(replica, self.features, self._get_publisher, self.get_mirror)
         self.fresh_cosignatures = FreshCosignatures(replica, self._get_publisher)
         self.create_forwarder = functools.partial(Forwarder, replica)
         self._bootstrap = settings.bootstrap

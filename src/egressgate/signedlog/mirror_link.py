@@ -1,6 +1,5 @@
 """The leader's operations on the log's mirror. Each head of the present mirror is a prefix of the log."""
 
-import asyncio
 import itertools
 from collections.abc import Callable, Sequence
 from typing import Any
@@ -15,7 +14,7 @@ from egressgate.ledger.roster import Mirror, Roster
 from egressgate.ledger.statement import parse_statement
 from egressgate.signedlog.mirror_check import MirrorCheck
 from egressgate.signedlog.publisher import Publisher
-from egressgate.signedlog.records import ExtendEndedLog, StoreCheckpoint, StoreReceipt
+from egressgate.signedlog.records import StoreCheckpoint, StoreReceipt
 from egressgate.signedlog.replica import LogReplica
 from egressgate.tlog.merkle import compute_root, read_frontier
 
@@ -124,40 +123,3 @@ class MirrorLink:
         if (receipt.origin, receipt.size, receipt.root) != (origin, size, root.hex()):
             raise VerificationError("receipt", f"the receipt for size {receipt.size} is not for this log")
         return StoreReceipt(generation, size, receipt_note)
-
-    async def extend_ended_log(self, generation: int) -> None:
-        """Commit each page of the mirror that extends the ended `generation`. Raise if one contradicts it."""
-        replica, store = self._replica, self._replica.store
-        state: LogState = type(store.state)()
-        while True:  # Each pass commits a larger receipt.
-            start, size = store.heads[generation].delivered_size, store.heads[generation].size
-            page = await replica.outbound.fetch_mirror_page(store.state.chain, generation, start)
-            if page.checkpoint is None or not page.leaves:
-                return
-            # 1. The page agrees with the entries that the log holds without a receipt.
-            for index, leaf in zip(range(start, size), page.leaves, strict=False):
-                if leaf != store.read_leaf(generation, index)[0]:
-                    raise VerificationError("mirror-history", f"the mirror has another entry {index}")
-            while state.size < start:
-                state.apply_leaves(store.read_leaves(generation, state.size, start))
-                await asyncio.sleep(0)  # The replay of a long log must not block heartbeats.
-            # 2. Its leaves obey the ledger's rules, and each of them has a receipt.
-            receipts = []
-            for note in page.receipts:
-                end = parse_statement(note, Receipt).body.size
-                state.apply_leaves(page.leaves[state.size - start : end - start])
-                root = state.frontier.compute_root()
-                receipts.append(self._verify_receipt(generation, state.size, root, note))
-            if state.size != start + len(page.leaves):
-                raise VerificationError("receipt", f"the mirror has no receipt for entry {state.size}")
-            # 3. They were witnessed under a roster of `generation` that the successor continues.
-            state.verify_checkpoint(page.checkpoint)
-            roster = state.chain.roster
-            expected_notes = store.state.roster_notes[: roster.epoch + 1]
-            if (roster.generation, state.roster_notes) != (generation, expected_notes):
-                raise VerificationError("roster-fork", f"the mirror has another roster {roster.epoch}")
-            leaves = page.leaves[size - start :]
-            checkpoint = StoreCheckpoint(generation, state.size, roster.epoch, page.checkpoint)
-            await replica.commit_record(
-                ExtendEndedLog(generation, size, leaves, [b""] * len(leaves), checkpoint, receipts)
-            )

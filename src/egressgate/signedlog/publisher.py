@@ -61,8 +61,8 @@ class Publisher(Generic[State]):
 
     @property
     def may_deliver(self) -> bool:
-        """Only a term's first delivery waits for the rollback check."""
-        return self._has_passed_check if self.rollback is None else not self.rollback.blocks_delivery
+        """Only a term's first delivery waits for the rollback check. A halted log delivers nothing."""
+        return self._has_passed_check
 
     def has_weak_election_since_checkpoint(self) -> bool:
         """In the model log, only a leader that has passed the rollback check commits a `StoreCheckpoint`."""

@@ -1,36 +1,63 @@
-"""Copies back from the mirror what a log has lost. `gate recover` and `model recover` both start here."""
+"""Copies back from the shards what a log has lost. `gate recover` and `model recover` both start here."""
 
+import asyncio
 import contextlib
 import dataclasses
-import functools
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator
 from typing import Any
 
-from egressgate.api.shard import MirrorPage
+from egressgate.api.witness import CosignedTree
 from egressgate.errors import (
     AuthorizationError,
-    EgressGateError,
+    CorruptStateError,
     NotLeaderError,
     UnavailableError,
     VerificationError,
 )
-from egressgate.ledger.chain import MAX_EPOCH_COUNT, RosterChain, RosterNotes, verify_chain
-from egressgate.ledger.log_state import Leaf, LogState
-from egressgate.ledger.roster import Mirror
-from egressgate.signedlog.draft import Draft
-from egressgate.signedlog.mirror_link import MirrorLink, is_move_confirmation, list_move_epochs
+from egressgate.ledger.abandoned_branches import find_fork_epoch
+from egressgate.ledger.canonical import MAX_COUNT
+from egressgate.ledger.chain import RosterChain, RosterNotes
+from egressgate.ledger.roster import Mirror, Witness
+from egressgate.signedlog.features import FeatureNegotiator
+from egressgate.signedlog.mirror_copy import Branch, MirrorCopier
+from egressgate.signedlog.mirror_link import MirrorLink
+from egressgate.signedlog.model_copy import copy_model_log
+from egressgate.signedlog.outbound import WitnessAttempt
 from egressgate.signedlog.publisher import Publisher
-from egressgate.signedlog.records import StoreCheckpoint
 from egressgate.signedlog.replica import LogReplica
 from egressgate.signedlog.rollback_check import (
+    MIN_CLAIM_COUNT,
+    MIRROR_SOURCE,
     Report,
     Rollback,
     collect_chain_reports,
     describe_difference,
-    find_own_checkpoint,
+    drop_stale_reports,
     has_current_signatures,
 )
+from egressgate.tlog.keys import VerifierKey, parse_verifier_key
 from egressgate.tlog.note import Note, parse_note, sign_text
+
+
+@dataclasses.dataclass(slots=True)
+class Refill:
+    """What one recovery has read from the shards."""
+
+    refilled_count: int = 0
+    shared_sizes: dict[int, int] = dataclasses.field(
+        default_factory=dict
+    )  # By generation, as in `CopyResult`.
+    conflicting_branches: list[Branch] = dataclasses.field(default_factory=list)
+    # By the key of each former shard that was not read to its end.
+    shard_errors: dict[str, str] = dataclasses.field(default_factory=dict)
+
+
+def list_shards(chain: RosterChain) -> list[Mirror]:
+    """Return each shard that any roster names, with its newest URLs. The current shard is first."""
+    mirrors: dict[str, Mirror] = {}
+    for mirror in reversed(chain.list_mirrors()):
+        mirrors.setdefault(mirror.key, mirror)
+    return list(mirrors.values())
 
 
 class Refiller:
@@ -39,12 +66,16 @@ class Refiller:
     def __init__(
         self,
         replica: LogReplica[Any],
+        features: FeatureNegotiator,
         get_publisher: Callable[[], Publisher[Any]],
         get_mirror: Callable[[], MirrorLink],
     ) -> None:
         self._replica = replica
         self._get_publisher = get_publisher
         self._get_mirror = get_mirror
+        self._lock = asyncio.Lock()
+        self.copier = MirrorCopier(replica, features)
+        self.conflicting_branches: list[Branch] = []  # Of the last refill. A successor obeys them too.
         self.archived_notes: RosterNotes = ()  # Of the last recovery. The owner logs the lost ones again.
 
     def add_archive(self, source: str, chain: RosterChain) -> None:
@@ -60,10 +91,11 @@ class Refiller:
         self.archived_notes = archived.notes
         while True:  # Each pass has a longer chain.
             chain = self.select_chain(archived)
+            await self._discard_abandoned_rosters(chain)
             probe_note = await self._build_probe_note(chain)
             reports, failure = await collect_chain_reports(replica.store, replica.outbound, chain, probe_note)
             await replica.node.confirm_leadership()
-            for report in reports:
+            for report in drop_stale_reports(replica.store, reports):
                 if describe_difference(report, replica.store) is not None:
                     # Under its own source, a kept report would hide the witness's later ones.
                     publisher.keep_report(dataclasses.replace(report, source=f"the {report.source}"))
@@ -71,6 +103,37 @@ class Refiller:
                     publisher.keep_report(report)  # Under another source, one claim would count twice.
             if self.select_chain(archived) == chain:
                 return reports, failure
+
+    async def fetch_cosigned_trees(self, chain: RosterChain) -> dict[VerifierKey, tuple[CosignedTree, ...]]:
+        """Return the last trees that each answering witness of `chain` has cosigned, oldest first."""
+        outbound, trees_by_key = self._replica.outbound, {}
+
+        async def request_trees(witness: Witness, attempt: WitnessAttempt) -> None:
+            trees: tuple[CosignedTree, ...] = ()
+            if not witness.is_standard:
+                trees = (await outbound.fetch_report(attempt, witness, chain.roster, lists_trees=True)).trees
+            trees_by_key[parse_verifier_key(witness.key)] = trees
+
+        await outbound.call_witnesses(
+            [chain.roster],
+            request_trees,
+            lambda: len(trees_by_key) == len(chain.roster.witnesses),
+            None,
+            operation="report",
+        )
+        return trees_by_key
+
+    async def _discard_abandoned_rosters(self, chain: RosterChain) -> None:
+        """Truncate the log before its first roster that `chain` has replaced."""
+        store = self._replica.store
+        while (epoch := find_fork_epoch(chain.notes, store.state.roster_notes)) is not None:
+            if (index := store.find_roster_index(epoch) or 0) < store.head.delivered_size:
+                raise VerificationError(
+                    "roster-fork",
+                    f"the witnesses hold another roster of epoch {epoch} than the one that this log has "
+                    "delivered; empty the data_directory of every replica and try again",
+                )
+            await self.copier.discard_leaves(store.generation, index)
 
     async def _build_probe_note(self, chain: RosterChain) -> Note | None:
         """Return the last witnessed checkpoint, or else that of the genesis entry, for standard witnesses."""
@@ -89,25 +152,76 @@ class Refiller:
         log_key = replica.keyring.find_key(chain.roster.log_key)  # A lost roster may have rotated it.
         return note.add_signatures([sign_text(note.text, log_key)] if log_key else [])
 
-    async def refill_log(
-        self, archived: RosterChain | None = None, *, skips_former_shard: bool = False
-    ) -> int:
-        """Adopt the mirror's leaves as far as they extend the log, and return their number.
+    async def refill_log(self, archived: RosterChain | None = None) -> Refill:
+        """Adopt the longest copy of each generation that any shard holds.
 
         It needs no witness, so that it can also precede an override.
         """
-        publisher, store, refilled_count = self._get_publisher(), self._replica.store, 0
-        for _ in range(MAX_EPOCH_COUNT):  # Each refilled roster can reveal other witnesses or another mirror.
-            own_chain = store.state.chain
-            is_witnessed = await publisher.request_round() is not None
-            is_prefix = await self.inspect_mirror(archived)
-            chain = self.select_chain(archived)
-            if (is_prefix and is_witnessed and chain == own_chain) or chain.enrolment.mirror is None:
-                break
-            refilled_count += await self._refill_chain(chain, own_chain.roster.generation, skips_former_shard)
-            if store.state.chain == own_chain:
-                break
-        return refilled_count
+        publisher, store = self._get_publisher(), self._replica.store
+        refill = Refill()
+        async with self._lock:
+            while True:  # Each pass has added a roster, which can name other witnesses or another shard.
+                await publisher.request_round()
+                await self._discard_abandoned_rosters(self.select_chain(archived))
+                own_chain, refusal = store.state.chain, await self._find_refusal(archived)
+                chain = self.select_chain(archived)
+                if isinstance(refusal, VerificationError):  # Its leaves decide between the chains.
+                    is_archive_other = archived and find_fork_epoch(archived.notes, chain.notes) is not None
+                    chain = archived if archived and is_archive_other else store.get_witnessed_chain()
+                await self._copy_shards(chain, refill)
+                if store.state.chain == own_chain:
+                    if refusal is not None:
+                        raise refusal
+                    self.conflicting_branches = refill.conflicting_branches
+                    return refill
+
+    async def _find_refusal(
+        self, archived: RosterChain | None
+    ) -> AuthorizationError | VerificationError | None:
+        """Inspect the mirror, and return a refusal that a refill can end: the shard has other rosters."""
+        try:
+            await self.inspect_mirror(archived)
+        except (AuthorizationError, VerificationError) as error:
+            if isinstance(error, VerificationError) and error.check != "roster-fork":
+                raise
+            return error
+        return None
+
+    async def _copy_shards(self, chain: RosterChain, refill: Refill) -> None:
+        replica, mirrors = self._replica, list_shards(chain)
+
+        async def probe_shard(mirror: Mirror) -> None:
+            with _record_shard_error(chain, mirror, refill):
+                await replica.outbound.fetch_mirror_page(chain, 0, MAX_COUNT, mirror)
+
+        def list_readable_shards() -> list[Mirror]:
+            return [mirror for mirror in mirrors if mirror.key not in refill.shard_errors]
+
+        # Any number of silent former shards then costs one timeout.
+        for error in await asyncio.gather(
+            *map(probe_shard, list_readable_shards()[1:]), return_exceptions=True
+        ):
+            if error is not None:
+                raise error
+        for generation in range(chain.roster.generation + 1):
+            branches = []
+            for mirror in list_readable_shards():
+                with _record_shard_error(chain, mirror, refill):
+                    if chain.enrolment.is_model_log:
+                        refill.refilled_count += await copy_model_log(replica, chain, mirror)
+                        continue
+                    result = await self.copier.copy_generation(chain, generation, mirror)
+                    refill.refilled_count += result.copied_count
+                    refill.shared_sizes[generation] = max(
+                        result.shared_size, refill.shared_sizes.get(generation, 0)
+                    )
+                    if result.conflicting_branch is not None:
+                        branches.append(result.conflicting_branch)
+            refill.conflicting_branches += branches
+            if branches and generation == replica.store.generation:
+                await replica.node.confirm_leadership()
+                report = Report(MIRROR_SOURCE, chain, branches[0].state.build_checkpoint())
+                self._get_publisher().keep_report(report)
 
     async def inspect_mirror(self, archived: RosterChain | None = None) -> bool:
         """Return False, with the log halted, if its mirror holds entries that it lacks."""
@@ -128,110 +242,38 @@ class Refiller:
         return publisher.rollback
 
     def select_chain(self, archived: RosterChain | None = None) -> RosterChain:
-        """Return the longest of the log's chain, those in the proof of its rollback, and `archived`."""
-        chain: RosterChain = self._replica.store.state.chain
-        chain = chain.select_longer(archived or chain)
+        """Return the longest of the log's chain, those in the proof of its rollback, and `archived`.
+
+        Where they diverge, the chain of several witnesses precedes the log's, which precedes the others.
+        """
+        own_chain: RosterChain = self._replica.store.state.chain
         rollback = self._get_publisher().rollback
-        for report in rollback.reports if rollback else ():
-            chain = chain.select_longer(report.chain)
-        return chain
+        reports = rollback.reports if rollback else []
 
-    async def _refill_chain(self, chain: RosterChain, first_generation: int, skips_former_shard: bool) -> int:
-        """Until the new shard has the roster of a move, the shard that the site left may hold more."""
-        store, refilled_count = self._replica.store, 0
-        errors: dict[int, EgressGateError] = {}  # By the epoch of the move.
-        for generation in range(first_generation, chain.roster.generation + 1):
-            refilled_count += await self._refill_generation(chain, generation)
-            for epoch in () if skips_former_shard else list_move_epochs(chain.rosters):
-                # After an error, this shard's next genesis entry would end the generation that was not read.
-                if epoch in errors or epoch < len(store.state.roster_notes):
-                    continue
-                try:
-                    refilled_count += await self._refill_from_former_mirror(chain, epoch, generation)
-                except NotLeaderError:
-                    raise
-                except (AuthorizationError, UnavailableError) as error:
-                    if not is_move_confirmation(error):
-                        errors[epoch] = error
-        for epoch, cause in errors.items():
-            # The model log has no successor, so an incomplete refill loses nothing.
-            if epoch >= len(store.state.roster_notes) and not chain.enrolment.is_model_log:
-                raise UnavailableError(
-                    "the shard that the site left may hold lost entries; retry when it answers, or pass "
-                    f"--skip-former-shard if the vendor has removed it: {cause}"
-                )
-        return refilled_count
+        def count_holders(chain: RosterChain) -> int:
+            keys = {
+                each.witness_key for each in reports if each.chain.notes[: len(chain.notes)] == chain.notes
+            }
+            return len(keys - {None})
 
-    async def _refill_from_former_mirror(self, chain: RosterChain, move_epoch: int, generation: int) -> int:
-        former_chain = verify_chain(chain.notes[:move_epoch])
-        try:
-            return await self._refill_generation(former_chain, generation)
-        except AuthorizationError as error:
-            if not is_move_confirmation(error):  # This replica's key may be newer than the move.
-                with contextlib.suppress(AuthorizationError):  # A shard of 0.2.0 refuses `chain`.
-                    return await self._refill_generation(chain, generation, former_chain.enrolment.mirror)
+        reported = sorted((report.chain for report in reports), key=count_holders, reverse=True)
+        shared = [chain for chain in reported if count_holders(chain) >= MIN_CLAIM_COUNT]
+        selected = shared[0] if shared else own_chain
+        for chain in (*shared, own_chain, archived or own_chain, *reported):
+            # The model log discards nothing, because its mirror holds unwitnessed leaves too.
+            if own_chain.enrolment.is_model_log or find_fork_epoch(selected.notes, chain.notes) is None:
+                selected = selected.select_longer(chain)
+        return selected
+
+
+@contextlib.contextmanager
+def _record_shard_error(chain: RosterChain, mirror: Mirror, refill: Refill) -> Iterator[None]:
+    """Go on without a former shard that cannot be read."""
+    try:
+        yield
+    except (NotLeaderError, CorruptStateError):
+        raise
+    except (AuthorizationError, UnavailableError, VerificationError) as error:
+        if mirror == chain.enrolment.mirror:
             raise
-
-    async def _refill_generation(
-        self, chain: RosterChain, generation: int, mirror: Mirror | None = None
-    ) -> int:
-        store, refilled_count = self._replica.store, 0
-        # A site's log can lack the receipts of entries that it holds.
-        kept_size = store.head.witnessed_size if chain.enrolment.is_model_log else store.head.delivered_size
-        start = kept_size if generation == store.generation else 0
-        while generation >= store.generation:
-            page = await self._replica.outbound.fetch_mirror_page(chain, generation, start, mirror)
-            if generation < store.generation:
-                break
-            base_state = store.state if generation == store.generation else type(store.state)()
-            try:
-                refilled_count += await self._adopt_page(chain, Draft(base_state), start, page)
-            except VerificationError:  # The mirror ends here, or the histories have diverged.
-                break
-            start += len(page.leaves)
-        return refilled_count
-
-    async def _adopt_page(self, chain: RosterChain, draft: Draft[Any], start: int, page: MirrorPage) -> int:
-        """Commit the page's new leaves through the empty `draft`, and return their number."""
-        store, end = self._replica.store, start + len(page.leaves)
-        if page.checkpoint is None or end == start:
-            raise VerificationError("mirror-size", f"the mirror has no entry {start}")
-        if end > draft.state.size:
-            leaves = page.leaves[draft.state.size - start :]
-            if chain.enrolment.is_model_log:
-                await self._add_model_leaves(draft, leaves)
-            else:
-                draft.add_leaves(leaves)
-            self._verify_state(chain.select_longer(draft.state.chain), draft.state, page.checkpoint)
-            await self._replica.commit_draft(draft)
-        # The model log's copy has neither witnesses' cosignatures nor receipts to keep.
-        if not chain.enrolment.is_model_log:
-            generation, epoch = store.generation, store.find_epoch(end)
-            checkpoint = store.state.chain.rosters[epoch].verify_checkpoint(parse_note(page.checkpoint))
-            if checkpoint != store.build_checkpoint(end):
-                raise VerificationError("checkpoint-root", f"the mirror has another tree of size {end}")
-            await self._replica.commit_record(StoreCheckpoint(generation, end, epoch, page.checkpoint))
-            for receipt_note in page.receipts:
-                # Until the refill reaches a change of shard, the new shard's receipts do not verify.
-                with contextlib.suppress(VerificationError):
-                    await self._get_mirror().commit_receipt(generation, receipt_note)
-        return len(draft.leaves)
-
-    async def _add_model_leaves(self, draft: Draft[Any], leaves: Sequence[Leaf]) -> None:
-        """A large version takes an election timeout to validate, during which heartbeats must go out."""
-        for leaf in leaves:
-            if leaf.payload:
-                await self._replica.environment.run_in_worker(functools.partial(draft.add_leaves, [leaf]))
-            else:  # A roster's verification uses caches that belong to the event loop.
-                draft.add_leaves([leaf])
-
-    def _verify_state(self, chain: RosterChain, state: LogState, note_bytes: bytes) -> None:
-        if not chain.enrolment.is_model_log:
-            state.verify_checkpoint(note_bytes)
-        elif (
-            find_own_checkpoint(self._replica.store, chain, parse_note(note_bytes))
-            != state.build_checkpoint()
-        ):
-            raise VerificationError(
-                "checkpoint-root", f"no replica majority signed these {state.size} entries"
-            )
+        refill.shard_errors[mirror.key] = str(error)

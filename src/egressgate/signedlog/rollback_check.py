@@ -53,8 +53,6 @@ class Report:
 class Rollback:
     reason: str
     reports: list[Report]
-    # If false, nothing contradicts the entries that this log has witnessed, so they may still be delivered.
-    blocks_delivery: bool
 
 
 async def collect_reports(
@@ -157,7 +155,7 @@ def find_rollback(store: LogStore[Any], reports: list[Report]) -> Rollback | Non
         f"the log is halted: {findings[0]}, so most replicas have lost data or were restored from a backup; "
         f"{describe_recovery(state.chain)}"
     )
-    return Rollback(reason, reports, any(_blocks_delivery(report, store) for report in reports))
+    return Rollback(reason, reports)
 
 
 def find_claimed_size(reports: list[Report], generation: int) -> int:
@@ -190,15 +188,12 @@ def describe_difference(report: Report, store: LogView[Any]) -> str | None:
     return None
 
 
-def _blocks_delivery(report: Report, store: LogStore[Any]) -> bool:
-    if describe_difference(report, store) is None:
-        return False
-    checkpoint = report.checkpoint
-    return (
-        report.source == MIRROR_SOURCE
-        or report.chain.roster.generation > store.generation
-        or (checkpoint is not None and checkpoint.size <= store.head.witnessed_size)
-    )
+def find_forked_mirror(rollback: Rollback, store: LogView[Any]) -> Checkpoint | None:
+    """After a refill, return the newest checkpoint of a mirror that the log could not adopt."""
+    reports = [
+        each for each in rollback.reports if each.source == MIRROR_SOURCE and describe_difference(each, store)
+    ]
+    return max(reports, key=lambda report: report.generation).checkpoint if reports else None
 
 
 def drop_stale_reports(store: LogStore[Any], reports: list[Report]) -> list[Report]:

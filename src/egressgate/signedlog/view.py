@@ -3,6 +3,7 @@
 from collections.abc import Mapping, Sequence
 from typing import Protocol, TypeVar
 
+from egressgate.ledger.chain import RosterChain
 from egressgate.ledger.log_state import Leaf, LogState
 from egressgate.signedlog.records import StoreCheckpoint
 from egressgate.signedlog.store import Head
@@ -31,6 +32,8 @@ class LogView(Protocol[State_co]):
     def settings(self) -> Mapping[str, bytes]: ...
 
     def get_head(self, generation: int) -> Head: ...
+
+    def get_witnessed_chain(self) -> RosterChain: ...
 
     def build_checkpoint(self, size: int) -> Checkpoint: ...
 

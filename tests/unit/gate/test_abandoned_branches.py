@@ -2,16 +2,19 @@
 
 import asyncio
 from pathlib import Path
+from unittest import mock
 
 import pytest
 from msgspec.structs import replace
 
+from egressgate.api import gate
 from egressgate.api.witness import ADD_ROSTER, AddRoster
 from egressgate.errors import VerificationError
-from egressgate.ledger.commands import SetBudget
+from egressgate.ledger.commands import Pause, SetBudget
 from egressgate.ledger.roster import Replica
+from egressgate.owner.client import Owner
 from egressgate.owner.recovery import build_next_roster
-from egressgate.owner.session import LogSession
+from egressgate.owner.session import LogSession, submit_action
 from egressgate.tlog.keys import KeyType
 from egressgate.transport.interfaces import PeerIdentity
 from egressgate.transport.rpc import call_endpoint
@@ -23,6 +26,7 @@ from tests.unit.gate.test_owner_recovery import (
     change_roster,
     kill_hosts,
     open_session,
+    recover_site,
     restore_hosts,
     simulate_owner,
     start_hosts,
@@ -149,3 +153,78 @@ async def test_witness_keeps_a_roster_that_no_quorum_of_its_peers_has_replaced(s
         await add_roster(3, "second")
     await add_roster(2, "second")
     await add_roster(3, "second")
+
+
+async def back_up_abandoned_tail(site: SimulatedSite, session: LogSession, tail: str) -> list:
+    """Return the gates' backups with a tail that no witness has seen, and that the running gate has lost."""
+    common_backups = take_backups(site.gates)
+    kill_hosts(site.witnesses)
+    await commit_unwitnessed_tail(site, session, tail)
+    tail_backups = take_backups(site.gates)
+    restore_hosts(site.gates, common_backups)
+    start_hosts(site.witnesses)
+    await asyncio.sleep(10)
+    return tail_backups
+
+
+@pytest.mark.parametrize("later_entries", ["releases", "roster", "successor", "roster-without-witnesses"])
+@pytest.mark.parametrize("tail", ["releases", "auditor-key", "replica-keys"])
+def test_refill_replaces_the_abandoned_tail_of_a_backup(
+    tmp_path: Path, tail: str, later_entries: str
+) -> None:
+    async def run_scenario(site: SimulatedSite) -> None:
+        backups = await back_up_abandoned_tail(site, session := open_session(site, tmp_path), tail)
+        original = await site.release_window(5)
+        assert list_statuses(original) == ["delivered"] * 2
+        if later_entries == "successor":
+            kill_hosts(site.shards)
+            await site.release_window(4)
+            restore_hosts(site.gates)
+            start_hosts(site.shards)
+            assert (await recover_site(site, session)).successor is not None
+        elif later_entries != "releases":
+            await rotate_auditor_key(site, session, "witnessed")
+        await asyncio.sleep(10)
+        expected_checkpoint = (await site.fetch_ledger()).build_checkpoint()
+        restore_hosts(site.gates, backups)
+        if later_entries == "roster-without-witnesses":
+            kill_hosts(site.witnesses)
+            with pytest.raises(TimeoutError):
+                await asyncio.wait_for(recover_site(site, session), 60)
+            assert (await site.fetch_ledger()).build_checkpoint() == expected_checkpoint
+            start_hosts(site.witnesses)
+        assert (await recover_site(site, session)).successor is None
+        restore_hosts([site.find_leader()])  # It applies every record again.
+        await asyncio.sleep(30)
+        assert {host.program.log.store.state.build_checkpoint() for host in site.gates} == {
+            expected_checkpoint
+        }
+        assert [each.payload for each in await site.release_window(5)] == [each.payload for each in original]
+        head = await site.call_gate("auditor", gate.READ_HEAD, gate.HeadRequest(is_linearizable=True))
+        assert not head.forked_checkpoints
+
+    simulate_site()(run_scenario)()
+
+
+@pytest.mark.parametrize("holder", ["gate", "archive"])
+def test_owner_recovers_with_an_abandoned_roster_and_keeps_its_pause(tmp_path: Path, holder: str) -> None:
+    async def run_scenario(site: SimulatedSite) -> None:
+        session = open_session(site, tmp_path)
+        abandoned_roster = build_next_roster(session.archive.read_chain(), auditor_keys=())
+        backups = await back_up_abandoned_tail(site, session, "auditor-key")
+        await rotate_auditor_key(site, session, "witnessed")
+        await submit_action(session, await site.fetch_ledger(), Pause())
+        await asyncio.sleep(10)
+        expected_chain = session.archive.read_chain()
+        if holder == "gate":
+            restore_hosts(site.gates, backups)
+        else:
+            (tmp_path / "rosters.json").unlink()
+            session.archive.extend_chain(
+                (expected_chain.notes[0], abandoned_roster.sign_note(site.keys.owner_key))
+            )
+        recovery = await Owner.recover_gate(mock.Mock(run_operation=lambda run: run(session)))
+        assert (recovery.successor, recovery.abandoned_roster_count) == (None, holder == "archive")
+        assert session.archive.read_chain() == expected_chain and (await site.fetch_ledger()).is_paused
+
+    simulate_site()(run_scenario)()

@@ -12,7 +12,6 @@ from msgspec.structs import replace
 
 from egressgate.api import gate, shard
 from egressgate.errors import CorruptStateError
-from egressgate.gate import late_entries
 from egressgate.ledger.commands import SetBudget
 from egressgate.ledger.log_state import Leaf
 from egressgate.ledger.site_ledger import SiteLedger
@@ -22,12 +21,14 @@ from egressgate.signedlog.store import LogStore
 from tests.unit.gate.site import SimulatedSite, list_statuses, simulate_site
 from tests.unit.gate.test_mirror_check import take_backups
 from tests.unit.gate.test_owner_recovery import (
+    change_roster,
     kill_hosts,
     open_session,
     recover_site,
     restore_hosts,
     simulate_owner,
     start_hosts,
+    start_new_shard,
 )
 
 
@@ -62,16 +63,6 @@ async def return_late_entries(site: SimulatedSite) -> None:
 async def empty_shard(site: SimulatedSite) -> None:
     restore_hosts(site.shards)
     await asyncio.sleep(900)  # The delay of a recheck is at most the idle time.
-
-
-@simulate_owner
-async def test_ended_generation_is_refilled_while_a_replica_cannot_store_late_entries(site, session) -> None:
-    with mock.patch.object(late_entries, "LATE_ENTRIES_FEATURE", "unsupported"):
-        await start_successor_without_last_delivery(site, session)
-        await return_late_entries(site)
-        assert (get_mirror_size(site), list_delivered_sizes(site)) == (8, [6] * 3)
-        await empty_shard(site)
-        assert get_mirror_size(site) == 6
 
 
 @simulate_owner
@@ -114,25 +105,6 @@ def test_unwitnessed_entries_of_a_backup_are_extended_with_every_receipt(tmp_pat
         assert len((await site.call_gate("auditor", gate.READ_RECEIPTS, request)).receipts) == expected_count
 
     simulate_site()(run_scenario)()
-
-
-@simulate_owner
-async def test_mirror_of_another_branch_is_not_copied(site, session) -> None:
-    common_backups = take_backups(site.gates)
-    kill_hosts(site.witnesses)
-    assert list_statuses(await site.release_window(2)) == ["pending"] * 2
-    branch_backups = take_backups(site.gates)
-    restore_hosts(site.gates, common_backups)
-    start_hosts(site.witnesses)
-    await asyncio.sleep(60)
-    for age_days in (1, 0):
-        assert list_statuses(await site.release_window(age_days)) == ["delivered"] * 2
-    restore_hosts(site.gates, branch_backups)
-    assert (await recover_site(site, session)).successor is not None
-    await asyncio.sleep(600)
-    assert (get_mirror_size(site), list_delivered_sizes(site)) == (8, [4] * 3)
-    await empty_shard(site)
-    assert get_mirror_size(site) == 4
 
 
 def test_stored_extension_record_of_version_1_is_applied() -> None:
@@ -179,15 +151,32 @@ def test_invalid_page_is_not_copied_and_is_read_again(tmp_path, defect: str) -> 
     simulate_site()(run_scenario)()
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-late_predecessor_entries_have_one_copy.md"
-)
 @simulate_owner
-async def test_late_entries_survive_the_loss_of_the_shard_before_a_recheck(site, session) -> None:
+async def test_late_entries_are_copied_within_seconds_of_their_return(site, session) -> None:
     await start_successor_without_last_delivery(site, session)
-    kill_hosts(site.gates)
-    await return_late_entries(site)
-    expected_size = get_mirror_size(site)
-    start_hosts(site.gates)
+    await asyncio.sleep(1000)  # The next recheck is minutes away.
+    start_hosts(site.shards[2:])
+    await asyncio.sleep(10)
     await empty_shard(site)
-    assert get_mirror_size(site) == expected_size
+    await asyncio.sleep(1200)
+    assert get_mirror_size(site) == 8
+
+
+@pytest.mark.parametrize("is_gate_emptied", [False, True])
+def test_late_entries_of_a_former_shard_reach_the_current_shard(tmp_path, is_gate_emptied: bool) -> None:
+    async def run_scenario(site: SimulatedSite) -> None:
+        await start_successor_without_last_delivery(site, session := open_session(site, tmp_path))
+        new_hosts, enrolment = start_new_shard(site)
+        await change_roster(site, session, enrolment=enrolment)
+        await asyncio.sleep(10)
+        if is_gate_emptied:
+            restore_hosts(site.gates)
+        start_hosts(site.shards[2:])
+        await asyncio.sleep(10)
+        if is_gate_emptied:
+            assert (await recover_site(site, session)).successor is None
+        await asyncio.sleep(10)
+        site.shards = new_hosts
+        assert get_mirror_size(site) == 8
+
+    simulate_site()(run_scenario)()

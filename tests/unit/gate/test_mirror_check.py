@@ -176,7 +176,10 @@ async def check_diverged_log(site: SimulatedSite, mirrored_count: int, diverged_
     await start_shard_until_halted(site)
     reply = await recover_with_successor(site)
     assert reply.last_witnessed is not None and reply.last_witnessed.size == 4 + 2 * mirrored_count
-    assert list_statuses(await site.release_window()) == ["refused"] * 2
+    await asyncio.sleep(5)
+    repeated = await site.release_window()
+    assert list_statuses(repeated) == ["delivered"] * 2
+    assert {each.payload for each in repeated} <= expected_payloads
 
     # An emptied shard cannot show the mirror's history to a new leader.
     for host in site.shards:

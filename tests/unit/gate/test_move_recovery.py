@@ -5,15 +5,15 @@ from unittest import mock
 
 import pytest
 
+from egressgate.api import gate
 from egressgate.errors import UnavailableError
-from egressgate.gate import late_entries
 from egressgate.owner.session import LogSession
+from egressgate.signedlog.mirror_copy import MirrorCopier
 from egressgate.signedlog.outbound import Outbound
-from egressgate.signedlog.refill import Refiller
 from egressgate.signedlog.witness_signing import WitnessClient
 from tests.simulation.runtime.loop import wait_until
 from tests.unit.gate.site import SimulatedSite, list_statuses
-from tests.unit.gate.test_mirror_check import take_backups
+from tests.unit.gate.test_mirror_check import record_sent_payloads, take_backups
 from tests.unit.gate.test_owner_recovery import (
     change_roster,
     kill_hosts,
@@ -59,20 +59,18 @@ async def restore_during_move(site: SimulatedSite, session: LogSession, *, uses_
         restore_hosts(site.gates, backups if uses_backup else None)
 
 
-# The copy of late entries can repair the skipped generation if it precedes the next successor.
-@mock.patch.object(late_entries, "LATE_ENTRIES_FEATURE", "unsupported")
 @simulate_owner
 async def test_failed_read_of_the_former_shard_skips_no_generation(site, session) -> None:
     expected_payloads = await start_second_generation(site, session)
     await restore_during_move(site, session, uses_backup=False)
-    refill_generation, errors = Refiller._refill_from_former_mirror, [UnavailableError("shard outage")]
+    copy_generation, errors = MirrorCopier.copy_generation, [UnavailableError("shard outage")]
 
-    async def refill_after_error(*arguments) -> int:
-        if errors:
+    async def copy_after_error(copier, chain, generation, mirror):
+        if errors and mirror.shard == "shard-0":
             raise errors.pop()
-        return await refill_generation(*arguments)
+        return await copy_generation(copier, chain, generation, mirror)
 
-    with mock.patch.object(Refiller, "_refill_from_former_mirror", refill_after_error):
+    with mock.patch.object(MirrorCopier, "copy_generation", copy_after_error):
         await recover_site(site, session)
     assert not errors
     assert await release_payloads(site, 1) == expected_payloads
@@ -89,21 +87,113 @@ async def test_removed_former_shard_blocks_a_successor_until_it_is_skipped(site,
 
 
 @simulate_owner
-async def test_removed_former_shard_is_not_needed_after_a_successor_delivered_the_move(site, session) -> None:
+async def test_skipped_former_shard_loses_nothing_after_a_successor_delivered_the_move(site, session) -> None:
     expected_payloads = await start_second_generation(site, session)
     await move_to_new_shard(site, session)
     await asyncio.sleep(10)
     kill_hosts(site.shards)
     restore_hosts(site.gates)
-    assert (await recover_site(site, session)).successor is None
+    with pytest.raises(TimeoutError):
+        await asyncio.wait_for(recover_site(site, session), 60)
+    assert (await recover_site(site, session, skips_former_shard=True)).successor is None
     assert await release_payloads(site, 1) == expected_payloads
 
 
 @simulate_owner
-async def test_halted_log_delivers_its_backlog_without_a_checkpoint_of_the_move(site, session) -> None:
+async def test_backlog_of_a_halted_log_leaves_only_after_its_successor_has_started(site, session) -> None:
     kill_hosts(site.shards)
     outcomes = await site.release_window()
     assert list_statuses(outcomes) == ["logged"] * 2
     await restore_during_move(site, session, uses_backup=True)
+    sent_payloads = record_sent_payloads(site)
+    start_hosts(site.shards)
+    await asyncio.sleep(30)
+    assert not sent_payloads
     assert (await recover_site(site, session)).successor is not None
     assert await release_payloads(site, 0) == [outcome.payload for outcome in outcomes]
+
+
+async def lose_move_from_removed_shard(
+    site: SimulatedSite, session: LogSession, backups
+) -> gate.RecoveryReply:
+    """Restore `backups` after a move that no shard has received, and recover without the former shard."""
+    kill_hosts(site.shards)
+    await restore_during_move(site, session, uses_backup=False)
+    restore_hosts(site.gates, backups)
+    assert (await recover_site(site, session, skips_former_shard=True)).successor is not None
+    await asyncio.sleep(30)
+    request = gate.ChainRecoveryRequest(skips_former_shard=True)
+    return (await site.call_gate("owner", gate.RECOVER_FROM_CHAIN, request)).recovery
+
+
+@simulate_owner
+async def test_logged_release_leaves_if_the_witnesses_extended_it(site, session) -> None:
+    kill_hosts(site.shards)
+    outcomes = await site.release_window()
+    assert not (await lose_move_from_removed_shard(site, session, take_backups(site.gates))).withheld_releases
+    assert await release_payloads(site, 0) == [outcome.payload for outcome in outcomes]
+
+
+async def deliver_second_branch(site: SimulatedSite) -> tuple[list, list[bytes]]:
+    """Return the gates' backups with an undelivered branch, and the other branch's delivered payloads."""
+    hosts = site.gates + site.witnesses
+    common_backups = take_backups(hosts)
+    kill_hosts(site.shards)
+    assert list_statuses(await site.release_window()) == ["logged"] * 2
+    branch_backups = take_backups(site.gates)
+    restore_hosts(hosts, common_backups)
+    start_hosts(site.shards)
+    await asyncio.sleep(10)
+    return branch_backups, await release_payloads(site, 0)
+
+
+@simulate_owner
+async def test_logged_release_is_withheld_and_named_if_a_skipped_shard_has_another_branch(
+    site, session
+) -> None:
+    backups, _ = await deliver_second_branch(site)
+    sent_payloads = record_sent_payloads(site)
+    reply = await lose_move_from_removed_shard(site, session, backups)
+    assert [each.query for each in reply.withheld_releases] == list(site.schedule.charges)
+    assert not sent_payloads
+
+
+@simulate_owner
+async def test_logged_release_is_withheld_if_an_emptied_shard_had_another_branch(site, session) -> None:
+    backups, _ = await deliver_second_branch(site)
+    await release_payloads(site, 1)
+    sent_payloads = record_sent_payloads(site)
+    restore_hosts(site.gates, backups)
+    restore_hosts(site.shards)
+    assert (await recover_site(site, session)).successor is not None
+    await asyncio.sleep(30)
+    assert not sent_payloads
+
+
+@simulate_owner
+async def test_receipted_branch_of_the_former_shard_replaces_that_of_the_gate(site, session) -> None:
+    backups, expected_payloads = await deliver_second_branch(site)
+    await restore_during_move(site, session, uses_backup=False)
+    sent_payloads = record_sent_payloads(site)
+    restore_hosts(site.gates, backups)
+    assert (await recover_site(site, session)).successor is not None
+    await asyncio.sleep(30)
+    assert sent_payloads == set(expected_payloads)
+    assert await release_payloads(site, 0) == expected_payloads
+    head = await site.call_gate("auditor", gate.READ_HEAD, gate.HeadRequest(is_linearizable=True))
+    assert list(head.forked_checkpoints) == [0]
+
+
+@simulate_owner
+async def test_successor_starts_if_both_branches_have_receipts(site, session) -> None:
+    hosts = site.gates + site.witnesses + site.shards
+    common_backups = take_backups(hosts)
+    await release_payloads(site, 0)
+    branch_backups = take_backups(site.gates)
+    restore_hosts(hosts, common_backups)
+    await asyncio.sleep(10)
+    for age_days in (0, 1):
+        await release_payloads(site, age_days)
+    restore_hosts(site.gates, branch_backups)
+    assert (await recover_site(site, session)).successor is not None
+    assert session.archive.read_chain().roster.last_witnessed.size == 8

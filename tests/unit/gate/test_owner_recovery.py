@@ -471,11 +471,12 @@ def test_successor_repeats_a_command_whose_sequence_number_the_gate_reused(tmp_p
         with pytest.raises(UnavailableError):
             await submit_action(session.limit_time(4), ledger, SetBudget(epsilon="7", delta="1e-6"))
         assert (await site.fetch_ledger()).next_sequence == ledger.next_sequence + 1
-        newer_backups = take_backups(site.gates)
+        newer_backups, shard_backups = take_backups(site.gates), take_backups(site.shards)
         await site.restore_gates(older_backups, is_halt_expected=False)
         start_hosts(site.witnesses)
         await submit_action(session, await site.fetch_ledger(), action)
         await asyncio.sleep(5)
+        restore_hosts(site.shards, shard_backups)  # Otherwise a refill suffices.
         await site.restore_gates(newer_backups)
         recovery = await Owner.recover_gate(client)
         is_pause = isinstance(action, Pause)
@@ -583,7 +584,7 @@ def test_successor_forfeits_a_year_that_the_diverged_gate_cancelled(tmp_path: Pa
         kill_hosts(site.witnesses)
         with pytest.raises(UnavailableError):
             await submit_action(session.limit_time(4), ledger, budget)
-        newer_backups = take_backups(site.gates)
+        newer_backups, shard_backups = take_backups(site.gates), take_backups(site.shards)
         await site.restore_gates(older_backups, is_halt_expected=False)
         start_hosts(site.witnesses)
         site.world.time_offset_seconds += elapsed_quarter_count * QUARTER_SECONDS
@@ -591,6 +592,7 @@ def test_successor_forfeits_a_year_that_the_diverged_gate_cancelled(tmp_path: Pa
         lost_ledger = await site.fetch_ledger()
         assert lost_ledger.budget.period_length == ["quarter", "year"][elapsed_quarter_count]
         await asyncio.sleep(5)
+        restore_hosts(site.shards, shard_backups)  # Otherwise a refill suffices.
         await site.restore_gates(newer_backups)
         assert (await recover_site(site, session)).successor is not None
         ledger = await site.fetch_ledger()
@@ -657,7 +659,7 @@ def test_successor_has_the_stricter_budget_of_an_unwitnessed_branch(tmp_path: Pa
                 await submit_action(session.limit_time(4), ledger, SetBudget(epsilon=epsilon, delta="1e-6"))
 
         await submit_unwitnessed_budget("50")
-        newer_backups = take_backups(site.gates)
+        newer_backups, shard_backups = take_backups(site.gates), take_backups(site.shards)
         await site.restore_gates(older_backups, is_halt_expected=False)
         start_hosts(site.witnesses)
         await asyncio.sleep(10)
@@ -668,6 +670,7 @@ def test_successor_has_the_stricter_budget_of_an_unwitnessed_branch(tmp_path: Pa
         for action in (Pause(), Resume()):
             await submit_action(session, await site.fetch_ledger(), action)
         await asyncio.sleep(5)
+        restore_hosts(site.shards, shard_backups)  # Otherwise a refill suffices.
         await site.restore_gates(newer_backups)
         successor = (await recover_log(session)).successor
         ledger = await site.fetch_ledger()

@@ -490,6 +490,7 @@ def _iterate_fixed_requests(chain: RosterChain) -> Iterator[tuple[str, msgspec.S
     """Yield each request whose body depends only on a prefix of `chain`, from the longest prefix."""
     for roster in reversed(chain.rosters):
         yield witness.REPORT_LOG.path, witness.LogQuery(origin=roster.origin)
+        yield witness.REPORT_LOG.path, witness.LogQuery(origin=roster.origin, lists_trees=True)
     # Records without an epoch are of version 0.4.0 or earlier.
     for roster in reversed(chain.rosters[:MAX_FORMAT_2_LINK_COUNT]):
         notes = chain.notes[: roster.epoch + 1]

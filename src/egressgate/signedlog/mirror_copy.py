@@ -1,0 +1,185 @@
+"""Copies one generation of a site's log from one shard, for a recovery and for late entries."""
+
+import asyncio
+import contextlib
+import logging
+from collections.abc import Iterable
+from dataclasses import dataclass
+from typing import Any, NamedTuple
+
+from egressgate.api.shard import MirrorPage
+from egressgate.errors import SignatureError, VerificationError
+from egressgate.ledger.abandoned_branches import find_fork_epoch
+from egressgate.ledger.chain import RosterChain
+from egressgate.ledger.commands import Receipt
+from egressgate.ledger.entries import CommandEntry
+from egressgate.ledger.log_state import Leaf
+from egressgate.ledger.roster import Mirror
+from egressgate.ledger.site_ledger import SiteLedger
+from egressgate.ledger.statement import parse_statement
+from egressgate.signedlog.draft import Draft
+from egressgate.signedlog.features import FeatureNegotiator
+from egressgate.signedlog.records import DiscardLeaves, ExtendEndedLog, StoreCheckpoint, StoreReceipt
+from egressgate.signedlog.replica import LogReplica
+
+DISCARD_FEATURE = "discard-leaves"  # Every replica can decode `DiscardLeaves`.
+
+logger = logging.getLogger(__name__)
+
+
+class Branch(NamedTuple):
+    state: SiteLedger
+    command_entries: list[CommandEntry]
+
+
+@dataclass(slots=True)
+class CopyResult:
+    copied_count: int = 0
+    shared_size: int = 0  # The log's first entries up to this size have reached a shard.
+    conflicting_branch: Branch | None = None  # The shard's, if the log kept its own.
+
+
+class MirrorCopier:
+    def __init__(self, replica: LogReplica[Any], features: FeatureNegotiator) -> None:
+        self._replica = replica
+        self._store = replica.store
+        self._features = features
+        self._commit_lock = asyncio.Lock()
+
+    async def copy_generation(self, chain: RosterChain, generation: int, mirror: Mirror) -> CopyResult:
+        """Adopt what `mirror` holds beyond the log's last receipt. `chain` may be longer than the log's.
+
+        Raise `VerificationError` for an invalid page, and `UnavailableError` if the log changed meanwhile.
+        """
+        start = self._store.heads[generation].delivered_size if generation <= self._store.generation else 0
+        if start:
+            # The page of a branch that diverges before that receipt verifies only from the first entry.
+            with contextlib.suppress(VerificationError):
+                return await self._copy_pages(chain, generation, mirror, start)
+        return await self._copy_pages(chain, generation, mirror, 0)
+
+    async def _copy_pages(
+        self, chain: RosterChain, generation: int, mirror: Mirror, start: int
+    ) -> CopyResult:
+        result, state = CopyResult(shared_size=start), None
+        while (
+            page := await self._replica.outbound.fetch_mirror_page(chain, generation, start, mirror)
+        ).leaves:
+            draft = Draft(state or await self._replay_prefix(generation, start))
+            checkpoint, receipts = _verify_page(chain, generation, draft, page)
+            state, branch = draft.state, result.conflicting_branch
+            async with self._commit_lock:
+                if branch is None and await self._resolve_conflict(chain, draft):
+                    result.copied_count += await self._commit_page(draft, checkpoint, receipts)
+                    result.shared_size = state.size
+                else:
+                    shared_leaves = (self._store.read_leaf(generation, index)[0] for index in range(start))
+                    entries = branch.command_entries if branch else _list_commands(shared_leaves)
+                    result.conflicting_branch = Branch(state, entries + _list_commands(page.leaves))
+            start = state.size
+        return result
+
+    async def discard_leaves(self, generation: int, size: int) -> None:
+        """Remove the leaves of `generation` from index `size`, which must have no receipt."""
+        record = DiscardLeaves(generation, size, self._store.heads[generation].size)
+        await self._features.require_feature(DISCARD_FEATURE)
+        await self._replica.commit_record(record)
+        logger.warning(
+            "discarded entries %d to %d of generation %d, which another branch has replaced",
+            size,
+            record.previous_size - 1,
+            generation,
+        )
+
+    async def _replay_prefix(self, generation: int, size: int) -> SiteLedger:
+        store = self._store
+        state: SiteLedger = store.state
+        if (generation, size) != (store.generation, state.size):
+            state = SiteLedger()
+            while state.size < size:
+                state.apply_leaves(store.read_leaves(generation, state.size, size))
+                await asyncio.sleep(0)  # The replay of a long log must not block heartbeats.
+        return state
+
+    async def _resolve_conflict(self, chain: RosterChain, draft: Draft[Any]) -> bool:
+        """Discard the log's leaves that contradict the receipted `draft`. Return False if they must stay."""
+        store, generation = self._store, draft.state.chain.roster.generation
+        if find_fork_epoch(chain.notes, draft.state.roster_notes) is not None:
+            return False
+        if generation > store.generation:
+            return True
+        head = store.heads[generation]
+        for index, leaf in zip(range(draft.base_state.size, head.size), draft.leaves, strict=False):
+            if leaf.entry != store.read_leaf(generation, index)[0].entry:
+                # Witnessed entries stay until a successor has taken over their policy.
+                has_ended = generation < chain.roster.generation
+                if index < (head.delivered_size if has_ended else head.witnessed_size):
+                    return False
+                await self.discard_leaves(generation, index)
+                break
+        return True
+
+    async def _commit_page(
+        self, draft: Draft[Any], checkpoint: StoreCheckpoint, receipts: list[StoreReceipt]
+    ) -> int:
+        """Return the number of leaves that the log lacked."""
+        replica, store, generation = self._replica, self._store, checkpoint.generation
+        size = store.heads[generation].size if generation <= store.generation else 0
+        leaves = draft.leaves[size - draft.base_state.size :]
+        if generation < store.generation:
+            receipts = _select_verifiable_receipts(store.state.chain, receipts)
+            await replica.commit_record(
+                ExtendEndedLog(generation, size, leaves, [b""] * len(leaves), checkpoint, receipts)
+            )
+            return len(leaves)
+        if leaves:
+            if size > draft.base_state.size:
+                draft = Draft(store.state)
+                draft.add_leaves(leaves)
+            await replica.commit_draft(draft)
+        await replica.commit_record(checkpoint)
+        for receipt in _select_verifiable_receipts(store.get_witnessed_chain(), receipts):
+            await replica.commit_record(receipt)
+        return len(leaves)
+
+
+def _verify_page(
+    chain: RosterChain, generation: int, draft: Draft[Any], page: MirrorPage
+) -> tuple[StoreCheckpoint, list[StoreReceipt]]:
+    """Add the leaves of `page` to the empty `draft`, and return the records of their proofs."""
+    # 1. The leaves obey the ledger's rules, and each of them has a receipt.
+    start, roots = draft.state.size, {}
+    for note in page.receipts:
+        end = parse_statement(note, Receipt).body.size
+        draft.add_leaves(page.leaves[draft.state.size - start : end - start])
+        roots[note] = (draft.state.size, draft.state.frontier.compute_root().hex())
+    if draft.state.size != start + len(page.leaves) or page.checkpoint is None:
+        raise VerificationError("receipt", f"the mirror has no receipt for entry {draft.state.size}")
+    # 2. They belong to `generation` of this site, and both quorums signed them.
+    roster = draft.state.chain.verify_anchor(chain.anchor).roster
+    if roster.generation != generation:
+        raise VerificationError("genesis", f"the entries are not those of generation {generation}")
+    draft.state.verify_checkpoint(page.checkpoint)
+    # 3. A shard of the site signed each receipt, for this tree.
+    longer_chain, receipts = max(chain, draft.state.chain, key=lambda each: len(each.notes)), []
+    for note, (size, root) in roots.items():
+        receipt = longer_chain.verify_receipt(note)
+        if (receipt.origin, receipt.size, receipt.root) != (roster.origin, size, root):
+            raise VerificationError("receipt", f"the receipt for size {receipt.size} is not for this log")
+        receipts.append(StoreReceipt(generation, size, note))
+    return StoreCheckpoint(generation, draft.state.size, roster.epoch, page.checkpoint), receipts
+
+
+def _select_verifiable_receipts(chain: RosterChain, receipts: list[StoreReceipt]) -> list[StoreReceipt]:
+    """A client gets only `chain`, so it would reject the receipt of a shard that a later roster names."""
+    selected = []
+    for receipt in receipts:
+        with contextlib.suppress(SignatureError):
+            chain.verify_receipt(receipt.note)
+            selected.append(receipt)
+    return selected
+
+
+def _list_commands(leaves: Iterable[Leaf]) -> list[CommandEntry]:
+    entries = (SiteLedger.decode_entry(leaf.entry) for leaf in leaves)
+    return [entry for entry in entries if isinstance(entry, CommandEntry)]
