@@ -137,7 +137,7 @@ class _SequenceBuilder:
         return f"down {group} {self._outages[group]}"
 
     def _draw_repair(self, group: str | None = None) -> str:
-        del self._outages[group := group or self._random.choice(list(self._outages))]
+        self._outages.pop(group := group or self._random.choice(list(self._outages)), None)
         return f"up {group}; wait 1"
 
     def _draw_clock(self) -> str:
