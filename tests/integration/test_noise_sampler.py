@@ -29,7 +29,11 @@ def test_setting_selects_the_sampler_and_defaults_to_opendp(tmp_path: Path) -> N
     )
     default_text = path.read_text()
     assert "noise_sampler" not in default_text  # Version 0.1.0 rejects the key.
-    for line, name in (("", "opendp"), ('noise_sampler = "native"\n', "native")):
+    for line, name in (
+        ("", "auto"),
+        ('noise_sampler = "opendp"\n', "opendp"),
+        ('noise_sampler = "native"\n', "native"),
+    ):
         path.write_text(line + default_text)
         with mock.patch.object(service, "GateService") as create_gate:
             service.create_service(load_config(path, GateConfig), mock.Mock(), mock.Mock())

@@ -201,7 +201,7 @@ RELEASE = Endpoint("/v1/release", ReleaseRequest, ReleaseReply, MAX_RELEASE_REQU
 # Role releaser. Leader only. Returns every query for which `RELEASE` has an original, in any generation.
 FIND_RELEASED = Endpoint("/v1/released", WindowRequest, WindowQueries)
 # Role owner. Leader only. Idempotent. ConflictError for a used sequence number, RefusedError by the ledger.
-SUBMIT_COMMAND = Endpoint("/v1/command", CommandRequest, Acknowledgement, 2**19)
+SUBMIT_COMMAND = Endpoint("/v1/command", CommandRequest, Acknowledgement, 2**20)
 # Role owner. Leader only. Asks the shard for the vendor's newest plan proposal.
 GET_PROPOSAL = Endpoint("/v1/proposal", Empty, Proposal)
 # Role owner. Leader only. Refills a halted log from its mirror; it changes nothing in a healthy log.

@@ -12,4 +12,4 @@ class GateConfig(SignedLogConfig, frozen=True, kw_only=True, omit_defaults=True)
     # the privacy guarantee rests on the sampler, and only OpenDP's has had outside review. Turn it on for a
     # plan of more than about 10,000 values, once the site has reviewed privacy/native/.
     # See journal/native-sampler.md.
-    noise_sampler: Literal["opendp", "native"] = "opendp"
+    noise_sampler: Literal["auto", "opendp", "native"] = "auto"

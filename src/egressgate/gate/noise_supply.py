@@ -20,10 +20,10 @@ from egressgate.gate.periods import GateLog
 from egressgate.ledger.schedule import Charge, Schedule
 from egressgate.ledger.site_ledger import SiteLedger
 from egressgate.privacy.noise import DrawNoise, Noise, NoiseShape
-from egressgate.privacy.plan import MAX_QUERY_VALUE_COUNT, VALUE_SIZE_BYTES
 
 # OpenDP draws this many in about 1 ms. For fewer, waking a worker thread costs more than it saves.
 _MAX_INLINE_VALUE_COUNT = 64
+_MAX_BATCH_VALUE_COUNT = 65_536
 
 _PolicyVersion = tuple[int, int, int | None]
 
@@ -41,11 +41,11 @@ class _Reservation:
         return [*self.queued_charges, *self.drawing_charges, *self.draws]
 
     def start_batch(self) -> None:
-        """A worker cannot be interrupted, so a batch has at most as many values as the widest query."""
-        size_bytes = 0
+        """A worker cannot be interrupted, so a batch of several queries has a bounded size."""
+        value_count = 0
         for query, charge in list(self.queued_charges.items()):
-            size_bytes += charge.payload_size_bytes
-            if size_bytes > MAX_QUERY_VALUE_COUNT * VALUE_SIZE_BYTES:
+            value_count += charge.value_count
+            if value_count > _MAX_BATCH_VALUE_COUNT and self.drawing_charges:
                 break
             self.drawing_charges[query] = self.queued_charges.pop(query)
 
@@ -196,4 +196,4 @@ def _get_policy_version(ledger: SiteLedger) -> _PolicyVersion:
 
 
 def _list_shapes(charges: Iterable[Charge]) -> list[NoiseShape]:
-    return [(charge.payload_size_bytes // VALUE_SIZE_BYTES, charge.grid_sigma) for charge in charges]
+    return [(charge.value_count, charge.grid_sigma) for charge in charges]

@@ -30,6 +30,7 @@ from egressgate.ledger.schedule import Charge
 from egressgate.ledger.site_ledger import SiteLedger
 from egressgate.node.backoff import Backoff
 from egressgate.privacy.noise import add_noise
+from egressgate.privacy.plan import VALUE_SIZE_BYTES
 from egressgate.signedlog.draft import Draft
 
 MAX_QUEUED_REQUEST_COUNT = 256
@@ -158,7 +159,7 @@ class Sequencer:
             self.is_waiting_for_noise = False
         leaves = [
             _build_entry(request, query, charge, time_seconds).build_leaf(
-                add_noise(request.totals[query], draws[query])
+                add_noise(request.totals[query], draws[query], charges[query].encoding)
             )
             for query, charge in charges.items()
         ]
@@ -187,7 +188,7 @@ def _list_new_queries(draft: Draft[SiteLedger], submission: _Submission) -> list
         for query in queries:
             if query not in schedule.charges:
                 raise InputError(f"the approved plan has no query {query}")
-            if len(request.totals[query]) != schedule.charges[query].payload_size_bytes:
+            if len(request.totals[query]) != schedule.charges[query].value_count * VALUE_SIZE_BYTES:
                 raise InputError(f"the totals of query {query} do not have the size that the plan fixes")
         queries = list(filter(set(queries).__contains__, schedule.charges))
     if request.window > (today := convert_to_date(draft.time_seconds)):

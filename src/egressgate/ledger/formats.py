@@ -14,6 +14,7 @@ class LogFeature(enum.Enum):
 
     LIFETIME_CAP = "a lifetime cap"
     COMMAND_CHAIN = "a command with previous_sha256 or expires_at"
+    PLAN_VERSION_2 = "a plan with tensors, table, encoding, cadence or a larger size"
     STOP_ENTRY = "a stop entry"
     SUCCESSOR_START = "a start-successor command"
 
@@ -21,6 +22,7 @@ class LogFeature(enum.Enum):
 FIRST_FORMATS = {
     LogFeature.LIFETIME_CAP: 2,
     LogFeature.COMMAND_CHAIN: 3,
+    LogFeature.PLAN_VERSION_2: 3,
     LogFeature.STOP_ENTRY: 3,
     LogFeature.SUCCESSOR_START: 3,
 }

@@ -8,6 +8,7 @@ from dataclasses import dataclass
 from egressgate.caching import cache_by_size
 from egressgate.ledger.canonical import compute_digest
 from egressgate.privacy.accounting import allocate_charges, compute_grid_sigma
+from egressgate.privacy.encodings import Encoding
 from egressgate.privacy.plan import PLAN_CACHE_BYTES, Plan, decode_plan
 
 
@@ -17,6 +18,8 @@ class Charge:
     grid_sigma: int
     payload_size_bytes: int
     plan_sha256: str
+    value_count: int
+    encoding: Encoding
 
 
 @dataclass(frozen=True, slots=True)
@@ -42,7 +45,12 @@ def compute_schedule(
     create_charge = functools.cache(Charge)  # Most of a plan's charges are equal.
     charges = {
         sys.intern(query.name): create_charge(
-            rho, compute_grid_sigma(rho) if rho else 0, query.payload_size_bytes, plan_sha256
+            rho,
+            compute_grid_sigma(rho) if rho else 0,
+            query.payload_size_bytes,
+            plan_sha256,
+            query.size,
+            query.payload_encoding,
         )
         for query in plan.queries
         for rho in [shares[query.name]]

@@ -443,7 +443,9 @@ class SiteLedger(LogState, kw_only=True, dict=True):
         self.budget, self.next_budget = budget, None
 
     def _approve_plan(self, plan_bytes: bytes) -> None:
-        privacy_unit = decode_plan(plan_bytes).privacy_unit
+        if (plan := decode_plan(plan_bytes)).format_version > 1:
+            self.require_feature(LogFeature.PLAN_VERSION_2)
+        privacy_unit = plan.privacy_unit
         has_spend = self.period is not None and self.period.rho_spent > 0
         if has_spend and self.plan is not None and privacy_unit != decode_plan(self.plan).privacy_unit:
             self.next_plan = plan_bytes

@@ -19,6 +19,8 @@ from opendp.mod import enable_features
 from egressgate.errors import InputError
 from egressgate.privacy._sampler import fill_gaussian
 from egressgate.privacy.accounting import MAX_GRID_TOTAL, compute_grid_sigma
+from egressgate.privacy.block_encoding import encode_blocks
+from egressgate.privacy.encodings import Encoding
 from egressgate.privacy.plan import VALUE_SIZE_BYTES
 
 Noise = NDArray[np.int64]
@@ -26,6 +28,7 @@ NoiseShape = tuple[int, int]  # The value count and the grid sigma of one payloa
 DrawNoise = Callable[[Sequence[NoiseShape]], list[Noise]]
 
 MAX_GRID_SIGMA = compute_grid_sigma(1)
+MAX_NARROW_VALUE_COUNT = 16_384  # OpenDP draws this many in about 0.3 CPU seconds.
 _PAYLOAD_DTYPE = np.dtype("<i8")
 
 enable_features("contrib")  # OpenDP keeps make_gaussian behind this flag.
@@ -72,7 +75,22 @@ class Sampler:
             future.result()
 
 
-def add_noise(totals: bytes, noise: Noise) -> bytes:
+@dataclass(frozen=True, slots=True)
+class AutomaticSampler:
+    """Chooses by each payload's own size, so that no other query of a request changes its sampler."""
+
+    narrow: Sampler
+    wide: Sampler
+
+    def draw_noise(self, shapes: Sequence[NoiseShape]) -> list[Noise]:
+        narrow = iter(
+            self.narrow.draw_noise([shape for shape in shapes if shape[0] <= MAX_NARROW_VALUE_COUNT])
+        )
+        wide = iter(self.wide.draw_noise([shape for shape in shapes if shape[0] > MAX_NARROW_VALUE_COUNT]))
+        return [next(narrow if value_count <= MAX_NARROW_VALUE_COUNT else wide) for value_count, _ in shapes]
+
+
+def add_noise(totals: bytes, noise: Noise, encoding: Encoding = "int64") -> bytes:
     """Return the payload for the exact `totals`. The sum overwrites `noise`, which would reveal them."""
     if len(totals) != len(noise) * VALUE_SIZE_BYTES:
         raise InputError(f"totals of {len(totals)} bytes are not {len(noise)} int64 values")
@@ -81,6 +99,8 @@ def add_noise(totals: bytes, noise: Noise) -> bytes:
         raise InputError(f"a total exceeds the limit of {MAX_GRID_TOTAL} grid units")
     noise += values
     noise.flags.writeable = False  # A second use of this draw raises.
+    if encoding != "int64":
+        return encode_blocks(noise, encoding)
     return noise.astype(_PAYLOAD_DTYPE, copy=False).tobytes()
 
 
@@ -98,7 +118,10 @@ def _build_measurement(sigma: int) -> Callable[[Noise], list[int]]:
     return measurement
 
 
-SAMPLERS = {
-    "opendp": Sampler(_fill_with_opendp, min_thread_value_count=1024),
-    "native": Sampler(fill_gaussian, min_thread_value_count=16_384),
+_OPENDP_SAMPLER = Sampler(_fill_with_opendp, min_thread_value_count=1024)
+_NATIVE_SAMPLER = Sampler(fill_gaussian, min_thread_value_count=16_384)
+SAMPLERS: dict[str, Sampler | AutomaticSampler] = {
+    "auto": AutomaticSampler(_OPENDP_SAMPLER, _NATIVE_SAMPLER),
+    "opendp": _OPENDP_SAMPLER,
+    "native": _NATIVE_SAMPLER,
 }

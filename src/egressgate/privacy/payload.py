@@ -1,4 +1,4 @@
-"""The payload format: `query.size` little-endian int64 values in grid units, and nothing else."""
+"""A payload is `query.size` values in grid units, in the query's encoding. Un-noised totals are int64."""
 
 import struct
 from collections.abc import Sequence
@@ -26,4 +26,8 @@ def decode_values(query: Query, payload: bytes) -> list[float]:
         raise FormatError(
             f"the payload of query {query.name!r} has {len(payload)} bytes, not {query.payload_size_bytes}"
         )
+    if query.payload_encoding != "int64":
+        from egressgate.privacy.block_encoding import decode_blocks
+
+        payload = decode_blocks(payload, query.size, query.payload_encoding).astype("<i8").tobytes()
     return scale_values(payload, get_grid_step(query))

@@ -20,7 +20,6 @@ from egressgate.ledger.chain import RosterChain, RosterNotes, verify_chain
 from egressgate.ledger.entries import CommandEntry
 from egressgate.ledger.log_state import MAX_RUN_LENGTH, Entry, Leaf, LogState
 from egressgate.ledger.site_ledger import SiteLedger
-from egressgate.privacy.plan import MAX_PLAN_SIZE_BYTES
 from egressgate.shard.log_kinds import MirroredLedger, ModelLogCopy
 from egressgate.shard.records import (
     DropBranch,
@@ -275,8 +274,8 @@ class ShardStore:
             totals.plan_digests = list(dict.fromkeys([*totals.plan_digests, *replay.plans]))
         earlier = self._mirrors.get(record.origin)  # Unlike `previous`, it may be a dropped branch.
         conflicts, stored_bytes = (earlier.conflicts, earlier.stored_bytes) if earlier else ((), 0)
-        # The table has a second copy of each plan. Its largest size also bounds `plan_digests`.
-        stored_bytes += size_bytes + len(replay.plans) * MAX_PLAN_SIZE_BYTES
+        # The table has a second copy of each plan. The least charge for one also bounds `plan_digests`.
+        stored_bytes += size_bytes + sum(max(len(plan), 2**18) for plan in replay.plans.values())
         mirror = MirrorState(
             log_id, replay.ledger, record.checkpoint, record.time, conflicts, stored_bytes=stored_bytes
         )

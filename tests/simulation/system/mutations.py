@@ -90,7 +90,7 @@ MUTATIONS.add_mutation(
     (commands, "get_pending_stop", lambda _: None),
     (commands, "end_stop", end_stop_at_any_command),
 )
-MUTATIONS.add_mutation("noise-not-added", (sequencer, "add_noise", lambda totals, _noise: totals))
+MUTATIONS.add_mutation("noise-not-added", (sequencer, "add_noise", lambda totals, *_: totals))
 MUTATIONS.add_mutation("draw-used-twice", (noise_supply._Reservation, "take_draw", copy_reserved_draw))
 MUTATIONS.add_mutation("signing-before-commit", (LogReplica, "commit_draft", sign_then_commit))
 MUTATIONS.add_mutation(

@@ -79,7 +79,7 @@ def test_byte_order_mark_crlf_letter_case_and_explicit_defaults_give_the_same_by
         ("clip_norm = 4", "clipnorm = 4", "unknown field `clipnorm`"),
         ("clip_norm = 4", "clip_norm = 4,5", "line 7"),
         ("weight = 0.5", "weight = -1", "weight must be between"),
-        ("dimension = 2", "dimension = 65537", "dimension must be between"),
+        ("dimension = 2", "dimension = 16777217", "dimension must be between"),
         ('"résiliation", 7', '"Résiliation ", "résiliation"', "categories repeats"),
         ("round = [1]", "round = []", "length of where.round"),
         ("round = [1]", "round = [1.5]", "got `float`"),
@@ -95,8 +95,8 @@ def test_invalid_plan_is_rejected_with_its_cause(old: str, new: str, message: st
 def test_other_encodings_and_oversized_plans_are_rejected() -> None:
     with pytest.raises(InputError, match="not UTF-8"):
         parse_plan_toml(PLAN_TOML.encode("cp1252"))
-    with pytest.raises(InputError, match="the limit is 262144"):
-        parse_plan_toml(PLAN_TOML.encode() + b"#" * 2**18)
+    with pytest.raises(InputError, match="the limit is 786432"):
+        parse_plan_toml(PLAN_TOML.encode() + b"#" * 2**20)
     extra_queries = "".join(f'[[query]]\nname="q{index}"\nkind="count"\nclip_norm=1\n' for index in range(38))
     with pytest.raises(InputError, match="41 queries; the limit is 40"):
         parse_plan_toml((PLAN_TOML + extra_queries).encode())
@@ -120,7 +120,7 @@ def test_non_canonical_or_invalid_encoding_is_a_format_error(old: bytes, new: by
 
 def test_newer_format_needs_an_upgrade() -> None:
     with pytest.raises(UpgradeNeededError):
-        decode_plan(b'{"new_field":true,"version":2}')
+        decode_plan(b'{"new_field":true,"version":3}')
 
 
 @pytest.mark.parametrize(
@@ -163,7 +163,7 @@ def test_verifiers_can_import_plans_and_payloads_without_numpy() -> None:
 
 
 def test_plan_whose_encoding_cannot_be_decoded_cannot_be_constructed() -> None:
-    categories = tuple(f"{index:0200}" for index in range(1400))
+    categories = tuple(f"{index:0200}" for index in range(4200))
     query = Query(name="q", kind="histogram", column="label", categories=categories, clip_norm=1)
-    with pytest.raises(InputError, match="the limit is 262144"):
+    with pytest.raises(InputError, match="the limit is 786432"):
         Plan(privacy_unit="unit", queries=(query,))
