@@ -153,7 +153,7 @@ def _check_receipt(history: SiteHistory, exchange: Exchange, subject: str) -> No
 def _check_roster_suffix(request: schema.AddRosterRequest, log_notes: list[str]) -> None:
     start = request.roster_base.epoch + 1 if request.roster_base else 0
     if start > len(log_notes) or request.roster_notes != log_notes[start : start + len(request.roster_notes)]:
-        raise ValueError("roster_notes is not a range of the log's roster chain")
+        raise ValueError("roster_notes is not a prefix of the log's roster chain after roster_base")
     if request.roster_base is not None:
         enrolment_note = parse_statement(log_notes[0], "roster", schema.Roster, None).enrolment
         origin = parse_statement(enrolment_note, "enrolment", schema.Enrolment, None).origin

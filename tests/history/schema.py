@@ -274,25 +274,28 @@ class RosterBase(Closed):
     sha256: Digest
 
 
-class AddRosterRequest(Closed, kw_only=True, omit_defaults=True):
-    roster_notes: list[str]
+class ChainRequest(Closed, kw_only=True, omit_defaults=True):
     roster_base: RosterBase | None = None
 
 
-class ReportRequest(Closed):
+class AddRosterRequest(ChainRequest):
+    roster_notes: list[str]
+
+
+class ReportRequest(Closed, omit_defaults=True):
     origin: str
     lists_trees: bool = False
 
 
-class GenerationRequest(AddRosterRequest, kw_only=True):
+class GenerationRequest(AddRosterRequest):
     generation: Count
 
 
-class MirrorRequest(GenerationRequest, kw_only=True):
+class MirrorRequest(GenerationRequest):
     start: Count
 
 
-class DeliverRequest(MirrorRequest, kw_only=True):
+class DeliverRequest(MirrorRequest):
     leaves: list[tuple[bytes, bytes]]
     checkpoint: bytes
 

@@ -48,9 +48,9 @@ class Path:
 Scenario = Callable[[SimulatedSite, list[Path]], Awaitable[None]]
 
 
-def run_scenario(scenario: Scenario, plan_toml: bytes = PLAN_TOML) -> None:
+def run_scenario(scenario: Scenario, plan_toml: bytes = PLAN_TOML, log_format: int = 1) -> None:
     async def start_and_run() -> None:
-        site = SimulatedSite(plan_toml=plan_toml)
+        site = SimulatedSite(plan_toml=plan_toml, log_format=log_format)
         await site.start_hosts()
         paths = [Path(site, host) for host in site.shards + site.witnesses]
         await asyncio.sleep(120)
@@ -227,7 +227,6 @@ def test_roster_change_during_a_step_does_not_stop_the_leader() -> None:
     run_scenario(scenario, WIDE_PLAN_TOML)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-long_chain_exceeds_body_limit.md")
 def test_release_passes_a_body_limit_that_the_roster_chain_exceeds() -> None:
     async def scenario(site: SimulatedSite, paths: list[Path]) -> None:
         limit_body_size(paths, 8 * len(site.bootstrap.roster_notes[0]))
@@ -236,7 +235,7 @@ def test_release_passes_a_body_limit_that_the_roster_chain_exceeds() -> None:
         site.find_leader().kill_process()  # The next leader first reads the mirror's head.
         assert list_statuses(await site.release_window()) == ["delivered"] * 2
 
-    run_scenario(scenario)
+    run_scenario(scenario, log_format=3)
 
 
 def test_indivisible_range_names_the_limit_and_passes_once_it_is_raised() -> None:

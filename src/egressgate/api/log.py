@@ -9,11 +9,13 @@ from egressgate.ledger.chain import RosterNotes
 from egressgate.ledger.log_state import Leaf
 from egressgate.transport.rpc import Endpoint
 
-MAX_ROSTER_CHAIN_BYTES = 2 * 2**20
+MAX_ROSTER_CHAIN_BYTES = 2 * 2**20  # Of the links in one request across the boundary.
 MAX_BATCH_BYTES = 60 * 2**20  # Bounds the leaves between two witnessed checkpoints.
 PAGE_SIZE_BYTES = 4 * 2**20  # A paged reply ends with the item that reaches this size.
 # In a reply that a follower relays: the member ID of the leader that produced it.
 LEADER_HEADER = "egressgate-leader-id"
+# In a read of the send journal: 2 if the reader can check `ADD_ROSTER` to a shard, and any `roster_base`.
+JOURNAL_VERSION_HEADER = "egressgate-journal-version"
 
 
 class Message(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):

@@ -11,14 +11,13 @@ import msgspec
 
 from egressgate.api.log import (
     MAX_BATCH_BYTES,
-    MAX_ROSTER_CHAIN_BYTES,
     Acknowledgement,
     Empty,
     Message,
     RosterView,
 )
 from egressgate.ledger.canonical import Count, Digest
-from egressgate.ledger.chain import RosterNotes
+from egressgate.ledger.chain import MAX_CHAIN_BYTES, RosterNotes
 from egressgate.ledger.entries import ModelVersion
 from egressgate.ledger.log_state import Leaf
 from egressgate.lineage.site_lineage import LineageItem
@@ -171,7 +170,7 @@ RESERVE_SLOT = Endpoint("/v1/reserve-slot", SlotReservation, SlotReservation)
 RECORD_SLOTS = Endpoint("/v1/record-slots", AssignedSlots, Empty)
 READ_VERSION = Endpoint("/v1/version", VersionRequest, EncodedVersion)
 # Idempotent. RefusedError if the log is still halted after it has adopted all that the mirror holds.
-RECOVER_MODEL_LOG = Endpoint("/v1/recover", RecoveryRequest, RecoveryResult, MAX_ROSTER_CHAIN_BYTES)
+RECOVER_MODEL_LOG = Endpoint("/v1/recover", RecoveryRequest, RecoveryResult, MAX_CHAIN_BYTES + 2**20)
 # If a version has the label already, it is acknowledged instead. Otherwise ConflictError unless the payload
 # is the next version.
 SUBMIT_VERSION = Endpoint("/v1/submit-version", EncodedVersion, Acknowledgement, MAX_BATCH_BYTES)

@@ -9,7 +9,7 @@ from egressgate.ledger.chain import RosterNotes, verify_chain
 from egressgate.ledger.log_state import RosterEntry
 from egressgate.ledger.site_ledger import SiteLedger
 from egressgate.node.waiting import ChangeSignal
-from egressgate.transport.timing import MAX_PAUSE_SECONDS, PEER_TIMEOUT_SECONDS
+from egressgate.transport.timing import MAX_PAUSE_SECONDS, PEER_TIMEOUT_SECONDS, STRAGGLER_SECONDS
 
 _CHECK_TIMEOUT_SECONDS = 1.0  # A replica that reaches nobody must still serve an audit.
 
@@ -25,10 +25,11 @@ class MissedRosters:
         self._next_check_time = 0.0
 
     def get_roster_notes(self) -> RosterNotes:
-        """Return the log's chain, or that of a witness or the mirror if it is longer."""
-        return max(self._log.store.state.roster_notes, self._roster_notes, key=len)
+        """Return the log's chain, or that of a witness or the mirror while it extends the log's."""
+        own_notes = self._log.store.state.roster_notes
+        return self._roster_notes if self._roster_notes[: len(own_notes)] == own_notes else own_notes
 
-    async def request_check(self, *, waits_for_result: bool) -> None:
+    async def request_check(self, *, is_journal_read: bool) -> None:
         """Call it before serving a reader. A process's first check covers a restore from a backup."""
         log = self._log
         is_current = log.is_checked or (self._has_check_succeeded and not self._is_isolated())
@@ -38,8 +39,10 @@ class MissedRosters:
             self._is_check_pending = True
             self._changes.notify_waiters()
             # An outage delays only its first readers.
-            if waits_for_result and self._has_check_succeeded is not False:
-                await self._changes.wait_until(lambda: not self._is_check_pending, _CHECK_TIMEOUT_SECONDS)
+            if self._has_check_succeeded is not False:
+                # An audit skips a late journal, which no other replica can serve.
+                timeout_seconds = STRAGGLER_SECONDS / 2 if is_journal_read else _CHECK_TIMEOUT_SECONDS
+                await self._changes.wait_until(lambda: not self._is_check_pending, timeout_seconds)
 
     async def check_forever(self) -> None:
         while True:
@@ -80,12 +83,14 @@ class MissedRosters:
         return log.is_loaded and log.leader_id is None and log.store.state.size > 0
 
     async def _fetch_rosters(self) -> None:
-        """Adopt the owner-signed links among the mirror's entries that this replica has not seen."""
+        """Adopt the owner-signed links, in the mirror's entries or ahead of them, that the log lacks."""
         store = self._log.store
         while self._log.is_loaded and store.state.size > 0:
             generation = store.generation
             start = max(self._read_sizes.get(generation, 0), store.head.witnessed_size)
-            if not (leaves := await self._log.fetch_mirror_leaves(start)):
+            own_notes, page = store.state.roster_notes, await self._log.fetch_mirror_page(start)
+            self._add_chain(own_notes + page.later_roster_notes)
+            if not (leaves := page.leaves):
                 return
             for leaf in leaves:
                 entry, notes = SiteLedger.decode_entry(leaf.entry), self.get_roster_notes()

@@ -5,6 +5,7 @@ import re
 from egressgate.api import gate
 from egressgate.api.log import Leaves, LeavesRequest
 from egressgate.errors import FormatError, NotFoundError
+from egressgate.gate.journal_readers import require_known_records
 from egressgate.gate.periods import GateLog
 from egressgate.tlog.tiles import (
     TILE_WIDTH,
@@ -73,8 +74,10 @@ class ReadEndpoints:
         self._log.check_serving()
         return gate.Receipts(receipts=self._log.store.list_receipts(message.generation, message.after_size))
 
-    async def _read_journal(self, message: gate.JournalRequest, _: Request) -> gate.JournalReply:
-        return self._log.read_send_journal(message.offset)
+    async def _read_journal(self, message: gate.JournalRequest, request: Request) -> gate.JournalReply:
+        page = self._log.read_send_journal(message.offset)
+        require_known_records(self._log.store.state, page, request)
+        return page
 
     async def _read_tiled_log(self, request: Request) -> Response:
         self._log.check_serving()

@@ -117,7 +117,6 @@ async def prepare_successor(log: GateLog, successor: RosterChain) -> None:
         or roster.last_witnessed != _select_last_witnessed(log, chain, rollback)
     ):
         raise ConflictError("the successor does not name the newest roster and the last witnessed checkpoint")
-    await log.admit_chain(successor.notes, roster)
 
 
 def _select_last_witnessed(log: GateLog, chain: RosterChain, rollback: Rollback) -> TreeHead:

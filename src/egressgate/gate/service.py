@@ -9,7 +9,6 @@ from egressgate.api import gate
 from egressgate.api.announcement import ANNOUNCE, CHECK_PATHS
 from egressgate.api.commands import GET_TIME
 from egressgate.api.log import CHANGE_ROSTER, Acknowledgement, Empty
-from egressgate.api.long_chains import EXTEND_LONG_CHAIN, LONG_CHAIN_FEATURE
 from egressgate.api.policy_version import (
     NEW_WINDOW_HEADER,
     POLICY_VERSION_HEADER,
@@ -36,7 +35,6 @@ from egressgate.gate.commands import (
 )
 from egressgate.gate.config import GateConfig
 from egressgate.gate.delivery import Deliverer
-from egressgate.gate.former_mirrors import notify_former_mirrors_forever
 from egressgate.gate.late_entries import LateEntryCopier
 from egressgate.gate.missed_rosters import MissedRosters
 from egressgate.gate.noise_supply import NoiseSupply
@@ -47,6 +45,7 @@ from egressgate.gate.policy_version import build_reply_version
 from egressgate.gate.proposal_probe import probe_proposal
 from egressgate.gate.reads import READER_ROLES, ReadEndpoints, is_read_path
 from egressgate.gate.release import find_released_queries, run_release
+from egressgate.gate.roster_delivery import ROSTER_DELIVERY_FEATURE, deliver_rosters_forever
 from egressgate.gate.sequencer import Sequencer
 from egressgate.gate.stop import STOP_FEATURE, log_stops_forever, read_stop_state, stop_releases
 from egressgate.gate.withdrawals import predict_refusals
@@ -65,7 +64,6 @@ _WRITE_ENDPOINTS = (
     gate.SUBMIT_COMMAND,
     STOP,
     CHANGE_ROSTER,
-    EXTEND_LONG_CHAIN,
     gate.RECOVER_FROM_CHAIN,
     gate.RECOVER,
     gate.RECOVER_WITHOUT_FORMER_SHARD,
@@ -81,7 +79,7 @@ class GateService:
         peers: PeerNetwork,
         draw_noise: DrawNoise,
     ) -> None:
-        feature_names = [STOP_FEATURE, *FORMAT_FEATURES.values(), LONG_CHAIN_FEATURE, DISCARD_FEATURE]
+        feature_names = [STOP_FEATURE, *FORMAT_FEATURES.values(), ROSTER_DELIVERY_FEATURE, DISCARD_FEATURE]
         self.log = log = GateLog(settings, SiteLedger, environment, peers, feature_names)
         self._bootstrap = settings.bootstrap
         self._noise_supply = noise_supply = NoiseSupply(log, draw_noise)
@@ -118,11 +116,6 @@ class GateService:
         )
         router.add_endpoint(GET_STOP, lambda *_: read_stop_state(log), ("auditor", "owner"))
         router.add_endpoint(CHANGE_ROSTER, lambda message, _: log.change_roster(message.roster), owner)
-        router.add_endpoint(
-            EXTEND_LONG_CHAIN,
-            lambda message, _: log.change_roster(message.roster, allows_long_chain=True),
-            owner,
-        )
         router.add_endpoint(gate.GET_PROPOSAL, self._get_proposal, owner)
         router.add_endpoint(PROBE_PROPOSAL, lambda message, _: probe_proposal(log, message), owner)
         router.add_endpoint(
@@ -150,7 +143,7 @@ class GateService:
                 self._deliverer.deliver_forever,
                 self._late_entry_copier.copy_forever,
                 self._path_checker.check_forever,
-                functools.partial(notify_former_mirrors_forever, self.log),
+                functools.partial(deliver_rosters_forever, self.log),
             ],
             replica_tasks=[self._missed_rosters.fetch_forever, self._missed_rosters.check_forever],
         )
@@ -165,8 +158,7 @@ class GateService:
     async def _handle_locally(self, request: Request) -> Response:
         is_reader = request.peer is not None and request.peer.role in READER_ROLES
         if is_reader and (is_read_path(request.path) or self.log.halt_reason is not None):
-            # An audit skips a late journal, which no other replica can serve. It holds no entries.
-            await self._missed_rosters.request_check(waits_for_result=request.path != gate.READ_JOURNAL.path)
+            await self._missed_rosters.request_check(is_journal_read=request.path == gate.READ_JOURNAL.path)
         # Checked again: the body may have arrived slowly, or through a follower with a stale roster.
         check_client_certificate(self.log, self._missed_rosters.get_roster_notes(), request)
         response = await self._router.handle_request(request)

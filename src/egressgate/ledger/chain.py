@@ -15,7 +15,6 @@ from egressgate.tlog.keys import VerifierKey, parse_verifier_key
 MAX_CHAIN_BYTES = 16 * 2**20  # Bounds one site's memory in a service. A change every day fits for 18 years.
 # Of the model log, and of a site's log before format 3. Their readers may be of version 0.4.0.
 MAX_FORMAT_2_LINK_COUNT = 1024
-MAX_EPOCH_COUNT = MAX_FORMAT_2_LINK_COUNT
 CHAIN_CACHE_BYTES = 128 * 2**20  # A witness or shard holds one chain for each of its sites.
 
 RosterNotes = tuple[str, ...]  # Signed `Roster` statements, from epoch 0.

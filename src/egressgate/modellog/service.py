@@ -9,7 +9,6 @@ from msgspec.structs import replace
 
 from egressgate.api import model_log, vendor
 from egressgate.api.log import CHANGE_ROSTER, Acknowledgement, Empty, RosterView
-from egressgate.api.long_chains import PROBE_LONG_CHAINS, confirm_long_chains
 from egressgate.api.merge_state import (
     READ_MERGE_REPORT,
     READ_WITHDRAWAL_POSITIONS,
@@ -149,7 +148,6 @@ class ModelLogService:
         router.add_endpoint(REGISTER_WITHDRAWAL, self._withdrawals.register_withdrawal, None)
         router.add_endpoint(ADD_ROSTER, self._rosters.add_rosters, None)
         router.add_endpoint(model_log.READ_MODEL_HEAD, self._read_head, None)
-        router.add_endpoint(PROBE_LONG_CHAINS, confirm_long_chains, None)
         ProposalEndpoints(self.log).add_routes(router)
         if (reply_key := self.log.find_signing_key(log_key)) is not None:
             options = (self._first_chain.anchor.origin, reply_key, self._rosters.admission)

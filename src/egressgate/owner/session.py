@@ -9,7 +9,6 @@ import msgspec
 from egressgate.api import gate
 from egressgate.api.commands import GET_TIME
 from egressgate.api.log import CHANGE_ROSTER, Acknowledgement, Empty, LeavesRequest, RosterChange
-from egressgate.api.long_chains import EXTEND_LONG_CHAIN, MAX_SHORT_EPOCH_COUNT
 from egressgate.errors import (
     AuthorizationError,
     InputError,
@@ -20,7 +19,6 @@ from egressgate.errors import (
 from egressgate.ledger.canonical import compute_digest
 from egressgate.ledger.commands import Action, Close, Command, Pause, PlanProposal, Resume
 from egressgate.ledger.period import SECONDS_PER_DAY
-from egressgate.ledger.roster import Roster
 from egressgate.ledger.site_ledger import SiteLedger
 from egressgate.ledger.statement import parse_statement
 from egressgate.owner.acknowledgement import verify_acknowledgement
@@ -53,11 +51,7 @@ class LogSession:
 
     async def submit_roster(self, roster_note: str) -> Acknowledgement:
         """Log the next link of the chain, and return once the old and the new quorum have signed it."""
-        change, epoch = RosterChange(roster=roster_note), parse_statement(roster_note, Roster).body.epoch
-        if epoch < MAX_SHORT_EPOCH_COUNT or self.archive.read_chain().enrolment.is_model_log:
-            acknowledgement = await self.call_endpoint(CHANGE_ROSTER, change)
-        else:
-            acknowledgement = await self.call_endpoint(EXTEND_LONG_CHAIN, change)
+        acknowledgement = await self.call_endpoint(CHANGE_ROSTER, RosterChange(roster=roster_note))
         verify_acknowledgement(acknowledgement, self.archive, roster_note)
         return acknowledgement
 

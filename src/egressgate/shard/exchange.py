@@ -14,7 +14,14 @@ from egressgate.ledger.log_state import LogState
 from egressgate.shard.peer_messages import Answer, Offer
 from egressgate.shard.peers import Peer
 from egressgate.shard.record_log import RecordLog
-from egressgate.shard.records import MirrorLeaves, Record, StoreConflict, decode_record, encode_record
+from egressgate.shard.records import (
+    MirrorLeaves,
+    Record,
+    StoreConflict,
+    StoreRosters,
+    decode_record,
+    encode_record,
+)
 from egressgate.shard.snapshot import ROSTERS_ORIGIN, Heads, MirrorState, Snapshot
 from egressgate.shard.store import Replay, ShardStore, is_replay_costly
 
@@ -139,9 +146,13 @@ class Exchanger:
             except VerificationError as error:
                 # Any other record follows a gap or another tree. The comparison of the heads finds out which.
                 if error.check == "roster-fork":
-                    forked_origins.append(ROSTERS_ORIGIN)
-                    forked_origins += [record.origin] if isinstance(record, MirrorLeaves) else []
+                    forked_origins += [ROSTERS_ORIGIN, *self._list_forked_logs(record)]
         return forked_origins
+
+    def _list_forked_logs(self, record: Record) -> list[str]:
+        if isinstance(record, StoreRosters):
+            return [mirror.origin for mirror in self._store.get_snapshot(record.key).mirrors[-1:]]
+        return [record.origin] if isinstance(record, MirrorLeaves) else []
 
     def _compare_heads(self, key: str, peer_heads: Heads) -> tuple[list[bytes], list[str]]:
         """Return a page of the records that the peer lacks, and the origins whose heads contradict ours."""

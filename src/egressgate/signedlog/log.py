@@ -6,11 +6,9 @@ import functools
 from collections.abc import AsyncIterator, Callable, Collection, Coroutine, Iterator, Sequence
 from typing import Any, Generic
 
-import msgspec
-
 from egressgate.api.gate import JournalReply
-from egressgate.api.log import MAX_ROSTER_CHAIN_BYTES, Acknowledgement
-from egressgate.api.long_chains import LONG_CHAIN_FEATURE, MAX_SHORT_EPOCH_COUNT
+from egressgate.api.log import Acknowledgement
+from egressgate.api.shard import MirrorPage
 from egressgate.errors import (
     AuthorizationError,
     ConflictError,
@@ -24,8 +22,8 @@ from egressgate.errors import (
     UnavailableError,
     VerificationError,
 )
-from egressgate.ledger.chain import MAX_EPOCH_COUNT, RosterChain, RosterNotes, verify_chain
-from egressgate.ledger.log_state import Leaf, RosterEntry, build_genesis_leaf
+from egressgate.ledger.chain import MAX_FORMAT_2_LINK_COUNT, RosterChain, RosterNotes, verify_chain
+from egressgate.ledger.log_state import RosterEntry, build_genesis_leaf
 from egressgate.ledger.roster import Roster, TreeHead, Witness
 from egressgate.ledger.statement import parse_statement
 from egressgate.node.environment import Environment
@@ -50,8 +48,6 @@ from egressgate.transport.timing import CALL_TIMEOUT_SECONDS
 
 # Nothing is admitted while this much awaits the witnesses, which keeps each delivery within its size limit.
 _MAX_UNWITNESSED_BYTES = 16 * 2**20
-_MAX_CHAIN_BYTES = MAX_ROSTER_CHAIN_BYTES - 4096  # The request that carries a chain has other fields too.
-_ORDINARY_CHAIN_FRACTION = 15 / 16  # The rest of a chain's capacity is reserved for successors and overrides.
 
 
 class SignedLog(Generic[State]):
@@ -226,10 +222,10 @@ class SignedLog(Generic[State]):
         self._requested_recheck_count += 1
         await self.request_round()
 
-    async def fetch_mirror_leaves(self, start: int) -> list[Leaf]:
-        """Return one page of the mirror's leaves, unverified. It needs no leadership."""
+    async def fetch_mirror_page(self, start: int) -> MirrorPage:
+        """Return one page of the mirror, unverified. It needs no leadership."""
         chain = self.store.state.chain
-        return (await self._replica.outbound.fetch_mirror_page(chain, chain.roster.generation, start)).leaves
+        return await self._replica.outbound.fetch_mirror_page(chain, chain.roster.generation, start)
 
     async def fetch_witness_chains(self, add_chain: Callable[[RosterNotes], None]) -> bool:
         """Pass on each witness's unverified chain, and return whether a quorum sent one. Any replica can."""
@@ -318,7 +314,7 @@ class SignedLog(Generic[State]):
             roster_notes=store.state.roster_notes[: checkpoint.epoch + 1],
         )
 
-    async def change_roster(self, roster_note: str, *, allows_long_chain: bool = False) -> Acknowledgement:
+    async def change_roster(self, roster_note: str) -> Acknowledgement:
         """Append the next link of the roster chain, unless it is logged already, and await its handover."""
         await self.confirm_leadership()
         roster = parse_statement(roster_note, Roster).body
@@ -331,12 +327,12 @@ class SignedLog(Generic[State]):
                     f"the next roster has epoch {len(state.roster_notes)}, not {roster.epoch}"
                     + f"; {describe_recovery(state.chain)} first" * (roster.epoch > len(state.roster_notes))
                 )
-            if roster.epoch >= MAX_SHORT_EPOCH_COUNT and not allows_long_chain:
+            if roster.epoch >= MAX_FORMAT_2_LINK_COUNT and not self._replica.has_roster_digests():
                 raise RefusedError(
-                    f"the roster chain has {roster.epoch} links; only a site's chain can exceed "
-                    f"{MAX_SHORT_EPOCH_COUNT}, with a command of version 0.4.0 or later"
+                    f"auditors of 0.4.0 read at most {MAX_FORMAT_2_LINK_COUNT} rosters"
+                    + "; run `egressgate policy activate-format` first"
+                    * (not state.chain.enrolment.is_model_log)
                 )
-            await self.admit_chain((*state.roster_notes, roster_note), roster)
             if roster.last_witnessed is not None:
                 await self._commit_without_witnesses(roster_note, roster.last_witnessed)
             else:
@@ -351,19 +347,6 @@ class SignedLog(Generic[State]):
         ):
             raise UnavailableError(self.delay_reason or "the handover is not witnessed yet")
         return await self.acknowledge_leaf(index)
-
-    async def admit_chain(self, roster_notes: RosterNotes, roster: Roster) -> None:
-        """Raise unless every replica and every request can hold `roster_notes`, which ends with `roster`."""
-        fraction = _ORDINARY_CHAIN_FRACTION if roster.last_witnessed is None else 1
-        max_count, max_bytes = int(fraction * MAX_EPOCH_COUNT), int(fraction * _MAX_CHAIN_BYTES)
-        size_bytes = len(msgspec.msgpack.encode(roster_notes))
-        if len(roster_notes) > max_count or size_bytes > max_bytes:
-            raise RefusedError(
-                f"the roster chain is full: it would have {len(roster_notes)} links and {size_bytes} bytes, "
-                f"and the limits for this change are {max_count} and {max_bytes}"
-            )
-        if len(self.store.state.roster_notes) <= MAX_SHORT_EPOCH_COUNT < len(roster_notes):
-            await self.features.require_feature(LONG_CHAIN_FEATURE)
 
     async def _commit_lost_link(self, next_note: str) -> None:
         """Append the link that a recovery could not, if only `next_note` can restore the witness quorum."""
@@ -419,7 +402,7 @@ class SignedLog(Generic[State]):
         await self.commit_draft(draft)
 
     def count_witnessed_links(self) -> int:
-        return max((head.checkpoint.epoch + 1 for head in self.store.heads if head.checkpoint), default=0)
+        return self._replica.count_witnessed_links()
 
     def get_last_witnessed(self) -> TreeHead:
         size = self.store.head.witnessed_size

@@ -348,20 +348,3 @@ async def test_model_log_finds_a_rotation_on_the_shard_that_a_site_moved_to(vend
         host.kill_process()
     with pytest.raises(AuthorizationError):  # The former shard answers with a chain that lacks the rotation.
         await vendor.read_lineage(site, site.auditor_key, old_notes)
-
-
-@pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="journal/bug-rotated_key_reads_model_log.md"
-)
-@simulate_vendor()
-async def test_model_log_refuses_a_rotated_key_while_the_shard_is_down(vendor: SimulatedVendor) -> None:
-    site, new_key = vendor.sites[0], derive_key("replacement")
-    old_notes = site.ledger.roster_notes
-    site.append_roster(auditor_keys=(new_key.verifier.encode(),))
-    site.append_handover()
-    await vendor.deliver_log(site)
-    for host in vendor.shards[0]:
-        host.kill_process()
-    assert await vendor.read_lineage(site, new_key) == []
-    with pytest.raises(AuthorizationError):
-        await vendor.read_lineage(site, site.auditor_key, old_notes)

@@ -1,52 +1,76 @@
-"""The admission of a roster chain that version 0.3.0 cannot read, or that no request could carry."""
+"""Roster chains that no single request could carry."""
 
+import asyncio
+
+import msgspec
 import pytest
 
+from egressgate.api import shard
 from egressgate.api.log import CHANGE_ROSTER, RosterChange
-from egressgate.api.long_chains import EXTEND_LONG_CHAIN
-from egressgate.errors import RefusedError, UpgradeNeededError
+from egressgate.api.rosters import MAX_SUFFIX_LINK_COUNT
+from egressgate.errors import RefusedError
+from egressgate.ledger.commands import ActivateFormat
 from egressgate.owner.recovery import build_next_roster
 from egressgate.signedlog import log
+from egressgate.transport.content_coding import inflate_body
+from tests.simulation.runtime.loop import wait_until
 from tests.unit.gate.site import SimulatedSite, list_statuses, simulate_site
+from tests.unit.gate.test_owner_recovery import restore_hosts
 
 
-async def extend_chain(site: SimulatedSite, endpoint=EXTEND_LONG_CHAIN, **changes: object) -> None:
+async def extend_chain(site: SimulatedSite, **changes: object) -> None:
     roster = build_next_roster((await site.fetch_ledger()).chain, **changes)
-    await site.call_gate("owner", endpoint, RosterChange(roster=roster.sign_note(site.keys.owner_key)))
+    await site.call_gate("owner", CHANGE_ROSTER, RosterChange(roster=roster.sign_note(site.keys.owner_key)))
 
 
-def test_long_chain_needs_an_upgraded_client_and_upgraded_replicas(monkeypatch: pytest.MonkeyPatch) -> None:
+def record_chain_requests(site: SimulatedSite) -> list[tuple[str, dict]]:
+    requests = []
+
+    def record_request(source: str, _destination: str, request) -> None:
+        if source.startswith("gate-") and b"roster_notes" in (body := inflate_body(request)):
+            requests.append((request.path, msgspec.msgpack.decode(body)))
+
+    site.world.network.request_observers.append(record_request)
+    return requests
+
+
+def test_chain_exceeds_the_limit_of_earlier_readers_in_format_3(monkeypatch: pytest.MonkeyPatch) -> None:
     @simulate_site()
     async def run_scenario(site: SimulatedSite) -> None:
-        with pytest.raises(RefusedError, match=r"0\.4\.0"):
-            await extend_chain(site, CHANGE_ROSTER)
-        with monkeypatch.context() as patch, pytest.raises(UpgradeNeededError):
-            patch.setattr(log, "LONG_CHAIN_FEATURE", "unsupported")
-            await extend_chain(site)
         await extend_chain(site)
-        assert (await site.fetch_ledger()).chain.roster.epoch == 1
+        with pytest.raises(RefusedError, match="activate-format"):
+            await extend_chain(site)
+        assert list_statuses(await site.release_window()) == ["delivered"] * 2
+        await site.submit_action(ActivateFormat(format=3))
+        await extend_chain(site)
+        assert (await site.fetch_ledger()).chain.roster.epoch == 2
 
-    monkeypatch.setattr(log, "MAX_SHORT_EPOCH_COUNT", 1)
+    monkeypatch.setattr(log, "MAX_FORMAT_2_LINK_COUNT", 2)
     run_scenario()
 
 
-_FULL_CHAIN_FAILURE = pytest.mark.xfail(
-    strict=True, raises=RefusedError, reason="journal/bug-k26_revocations_exhaust_roster_chain.md"
-)
+@simulate_site(log_format=3)
+async def test_delivery_carries_only_the_epoch_and_digest(site: SimulatedSite) -> None:
+    await extend_chain(site)
+    await asyncio.sleep(2)
+    chain, requests = (await site.fetch_ledger()).chain, record_chain_requests(site)
+    assert list_statuses(await site.release_window()) == ["delivered"] * 2
+    base = {"origin": chain.enrolment.origin, "epoch": 1, "sha256": chain.head_sha256}
+    assert [(path, body["roster_notes"], body["roster_base"]) for path, body in requests] == [
+        (shard.DELIVER.path, [], base)
+    ]
 
 
-@pytest.mark.parametrize("is_override", [True, pytest.param(False, marks=_FULL_CHAIN_FAILURE)])
-def test_full_chain_admits_releases_and_a_further_change(
-    is_override: bool, monkeypatch: pytest.MonkeyPatch
-) -> None:
-    @simulate_site()
+@pytest.mark.parametrize("log_format", [1, 3])
+def test_emptied_shard_and_witnesses_get_a_long_chain_in_pages(log_format: int) -> None:
+    @simulate_site(log_format=log_format)
     async def run_scenario(site: SimulatedSite) -> None:
-        monkeypatch.setattr(log, "_MAX_CHAIN_BYTES", 24 * len(site.bootstrap.roster_notes[0]))
-        with pytest.raises(RefusedError, match="the roster chain is full"):
-            for _ in range(24):
-                await extend_chain(site)
+        requests = record_chain_requests(site)
+        for _ in range(MAX_SUFFIX_LINK_COUNT + 4):
+            await extend_chain(site)
+        restore_hosts(site.shards + site.witnesses)
+        await wait_until(lambda: all(host.program.is_ready() for host in site.shards))
         assert list_statuses(await site.release_window()) == ["delivered"] * 2
-        head = site.find_leader().program.log.get_last_witnessed()
-        await extend_chain(site, last_witnessed=head if is_override else None)
+        assert max(len(body["roster_notes"]) for _, body in requests) == MAX_SUFFIX_LINK_COUNT
 
     run_scenario()

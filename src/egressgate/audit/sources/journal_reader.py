@@ -4,8 +4,10 @@ from collections.abc import Mapping, Sequence
 from contextlib import suppress
 
 import msgspec
+from msgspec.structs import replace
 
 from egressgate.api.gate import PROCESS_ID_HEADER, READ_JOURNAL, JournalReply, JournalRequest
+from egressgate.api.log import JOURNAL_VERSION_HEADER
 from egressgate.audit.checks.journal_gaps import JournalGaps, find_unjournalled_ranges, list_unlogged_urls
 from egressgate.audit.checks.log_copy import Position
 from egressgate.audit.checks.send_journal import (
@@ -128,7 +130,8 @@ class JournalReader:
         async def fetch_page(attempt: Attempt[int]) -> JournalReply:
             http, url = attempt.bind_client(self._peers.gate_http), self._urls[attempt.target]
             call = Call(READ_JOURNAL, JournalRequest(offset=states[attempt.target].offset), None)
-            response = await http.send_request(url, call.request, attempt.timeout_seconds)
+            request = replace(call.request, headers={**call.request.headers, JOURNAL_VERSION_HEADER: "2"})
+            response = await http.send_request(url, request, attempt.timeout_seconds)
             page = call.decode_reply(response)
             states[attempt.target].record_process_id(response.headers.get(PROCESS_ID_HEADER))
             return page

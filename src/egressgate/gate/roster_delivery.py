@@ -11,7 +11,7 @@ from egressgate.signedlog.mirror_link import list_move_epochs
 from egressgate.transport.timing import MAX_PAUSE_SECONDS, MIN_PAUSE_SECONDS
 
 # A replica without it would relay these requests, and serve their records to an auditor that rejects them.
-ROSTER_DELIVERY_FEATURE = "long-roster-chain"
+ROSTER_DELIVERY_FEATURE = "roster-delivery"
 # By the epoch of a move: the digest of the former shard's newest link, or nothing if that link is the move.
 _FORMER_MIRROR_SETTING = "former-mirror/1/{}"
 _MAX_FORMER_RETRY_SECONDS = 3600.0  # The vendor may have removed the shard.
@@ -19,7 +19,7 @@ _MAX_FORMER_RETRY_SECONDS = 3600.0  # The vendor may have removed the shard.
 logger = logging.getLogger(__name__)
 
 
-async def notify_former_mirrors_forever(log: GateLog) -> None:
+async def deliver_rosters_forever(log: GateLog) -> None:
     """A leader task. Each shard has its own task, so one that does not reply delays no other."""
 
     def has_other_count(link_count: int) -> bool:

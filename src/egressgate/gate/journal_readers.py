@@ -1,0 +1,33 @@
+"""Keeps an auditor of 0.4.0 from storing a violation for a journalled request that it does not know."""
+
+import hashlib
+
+import msgspec
+
+from egressgate.api.gate import JournalReply
+from egressgate.api.log import JOURNAL_VERSION_HEADER
+from egressgate.api.rosters import ADD_ROSTER, MAX_SUFFIX_LINK_COUNT
+from egressgate.api.witness import LogQuery
+from egressgate.errors import UpgradeNeededError
+from egressgate.ledger.formats import LogFeature
+from egressgate.ledger.site_ledger import SiteLedger
+from egressgate.transport.interfaces import Request
+
+
+def require_known_records(ledger: SiteLedger, page: JournalReply, request: Request) -> None:
+    """Raise if the reader of `page` may be such an auditor. It stops by itself at a log in format 3."""
+    if (
+        JOURNAL_VERSION_HEADER in request.headers
+        or not ledger.size
+        or ledger.supports_feature(LogFeature.COMMAND_CHAIN)
+    ):
+        return
+    chain = ledger.chain
+    urls = {url.rstrip("/") + ADD_ROSTER.path for mirror in chain.list_mirrors() for url in mirror.urls}
+    queries = {LogQuery(origin=roster.origin, lists_trees=True) for roster in chain.rosters}
+    digests = {hashlib.sha256(msgspec.msgpack.encode(query)).digest() for query in queries}
+    for record in page.records:
+        if record.url in urls or record.sha256 in digests or (record.epoch or 0) >= MAX_SUFFIX_LINK_COUNT:
+            raise UpgradeNeededError(
+                f"upgrade needed: journal record {record.sequence} needs an auditor of version 0.5.0 or later"
+            )
