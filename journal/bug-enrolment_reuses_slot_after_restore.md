@@ -25,3 +25,5 @@ In a run of the second case, both sites delivered. The merge deferred the lost s
 copied or its owner or modes were changed.
 
 An independent tester (a model) agreed that the expected failure keeps its steps and its assertion.
+
+**Since 0.5.0,** [another rule](directory-is-no-authority.md) applies, and the expected failure is gone.

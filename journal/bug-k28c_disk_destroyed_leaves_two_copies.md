@@ -36,3 +36,5 @@ demanded a new signing key; its replacements test the promise itself, on running
 uses `transport/retirement_code.py`. `node move` read an empty file, and one with a byte-order mark and CRLF. Without the header, or with version 2, it and a replica exited with 2 and kept the file, and
 the move finished when it was repeated without the file. The changed test still requires exactly two codes. One older defect showed: a file in UTF-16 gave exit code 70. It now gives 2 and names the file
 (`test_destroyed_codes_in_another_encoding_are_refused`).
+
+**Since 0.5.0,** [another rule](directory-is-no-authority.md) applies, and the expected failure is gone.

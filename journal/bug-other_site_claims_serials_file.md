@@ -13,3 +13,5 @@ without the file, until it verifies its own roster.
 **Test.** `test_serials_file_without_an_origin_applies_to_two_sites_with_equal_serials` is expected to fail.
 
 **Cost.** None.
+
+**Since 0.5.0,** [another rule](directory-is-no-authority.md) applies, and the expected failure is gone.

@@ -14,3 +14,5 @@ The restore erased the record of that order. The attempt was dropped.
 **Test.** `test_move_fences_a_copy_that_a_restored_directory_never_held` in `tests/integration/test_unfenced_move.py` is expected to fail.
 
 **Cost.** None. `vendor replace-witness` and `roster replace-replica` change the signing key, and so do not depend on the fence.
+
+**Since 0.5.0,** [another rule](directory-is-no-authority.md) applies, and the expected failure is gone.

@@ -24,3 +24,5 @@ the key or certificate once more.
 [Rotations of replica and log keys](bug-copied_rotation_logs_missing_key.md) make a new change only with `--prepare`.
 
 **Review.** An independent tester (a model) agreed that the changed backup test is stricter than the expected failure that it replaces, and that the snapshot test keeps the remaining case.
+
+**Since 0.5.0,** [another rule](directory-is-no-authority.md) applies, and the expected failure is gone.

@@ -14,6 +14,7 @@ import msgspec
 
 from egressgate.api import gate, model_log, shard, witness
 from egressgate.api.log import Leaves
+from egressgate.api.proposals import READ_SERVICE_PROPOSAL, SiteProposalReply
 from egressgate.audit.auditor import Auditor
 from egressgate.audit.config import AuditorConfig
 from egressgate.audit.reports.report import AuditReport
@@ -373,8 +374,12 @@ class FakeSite:
         async def read_model(message, _):
             return model_log.Model(model=self.model.models[message.version - 1])
 
+        async def read_proposal(*_):
+            return SiteProposalReply(proposal=None)
+
         router, origin, key = Router(), self.trust.model_log.origin, self.model.signer.log_key
         router.add_endpoint(model_log.READ_MODEL_HEAD, read_head, None)
+        router.add_endpoint(READ_SERVICE_PROPOSAL, read_proposal, None)
         router.add_signed(model_log.READ_LINEAGE, read_lineage, origin, key)
         router.add_signed(model_log.READ_MODEL, read_model, origin, key)
         return router

@@ -48,7 +48,6 @@ class _ProgressNotice(msgspec.Struct, frozen=True, array_like=True, tag="relay-p
     request_id: int
     # The first fields of `RequestProgress`. Its `send_time` is on the sender's clock.
     progress: tuple[float | None, float, str, bool, bool | None]
-    # Version 0.3.0 rejects a longer `progress`, but ignores these fields.
     heartbeat_seconds: float = 0.0
     is_lost: bool = False  # The leader has another clock, so it learns only whether the loss time has passed.
 

@@ -11,7 +11,7 @@ from egressgate.audit.checks.log_copy import SiteHistory
 from egressgate.audit.findings import PendingProposal
 from egressgate.audit.sources.peers import Peers
 from egressgate.audit.sources.site_calls import count_omitted_links
-from egressgate.errors import EgressGateError, NotFoundError, VerificationError
+from egressgate.errors import EgressGateError, VerificationError
 from egressgate.ledger.canonical import compute_digest
 from egressgate.ledger.chain import RosterChain
 from egressgate.ledger.commands import PlanProposal
@@ -71,10 +71,7 @@ async def fetch_service_note(
 ) -> str | None:
     """Return the site's signed `ServiceProposal`, which the caller must verify."""
     request = SiteProposalRequest(slot=chain.enrolment.slot or 0, origin=chain.enrolment.origin)
-    try:
-        return (await model_log.call(READ_SERVICE_PROPOSAL, request, timeout_seconds)).proposal
-    except NotFoundError:  # A model log of 0.2.0.
-        return None
+    return (await model_log.call(READ_SERVICE_PROPOSAL, request, timeout_seconds)).proposal
 
 
 async def fetch_proposals(
