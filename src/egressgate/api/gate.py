@@ -11,7 +11,6 @@ from typing import Annotated, Literal
 import msgspec
 
 from egressgate.api.log import (
-    MAX_ROSTER_CHAIN_BYTES,
     Acknowledgement,
     Bootstrap,
     Empty,
@@ -22,7 +21,7 @@ from egressgate.api.log import (
 )
 from egressgate.api.shard import Proposal
 from egressgate.ledger.canonical import Count, Digest, Name
-from egressgate.ledger.chain import RosterNotes
+from egressgate.ledger.chain import MAX_CHAIN_BYTES, RosterNotes
 from egressgate.ledger.entries import ModelVersion
 from egressgate.ledger.roster import TreeHead
 from egressgate.ledger.site_ledger import SiteLedger
@@ -206,14 +205,14 @@ SUBMIT_COMMAND = Endpoint("/v1/command", CommandRequest, Acknowledgement, 2**20)
 GET_PROPOSAL = Endpoint("/v1/proposal", Empty, Proposal)
 # Role owner. Leader only. Refills a halted log from its mirror; it changes nothing in a healthy log.
 RECOVER_FROM_CHAIN = Endpoint(
-    "/v1/recover-from-chain", ChainRecoveryRequest, ChainRecoveryReply, MAX_ROSTER_CHAIN_BYTES
+    "/v1/recover-from-chain", ChainRecoveryRequest, ChainRecoveryReply, MAX_CHAIN_BYTES + 2**20
 )
 # The same, without the owner's copy of the chain.
 RECOVER = Endpoint("/v1/recover", Empty, RecoveryReply)
 # The same, without the copy of any shard that the site has left.
 RECOVER_WITHOUT_FORMER_SHARD = Endpoint("/v1/recover-without-former-shard", Empty, RecoveryReply)
 # Role owner. Leader only. Idempotent. The chain's last link starts the successor of a halted log.
-START_SUCCESSOR = Endpoint("/v1/successor", Bootstrap, Acknowledgement, MAX_ROSTER_CHAIN_BYTES + 2**20)
+START_SUCCESSOR = Endpoint("/v1/successor", Bootstrap, Acknowledgement, MAX_CHAIN_BYTES + 2**20)
 # Roles auditor and owner. Any verified replica, up to its newest witnessed checkpoint.
 READ_HEAD = Endpoint("/v1/head", HeadRequest, HeadReply)
 READ_LEAVES = Endpoint("/v1/leaves", LeavesRequest, Leaves)

@@ -19,7 +19,7 @@ def require_known_records(ledger: SiteLedger, page: JournalReply, request: Reque
     if (
         JOURNAL_VERSION_HEADER in request.headers
         or not ledger.size
-        or ledger.supports_feature(LogFeature.COMMAND_CHAIN)
+        or ledger.supports_feature(LogFeature.ROSTER_DIGESTS)
     ):
         return
     chain = ledger.chain

@@ -16,6 +16,7 @@ class LogFeature(enum.Enum):
     COMMAND_CHAIN = "a command with previous_sha256 or expires_at"
     PLAN_VERSION_2 = "a plan with tensors, table, encoding, cadence or a larger size"
     STOP_ENTRY = "a stop entry"
+    ROSTER_DIGESTS = "a roster chain that requests do not carry"
     SUCCESSOR_START = "a start-successor command"
 
 
@@ -24,5 +25,6 @@ FIRST_FORMATS = {
     LogFeature.COMMAND_CHAIN: 3,
     LogFeature.PLAN_VERSION_2: 3,
     LogFeature.STOP_ENTRY: 3,
+    LogFeature.ROSTER_DIGESTS: 3,
     LogFeature.SUCCESSOR_START: 3,
 }

@@ -125,7 +125,9 @@ class MirrorCheck:
         """Return `generation` and its head, or a successor's if the shard holds one that `chain` lacks."""
         outbound = self._replica.outbound
         try:
-            return generation, await outbound.fetch_mirror_head(generation, chain)
+            head = await outbound.fetch_mirror_head(generation, chain)
+            await self._keep_later_rosters(chain, head)
+            return generation, head
         except ConflictError:
             self.has_mismatch = True
             successor = chain.roster.generation + 1
@@ -140,6 +142,13 @@ class MirrorCheck:
                     size=len(page.leaves), checkpoint=page.checkpoint, receipt=None
                 )
         return successor, head
+
+    async def _keep_later_rosters(self, chain: RosterChain, head: MirrorHead) -> None:
+        """A shard stores witnessed rosters before their entries, so even a prefix can prove a loss."""
+        if head.later_roster_notes:
+            longer_chain = verify_chain(chain.notes + head.later_roster_notes)
+            await self._replica.node.confirm_leadership()
+            self._publisher.keep_report(Report("the shard", longer_chain, None))
 
     async def _accept_prefix(self, generation: int, head: MirrorHead, chain: RosterChain) -> bool:
         replica = self._replica

@@ -108,7 +108,7 @@ class LogReplica(Generic[State]):
     def has_roster_digests(self) -> bool:
         """Return whether the log's format excludes readers that need its whole chain in each request."""
         state = self.store.state
-        return isinstance(state, SiteLedger) and state.supports_feature(LogFeature.COMMAND_CHAIN)
+        return isinstance(state, SiteLedger) and state.supports_feature(LogFeature.ROSTER_DIGESTS)
 
     @property
     def may_have_lost_entries(self) -> bool:

@@ -21,10 +21,17 @@ from egressgate.transport.timing import MAX_PAUSE_SECONDS
 from tests.simulation.runtime.disk import EMPTY_BACKUP
 from tests.support.site_log import derive_key
 from tests.unit.gate.site import SimulatedSite, list_statuses, simulate_site
+from tests.unit.gate.test_mirror_check import replace_replica_keys, take_backups
 from tests.unit.gate.test_owner_recovery import (
     change_roster,
+    kill_hosts,
     move_to_new_shard,
+    open_session,
+    recover_site,
+    restore_hosts,
     simulate_owner,
+    start_hosts,
+    start_new_shard,
 )
 
 
@@ -112,6 +119,48 @@ async def test_former_shard_stores_the_move(site, session):
     await move_to_new_shard(site, session)
     await asyncio.sleep(10)
     assert list_mirrored_epochs(site) == [1] * 3
+
+
+@simulate_owner
+async def test_former_shard_gets_a_move_that_a_successor_overtakes(site, session):
+    kill_hosts(site.shards)
+    new_hosts, enrolment = start_new_shard(site)
+    kill_hosts(new_hosts)
+    await change_roster(site, session, enrolment=enrolment)
+    backups = take_backups(site.gates)
+    assert list_statuses(await site.release_window()) == ["logged"] * 2
+    await site.restore_gates(backups)
+    start_hosts(new_hosts)
+    assert (await recover_site(site, session, skips_former_shard=True)).successor is not None
+    start_hosts(site.shards)
+    await asyncio.sleep(MAX_PAUSE_SECONDS)
+    assert list_mirrored_epochs(site) == [2] * 3
+
+
+@pytest.mark.parametrize("has_current_keys", [True, False])
+@mock.patch.object(delivery, "MAX_RANGE_BYTES", 1)
+def test_site_that_is_restored_from_before_an_undelivered_rotation_recovers_with_its_current_keys(
+    tmp_path: Path, has_current_keys: bool
+) -> None:
+    @simulate_site(log_format=3)
+    async def run_scenario(site):
+        hosts, old_keys = site.gates + site.witnesses, site.keys.replica_keys.copy()
+        session, backups = open_session(site, tmp_path), take_backups(hosts)
+        for _ in range(4):
+            await exceed_quota(site)
+        await replace_replica_keys(site, member_count=3)
+        await asyncio.sleep(2)
+        if not has_current_keys:
+            site.keys.replica_keys = old_keys
+        restore_hosts(hosts, backups)
+        if has_current_keys:  # Only the shard has the rotation, and the successor keeps it.
+            assert (await recover_site(site, session)).successor is not None
+            assert (await site.fetch_ledger()).chain.roster.epoch == 2
+        else:
+            with pytest.raises(AuthorizationError, match="not a current key"):
+                await recover_site(site, session)
+
+    run_scenario()
 
 
 @simulate_site()

@@ -13,7 +13,7 @@ from egressgate.transport.rpc import Endpoint, Reply
 def count_omitted_links(site: SiteHistory) -> int:
     """Return how many links a request names by their digest. All in the copy are witnessed."""
     log = site.newest_copy
-    return len(log.state.roster_notes) if log and log.state.supports_feature(LogFeature.COMMAND_CHAIN) else 0
+    return len(log.state.roster_notes) if log and log.state.supports_feature(LogFeature.ROSTER_DIGESTS) else 0
 
 
 async def call_as_site(
