@@ -4,8 +4,6 @@ from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
-import pytest
-
 from egressgate.owner.files import hold_lock
 from tests.faults.scenario import GATE, SHARD, WITNESSES, Scenario
 from tests.support.cluster import run_cli, wait_until
@@ -19,7 +17,7 @@ def run_policy(scenario: Scenario, *arguments: object, expected_exit_code: int =
     return scenario.cluster.run_as("owner", "policy", *arguments, expected_exit_code=expected_exit_code)
 
 
-def test_bare_majority_stops_without_the_outside_and_the_pause_follows(
+def test_bare_majority_stops_without_the_outside_and_the_entry_follows(
     create_scenario: Callable[..., Scenario],
 ) -> None:
     scenario = create_scenario(site_count=1)
@@ -31,21 +29,21 @@ def test_bare_majority_stops_without_the_outside_and_the_pause_follows(
     cluster.kill_nodes(*WITNESSES, cluster.get_leader(GATE))
 
     result = run_policy(scenario, "pause")
-    assert (result["proof"], result["is_signed"]) == (None, True)
+    assert (result["proof"], result["is_signed"]) == (None, False)
     assert [row["index"] for row in result["undelivered_releases"]] == [
         each.index for each in committed.releases
     ]
     scenario.release(status="refused")
     policy = run_policy(scenario, "show")
-    assert policy["is_paused"] and policy["stop"]["pause"] is not None
+    assert policy["is_paused"] and policy["stop"] is not None
 
     cluster.cut_power(*cluster.list_members(GATE))
     cluster.restore_service()
     scenario.release(status="refused")
-    wait_until(lambda: list_policy_changes(scenario)[-1] == "pause")
+    wait_until(lambda: list_policy_changes(scenario)[-1] == "stop")
     assert run_policy(scenario, "show")["stop"] is None
     run_policy(scenario, "resume")
-    assert list_policy_changes(scenario)[-2:] == ["pause", "resume"]
+    assert list_policy_changes(scenario)[-2:] == ["stop", "resume"]
     scenario.verify_history()
 
 
@@ -74,13 +72,14 @@ def test_stop_under_load_needs_no_key_or_lock_and_resuming_needs_the_key(
     scenario.release(status="refused")
     assert max(row.index for row in wait_for_deliveries(scenario)) == last_index
     shown = run_cli("policy", "show", "--config", scenario.cluster.get_config("owner")).stdout
-    assert "the signed pause is outstanding" in shown
-    assert "stopped" in [finding.check for finding in scenario.audit().warnings]
+    assert f"logged with ID {run_policy(scenario, 'show')['stop_id']}" in shown
+    assert scenario.audit().budget.is_paused
 
     offline_directory.rename(owner_directory / "keys")
     run_policy(scenario, "resume")
-    assert list_policy_changes(scenario)[-2:] == ["pause", "resume"]
-    assert "stopped" not in [finding.check for finding in scenario.audit().warnings]
+    assert list_policy_changes(scenario)[-2:] == ["stop", "resume"]
+    report = scenario.audit()
+    assert not report.budget.is_paused and "stopped" not in [finding.check for finding in report.warnings]
     scenario.verify_history()
 
 
@@ -100,9 +99,10 @@ def test_recovery_restores_a_stop_that_every_replica_lost(
     scenario.release()
     key_directory = cluster.get_config("owner").parent / "owner" / "keys"
     offline_directory = key_directory.rename(tmp_path / "offline")
-    run_policy(scenario, "pause", expected_exit_code=2)
+    cluster.kill_nodes(*WITNESSES)  # So only the replicas and the archive hold the stop.
+    run_policy(scenario, "pause")
     cluster.replace_disks("old", *members)
-    cluster.start_nodes(members)
+    cluster.start_nodes([*WITNESSES, *members])
 
     recovery = cluster.run_as("owner", "gate", "recover")
     assert recovery["is_stopped"] and recovery["refilled_count"] == 3
@@ -113,14 +113,12 @@ def test_recovery_restores_a_stop_that_every_replica_lost(
     scenario.release()
 
 
-def test_policy_shows_a_stop_that_a_restore_undid_unnoticed(
-    create_scenario: Callable[..., Scenario], tmp_path: Path
-) -> None:
+def test_policy_shows_a_stop_that_a_restore_undid_unnoticed(create_scenario: Callable[..., Scenario]) -> None:
     scenario = create_scenario(site_count=1)
     cluster, members = scenario.cluster, scenario.cluster.list_members(GATE)
     cluster.back_up_disks(*members)
-    (cluster.get_config("owner").parent / "owner" / "keys").rename(tmp_path / "offline")
-    run_policy(scenario, "pause", expected_exit_code=2)
+    cluster.kill_nodes(*WITNESSES)
+    run_policy(scenario, "pause")
     cluster.replace_disks("old", *members)
     cluster.restore_service()
     assert run_policy(scenario, "show")["is_stop_lost"]
@@ -128,37 +126,18 @@ def test_policy_shows_a_stop_that_a_restore_undid_unnoticed(
     scenario.release(status="refused")
 
 
-@pytest.mark.parametrize(
-    "expects_release",
-    [
-        False,
-        pytest.param(
-            True,
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="journal/bug-restored_stop_outlives_resume.md"
-            ),
-        ),
-    ],
-)
-def test_recovery_reports_a_restored_stop_that_a_refilled_resume_had_ended(
-    create_scenario: Callable[..., Scenario], tmp_path: Path, expects_release: bool
-) -> None:
+def test_refilled_resume_ends_the_stop_in_a_restored_backup(create_scenario: Callable[..., Scenario]) -> None:
     scenario = create_scenario(site_count=1)
     cluster, members = scenario.cluster, scenario.cluster.list_members(GATE)
-    key_directory = cluster.get_config("owner").parent / "owner" / "keys"
-    offline_directory = key_directory.rename(tmp_path / "offline")
-    run_policy(scenario, "pause", expected_exit_code=2)
+    cluster.kill_nodes(*WITNESSES)
+    run_policy(scenario, "pause")
     cluster.back_up_disks(*members)
-    offline_directory.rename(key_directory)
+    cluster.restore_service()
     run_policy(scenario, "resume")
     scenario.release()
     cluster.replace_disks("old", *members)
     cluster.start_nodes(members)
 
-    recovery = cluster.run_as("owner", "gate", "recover")
-    if not expects_release:
-        assert recovery["is_stopped"]
-        scenario.release(status="refused")
-        run_policy(scenario, "resume")
+    assert "is_stopped" not in cluster.run_as("owner", "gate", "recover")
     assert not run_policy(scenario, "show")["is_paused"]
     scenario.release()

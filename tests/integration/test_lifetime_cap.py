@@ -39,10 +39,9 @@ def test_cap_holds_across_periods_and_audits_show_it(create_cluster: CreateClust
     cluster = create_cluster(epsilon="8", runs_per_period=1)
     cluster.run_release()
     run_policy(cluster, "set-budget", "--lifetime-epsilon", 7, expected_exit_code=3)
-    assert run_policy(cluster, "show")["log_format"] == 1
+    assert run_policy(cluster, "show")["lifetime_cap"] is None
     run_policy(cluster, "set-budget", "--lifetime-epsilon", 11, "--lookback-days", 30)
-    assert run_policy(cluster, "show")["log_format"] == 2
-    assert run_policy(cluster, "activate-format")["index"] is not None
+    assert run_policy(cluster, "show")["log_format"] == 3
     assert run_policy(cluster, "activate-format")["index"] is None
 
     releases = release_after(cluster, 90, expected_exit_code=3)
@@ -81,6 +80,7 @@ def test_successor_counts_the_forfeited_period(create_cluster: CreateCluster, is
     assert cluster.run_as("owner", "gate", "recover")["successor"] is not None
     if not is_cap_first:
         run_policy(cluster, "set-budget", "--lifetime-epsilon", 11)
+    run_policy(cluster, "resume")
 
     assert [each["status"] for each in release_after(cluster, 90, 3)] == ["delivered", "refused"]
     report, policy = cluster.run_as("auditor", "audit"), run_policy(cluster, "show")
@@ -145,11 +145,6 @@ def test_successor_of_a_log_that_diverged_across_periods_counts_each_of_them(
     assert policy["lifetime_cap"]["earlier_rho"] == 2 * report["periods"][0]["rho_cap"]
     assert report["lifetime"]["rho"] == policy["lifetime_cap"]["earlier_rho"]
     assert "lifetime-understated" not in [finding["check"] for finding in report["warnings"]]
-
-
-def test_activation_does_not_need_every_shard_member(cluster: RunningCluster) -> None:
-    cluster.kill_nodes(cluster.list_members("shard-0")[-1])
-    assert run_policy(cluster, "activate-format")["index"] == 4
 
 
 def test_weaker_policy_needs_confirmation(create_cluster: CreateCluster, tmp_path: Path) -> None:

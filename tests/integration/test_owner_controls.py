@@ -203,13 +203,23 @@ def test_releaser_stores_a_pause_until_it_sees_the_resume(cluster):
     assert not path.exists()
 
 
-def test_withdrawal_reports_merges_as_unknown_without_the_model_log(cluster):
+def test_withdrawal_is_unfinished_until_the_model_log_holds_it(cluster, tmp_path):
     cluster.run_release()
     cluster.run_as("operator", "model", "merge", "--label", "first")
+    hidden_file = cluster.get_config("auditor").rename(tmp_path / "auditor.toml")
+    error = cluster.run_as("owner", "policy", "withdraw", "--all", expected_exit_code=75)["error"]
+    assert "auditor.toml" in error["message"]
+    assert list_statuses(cluster.run_release(1, expected_exit_code=3)) == ["refused", "refused"]
+    hidden_file.rename(cluster.get_config("auditor"))
+
     cluster.kill_nodes(*cluster.list_members("model-log"))
-    result = run_cli("policy", "withdraw", "--all", "--timeout", 5, "--config", cluster.get_config("owner"))
-    assert "already merged is unknown" in result.stdout and "None of them" not in result.stdout
-    assert "Run this command again" in result.stdout
+    error = cluster.run_as("owner", "policy", "withdraw", "--all", "--timeout", 10, expected_exit_code=75)[
+        "error"
+    ]
+    assert "the model log has not confirmed it" in error["message"] and "--to 2030-02-15" in error["message"]
+    cluster.start_nodes(cluster.list_members("model-log"))
+    result = cluster.run_as("owner", "policy", "withdraw", "--to", "2030-02-15")
+    assert (result["matched_count"], len(result["merged_releases"])) == (2, 2)
 
 
 def test_close_is_unfinished_and_writes_no_bundle_while_a_receipt_is_outstanding(cluster, tmp_path):

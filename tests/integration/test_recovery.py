@@ -138,7 +138,7 @@ def test_override_cannot_undo_a_pause_that_a_restored_gate_lost(cluster_without_
     cluster.start_nodes([*names, *cluster.list_members("shard-0")])
 
     editor = RosterEditor(cluster.get_config("owner"))
-    with pytest.raises(RefusedError, match=r"lost commands.*00000002\.json"):
+    with pytest.raises(RefusedError, match=r"lost commands.*00000003\.json"):
         editor.set_witnesses(editor.get_chain().roster.witnesses, 4, is_override=True)
     assert len(editor.get_chain().notes) == 1
 
@@ -175,7 +175,7 @@ def test_successor_forfeits_the_period_and_keeps_the_lost_policy(cluster_without
     lose_undelivered_entries(cluster)
 
     text = run_cli("gate", "recover", "--config", cluster.get_config("owner")).stdout
-    assert "5 witnessed entries are lost" in text
+    assert "6 witnessed entries are lost" in text
     assert "all remaining budget until 2030-04-01" in text
     policy = cluster.run_as("owner", "policy", "show")
     assert (policy["is_paused"], policy["budget"]["epsilon"]) == (True, "5e5")
@@ -214,7 +214,7 @@ def test_successor_repeats_a_withdrawal_that_the_backup_holds_unwitnessed(
     restore_gate(cluster, tmp_path)
     cluster.start_nodes([*names, *cluster.list_members("shard-0")])
     if not has_archived_copy:
-        (cluster.get_config("owner").parent / "owner/archive/commands/0/00000003.json").unlink()
+        (cluster.get_config("owner").parent / "owner/archive/commands/0/00000004.json").unlink()
 
     assert cluster.run_as("owner", "gate", "recover")["successor"] is not None
     merge = cluster.run_as("operator", "model", "merge", "--label", "after-recovery")
@@ -232,7 +232,7 @@ def test_shorter_period_that_was_pending_does_not_shorten_the_forfeit(cluster_wi
     lose_undelivered_entries(cluster)
 
     assert cluster.run_as("owner", "gate", "recover")["successor"]["forfeited_until"].startswith("2030-04-01")
-    assert cluster.run_as("owner", "policy", "show")["next_budget"]["period_length"] == "week"
+    assert cluster.run_as("owner", "policy", "show")["next_budget"] is None
 
 
 def test_successor_follows_a_roster_change_that_the_gate_lost(cluster_without_shard):

@@ -11,7 +11,7 @@ from egressgate.aggregator.config import OperatorConfig
 from egressgate.api import gate, log, model_log, shard
 from egressgate.audit.config import AuditorConfig
 from egressgate.errors import AuthorizationError
-from egressgate.ledger.commands import Command, Pause, SetBudget
+from egressgate.ledger.commands import Pause, SetBudget
 from egressgate.owner.client import Owner
 from egressgate.releaser.config import ReleaserConfig
 from egressgate.tlog.keys import parse_verifier_key
@@ -54,7 +54,7 @@ def call_gate(cluster, tls, endpoint, message):
 
 def sign_command(cluster, action, key):
     ledger = call_gate(cluster, get_tls(cluster, "owner"), gate.GET_POLICY, log.Empty()).ledger
-    command = Command(origin=ledger.chain.roster.origin, sequence=ledger.next_sequence, action=action)
+    command = ledger.build_command(action)
     return gate.CommandRequest(command=command.sign_note(key))
 
 

@@ -1,6 +1,7 @@
 """This release opens the data that each earlier format left on disk."""
 
 import datetime
+import functools
 import json
 import tarfile
 from pathlib import Path
@@ -119,6 +120,29 @@ def test_stored_cluster_keeps_its_history_and_continues(stored_cluster):
         cluster.run_as("operator", "model", "verify", 2)["model_sha256"] == expected["model"]["model_sha256"]
     )
     assert cluster.run_as("auditor", "audit")["ok"]
+
+
+@pytest.mark.parametrize("stored_cluster", ["format-1", "release-0.4.0"], indirect=True)
+def test_stored_log_moves_to_format_3_without_one_shard_member(stored_cluster):
+    cluster, _ = stored_cluster
+    cluster.restart_nodes()
+    cluster.kill_nodes(cluster.list_members("shard-0")[-1])
+    run_policy = functools.partial(cluster.run_as, "owner", "policy")
+    stored_policy = run_policy("show")
+    run_policy("set-budget", "--lifetime-epsilon", "0.001", "--yes", expected_exit_code=3)
+    assert run_policy("show")["log_format"] == stored_policy["log_format"]
+    run_policy("set-budget", "--lifetime-epsilon", "1e6", "--yes")
+    assert run_policy("show")["log_format"] == 2
+
+    assert run_policy("activate-format")["index"] is not None
+    if stored_policy["stop"] is None:
+        run_policy("pause")
+    cluster.set_clock(START_TIME + datetime.timedelta(days=1))
+    cluster.run_release(-1, expected_exit_code=3)
+    run_policy("resume")
+    cluster.run_release(-1)
+    changes = [change["type"] for change in cluster.run_as("auditor", "audit")["policy_changes"]]
+    assert "stop" in changes and changes[-1] == "resume"
 
 
 @pytest.mark.parametrize("stored_cluster", ["release-0.4.0-recovered"], indirect=True)

@@ -32,10 +32,11 @@ from tests.simulation.system import mirror_mutations
 from tests.simulation.system import mutations as system_mutations
 from tests.simulation.system.path_schedule import run_path_seed
 from tests.simulation.system.restore_schedule import run_restore_seed
-from tests.simulation.system.schedule import run_system_seed
+from tests.simulation.system.schedule import Format3Schedule, run_system_seed
 
 SIMULATORS = {
     "system": run_system_seed,
+    "format-3": functools.partial(run_system_seed, schedule_type=Format3Schedule),
     "paths": run_path_seed,
     "restore": run_restore_seed,
     "admin": run_admin_seed,

@@ -62,6 +62,11 @@ def test_promises_hold_under_random_faults(first_seed):
     assert f"{SEEDS_PER_TEST} seeds, 0 failed" in output
 
 
+def test_promises_hold_under_random_faults_in_format_3():
+    output = run_simulator_command("run", 0, SEEDS_PER_TEST, "--simulator", "format-3", "--jobs", JOB_COUNT)
+    assert f"{SEEDS_PER_TEST} seeds, 0 failed" in output and "stops" in output
+
+
 def test_nothing_leaves_twice_or_over_the_cap_after_whole_site_restores():
     output = run_simulator_command("run", 0, SEEDS_PER_TEST, "--simulator", "restore", "--jobs", JOB_COUNT)
     assert f"{SEEDS_PER_TEST} seeds, 0 failed" in output and "successors" in output

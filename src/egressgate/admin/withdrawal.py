@@ -1,4 +1,4 @@
-"""What a logged withdrawal matched. Only an audit can prove which releases a model version has merged."""
+"""A whole withdrawal, and what it matched. Only an audit can prove which releases a version has merged."""
 
 import asyncio
 import time
@@ -9,11 +9,12 @@ import msgspec
 from egressgate.admin.owner_audit import load_auditor_config, run_owner_audit
 from egressgate.api.log import Acknowledgement
 from egressgate.api.merge_state import REGISTER_WITHDRAWAL
-from egressgate.audit.config import AuditorConfig
 from egressgate.audit.reports.report import ReleaseRow
-from egressgate.errors import EgressGateError
+from egressgate.errors import EgressGateError, UnavailableError
 from egressgate.ledger.chain import verify_chain
 from egressgate.ledger.commands import Withdraw
+from egressgate.owner.client import Owner
+from egressgate.owner.withdrawal import limit_selection
 from egressgate.transport.group_client import GroupClient
 from egressgate.transport.http_client import create_outbound_client
 
@@ -24,18 +25,40 @@ class WithdrawalEffect(msgspec.Struct, frozen=True, kw_only=True):
     unknown_reason: str | None = None  # If set, `merged_releases` may be incomplete.
 
 
+def complete_withdrawal(
+    owner: Owner, owner_config_file: Path, selection: Withdraw, deadline: float
+) -> Acknowledgement:
+    """Return once the shard and the model log hold the withdrawal. `deadline` is in monotonic time.
+
+    Either copy binds later merges, so the restore of one of the two services cannot undo it.
+    """
+    acknowledgement = owner.withdraw_releases(selection)  # First, so that no later failure prevents it.
+
+    async def send_registration() -> None:
+        config = load_auditor_config(owner_config_file)  # It has the model log's URLs and the outbound path.
+        async with create_outbound_client(config.outbound) as http:
+            model_log = GroupClient(http, config.model_log_urls)
+            await model_log.call(REGISTER_WITHDRAWAL, acknowledgement, max(0.0, deadline - time.monotonic()))
+
+    try:
+        asyncio.run(send_registration())
+    except EgressGateError as error:
+        last_window = limit_selection(selection, acknowledgement).last_window
+        raise UnavailableError(
+            f"the withdrawal is entry {acknowledgement.index} and the shard holds it, but the model log has "
+            f"not confirmed it, so a merge may still use its releases: {error}. To finish it with the same "
+            f"range, run this command again with --to {last_window} "
+            "in place of any --all"
+        ) from error
+    return acknowledgement
+
+
 def audit_withdrawal(
     owner_config_file: Path, selection: Withdraw, acknowledgement: Acknowledgement, timeout_seconds: float
 ) -> WithdrawalEffect:
     """A failure of the audit does not undo the withdrawal, so it is reported and not raised."""
-    deadline, unknown_reason = time.monotonic() + timeout_seconds, None
     try:
-        config = load_auditor_config(owner_config_file)
-        asyncio.run(_register_withdrawal(config, acknowledgement, timeout_seconds / 3))
-    except EgressGateError as error:
-        unknown_reason = f"the model log has not confirmed that no pending version uses them: {error}"
-    try:
-        report = run_owner_audit(owner_config_file, deadline - time.monotonic())
+        report = run_owner_audit(owner_config_file, timeout_seconds)
     except EgressGateError as error:
         return WithdrawalEffect(unknown_reason=str(error))
     position = (verify_chain(acknowledgement.roster_notes).roster.generation, acknowledgement.index)
@@ -47,14 +70,5 @@ def audit_withdrawal(
     return WithdrawalEffect(
         matched_count=len(matches) if (report.generation, report.tree_size) > position else None,
         merged_releases=[row for row in matches if row.model_version is not None],
-        unknown_reason=unknown_reason if report.state == "ok" else f"the audit's state is {report.state}",
+        unknown_reason=None if report.state == "ok" else f"the audit's state is {report.state}",
     )
-
-
-async def _register_withdrawal(
-    config: AuditorConfig, acknowledgement: Acknowledgement, timeout_seconds: float
-) -> None:
-    """Return once each version that ignores the withdrawal is either visible to an audit or refused."""
-    async with create_outbound_client(config.outbound) as http:
-        client = GroupClient(http, config.model_log_urls)
-        await client.call(REGISTER_WITHDRAWAL, acknowledgement, timeout_seconds)

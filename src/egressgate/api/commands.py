@@ -1,7 +1,7 @@
-"""The gate's endpoint from which an owner derives a command's expiry."""
+"""The gate's endpoints that an owner reads before it signs a command."""
 
 from egressgate.api.log import Empty, Message
-from egressgate.ledger.canonical import Timestamp
+from egressgate.ledger.canonical import Name, Timestamp
 from egressgate.transport.rpc import Endpoint
 
 
@@ -9,5 +9,10 @@ class TimeReply(Message, frozen=True, kw_only=True):
     time: Timestamp  # The agreed time, or without an agreement the leader's estimate. It is not a proof.
 
 
+class QueryNames(Message, frozen=True, kw_only=True):
+    names: list[Name]  # Of every plan that was approved, in each generation that the gate holds.
+
+
 # Role owner. Leader only.
 GET_TIME = Endpoint("/v1/time", Empty, TimeReply)
+LIST_QUERY_NAMES = Endpoint("/v1/query-names", Empty, QueryNames)

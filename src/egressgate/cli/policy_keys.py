@@ -19,6 +19,8 @@ from egressgate.cli.common import (
     print_result,
 )
 from egressgate.cli.policy_text import EXAMPLE_CONFIG
+from egressgate.ledger.commands import NO_EXPIRY, Command
+from egressgate.ledger.period import convert_to_date
 from egressgate.owner import signer
 from egressgate.owner.config import OwnerConfig
 from egressgate.owner.token_key import TokenConfig, link_token_key, load_message_signer
@@ -105,5 +107,7 @@ def sign_statements(
     signature_files = []
     for statement, file in zip(statements, statement_files, strict=True):
         print_progress(f"{statement.kind}: {msgspec.json.format(msgspec.json.encode(statement)).decode()}")
+        if isinstance(statement, Command) and statement.expires_at and statement.expires_at < NO_EXPIRY:
+            print_progress(f"The gate accepts it only before {convert_to_date(statement.expires_at)} (UTC).")
         signature_files.append(signer.write_detached_signature(statement, file, key))
     print_result({"signature_files": signature_files}, "\n".join(map(str, signature_files)), is_json)

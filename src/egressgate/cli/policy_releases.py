@@ -7,7 +7,7 @@ from typing import Annotated
 import msgspec
 import typer
 
-from egressgate.admin.withdrawal import audit_withdrawal
+from egressgate.admin.withdrawal import audit_withdrawal, complete_withdrawal
 from egressgate.api.stop import StopReply
 from egressgate.cli.common import (
     ConfigOption,
@@ -28,9 +28,8 @@ from egressgate.cli.policy_text import (
 )
 from egressgate.errors import InputError
 from egressgate.ledger.commands import Withdraw
-from egressgate.ledger.period import convert_to_date
-from egressgate.ledger.site_ledger import SiteLedger
 from egressgate.owner.client import Owner
+from egressgate.owner.withdrawal import limit_selection
 from egressgate.transport.timing import DEFAULT_TIMEOUT_SECONDS
 
 app = create_app()
@@ -47,7 +46,7 @@ def pause_releases(
     """Refuse new releases at once, and list the committed ones that will still leave.
 
     The stop needs only the owner's certificate and a majority of the site's replicas.
-    A signed pause follows it in the log when the owner has signed and the witnesses answer.
+    The gate logs it when the witnesses answer, and a pause with the owner's signature follows.
     """
     owner = Owner(config, timeout_seconds).share_timeout()
     # The stop is printed at once: the signature and the witnesses may take long, or fail.
@@ -58,6 +57,8 @@ def pause_releases(
     else:
         result = {"site": owner.config.site, "index": None, "is_deferred": False, "proof": None}
         action = "The gate finishes that by itself." if pause.is_signed else "Run this command again later."
+        if pause.has_stop_entry and not pause.is_signed:
+            action = "Nothing more is needed, because the gate logs the stop by itself."
         text = f"The signed pause is not witnessed yet: {pause.delay_reason}. {action}"
     result |= {"is_signed": pause.is_signed, "delay_reason": pause.delay_reason}
     if pause.stop is None:
@@ -103,8 +104,8 @@ def withdraw_releases(
     """Exclude logged releases from every model version that has not merged them yet.
 
     Matching windows up to today (UTC) that are not logged yet are refused from now on.
-    It returns once the shard has the command. With auditor.toml, it also registers the command
-    with the model log, so that it binds running merges and survives a restore of the shard.
+    It succeeds once the shard and the model log hold the command, and exits with 75 until then.
+    It reaches the model log through the auditor.toml beside --config.
     It cannot be undone, and refunds no budget. `egressgate audit` shows the proof of each exclusion.
     """
     selection = Withdraw(
@@ -115,9 +116,8 @@ def withdraw_releases(
     if is_all != (selection == Withdraw()):
         raise InputError("give either --all, or any of --from, --to and --query")
     owner, deadline = Owner(config, timeout_seconds), time.monotonic() + timeout_seconds
-    acknowledgement = owner.withdraw_releases(selection)
-    date = convert_to_date(SiteLedger.decode_entry(acknowledgement.entry).time)
-    selection = selection.limit_range(date)
+    acknowledgement = complete_withdrawal(owner, config, selection, deadline)
+    selection = limit_selection(selection, acknowledgement)
     effect = audit_withdrawal(config, selection, acknowledgement, deadline - time.monotonic())
     result, text = describe_change(owner, acknowledgement, "The withdrawal")
     result |= {"first_window": selection.first_window, "last_window": selection.last_window}

@@ -8,6 +8,7 @@ from egressgate.api.log import Acknowledgement
 from egressgate.api.stop import Stop, StopReply
 from egressgate.cli.common import escape_text, format_table, print_result
 from egressgate.ledger.commands import SetBudget
+from egressgate.ledger.formats import FIRST_FORMATS, LogFeature
 from egressgate.ledger.remaining_runs import CAP_NAMES
 from egressgate.owner.client import Owner
 from egressgate.owner.policy import Policy
@@ -43,10 +44,7 @@ def format_effect(effect: WithdrawalEffect, last_window: datetime.date | None) -
     if effect.unknown_reason is not None:
         subject = "others" if merged else "any"
         lines.append(f"Whether {subject} are already merged is unknown: {effect.unknown_reason}.")
-        lines.append(
-            "Run this command again to find out, and to bind merges that are already running. "
-            f"On a later day, give --to {last_window} in place of any --all, to keep the range."
-        )
+        lines.append("`egressgate audit` shows that once it is complete.")
     elif not merged:
         lines.append("None of them is merged.")
     return "\n".join(lines)
@@ -66,10 +64,15 @@ def format_stop_reply(reply: StopReply) -> str:
     )
 
 
-def _format_stop(stop: Stop) -> str:
-    pause = "awaits the witnesses" if stop.pause else "is outstanding: run `egressgate policy pause`"
+def _format_stop(stop: Stop, log_format: int) -> str:
+    if log_format >= FIRST_FORMATS[LogFeature.STOP_ENTRY]:
+        state = "its entry awaits the witnesses"
+    elif stop.pause:
+        state = "the signed pause awaits the witnesses"
+    else:
+        state = "the signed pause is outstanding: run `egressgate policy pause`"
     stopped_at = datetime.datetime.fromtimestamp(stop.time, datetime.UTC)
-    return f"stopped by {stop.requester} at {stopped_at:%Y-%m-%d %H:%M:%S} UTC; the signed pause {pause}"
+    return f"stopped by {stop.requester} at {stopped_at:%Y-%m-%d %H:%M:%S} UTC; {state}"
 
 
 def _describe_state(policy: Policy) -> str:
@@ -87,13 +90,15 @@ def _describe_state(policy: Policy) -> str:
 
 def format_policy(policy: Policy, proposal_lines: Sequence[str] = ()) -> str:
     rows = {
-        "Site": f"{policy.site} ({policy.origin}, roster {policy.roster_epoch})",
+        "Site": f"{policy.site} ({policy.origin}, roster {policy.roster_epoch}, format {policy.log_format})",
         "State": escape_text(_describe_state(policy)),
         "Budget": _format_budget(policy.budget) if policy.budget else "none",
         "Plan": f"{len(policy.plan.queries)} queries, sha256:{policy.plan_sha256}" if policy.plan else "none",
     }
     if policy.stop is not None:
-        rows["Stop"] = _format_stop(policy.stop)
+        rows["Stop"] = _format_stop(policy.stop, policy.log_format)
+    elif policy.stop_id is not None:
+        rows["Stop"] = f"logged with ID {policy.stop_id}; `egressgate policy resume` ends it"
     elif policy.is_stop_lost:
         rows["Stop"] = "in the owner's archive, but NOT in force at the gate: run `egressgate policy pause`"
     if (period := policy.period) is not None:

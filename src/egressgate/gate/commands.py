@@ -89,7 +89,10 @@ async def submit_command(
 
 async def read_time(log: GateLog) -> TimeReply:
     await log.confirm_leadership()
-    return TimeReply(time=max(log.store.state.time, find_reached_time(log), estimate_time(log)))
+    if log.estimate_time() is None:
+        await log.request_round()
+    time_seconds = log.estimate_time() or find_reached_time(log) or estimate_time(log)
+    return TimeReply(time=max(log.store.state.time, time_seconds))
 
 
 def _check_expiry(ledger: SiteLedger, command: Command, time_seconds: int) -> None:

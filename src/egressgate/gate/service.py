@@ -7,7 +7,7 @@ import msgspec
 
 from egressgate.api import gate
 from egressgate.api.announcement import ANNOUNCE, CHECK_PATHS
-from egressgate.api.commands import GET_TIME
+from egressgate.api.commands import GET_TIME, LIST_QUERY_NAMES
 from egressgate.api.log import CHANGE_ROSTER, Acknowledgement, Empty
 from egressgate.api.policy_version import (
     NEW_WINDOW_HEADER,
@@ -43,6 +43,7 @@ from egressgate.gate.pending_stop import get_pending_stop
 from egressgate.gate.periods import GateLog, estimate_time
 from egressgate.gate.policy_version import build_reply_version
 from egressgate.gate.proposal_probe import probe_proposal
+from egressgate.gate.query_names import list_query_names
 from egressgate.gate.reads import READER_ROLES, ReadEndpoints, is_read_path
 from egressgate.gate.release import find_released_queries, run_release
 from egressgate.gate.roster_delivery import ROSTER_DELIVERY_FEATURE, deliver_rosters_forever
@@ -108,6 +109,7 @@ class GateService:
         )
         router.add_endpoint(gate.SUBMIT_COMMAND, self._submit_command, owner)
         router.add_endpoint(GET_TIME, lambda *_: read_time(log), owner)
+        router.add_endpoint(LIST_QUERY_NAMES, lambda *_: list_query_names(log), owner)
         router.add_endpoint(STOP, self._stop_releases, owner)
         router.add_endpoint(GET_WITHDRAWN, lambda message, _: predict_refusals(log, message), ("releaser",))
         router.add_endpoint(GET_PREDECESSOR, lambda *_: successor.read_predecessor(log), owner)

@@ -16,6 +16,7 @@ from msgspec.structs import replace
 from egressgate.api.policy_version import PolicyVersion
 from egressgate.api.stop import MAX_LISTED_RELEASE_COUNT, StopReply, StopState, UndeliveredRelease
 from egressgate.errors import RefusedError
+from egressgate.gate.deliverable_entries import get_deliverable_size
 from egressgate.gate.pending_stop import (
     PendingStop,
     commit_stop,
@@ -105,7 +106,10 @@ async def _advance_stop(log: GateLog) -> None:
 
 
 def _is_superseded(log: GateLog) -> bool:
-    return get_stored_stop(log) is not None and get_pending_stop(log) is None
+    """A closure may be unwitnessed, and be discarded after a restore, so it removes no stop."""
+    return (
+        get_stored_stop(log) is not None and not log.store.state.is_closed and get_pending_stop(log) is None
+    )
 
 
 def _find_unlogged_stop(log: GateLog) -> PendingStop | None:
@@ -134,11 +138,12 @@ def _draw_stop_id(log: GateLog) -> str:
 
 
 def _read_undelivered_releases(log: GateLog) -> Iterator[UndeliveredRelease]:
-    """Omit ended generations, which deliver no entry that lacks a receipt."""
-    store, generation = log.store, log.store.generation
-    for index in range(store.head.delivered_size, store.head.size):
-        entry = SiteLedger.decode_entry(store.read_leaf(generation, index)[0].entry)
-        if isinstance(entry, ReleaseEntry):
-            yield UndeliveredRelease(
-                generation=generation, index=index, window=entry.window, query=entry.query
-            )
+    store = log.store
+    for generation, head in enumerate(store.heads):
+        end = head.size if generation == store.generation else get_deliverable_size(log, generation)
+        for index in range(head.delivered_size, end):
+            entry = SiteLedger.decode_entry(store.read_leaf(generation, index)[0].entry)
+            if isinstance(entry, ReleaseEntry):
+                yield UndeliveredRelease(
+                    generation=generation, index=index, window=entry.window, query=entry.query
+                )

@@ -14,11 +14,10 @@ from egressgate.api.gate import GET_POLICY
 from egressgate.api.log import Acknowledgement, Empty
 from egressgate.api.policy_version import PolicyVersionClient
 from egressgate.api.replica_serials import refuse_replaced_replicas
-from egressgate.api.stop import StopReply
+from egressgate.api.stop import GET_STOP, StopReply
 from egressgate.errors import (
     ConflictError,
     EgressGateError,
-    InputError,
     NotFoundError,
     RefusedError,
     UnavailableError,
@@ -48,7 +47,8 @@ from egressgate.owner.stop import (
     submit_resume,
     submit_stop,
 )
-from egressgate.privacy.plan import Plan, decode_plan
+from egressgate.owner.withdrawal import check_selection, submit_withdrawal
+from egressgate.privacy.plan import Plan
 from egressgate.transport.config import TlsConfig, load_config
 from egressgate.transport.group_client import GroupClient
 from egressgate.transport.http_client import create_internal_client
@@ -168,26 +168,10 @@ class Owner(LogClient):
         return self.run_operation(lambda session: submit_resume(session, stop_id), aborts_on_halt=True)
 
     def withdraw_releases(self, selection: Withdraw) -> Acknowledgement:
-        try:
-            msgspec.convert(msgspec.to_builtins(selection), Withdraw)
-        except msgspec.ValidationError as error:
-            raise InputError(f"invalid withdrawal: {error}") from error
-        first_window, last_window = selection.first_window, selection.last_window
-        if first_window and last_window and first_window > last_window:
-            raise InputError(f"the first window, {first_window}, is after the last, {last_window}")
-
-        async def submit_withdrawal(session: LogSession) -> Acknowledgement:
-            ledger = await fetch_command_base(session)
-            # A misspelt name would withdraw nothing. Releases of a predecessor log are not in `query_bits`.
-            plans = [decode_plan(data).queries_by_name for data in (ledger.plan, ledger.next_plan) if data]
-            unknown_names = sorted(set(selection.queries).difference(ledger.query_bits, *plans))
-            if unknown_names and ledger.chain.roster.generation == 0:
-                raise NotFoundError(
-                    f"neither the plan nor any release has the query {', '.join(unknown_names)}"
-                )
-            return await submit_action(session, ledger, selection)
-
-        return self.run_operation(_retry_after_conflict(submit_withdrawal), aborts_on_halt=True)
+        """Return once the shard holds the withdrawal. `complete_withdrawal` also tells the model log."""
+        check_selection(selection)
+        operation = _retry_after_conflict(lambda session: submit_withdrawal(session, selection))
+        return self.run_operation(operation, aborts_on_halt=True)
 
     def close_site(self) -> Acknowledgement | None:
         """Refuse new releases permanently. Returns None if the site was already closed."""
@@ -212,9 +196,10 @@ class Owner(LogClient):
             )
             if recovery.successor is None:
                 await check_recovered_commands(session)
+            # The pending stop is read first, because the gate may log it at any time.
+            is_stopped = is_stopped or (await session.call_endpoint(GET_STOP, Empty())).stop is not None
             ledger = (await fetch_policy(session)).ledger
-            # A restored stop stays after a refilled resume, because it may have been repeated since.
-            is_stopped = is_stopped or await fetch_stop(session, ledger) is not None
+            is_stopped = is_stopped or ledger.stop_id is not None
             return msgspec.structs.replace(recovery, is_stopped=is_stopped and not ledger.is_closed)
 
         return self.run_operation(recover_stop_and_log)

@@ -51,7 +51,8 @@ class Policy(msgspec.Struct, frozen=True, kw_only=True):
     lifetime_cap: SetLifetimeCap | None = None
     lifetime_rho_remaining: int | None = None
     generation: int = 0
-    stop: Stop | None = None  # Present until a signed pause is logged.
+    stop: Stop | None = None  # Present until the log holds the stop, or a signed pause in its place.
+    stop_id: str | None = None  # Of the logged stop that is in force.
     is_stop_lost: bool = False  # The owner's archive has a stop, and the gate is releasing.
     next_plan: Plan | None = None
     exhausted_cap: Cap | None = None  # The cap that has no room for a full run.
@@ -142,6 +143,7 @@ def summarize_policy(reply: PolicyReply) -> Policy:
             is_forfeited=period.is_forfeited,
         ),
         log_format=ledger.log_format,
+        stop_id=None if ledger.is_closed else ledger.stop_id,
         lifetime_cap=ledger.lifetime_cap,
         lifetime_rho_remaining=ledger.compute_remaining_lifetime_rho(),
         generation=ledger.chain.roster.generation,

@@ -33,6 +33,7 @@ class PauseResult(msgspec.Struct, frozen=True, kw_only=True):
     stop: StopReply | None  # None until every replica is upgraded.
     acknowledgement: Acknowledgement | None = None  # Of the signed pause.
     is_signed: bool = True  # The gate has the signed pause, and gets it witnessed by itself.
+    has_stop_entry: bool = False  # The gate logs the stop by itself, so the signed pause is optional.
     delay_reason: str | None = None  # Why there is no acknowledgement.
 
 
@@ -63,7 +64,10 @@ async def submit_pause(session: LogSession, stop: StopReply | None) -> PauseResu
     session.archive.store_stop()  # The command that held the lock until now may have removed it.
     ledger = await fetch_current_ledger(session)
     if ledger.supports_feature(LogFeature.STOP_ENTRY):
-        await _wait_for_stop_entry(session, session.limit_time(LIVE_SERVER_OVERDUE_SECONDS).deadline)
+        try:
+            await _wait_for_stop_entry(session, session.limit_time(LIVE_SERVER_OVERDUE_SECONDS).deadline)
+        except UnavailableError as error:
+            return PauseResult(stop=stop, is_signed=False, has_stop_entry=True, delay_reason=str(error))
     while True:  # The session's deadline bounds the loop.
         try:
             # After each attempt, the gate is asked whether it reaches its witnesses.

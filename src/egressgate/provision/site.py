@@ -8,7 +8,8 @@ import msgspec
 from egressgate.audit.config import AuditorConfig
 from egressgate.errors import InputError
 from egressgate.ledger.chain import RosterChain, Trust, TrustAnchor
-from egressgate.ledger.commands import Action, SetBudget
+from egressgate.ledger.commands import Action, ActivateFormat, SetBudget
+from egressgate.ledger.formats import LOG_FORMAT
 from egressgate.ledger.roster import Replica, Witness
 from egressgate.owner.archive import Archive
 from egressgate.owner.bootstrap import sign_bootstrap
@@ -129,7 +130,11 @@ def _join_locked_site(
         witnesses=[*response.witnesses, *filter(None, [record.witness])],
         auditor_keys=[record.auditor_key],
     )
-    actions: list[tuple[Action, bytes]] = [(budget, b""), *([build_approval(plan)] if plan else [])]
+    actions: list[tuple[Action, bytes]] = [
+        (ActivateFormat(format=LOG_FORMAT), b""),
+        (budget, b""),
+        *([build_approval(plan)] if plan else []),
+    ]
     archive = Archive(site.signer.archive_directory, TrustAnchor(enrolment.origin, record.owner_key))
     bootstrap = sign_bootstrap(site.signer, archive, (), roster, actions)
     chain = archive.extend_chain(bootstrap.roster_notes)

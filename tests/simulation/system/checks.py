@@ -100,6 +100,8 @@ def check_ledger(deployment: Deployment, leaves: list[Leaf]) -> None:
             is_paused = {"pause": True, "resume": False}.get(action["type"], is_paused)
             if action["type"] == "set-budget":
                 rho_cap = compute_rho_cap(action["epsilon"], action["delta"])
+        elif entry["type"] == "stop":
+            is_paused = True
         elif entry["type"] == "release":
             key, week = (
                 (entry["window"], entry["query"]),

@@ -23,7 +23,7 @@ from egressgate.audit.config import AuditorConfig
 from egressgate.audit.reports.report import AuditReport
 from egressgate.errors import ConflictError, InputError, RefusedError, UnavailableError, UpgradeNeededError
 from egressgate.ledger.canonical import compute_digest
-from egressgate.ledger.commands import Action, Command, Pause, Resume, Withdraw
+from egressgate.ledger.commands import Action, Pause, Resume, Withdraw
 from egressgate.ledger.period import convert_to_date
 from egressgate.ledger.site_ledger import SiteLedger
 from egressgate.privacy.payload import encode_grid_values
@@ -153,8 +153,9 @@ class SiteClients:
 
     async def sign_action(self, action: Action, timeout_seconds: float) -> str:
         ledger = await self.fetch_ledger(timeout_seconds)
-        command = Command(origin=ledger.chain.roster.origin, sequence=ledger.next_sequence, action=action)
-        note = command.sign_note(self.site.owner_key)
+        if isinstance(action, Resume):
+            action = Resume(stop_id=ledger.stop_id)
+        note = ledger.build_command(action).sign_note(self.site.owner_key)
         self._history.signing_times[note] = get_loop_seconds()
         return note
 
@@ -171,7 +172,7 @@ class SiteClients:
         with contextlib.suppress(ConflictError):
             await self.submit_action(Withdraw(queries=("unused",)), HEALED_TIMEOUT_SECONDS)
         if (await self.fetch_ledger(HEALED_TIMEOUT_SECONDS)).is_paused:
-            for action in (Pause(), Resume()):  # The pause replaces any stop.
+            for action in (Pause(), Resume()):  # The pause replaces any stop, or waits for its entry.
                 await self.submit_action(action, HEALED_TIMEOUT_SECONDS)
 
     async def stop_releases(self) -> None:

@@ -12,7 +12,7 @@ from egressgate.api.log import Bootstrap
 from egressgate.gate.service import GateService
 from egressgate.ledger.canonical import compute_digest
 from egressgate.ledger.chain import Trust, verify_chain
-from egressgate.ledger.commands import ApprovePlan, Command, SetBudget
+from egressgate.ledger.commands import ActivateFormat, ApprovePlan, SetBudget, build_opening_commands
 from egressgate.ledger.roster import Enrolment, Mirror, Replica, Roster, Witness
 from egressgate.modellog.service import ModelLogService
 from egressgate.privacy.noise import Noise, NoiseShape
@@ -52,6 +52,7 @@ class LogGroup:
         slot: int | None,
         create_service: Callable,
         witnesses: tuple[Witness, ...],
+        log_format: int = 1,
     ) -> None:
         self.name = name
         self.origin = f"egressgate/{name}/0123456789abcdef"
@@ -70,7 +71,7 @@ class LogGroup:
         )
         self.chain = verify_chain(self._sign_rosters(member_count, witnesses))
         self.bootstrap = Bootstrap(
-            roster_notes=self.chain.notes[:1], commands=() if slot is None else self._sign_policy()
+            roster_notes=self.chain.notes[:1], commands=() if slot is None else self._sign_policy(log_format)
         )
         names = [f"{name}-{member_id}" for member_id in range(member_count)]
         self.hosts = [
@@ -107,11 +108,12 @@ class LogGroup:
             notes += (link.sign_note(self.owner_key),)
         return notes
 
-    def _sign_policy(self) -> tuple[tuple[str, bytes], ...]:
-        actions = ((BUDGET, b""), (ApprovePlan(plan_sha256=compute_digest(PLAN)), PLAN))
+    def _sign_policy(self, log_format: int) -> tuple[tuple[str, bytes], ...]:
+        actions = [ActivateFormat(format=log_format)] * (log_format > 1)
+        actions += [BUDGET, ApprovePlan(plan_sha256=compute_digest(PLAN))]
         return tuple(
-            (Command(origin=self.origin, sequence=sequence, action=action).sign_note(self.owner_key), payload)
-            for sequence, (action, payload) in enumerate(actions)
+            (command.sign_note(self.owner_key), PLAN if isinstance(command.action, ApprovePlan) else b"")
+            for command in build_opening_commands(self.origin, actions)
         )
 
     def _create_member(self, member_id: int, environment, peers):
@@ -127,7 +129,12 @@ class LogGroup:
 
 class Deployment:
     def __init__(
-        self, world: World, site_count: int, replica_count: int, has_standard_witness: bool = False
+        self,
+        world: World,
+        site_count: int,
+        replica_count: int,
+        has_standard_witness: bool = False,
+        log_format: int = 1,
     ) -> None:
         self.world = world
         witnesses = tuple(
@@ -146,7 +153,7 @@ class Deployment:
         )  # By window and query.
         create_gate = functools.partial(GateService, draw_noise=self._draw_noise)
         self.sites = [
-            LogGroup(world, f"site-{slot}", replica_count, slot, create_gate, witnesses)
+            LogGroup(world, f"site-{slot}", replica_count, slot, create_gate, witnesses, log_format)
             for slot in range(site_count)
         ]
         self.model_log = LogGroup(world, "model-log", 3, None, ModelLogService, witnesses)

@@ -60,6 +60,8 @@ def forbid_error_logs(is_expected: Callable[[str], bool] = lambda _: False) -> I
 
 
 class SystemSchedule:
+    log_format = 1
+
     def __init__(self, seed: int, cleanup: contextlib.ExitStack) -> None:
         self.world = World(seed, START_TIME_SECONDS)
         self._random = self.world.create_generator()
@@ -68,6 +70,7 @@ class SystemSchedule:
             site_count=1 + (seed % 5 == 4),
             replica_count=(3, 5)[seed % 2],
             has_standard_witness=seed % 7 == 6,
+            log_format=self.log_format,
         )
         self._recorder = Recorder(self.deployment)
         self._history = ClientHistory()
@@ -204,6 +207,10 @@ class SystemSchedule:
             counts.update(f"{msgspec.json.decode(leaf.entry)['type']} entries" for leaf in leaves)
         await recompute_version(session, self._random.randint(1, len(versions)))
         return RunSummary(self.world.compute_run_digest(), counts)
+
+
+class Format3Schedule(SystemSchedule):
+    log_format = 3
 
 
 def run_system_seed(seed: int, schedule_type: type[SystemSchedule] = SystemSchedule) -> RunSummary:

@@ -33,6 +33,11 @@ from egressgate.tlog.keys import KeyType
 from egressgate.transport.error_body import encode_error
 from egressgate.transport.interfaces import PeerIdentity, Request, Response
 from tests.support.site_log import START_DATE, VENDOR_KEY, derive_key
+from tests.unit.aggregator.test_withdrawal_positions import (
+    prove_last_entry,
+    register_proof,
+    withdraw_releases,
+)
 from tests.unit.aggregator.vendor import SimulatedVendor, append_update, intercept_requests, simulate_vendor
 
 
@@ -159,9 +164,6 @@ async def test_witnesses_show_whether_a_site_moved_to_an_unreachable_shard(vendo
         await merge_releases(stop_second_shard(vendor), "second")
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-unaccepted_move_defers_checked_site.md"
-)
 @simulate_vendor(site_count=1, shard_count=2)
 async def test_withdrawal_binds_after_an_override_and_a_move(vendor: SimulatedVendor) -> None:
     await vendor.deliver_updates()
@@ -175,8 +177,7 @@ async def test_withdrawal_binds_after_an_override_and_a_move(vendor: SimulatedVe
         witnesses=witnesses, last_witnessed=TreeHead(site.tree.size, site.tree.compute_root().hex())
     )
     await move_site(vendor, 1)
-    site.append_command(Withdraw())
-    await vendor.deliver_log(site)
+    await withdraw_releases(vendor, Withdraw())
     with suppress(UnavailableError):
         assert (await merge_releases(stop_second_shard(vendor), "week")).release_count == 0
 
@@ -211,14 +212,7 @@ async def test_deferral_for_a_retired_shard_names_its_remedy(vendor: SimulatedVe
         assert (await merge_releases(session, "week")).release_count == 2
 
 
-UNKNOWN_SHARD_FAILURE = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-former_shard_hides_withdrawal.md"
-)
-
-
-@pytest.mark.parametrize(
-    "outdated_file", ["registry", "operator.toml", pytest.param("both", marks=UNKNOWN_SHARD_FAILURE)]
-)
+@pytest.mark.parametrize("outdated_file", ["registry", "operator.toml", "both"])
 def test_withdrawal_binds_after_a_move_that_the_operators_files_lack(outdated_file: str) -> None:
     @simulate_vendor(site_count=3, shard_count=2)
     async def run_scenario(vendor: SimulatedVendor) -> None:
@@ -226,6 +220,8 @@ def test_withdrawal_binds_after_a_move_that_the_operators_files_lack(outdated_fi
         await move_site(vendor, 1)
         vendor.sites[0].append_command(Withdraw())
         await vendor.deliver_log(vendor.sites[0])
+        if outdated_file == "both":  # In the other cases, it binds even if the model log has lost it.
+            await register_proof(vendor, prove_last_entry(vendor.sites[0]))
         session = stop_second_shard(vendor)
         if outdated_file != "operator.toml":
             await propose_shard(vendor, 0)

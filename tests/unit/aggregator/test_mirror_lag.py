@@ -30,6 +30,10 @@ from tests.simulation.path_faults import Fault, inject_faults
 from tests.simulation.runtime.disk import EMPTY_BACKUP
 from tests.simulation.runtime.loop import run_simulation
 from tests.support.site_log import START_DATE, SiteLogBuilder, derive_key
+from tests.unit.aggregator.test_withdrawal_positions import (
+    prove_last_entry,
+    register_proof,
+)
 from tests.unit.aggregator.vendor import SimulatedVendor, append_update, simulate_vendor, start_successor
 
 
@@ -237,15 +241,17 @@ def test_conclusive_verdict_never_misses_what_a_quorum_cosigned() -> None:
     assert conclusive_count > 1000
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-k04_withdrawn_release_merged.md")
 @simulate_vendor()
-async def test_unregistered_withdrawal_binds_if_only_own_witnesses_have_it(vendor: SimulatedVendor) -> None:
+async def test_withdrawal_binds_after_a_shard_restore_with_only_own_witnesses(
+    vendor: SimulatedVendor,
+) -> None:
     site = vendor.sites[0]
     add_own_witnesses(site, 4, threshold=5)
     site.append_roster(witnesses=site.ledger.chain.roster.witnesses[4:], witness_threshold=3)
     site.append_handover()
     await vendor.deliver_updates()
     site.append_command(Withdraw())  # The mirror is restored to before this entry.
+    await register_proof(vendor, prove_last_entry(site))
     assert (await merge_releases(vendor.session, "week")).release_count == 2  # Those of the other site.
 
 

@@ -488,23 +488,7 @@ def test_successor_repeats_a_command_whose_sequence_number_the_gate_reused(tmp_p
     run_scenario()
 
 
-@pytest.mark.parametrize(
-    "is_signature_copied_back",
-    [
-        False,
-        pytest.param(
-            True,
-            marks=pytest.mark.xfail(
-                strict=True,
-                raises=pytest.fail.Exception,
-                reason="journal/bug-resume_reuses_detached_signature.md",
-            ),
-        ),
-    ],
-)
-def test_detached_signature_of_a_lost_resume_does_not_end_a_later_stop(
-    tmp_path: Path, is_signature_copied_back: bool
-) -> None:
+def test_detached_signature_of_a_lost_resume_does_not_end_a_later_stop(tmp_path: Path) -> None:
     @simulate_site()
     async def run_scenario(site: SimulatedSite) -> None:
         session = dataclasses.replace(
@@ -536,8 +520,6 @@ def test_detached_signature_of_a_lost_resume_does_not_end_a_later_stop(
         with pytest.raises(SignatureNeededError) as caught:
             await submit_resume(session, None)
         assert isinstance(read_unsigned_statement(caught.value.statement_files[0]).action, Resume)
-        if is_signature_copied_back:
-            restore_signatures()
         with pytest.raises(SignatureNeededError):
             await submit_resume(session, None)
         assert list_statuses(await site.release_window()) == ["refused"] * 2

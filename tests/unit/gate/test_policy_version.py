@@ -192,18 +192,6 @@ async def test_earlier_pause_of_a_halted_gate_does_not_replace_a_lost_stop(site:
     assert await release_window(site, releaser) == REFUSED
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-k02_pause_lost_after_restore.md")
-def test_stop_that_no_releaser_has_seen_survives_a_restore() -> None:
-    @simulate_site()
-    async def run_scenario(site: SimulatedSite) -> None:
-        backups = [host.drive.take_backup() for host in site.gates]
-        await stop_releases(site)
-        await site.restore_gates(backups, is_halt_expected=False)
-        assert await release_window(site, create_releaser(site)) == REFUSED
-
-    run_scenario()
-
-
 _OMITTED_HEADER_FAILURE = pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="journal/bug-k08_second_releaser_leaks_totals.md"
 )

@@ -38,7 +38,7 @@ async def fetch_stop(site: SimulatedSite) -> Stop | None:
 
 async def sign_next_command(site: SimulatedSite, action: Action) -> gate.CommandRequest:
     ledger = await site.fetch_ledger()
-    command = Command(origin=ledger.chain.roster.origin, sequence=ledger.next_sequence, action=action)
+    command = ledger.build_command(action)
     return gate.CommandRequest(command=command.sign_note(site.keys.owner_key))
 
 

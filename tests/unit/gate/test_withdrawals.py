@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import datetime
+import functools
 
 import pytest
 
@@ -159,23 +160,32 @@ def test_undated_withdrawal_under_fast_site_clocks_covers_no_later_window(
     run_scenario()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-recovery_widens_withdrawal.md")
-def test_undated_withdrawal_does_not_extend_to_the_end_of_an_outage(monkeypatch: pytest.MonkeyPatch) -> None:
-    @simulate_site()
-    async def run_scenario(site: SimulatedSite) -> None:
+def test_undated_withdrawal_covers_every_day_on_which_it_may_have_been_logged(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    """The log is the same whether it was logged on the first or the last day of an outage."""
+    logs = []
+
+    async def run_scenario(site: SimulatedSite, day_index: int) -> None:
         for host in site.witnesses:
             host.kill_process()
-        site.world.time_offset_seconds += SECONDS_PER_DAY
+        site.world.time_offset_seconds += day_index * SECONDS_PER_DAY
         with pytest.raises(UnavailableError):
             await site.submit_action(Withdraw())
-        site.world.time_offset_seconds += 3 * SECONDS_PER_DAY
+        site.world.time_offset_seconds += (4 - day_index) * SECONDS_PER_DAY
         for host in site.witnesses:
             host.start_process()
         await wait_until(lambda: site.get_mirror_size() == 5)
-        assert list_statuses(await site.release_window(-3)) == DELIVERED
+        store = site.find_leader().program.log.store
+        logs.append((store.read_leaves(0, 0, 5), store.list_checkpoints(0, 0)))
+        assert list_statuses(await site.release_window(-4)) == REFUSED
+        site.world.time_offset_seconds += SECONDS_PER_DAY
+        assert list_statuses(await site.release_window(-5)) == DELIVERED
 
     disable_withdrawal_times(monkeypatch)
-    run_scenario()
+    for day_index in (1, 4):
+        simulate_site()(functools.partial(run_scenario, day_index=day_index))()
+    assert logs[0] == logs[1]
 
 
 @pytest.mark.parametrize("ends_period", [False, True])

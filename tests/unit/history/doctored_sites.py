@@ -93,6 +93,37 @@ def release_while_paused(site: SyntheticSite) -> None:
     site.append_release("query-2")
 
 
+@expect_violation(Kind.UNAUTHORISED, "paused")
+def release_after_stop_entry(site: SyntheticSite) -> None:
+    site.append_command(schema.ActivateFormat(3))
+    site.append_entry(schema.StopEntry, "1" * 32, "owner")
+    site.append_release("query-2")
+
+
+@expect_violation(Kind.UNAUTHORISED, "precedes format 3")
+def log_stop_before_activation(site: SyntheticSite) -> None:
+    site.append_entry(schema.StopEntry, "1" * 32, "owner")
+
+
+@expect_violation(Kind.UNAUTHORISED, "the stop in force")
+def resume_another_stop(site: SyntheticSite) -> None:
+    digest = site.append_command(schema.ActivateFormat(3))
+    site.append_entry(schema.StopEntry, "1" * 32, "owner")
+    site.append_command(schema.Resume("2" * 32), previous_sha256=digest, expires_at=site.time + 1)
+
+
+@expect_violation(Kind.UNAUTHORISED, "the previous command")
+def log_command_of_another_branch(site: SyntheticSite) -> None:
+    site.append_command(schema.ActivateFormat(3))
+    site.append_command(schema.Pause(), previous_sha256="0" * 64, expires_at=site.time + 1)
+
+
+@expect_violation(Kind.UNAUTHORISED, "had expired")
+def log_expired_command(site: SyntheticSite) -> None:
+    digest = site.append_command(schema.ActivateFormat(3))
+    site.append_command(schema.Pause(), previous_sha256=digest, expires_at=site.time)
+
+
 @expect_violation(Kind.UNAUTHORISED, "no approved query")
 def release_unapproved_query(site: SyntheticSite) -> None:
     site.append_release("unapproved")

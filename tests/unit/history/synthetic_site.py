@@ -9,7 +9,7 @@ import msgspec
 
 from tests.history import events, schema
 from tests.history.events import PeerRole, encode_body
-from tests.history.formats import compute_digest, decode_canonical
+from tests.history.formats import compute_digest, decode_canonical, parse_note
 from tests.history.site_log import GRID_BOUND, RHO_UNITS, convert_to_date
 from tests.unit.history.signing import LogBuilder, Signer, encode_base64
 
@@ -50,12 +50,14 @@ class SyntheticSite(LogBuilder):
         return [event for event in self.events if isinstance(event, event_type)][index]
 
     def append_command(
-        self, action: schema.Action, payload: bytes = b"", owner: Signer | None = None
-    ) -> None:
-        command = {"origin": self.origin, "sequence": self.command_count, "action": action}
+        self, action: schema.Action, payload: bytes = b"", owner: Signer | None = None, **fields: object
+    ) -> str:
+        """Return the digest of the statement's text."""
+        command = {"origin": self.origin, "sequence": self.command_count, "action": action, **fields}
         self.command_count += 1
         statement = (owner or self.owner).sign_statement("command", command)
         self.append_entry(schema.CommandEntry, statement, payload=payload)
+        return compute_digest(parse_note(statement).text.encode())
 
     def append_release(
         self, query: str, rho: int = 10**8, grid_value: int = TOTAL + 99, grid_sigma: int | None = None

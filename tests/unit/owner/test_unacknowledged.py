@@ -185,7 +185,8 @@ def test_restriction_is_signed_again_after_a_timed_out_command(tmp_path: Path, i
                 await site.submit_action(BUDGET)
             return ledger
 
-        with mock.patch("egressgate.owner.client.fetch_command_base", fetch_outdated_base):
+        module = "client" if is_closure else "withdrawal"
+        with mock.patch(f"egressgate.owner.{module}.fetch_command_base", fetch_outdated_base):
             await (Owner.close_site(owner) if is_closure else Owner.withdraw_releases(owner, Withdraw()))
         (copy,) = session.archive.list_commands(0, sequence)
         assert (copy.command.sequence, type(copy.command.action)) == (
