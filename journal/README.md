@@ -37,6 +37,10 @@ Each bug that was found in or after 0.3.0 has its own `bug-NAME.md`: how it show
 - [mirror-check](mirror-check.md): The mirror is evidence of a rollback, for gates and for the model log
 - [group-identity](group-identity.md): A node checks whose disk it has, and whose peer it is
 - [stop](stop.md): Stopping without the outside
+- [format-3](format-3.md): Chained commands and logged stops
+- [withdrawal-success](withdrawal-success.md): A withdrawal succeeds once two services hold it
+- [undecidable-unwitnessed-stop](undecidable-unwitnessed-stop.md): Whether a restored gate had an unwitnessed stop
+- [undecidable-undated-withdrawal](undecidable-undated-withdrawal.md): The date of a withdrawal that 0.3.0 logged during an outage
 - [witness](witness.md): The witness
 - [witness-quorum](witness-quorum.md): Three of four witnesses
 - [delivery-as-mirroring](delivery-as-mirroring.md): Delivery is replication of the log
