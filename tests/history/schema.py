@@ -304,6 +304,7 @@ class MirrorHeadReply(Closed):
     size: int
     checkpoint: bytes | None
     receipt: str | None
+    later_roster_notes: tuple[str, ...] = ()
 
 
 # The MessagePack request type of each documented route, by peer role and path.

@@ -240,7 +240,8 @@ class Outbound:
                 attempt.bind_client(client), attempt.target, ADD_ROSTER, page, attempt.timeout_seconds
             )
 
-        await add_rosters(send_page, chain.notes, select_first_epoch(chain.notes, self.count_omitted_links()))
+        # A third party's witness may be of version 0.4.0, which accepts only a whole chain.
+        await add_rosters(send_page, chain.notes, select_first_epoch(chain.notes, 0))
 
     async def send_mirror_rosters(self, chain: RosterChain, mirror: Mirror) -> None:
         """Return once a majority of `mirror` stores `chain`, which must be final."""

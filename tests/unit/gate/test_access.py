@@ -1,6 +1,7 @@
 """Revoked certificates get no reply."""
 
 import asyncio
+import contextlib
 
 import pytest
 from msgspec.structs import replace
@@ -53,11 +54,24 @@ async def test_isolated_replica_refuses_a_revoked_reader_and_serves_a_valid_one(
         await call_endpoint(old, isolated.url, gate.READ_HEAD, request, 5)
 
 
-_OUTAGE_FAILURE = pytest.mark.xfail(
-    strict=True,
-    raises=pytest.fail.Exception,
-    reason="journal/bug-k28_isolated_replica_serves_revoked_reader.md",
-)
+@pytest.mark.parametrize("reaches_vendor", [True, False])
+def test_first_read_of_a_started_replicas_journal_waits_for_the_witnesses(reaches_vendor: bool) -> None:
+    @simulate_site()
+    async def run_scenario(site: SimulatedSite) -> None:
+        *others, isolated = site.gates
+        isolated.kill_process()
+        if reaches_vendor:
+            await revoke_role(site, "auditor")
+        for host in others if reaches_vendor else others + site.shards + site.witnesses:
+            host.kill_process()
+        isolated.start_process()
+        await asyncio.sleep(1)
+        with pytest.raises(AuthorizationError) if reaches_vendor else contextlib.nullcontext():
+            assert (
+                await site.call_member(isolated, "auditor", gate.READ_JOURNAL, gate.JournalRequest(offset=0))
+            ).journal_id
+
+    run_scenario()
 
 
 @pytest.mark.parametrize(
@@ -67,7 +81,6 @@ _OUTAGE_FAILURE = pytest.mark.xfail(
         "witness-outage",
         "recent-start",
         "restored-gate",
-        pytest.param("vendor-outage", marks=_OUTAGE_FAILURE),
     ],
 )
 def test_replica_that_has_not_read_the_mirror_refuses_a_revoked_reader(fault: str) -> None:
