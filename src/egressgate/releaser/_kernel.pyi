@@ -20,7 +20,7 @@ def mark_absent_rows(hash_set: bytes, hashes: bytes, statuses: bytes, absent_sta
     """Return `statuses`, with `absent_status` for each used row whose hash is not in `hash_set`."""
 
 def hash_rows(
-    salt: bytes,
+    secret: bytes,
     row_ids: Rows,
     batch: tuple[Rows, bytes, bytes, tuple[Labels, ...], tuple[tuple[Rows, ...], ...]],
     label_column_count: int,

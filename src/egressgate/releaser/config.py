@@ -52,7 +52,7 @@ class ScheduleConfig(Config, frozen=True, kw_only=True):
 
 class ReleaserConfig(SiteClientConfig, frozen=True, kw_only=True):
     row_id_column: str | None = None
-    unit_type: UnitType = "string"
+    unit_type: UnitType | None = None  # None is "string", and keeps the key out of generated files.
     unit_pattern: str | None = None
     unit_matching: UnitMatching | None = None
     field_quoting: FieldQuoting | None = None
@@ -69,7 +69,7 @@ class ReleaserConfig(SiteClientConfig, frozen=True, kw_only=True):
     def get_read_options(self) -> ReadOptions:
         return ReadOptions(
             row_id_column=self.row_id_column,
-            unit_type=self.unit_type,
+            unit_type=self.unit_type or "string",
             unit_pattern=self.unit_pattern,
             unit_matching=self.unit_matching,
             field_quoting=self.field_quoting,

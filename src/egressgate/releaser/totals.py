@@ -122,16 +122,13 @@ def compute_file_totals(
     )
     budget = divide_memory(options.memory_limit_mib, thread_count, overhead_bytes, is_prefetching)
 
-    def skip_unregistered_units(batch: EncodedBatch) -> EncodedBatch:
-        return register.skip_other_units(batch) if register else batch
-
     def read_batches() -> Generator[EncodedBatch, None, None]:
         """Batches arrive in file order, so each unit's rows are added in the same order in every run."""
         is_first_pass = next(pass_indexes) == 0
         with closing(read_segments(segments, thread_count, budget)) as batches:
             for read_batch, sources in batches:
                 check_cancellation(cancellation)
-                batch = skip_unregistered_units(read_batch)
+                batch = register.skip_other_units(read_batch) if register else read_batch
                 if is_first_pass:
                     anomalies = find_mixed_format_units(batch.units, batch.unit_column_type, formats, layout)
                     causes.add_anomalies(batch.anomalies + anomalies, sources[0][0].path)

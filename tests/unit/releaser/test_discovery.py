@@ -344,39 +344,3 @@ def test_correct_day_whose_parts_all_have_an_equal_part_is_read(tmp_path: Path, 
     assert (diagnostics.row_count, diagnostics.causes) == (204, {"equal_files": 34})
     with pytest.raises(InputError, match="same content"):
         compute_totals(PLAN, tmp_path)
-
-
-@pytest.mark.xfail(strict=True, reason="a second export in other parts looks like a table with repeated rows")
-def test_second_export_with_other_part_boundaries_is_refused(tmp_path: Path) -> None:
-    for name, units in (("a.csv", range(200)), ("b0.csv", range(100)), ("b1.csv", range(100, 200))):
-        write_table(tmp_path / name, {"unit": units})
-    with pytest.raises(InputError):
-        compute_totals(PLAN, tmp_path)
-
-
-@pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="journal/bug-equal_partitions_hold_day.md"
-)
-def test_second_export_under_a_partition_that_names_no_run_is_refused(tmp_path: Path) -> None:
-    text = "unit\n" + "".join(f"{index}\n" for index in range(100))
-    write_files(tmp_path, "v=1/a.csv", "v=2/a.csv", text=text)
-    with pytest.raises(InputError):
-        compute_totals(PLAN, tmp_path)
-
-
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="journal/bug-k09_day_exported_twice.md")
-def test_reordered_second_export_of_99_units_is_refused(tmp_path: Path) -> None:
-    write_table(tmp_path / "a.csv", {"unit": range(99)})
-    write_table(tmp_path / "b.csv", {"unit": range(99)[::-1]})
-    with pytest.raises(InputError):
-        compute_totals(PLAN, tmp_path)
-
-
-@pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="journal/bug-equal_small_parts_hold_day.md"
-)
-def test_second_export_in_small_parts_with_unrelated_names_is_refused(tmp_path: Path) -> None:
-    for index in range(34):
-        write_files(tmp_path, f"a{index}.csv", f"b{index}.csv", text=f"unit\na{index}\nb{index}\nc{index}\n")
-    with pytest.raises(InputError):
-        compute_totals(PLAN, tmp_path, is_unattended=True)

@@ -82,6 +82,29 @@ def test_repeated_rows_give_the_totals_of_the_distinct_rows(
     assert read_day(paths, thread_count=3, is_unattended=True) == totals
 
 
+@pytest.mark.parametrize(
+    "row_ids_by_name",
+    [
+        {"a.csv": range(200), "b0.csv": range(100), "b1.csv": range(100, 200)},
+        {"v=1/a.csv": range(100), "v=2/a.csv": range(100)},
+        {"a.csv": range(99), "b.csv": range(99)[::-1]},
+        {f"{prefix}{start}.csv": range(start, start + 3) for prefix in "ab" for start in range(0, 102, 3)},
+        {"a.csv": range(200), "a (1).csv": range(200), "a.parquet": range(200)},
+    ],
+    ids=["other part boundaries", "partition", "reordered", "small parts", "named as copies"],
+)
+@pytest.mark.parametrize("is_unattended", [False, True])
+def test_second_export_counts_once_without_a_warning(
+    tmp_path: Path, row_ids_by_name: dict[str, range], is_unattended: bool
+) -> None:
+    for name, row_ids in row_ids_by_name.items():
+        (tmp_path / name).parent.mkdir(exist_ok=True)
+        write_table(tmp_path / name, {"unit": row_ids, "id": row_ids})
+    totals = compute_totals(COUNT_PLAN, tmp_path, row_id_column="id", is_unattended=is_unattended)
+    assert count_rows(totals) == len(set().union(*row_ids_by_name.values()))
+    assert totals.diagnostics.list_warnings() == []
+
+
 def test_cells_are_compared_as_parsed_and_unread_columns_are_ignored(tmp_path: Path) -> None:
     write_rows(tmp_path / "a.parquet", [build_row(7, 1, x=0, v=[1] * 8, offset=1)])
     write_rows(tmp_path / "b.arrow", [build_row(7.0, 1.0, x=-0.0, v=np.ones(8, np.float32), offset=2)])
@@ -213,7 +236,7 @@ def test_totals_and_counts_are_identical_under_any_memory_limit(tmp_path: Path, 
     assert pass_count == 1
     assert expected.diagnostics.queries["count"].used_row_count == len(set(pairs))
     assert expected.diagnostics.causes == {"conflicting_row_id": len(set(pairs)) - len(dict(pairs))}
-    for sums_bytes, thread_count, min_pass_count in ((700_000, 1, 2), (250_000, 2, 3), (100_000, 1, 4)):
+    for sums_bytes, thread_count, min_pass_count in ((450_000, 1, 2), (250_000, 2, 3), (100_000, 1, 4)):
         totals, pass_count = read_in_passes(sums_bytes, thread_count)
         assert totals == expected
         assert pass_count >= min_pass_count

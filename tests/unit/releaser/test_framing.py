@@ -174,7 +174,9 @@ def test_unit_that_equals_a_numeric_column_name_cannot_hold_the_day_back(
     ("units", "decimal_mark", "unit_count"),
     [
         (("1", "1,0"), None, 1),
-        (("1", "1,000"), None, 2),
+        (("1", "1,000"), None, 1),
+        (("2", "1,000"), None, 1),
+        (("1", "1,000"), ".", 2),
         (("1", "1,000"), ",", 1),
         (("1000", "1000,000"), None, 1),
         (("1", "1,2345678901234568e+16"), None, 1),

@@ -1,10 +1,13 @@
 """The native kernel refuses any argument that would take it outside a buffer."""
 
+import struct
+
 import numpy as np
 import pytest
+from nacl.hash import siphashx24
 
 from egressgate.privacy.accounting import GRID_BOUND
-from egressgate.releaser._kernel import Kernel, parse_numbers, read_units
+from egressgate.releaser._kernel import DuplicateFilter, Kernel, hash_rows, parse_numbers, read_units
 from egressgate.releaser.results import RowStatus
 from egressgate.releaser.sums.rows import Labels, Rows
 
@@ -121,3 +124,49 @@ def test_invalid_texts_are_not_read(texts: Rows) -> None:
 def test_packed_vector_outside_its_values_is_rejected(start: int, length: int) -> None:
     with pytest.raises(ValueError, match="out of range"):
         parse_numbers(UNITS, 8, ".", bytes(16), np.array([0, start]), np.array([0, length]))
+
+
+def compute_siphash(key: bytes, words: list[int], word_round_count: int, final_round_count: int) -> bytes:
+    def run_rounds(round_count: int) -> int:
+        for first, second, rotation in ((0, 1, 13), (2, 3, 16), (0, 3, 21), (2, 1, 17)) * round_count:
+            state[first] = (state[first] + state[second]) % 2**64
+            state[second] = ((state[second] << rotation) % 2**64 | state[second] >> 64 - rotation) ^ state[
+                first
+            ]
+            if second == 1:
+                state[first] = (state[first] << 32) % 2**64 | state[first] >> 32
+        return state[0] ^ state[1] ^ state[2] ^ state[3]
+
+    constants = struct.unpack(">4Q", b"somepseudorandomlygeneratedbytes")
+    state = [constant ^ word for constant, word in zip(constants, struct.unpack("<4Q", key * 2), strict=True)]
+    state[1] ^= 0xEE
+    for word in (*words, (8 * len(words) % 256) << 56):
+        state[3] ^= word
+        run_rounds(word_round_count)
+        state[0] ^= word
+    state[2] ^= 0xEE
+    first_word = run_rounds(final_round_count)
+    state[1] ^= 0xDD
+    return struct.pack("<2Q", first_word, run_rounds(final_round_count))
+
+
+def test_row_keys_are_siphash_1_3_with_128_bits() -> None:
+    """libsodium has only SipHash-2-4, so it checks the model, and the model checks the kernel."""
+    key, identity = bytes(range(16)), [1, ord("a"), 0, 1, ord("a")]
+    content = [*identity, 0, 2, 1, *struct.unpack("<Q", struct.pack("<d", 5))]
+    assert compute_siphash(key, content, 2, 4).hex().encode() == siphashx24(struct.pack("<9Q", *content), key)
+    expected = bytearray(compute_siphash(key, identity, 1, 3) + compute_siphash(key, content, 1, 3))
+    expected[8] |= 1
+    expected[24] |= 1
+    assert hash_rows(key, UNITS, tuple(BATCH.values()), 1, (1,))[0][:32] == expected
+
+
+@pytest.mark.parametrize("row_ids", [*INVALID_TEXTS, Rows(1, b"a", 1, None)])
+def test_invalid_row_ids_are_not_hashed(row_ids: Rows) -> None:
+    with pytest.raises(ValueError, match=r"range|length|type"):
+        hash_rows(bytes(16), row_ids, tuple(BATCH.values()), 1, (1,))
+
+
+def test_row_keys_of_another_length_are_rejected() -> None:
+    with pytest.raises(ValueError, match="length"):
+        DuplicateFilter(2**20).mark_duplicates(bytes(63), bytes(2), 1)

@@ -10,8 +10,7 @@ enum {
     HUGE_PAGE_BYTES = 2 << 20,
 };
 
-void *allocate_zeroed(size_t size_bytes) {
-    if (size_bytes < HUGE_PAGE_BYTES) return calloc(1, size_bytes);
+void *map_zeroed(size_t size_bytes) {
     void *block = mmap(NULL, size_bytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
     if (block == MAP_FAILED) return NULL;
 #ifdef MADV_HUGEPAGE
@@ -21,11 +20,19 @@ void *allocate_zeroed(size_t size_bytes) {
     return block;
 }
 
+void unmap_zeroed(void *block, size_t size_bytes) {
+    if (block != NULL) munmap(block, size_bytes);
+}
+
+void *allocate_zeroed(size_t size_bytes) {
+    return size_bytes < HUGE_PAGE_BYTES ? calloc(1, size_bytes) : map_zeroed(size_bytes);
+}
+
 void free_zeroed(void *block, size_t size_bytes) {
     if (size_bytes < HUGE_PAGE_BYTES) {
         free(block);
     } else {
-        munmap(block, size_bytes);
+        unmap_zeroed(block, size_bytes);
     }
 }
 

@@ -25,6 +25,10 @@ void *arena_allocate(Arena *arena, size_t size_bytes);
 void arena_free_newest_chunk(Arena *arena);
 void arena_free(Arena *arena);
 
-/* Like calloc and free, but a large block is mapped directly and asks for huge pages. */
+/* Like calloc and free, but the block asks for huge pages, and its memory returns to the system at once. */
+void *map_zeroed(size_t size_bytes);
+void unmap_zeroed(void *block, size_t size_bytes);
+
+/* Like `map_zeroed` for a large block, and like calloc for a small one. */
 void *allocate_zeroed(size_t size_bytes);
 void free_zeroed(void *block, size_t size_bytes);

@@ -9,9 +9,9 @@
 #include "byte_vector.h"
 #include "row_keys.h"
 
-enum { TABLE_INDEX_BITS = 6, TABLE_COUNT = 1 << TABLE_INDEX_BITS, MIN_SLOT_COUNT = 16, PREFETCH_DISTANCE = 16 };
+enum { TABLE_INDEX_BITS = 6, TABLE_COUNT = 1 << TABLE_INDEX_BITS, MIN_SLOT_COUNT = 256, PREFETCH_DISTANCE = 16 };
 
-/* Linear probing; at most 7/8 of the slots are occupied. */
+/* Linear probing; at most 3/4 of the slots are occupied. */
 typedef struct {
     Hash128 *slots;
     size_t slot_count, key_count;
@@ -43,15 +43,15 @@ static Hash128 *find_slot(const Table *table, Hash128 key) {
 }
 
 static void free_table(DuplicateFilter *filter, Table *table) {
-    free_zeroed(table->slots, table->slot_count * sizeof(Hash128));
+    unmap_zeroed(table->slots, table->slot_count * sizeof(Hash128));
     filter->size_bytes -= table->slot_count * sizeof(Hash128);
     *table = (Table){0};
 }
 
 static bool grow_table(DuplicateFilter *filter, Table *table) {
     Table larger = *table;
-    larger.slot_count += table->slot_count / 2 + MIN_SLOT_COUNT;
-    if ((larger.slots = allocate_zeroed(larger.slot_count * sizeof(Hash128))) == NULL) return false;
+    larger.slot_count = table->slot_count == 0 ? MIN_SLOT_COUNT : table->slot_count / 2 * 3;
+    if ((larger.slots = map_zeroed(larger.slot_count * sizeof(Hash128))) == NULL) return false;
     filter->size_bytes += larger.slot_count * sizeof(Hash128);
     for (size_t index = 0; index < table->slot_count; index++) {
         if (table->slots[index].low != 0) *find_slot(&larger, table->slots[index]) = table->slots[index];
@@ -71,7 +71,7 @@ static Table *find_table(DuplicateFilter *filter, Hash128 key) {
 static bool insert_key(DuplicateFilter *filter, Hash128 key, int conflict_increment) {
     Table *table = find_table(filter, key);
     if (table == NULL) return false;
-    if (table->key_count >= table->slot_count / 8 * 7 && !grow_table(filter, table)) {
+    if (table->key_count >= table->slot_count / 4 * 3 && !grow_table(filter, table)) {
         filter->duplicate_bits.has_failed = true;
         return false;
     }
@@ -85,7 +85,10 @@ static bool insert_key(DuplicateFilter *filter, Hash128 key, int conflict_increm
 
 static inline __attribute__((always_inline)) void prefetch_slot(DuplicateFilter *filter, Hash128 key) {
     const Table *table = find_table(filter, key);
-    if (table != NULL && table->slots != NULL) __builtin_prefetch(table->slots + get_first_slot(table, key));
+    if (table == NULL || table->slots == NULL) return;
+    uintptr_t address = (uintptr_t)(table->slots + get_first_slot(table, key));
+    __builtin_prefetch((void *)address);
+    __builtin_prefetch((void *)(address + 4 * sizeof(Hash128))); /* Most searches reach the next cache line. */
 }
 
 static void enforce_limit(DuplicateFilter *filter) {

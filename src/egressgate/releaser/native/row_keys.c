@@ -2,6 +2,8 @@
  * for every file format and column type, and holds nothing of any other row. */
 #include "row_keys.h"
 
+#include <math.h>
+
 #include "text_functions.h"
 
 typedef struct {
@@ -9,17 +11,18 @@ typedef struct {
     Batch batch;
     Rows row_ids;
     size_t *max_lengths; /* For each number column. */
-    ByteVector message;  /* Starts with the salt. */
-    size_t salt_size_bytes;
+    SipHash initial_state;
 } RowHasher;
 
-static void append_word(ByteVector *message, uint64_t word) {
-    append_bytes(message, &word, sizeof word);
-}
-
-static void append_text(ByteVector *message, Span text) {
-    append_word(message, text.size_bytes);
-    append_bytes(message, text.start, text.size_bytes);
+static void add_text(SipHash *state, Span text) {
+    siphash_add_word(state, text.size_bytes);
+    uint64_t word;
+    for (; text.size_bytes >= sizeof word; text.start += sizeof word, text.size_bytes -= sizeof word) {
+        memcpy(&word, text.start, sizeof word);
+        siphash_add_word(state, word);
+    }
+    for (word = 0; text.size_bytes > 0;) word = word << 8 | (uint8_t)text.start[--text.size_bytes];
+    siphash_add_word(state, word);
 }
 
 static double get_number(const Rows *numbers, size_t index) {
@@ -30,59 +33,53 @@ static double get_number(const Rows *numbers, size_t index) {
     return is_32_bit ? ((const UnalignedInt32 *)elements)[index] : (double)((const UnalignedInt64 *)elements)[index];
 }
 
-/* Append the float64 values that the kernel would add. All cells that no query can use have the length 0, because
+/* Add the float64 values that the kernel would sum. All cells that no query can use have the length 0, because
  * formats differ in how they write them. */
-static void append_numbers(ByteVector *message, Rows numbers, size_t row, size_t max_length) {
-    size_t offset = get_offset(&numbers, row);
-    uint64_t length = get_offset(&numbers, row + 1) - offset, non_finite_count = 0;
-    if (get_status(&numbers, row) != ROW_USED || length > max_length) length = 0;
-    UnalignedFloat64 *words = (UnalignedFloat64 *)reserve_bytes(message, (1 + length) * sizeof(double));
-    if (words == NULL) return;
-    for (size_t index = 0; index < length; index++) {
-        double value = words[1 + index] = get_number(&numbers, offset + index) + 0.0; /* -0.0 becomes 0.0. */
-        non_finite_count += value - value != 0;
+static void add_numbers(SipHash *state, Rows numbers, size_t row, size_t max_length) {
+    size_t offset = get_offset(&numbers, row), length = get_offset(&numbers, row + 1) - offset;
+    bool is_usable = get_status(&numbers, row) == ROW_USED && length <= max_length;
+    SipHash next_state = *state;
+    siphash_add_word(&next_state, length);
+    for (size_t index = 0; is_usable && index < length; index++) {
+        double value = get_number(&numbers, offset + index) + 0.0; /* -0.0 becomes 0.0. */
+        uint64_t bits;
+        memcpy(&bits, &value, sizeof bits);
+        siphash_add_word(&next_state, bits);
+        is_usable = isfinite(value);
     }
-    if (non_finite_count > 0) length = 0;
-    memcpy(words, &length, sizeof length);
-    message->size_bytes += (1 + length) * sizeof(double);
-}
-
-/* The two halves hash messages that differ in the first byte of the salt. */
-static Hash128 hash_message(ByteVector *message) {
-    message->data[0] = 0;
-    uint64_t high = hash_key(message->data, message->size_bytes);
-    message->data[0] = 1;
-    return (Hash128){high, hash_key(message->data, message->size_bytes) | 1};
+    if (is_usable) {
+        *state = next_state;
+    } else {
+        siphash_add_word(state, 0);
+    }
 }
 
 static RowKeys hash_row(RowHasher *hasher, size_t row) {
     Batch *batch = &hasher->batch;
-    ByteVector *message = &hasher->message;
     RowKeys keys = {0};
     if (get_status(&batch->units, row) != ROW_USED || get_status(&hasher->row_ids, row) != ROW_USED) return keys;
-    message->size_bytes = hasher->salt_size_bytes;
-    append_text(message, get_cell(&batch->units, row));
+    SipHash state = hasher->initial_state;
+    add_text(&state, get_cell(&batch->units, row));
     /* If a repetition hid a second spelling, the order of the files would decide which one the kernel sees. */
-    append_word(message, (uint64_t)batch->spelling_hashes[row]);
-    append_text(message, get_cell(&hasher->row_ids, row));
-    keys.identity = hash_message(message);
-    append_word(message, 0); /* The keys differ even if the plan reads no cell. */
-    for (size_t column = 0; column < hasher->columns.label_column_count; column++) {
-        int32_t code = get_code(&batch->labels[column], row);
-        append_bytes(message, &code, sizeof code);
-    }
+    siphash_add_word(&state, (uint64_t)batch->spelling_hashes[row]);
+    add_text(&state, get_cell(&hasher->row_ids, row));
+    keys.identity = siphash_compute_digest(state);
+    siphash_add_word(&state, 0); /* The keys differ even if the plan reads no cell. */
+    for (size_t column = 0; column < hasher->columns.label_column_count; column++)
+        siphash_add_word(&state, (uint64_t)get_code(&batch->labels[column], row));
     for (size_t column = 0; column < hasher->columns.number_column_count; column++) {
         while (batch->numbers[column]->end_row <= row) batch->numbers[column]++;
-        append_numbers(message, *batch->numbers[column], row, hasher->max_lengths[column]);
+        add_numbers(&state, *batch->numbers[column], row, hasher->max_lengths[column]);
     }
-    keys.content = hash_message(message);
+    keys.content = siphash_compute_digest(state);
+    keys.identity.low |= 1, keys.content.low |= 1;
     return keys;
 }
 
 /* Return the number of rows that have a usable unit and no row ID. */
-MULTIVERSIONED static size_t hash_batch(RowHasher *hasher, RowKeys *keys) {
+__attribute__((flatten)) static size_t hash_batch(RowHasher *hasher, RowKeys *keys) {
     size_t missing_count = 0;
-    for (size_t row = 0; row < hasher->batch.row_count && !hasher->message.has_failed; row++) {
+    for (size_t row = 0; row < hasher->batch.row_count; row++) {
         keys[row] = hash_row(hasher, row);
         missing_count += keys[row].content.low == 0 && get_status(&hasher->batch.units, row) == ROW_USED;
     }
@@ -110,24 +107,22 @@ static PyObject *build_row_keys(RowHasher *hasher) {
     Py_BEGIN_ALLOW_THREADS
     missing_count = hash_batch(hasher, (RowKeys *)PyBytes_AS_STRING(keys));
     Py_END_ALLOW_THREADS
-    if (!hasher->message.has_failed) return Py_BuildValue("Nn", keys, (Py_ssize_t)missing_count);
-    Py_DECREF(keys);
-    return PyErr_NoMemory();
+    return Py_BuildValue("Nn", keys, (Py_ssize_t)missing_count);
 }
 
 PyObject *hash_rows(PyObject *Py_UNUSED(module), PyObject *arguments) {
     PyObject *row_ids, *batch, *max_lengths, *result = NULL;
-    const char *salt;
-    Py_ssize_t salt_size_bytes;
+    const char *secret;
+    Py_ssize_t secret_size_bytes;
     int label_column_count;
-    if (!PyArg_ParseTuple(arguments, "y#OO!iO!", &salt, &salt_size_bytes, &row_ids, &PyTuple_Type, &batch,
+    if (!PyArg_ParseTuple(arguments, "y#OO!iO!", &secret, &secret_size_bytes, &row_ids, &PyTuple_Type, &batch,
                           &label_column_count, &PyTuple_Type, &max_lengths) ||
-        !require(salt_size_bytes > 0 && label_column_count >= 0, "salt or label_column_count is out of range")) {
+        !require(secret_size_bytes == SIPHASH_KEY_SIZE_BYTES, "secret has the wrong length") ||
+        !require(label_column_count >= 0, "label_column_count is out of range")) {
         return NULL;
     }
     Views views = {0};
-    RowHasher hasher = {.salt_size_bytes = (size_t)salt_size_bytes};
-    append_bytes(&hasher.message, salt, hasher.salt_size_bytes);
+    RowHasher hasher = {.initial_state = siphash_create(secret)};
     if (parse_columns(&views.arena, (size_t)label_column_count, max_lengths, &hasher) &&
         parse_batch(&hasher.columns, batch, &views, &hasher.batch) &&
         parse_rows(&views, row_ids, "B", 0, &hasher.row_ids) &&
@@ -137,6 +132,5 @@ PyObject *hash_rows(PyObject *Py_UNUSED(module), PyObject *arguments) {
         result = build_row_keys(&hasher);
     }
     release_views(&views);
-    free(hasher.message.data);
     return result;
 }

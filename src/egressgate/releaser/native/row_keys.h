@@ -2,12 +2,9 @@
 #pragma once
 
 #include "batch.h"
+#include "siphash.h"
 
-/* A keyed 128-bit hash. The lowest bit of `low` is set, so a zeroed one stands for no key. */
-typedef struct __attribute__((packed, may_alias)) {
-    uint64_t high, low;
-} Hash128;
-
+/* The lowest bit of each `low` is set, so zeros stand for a row without a usable unit or ID. */
 typedef struct {
     Hash128 identity; /* Of the unit and the row ID. */
     Hash128 content;  /* Of those, and of the row's parsed cells. */

@@ -59,6 +59,7 @@ class Accumulator:
         bounds = [_HASH_POSITION_COUNT * index // shard_count for index in range(shard_count + 1)]
         self._shards = [self._start_shard(start, end, end) for start, end in pairwise(bounds)]
         self._values = b""
+        self._shard_sizes = [0] * shard_count
         self.ambiguous_unit_count = 0
         # A single shard runs on the caller's thread. Otherwise each has one thread, which keeps the order.
         self._executors = [ThreadPoolExecutor(1, "shard") for _ in range(shard_count) if shard_count > 1]
@@ -70,15 +71,24 @@ class Accumulator:
 
     def add_batch(self, batch: EncodedBatch) -> None:
         """Add `batch`, or queue it. A queued batch that fails makes a later call raise."""
-        arguments = (*batch.units, batch.labels, batch.numbers)
+
+        def add_to_shard(index: int) -> None:
+            kernel = self._shards[index].kernel
+            kernel.add_batch(*batch.units, batch.labels, batch.numbers)
+            self._shard_sizes[index] = kernel.get_usage()[1]
+
         with explain_memory_error():
             if not self._executors:
-                self._shards[0].kernel.add_batch(*arguments)
+                add_to_shard(0)
                 return
-            for executor, shard in zip(self._executors, self._shards, strict=False):
-                self._additions.append(executor.submit(shard.kernel.add_batch, *arguments))
+            for index, executor in enumerate(self._executors[: len(self._shards)]):
+                self._additions.append(executor.submit(add_to_shard, index))
             while len(self._additions) > _MAX_QUEUED_BATCH_COUNT * len(self._shards):
                 self._additions.popleft().result()
+
+    def get_size_bytes(self) -> int:
+        """In the first pass, return the size of the sums without the queued batches."""
+        return sum(self._shard_sizes)
 
     def finish_pass(self) -> bool:
         """Clip and add the units of this pass. Return whether the batches must be added again."""

@@ -13,6 +13,9 @@ from egressgate.releaser.sums.row_keys import encode_row_keys
 from egressgate.releaser.sums.rows import Labels, Rows
 from egressgate.releaser.sums.units import Units, encode_units
 
+# Measured: the allocators keep the buffers that were freed between queued keys (journal/repeated-rows.md).
+_ROW_KEY_MEMORY_RATIO = 4
+
 
 class EncodedBatch(NamedTuple):
     """`labels` and `numbers` follow the layout's columns."""
@@ -33,7 +36,7 @@ class EncodedBatch(NamedTuple):
         return (
             self.units.keys.size_bytes
             + len(self.units.key_hashes)
-            + len(self.row_keys)
+            + len(self.row_keys) * _ROW_KEY_MEMORY_RATIO
             + sum(labels.indexes.nbytes for labels in self.labels)
             + sum(chunk.size_bytes for chunks in self.numbers for chunk in chunks)
         )

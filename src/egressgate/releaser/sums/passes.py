@@ -16,6 +16,10 @@ from egressgate.releaser.sums.layout import Layout
 # Each call yields the same rows in the same order.
 ReadBatches = Callable[[], Generator[EncodedBatch, None, None]]
 
+# Parts of the limit under `row_id_column`. The rest is for evictions and for that column's buffers. The first
+# is below the last, so that one unit cannot add two passes (journal/repeated-rows.md).
+_SHARED_PASS_SUMS_RATIO, _SHARED_PASS_RATIO, _SEPARATE_PASS_RATIO = 0.72, 0.92, 0.75
+
 
 class Sums(NamedTuple):
     results: dict[str, tuple[bytes, QueryDiagnostics]]
@@ -28,7 +32,7 @@ def sum_rows(read_batches: ReadBatches, layout: Layout, shard_count: int, memory
     """The result depends on neither `shard_count` nor `memory_limit_bytes`."""
     if layout.row_id_column is None:
         return _sum_all_rows(read_batches, layout, shard_count, memory_limit_bytes)
-    duplicates = DuplicateFilter(memory_limit_bytes * 7 // 8)  # The rest is for a table that grows.
+    duplicates = DuplicateFilter(int(memory_limit_bytes * _SEPARATE_PASS_RATIO))
     with explain_memory_error():
         sums = _sum_distinct_rows(read_batches, duplicates, layout, shard_count, memory_limit_bytes)
     return Sums(sums.results, sums.ambiguous_unit_count, *duplicates.get_counts())
@@ -50,12 +54,18 @@ def _sum_distinct_rows(
                 )
         duplicates.finish_pass()
 
-    # While the keys fit a third of the limit, the pass that finds the repeated rows also sums.
-    key_limit_bytes = memory_limit_bytes // 3
+    def can_share_pass(sums_bytes: int) -> bool:
+        return (
+            sums_bytes <= memory_limit_bytes * _SHARED_PASS_SUMS_RATIO
+            and sums_bytes + duplicates.get_size_bytes() <= memory_limit_bytes * _SHARED_PASS_RATIO
+            and not duplicates.has_deferred_keys()
+        )
+
+    # While the keys and the sums fit together, the pass that finds the repeated rows also sums.
     with closing(read_distinct_rows()) as batches:
-        with closing(Accumulator(layout, shard_count, memory_limit_bytes - key_limit_bytes)) as accumulator:
+        with closing(Accumulator(layout, shard_count, memory_limit_bytes)) as accumulator:
             for batch in batches:
-                if duplicates.get_size_bytes() > key_limit_bytes or duplicates.has_deferred_keys():
+                if not can_share_pass(accumulator.get_size_bytes()):
                     break
                 accumulator.add_batch(batch)
             else:
@@ -67,7 +77,9 @@ def _sum_distinct_rows(
         pa.default_memory_pool().release_unused()
         deque(read_distinct_rows(), maxlen=0)
     pa.default_memory_pool().release_unused()
-    return _sum_all_rows(read_distinct_rows, layout, shard_count, memory_limit_bytes)
+    return _sum_all_rows(
+        read_distinct_rows, layout, shard_count, int(memory_limit_bytes * _SEPARATE_PASS_RATIO)
+    )
 
 
 def _sum_all_rows(

@@ -11,7 +11,7 @@ from egressgate.releaser.sums.layout import Layout
 from egressgate.releaser.sums.rows import Labels, Rows, view_texts
 from egressgate.releaser.sums.units import Units, read_spellings
 
-_SALT = secrets.token_bytes(16)  # The hash stays keyed if PYTHONHASHSEED fixes Python's own key.
+_HASH_SECRET = secrets.token_bytes(16)  # Whoever writes the rows cannot choose keys that collide.
 
 
 def encode_row_keys(
@@ -27,7 +27,7 @@ def encode_row_keys(
     texts = convert_to_unit_text(row_ids, layout.row_id_column or "")
     spellings, statuses = read_spellings(texts, has_typed_nulls)
     row_keys, missing_count = hash_rows(
-        _SALT,
+        _HASH_SECRET,
         view_texts(spellings)._replace(statuses=statuses),
         (*units, labels, numbers),
         len(labels),

@@ -1,11 +1,9 @@
 """Converts the privacy-unit column to the kernel's keys, as native/unit_text.h defines them."""
 
-import operator
 import struct
 import unicodedata
 from collections import Counter
-from collections.abc import Collection, Iterator
-from itertools import compress
+from collections.abc import Collection
 from typing import NamedTuple, get_args
 
 import pyarrow as pa
@@ -50,10 +48,6 @@ class Units(NamedTuple):
 
     def get_statuses(self) -> bytes:
         return self.keys.statuses or bytes(self.keys.row_count)
-
-    def list_key_hashes(self) -> Iterator[int]:
-        """Yield the key hash of each row that has a usable unit."""
-        return compress(memoryview(self.key_hashes).cast("q"), map(operator.not_, self.get_statuses()))
 
 
 def encode_units(
