@@ -212,16 +212,16 @@ groups:
         annotations:
           summary: "Files were added to a day, or replaced, after it was sent. Its release lacks their rows."
       - alert: EgressgateRowsSkipped
-        # Clean data has null values and unlisted categories too. A query with nothing else gives a warning.
+        # Clean data has null values, unlisted categories and repeated rows too. A query with nothing else gives a warning.
         # increase() misses what was counted before the first scrape of a new series or of a restarted process.
         expr: >
-          egressgate_releaser_skipped_total{cause!~"null_value|unlisted_category"} > 0 unless (
+          egressgate_releaser_skipped_total{cause!~"null_value|unlisted_category|duplicate_row"} > 0 unless (
             count_over_time(egressgate_releaser_skipped_total[7d] offset 1d)
             unless ignoring (cause) time() - process_start_time_seconds < 86400
-          ) or increase(egressgate_releaser_skipped_total{cause!~"null_value|unlisted_category"}[1d]) > 0
+          ) or increase(egressgate_releaser_skipped_total{cause!~"null_value|unlisted_category|duplicate_row"}[1d]) > 0
         labels: {severity: warning}
         annotations:
-          summary: "The releaser skipped rows or cells ({{ $labels.cause }}), and releases the day without them."
+          summary: "The releaser met unusable or ambiguous rows ({{ $labels.cause }}), and still releases the day. Its log has the remedy."
       - alert: EgressgateOutcomeWarning
         expr: >
           egressgate_releaser_warnings_total > 0 unless (

@@ -133,6 +133,7 @@ tests:
       - {series: 'egressgate_releaser_skipped_total{instance="skipped",cause="display_format"}', values: "0x5 1x1500"}
       - {series: 'egressgate_releaser_skipped_total{instance="clean",cause="display_format"}', values: "0x1500"}
       - {series: 'egressgate_releaser_skipped_total{instance="clean",cause="null_value"}', values: "0x5 9x1500"}
+      - {series: 'egressgate_releaser_skipped_total{instance="clean",cause="duplicate_row"}', values: "0x5 9x1500"}
       - {series: 'egressgate_releaser_warnings_total{instance="warned"}', values: "0x5 1x1500"}
       - {series: 'egressgate_releaser_warnings_total{instance="clean"}', values: "0x1500"}
     promql_expr_test:
