@@ -1,6 +1,7 @@
 """A whole withdrawal, and what it matched. Only an audit can prove which releases a version has merged."""
 
 import asyncio
+import functools
 import time
 from pathlib import Path
 
@@ -8,7 +9,8 @@ import msgspec
 
 from egressgate.admin.owner_audit import load_auditor_config, run_owner_audit
 from egressgate.api.log import Acknowledgement
-from egressgate.api.merge_state import REGISTER_WITHDRAWAL
+from egressgate.api.merge_state import REGISTER_WITHDRAWAL, WithdrawalProof
+from egressgate.api.rosters import call_with_chain
 from egressgate.audit.reports.report import ReleaseRow
 from egressgate.errors import EgressGateError, UnavailableError
 from egressgate.ledger.chain import verify_chain
@@ -38,7 +40,9 @@ def complete_withdrawal(
         config = load_auditor_config(owner_config_file)  # It has the model log's URLs and the outbound path.
         async with create_outbound_client(config.outbound) as http:
             model_log = GroupClient(http, config.model_log_urls)
-            await model_log.call(REGISTER_WITHDRAWAL, acknowledgement, max(0.0, deadline - time.monotonic()))
+            call = functools.partial(model_log.call, timeout_seconds=max(0.0, deadline - time.monotonic()))
+            proof = WithdrawalProof(**msgspec.structs.asdict(acknowledgement))
+            await call_with_chain(call, REGISTER_WITHDRAWAL, proof, 0, stores_links=False)
 
     try:
         asyncio.run(send_registration())

@@ -3,7 +3,8 @@
 Only the leader serves these endpoints.
 """
 
-from egressgate.api.log import MAX_BATCH_BYTES, MAX_ROSTER_CHAIN_BYTES, Acknowledgement, Empty, Message
+from egressgate.api.log import MAX_BATCH_BYTES, MAX_ROSTER_CHAIN_BYTES, Empty, Message
+from egressgate.api.rosters import ChainRequest
 from egressgate.ledger.canonical import Count, Digest
 from egressgate.ledger.chain import RosterChain
 from egressgate.lineage.recipe import Recipe
@@ -28,6 +29,15 @@ class RegisteredWithdrawal(Message, frozen=True, kw_only=True):
         return any(digest != other_digest for digest, other_digest in pairs)
 
 
+class WithdrawalProof(ChainRequest, frozen=True, kw_only=True):
+    """The gate's `Acknowledgement` of a withdrawal."""
+
+    index: Count
+    entry: bytes
+    proof: list[bytes]
+    checkpoint: bytes
+
+
 class WithdrawalPositions(Message, frozen=True, kw_only=True):
     positions: dict[str, RegisteredWithdrawal]  # By `Enrolment.origin`.
 
@@ -49,7 +59,7 @@ class MergeReportRequest(Message, frozen=True, kw_only=True):
 
 # Unsigned: the request proves that a withdrawal is witnessed. Idempotent. After the reply, every version
 # that uses a release of the site without having read the withdrawal is either witnessed or refused.
-REGISTER_WITHDRAWAL = Endpoint("/v1/register-withdrawal", Acknowledgement, Empty, 2 * MAX_ROSTER_CHAIN_BYTES)
+REGISTER_WITHDRAWAL = Endpoint("/v1/register-withdrawal", WithdrawalProof, Empty, 2 * MAX_ROSTER_CHAIN_BYTES)
 
 # Role operator.
 READ_WITHDRAWAL_POSITIONS = Endpoint("/v1/withdrawal-positions", Empty, WithdrawalPositions)

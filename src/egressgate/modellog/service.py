@@ -71,10 +71,8 @@ class ModelLogService:
         )
         self._mirror = ModelMirror(self.log)
         self._first_chain = verify_chain(settings.bootstrap.roster_notes)
-        self._rosters = rosters = SiteRosters(self.log, self._first_chain.enrolment.vendor_key)
-        self._withdrawals = WithdrawalRegistry(
-            self.log, rosters.verify_site_chain, rosters.count_confirmed_links
-        )
+        self._rosters = SiteRosters(self.log, self._first_chain.enrolment.vendor_key)
+        self._withdrawals = WithdrawalRegistry(self.log, self._rosters)
         self._routes = self._build_routes(self._first_chain.roster.log_key)
         self._forwarder = self.log.create_forwarder(
             lambda request: self._get_router().handle_request(request),

@@ -30,7 +30,7 @@ _SETTING_NAME = "site-rosters/1/{}/{}"
 class SiteRosters:
     def __init__(self, log: SignedLog[ModelLedger], vendor_key: str) -> None:
         self.admission = SiteAdmission(
-            vendor_key, self._require_service, self._authorize_site, self._find_chain, log.environment
+            vendor_key, self._require_service, self._authorize_site, self.find_chain, log.environment
         )
         self._log = log
         self._mirrored_chains = MirroredChains(log.environment)
@@ -41,7 +41,7 @@ class SiteRosters:
         """Store the links. That needs neither the site's shard nor the witnesses."""
         log = self._log
         log.require_leadership()
-        chain = self.admission.verify_site_chain(message.expand_notes(self._find_chain))
+        chain = self.admission.verify_site_chain(message.expand_notes(self.find_chain))
         origin, notes = chain.enrolment.origin, chain.notes
         # Anyone can replay stored links, so a replay does not use the share of new ones.
         await self._share.wait_for_turn((origin, notes[-1] in self._read_notes(origin)[0]), len(request.body))
@@ -63,7 +63,7 @@ class SiteRosters:
     async def confirm_reader(self, request: ChainRequest, signer: VerifierKey) -> int:
         """Return the slot of the site whose newest known roster lists `signer`."""
         self._log.check_serving()
-        notes = request.expand_notes(self._find_chain)
+        notes = request.expand_notes(self.find_chain)
         slot, chain = self._authorize_site(notes, signer), verify_chain(notes)
         confirmed_count = await self.count_confirmed_links(chain)
         for known_chain in self._list_chains(chain.enrolment.origin):
@@ -109,7 +109,7 @@ class SiteRosters:
         chain.authorize_reader(signer)
         return chain.enrolment.slot or 0
 
-    def _find_chain(self, origin: str) -> RosterChain | None:
+    def find_chain(self, origin: str) -> RosterChain | None:
         return max(self._list_chains(origin), key=lambda chain: len(chain.notes), default=None)
 
     def _list_chains(self, origin: str) -> list[RosterChain]:

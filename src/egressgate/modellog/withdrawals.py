@@ -5,18 +5,23 @@ is behind, whichever witnesses the site has.
 """
 
 import asyncio
-from collections.abc import Awaitable, Callable
 
 import msgspec
 
-from egressgate.api.log import Acknowledgement, Empty
-from egressgate.api.merge_state import RegisteredWithdrawal, WithdrawalPositions, list_roster_digests
+from egressgate.api.log import Empty
+from egressgate.api.merge_state import (
+    RegisteredWithdrawal,
+    WithdrawalPositions,
+    WithdrawalProof,
+    list_roster_digests,
+)
 from egressgate.errors import ConflictError, InputError, RefusedError, UnavailableError
-from egressgate.ledger.chain import RosterChain, RosterNotes
+from egressgate.ledger.chain import RosterChain
 from egressgate.ledger.site_ledger import SiteLedger
 from egressgate.lineage.model_ledger import ModelLedger
 from egressgate.lineage.usage import find_withdrawal
 from egressgate.modellog.merge_reports import find_report
+from egressgate.modellog.site_rosters import SiteRosters
 from egressgate.signedlog.log import SignedLog
 from egressgate.tlog.merkle import hash_leaf, verify_inclusion
 from egressgate.tlog.note import parse_note
@@ -32,30 +37,24 @@ _decode_withdrawal = msgspec.msgpack.Decoder(RegisteredWithdrawal).decode
 
 
 class WithdrawalRegistry:
-    def __init__(
-        self,
-        log: SignedLog[ModelLedger],
-        verify_site_chain: Callable[[RosterNotes], RosterChain],
-        confirm_site_chain: Callable[[RosterChain], Awaitable[int]],
-    ) -> None:
+    def __init__(self, log: SignedLog[ModelLedger], rosters: SiteRosters) -> None:
         # Held from `check_version` until that version is committed, and while a position is committed.
         self.commit_lock = asyncio.Lock()
         self._log = log
-        self._verify_site_chain = verify_site_chain
-        self._confirm_site_chain = confirm_site_chain
+        self._rosters = rosters
         self._share = FairShare()
 
-    async def register_withdrawal(self, proof: Acknowledgement, request: Request) -> Empty:
+    async def register_withdrawal(self, proof: WithdrawalProof, request: Request) -> Empty:
         log = self._log
         log.require_leadership()
         # 1. The site's log has a witnessed withdrawal at this position.
-        chain = self._verify_site_chain(proof.roster_notes)
+        chain = self._rosters.verify_site_chain(proof.expand_notes(self._rosters.find_chain))
         await self._share.wait_for_turn(chain.enrolment.origin, len(request.body))
         checkpoint = chain.roster.verify_checkpoint(parse_note(proof.checkpoint))
         verify_inclusion(proof.index, checkpoint.size, hash_leaf(proof.entry), proof.proof, checkpoint.root)
         if find_withdrawal(SiteLedger.decode_entry(proof.entry)) is None:
             raise InputError(f"entry {proof.index} is not a withdrawal")
-        confirmed_link_count = await self._confirm_site_chain(chain)
+        confirmed_link_count = await self._rosters.count_confirmed_links(chain)
 
         # 2. Every later version is checked against it. This needs neither the witnesses nor the mirror.
         async with self.commit_lock:

@@ -8,29 +8,36 @@ from msgspec.structs import replace
 from egressgate.api.gate import READ_JOURNAL, JournalRequest
 from egressgate.api.log import JOURNAL_VERSION_HEADER
 from egressgate.errors import UpgradeNeededError
+from egressgate.ledger.commands import ActivateFormat
+from egressgate.transport.heartbeats import HEARTBEATS_HEADER
 from egressgate.transport.interfaces import PeerIdentity
 from egressgate.transport.rpc import Call
 from tests.unit.gate.site import SimulatedSite, simulate_site
 from tests.unit.gate.test_long_chains import extend_chain
 
 
-@simulate_site()
-async def test_reader_without_a_version_gets_no_record_of_a_shards_rosters(site: SimulatedSite) -> None:
-    request = JournalRequest(offset=0)
-    await extend_chain(site)  # Its entry is delivered at once.
-    await asyncio.sleep(5)
-    assert (await site.call_member(site.find_leader(), "auditor", READ_JOURNAL, request)).records
-    for host in site.shards:
-        host.kill_process()
-    await extend_chain(site)
-    await asyncio.sleep(5)
-    with pytest.raises(UpgradeNeededError, match=r"auditor of version 0\.5\.0"):
-        await site.call_member(site.find_leader(), "auditor", READ_JOURNAL, request)
+async def read_urls(site: SimulatedSite, *header_names: str) -> list[str]:
+    call = Call(READ_JOURNAL, JournalRequest(offset=0), None)
+    request = replace(call.request, headers={**call.request.headers, **dict.fromkeys(header_names, "1")})
+    http = site.world.create_client("auditor", PeerIdentity("auditor", "auditor"))
+    page = call.decode_reply(await http.send_request(site.find_leader().url, request, 5))
+    return [record.url for record in page.records]
 
-    call, http = (
-        Call(READ_JOURNAL, request, None),
-        site.world.create_client("new", PeerIdentity("auditor", "new")),
-    )
-    versioned = replace(call.request, headers={**call.request.headers, JOURNAL_VERSION_HEADER: "2"})
-    page = call.decode_reply(await http.send_request(site.find_leader().url, versioned, 5))
-    assert f"{site.shards[0].url}/v1/add-roster" in [record.url for record in page.records]
+
+@pytest.mark.parametrize("cause", ["undelivered roster", "format"])
+def test_earlier_auditor_gets_no_record_that_it_would_misjudge(cause: str) -> None:
+    @simulate_site()
+    async def run_scenario(site: SimulatedSite) -> None:
+        await extend_chain(site)  # Its entry is delivered at once.
+        await asyncio.sleep(5)
+        assert await read_urls(site, HEARTBEATS_HEADER)
+        for host in site.shards:
+            host.kill_process()
+        await (site.submit_action(ActivateFormat(format=3)) if cause == "format" else extend_chain(site))
+        await asyncio.sleep(5)
+        with pytest.raises(UpgradeNeededError, match=r"auditor of version 0\.5\.0"):
+            await read_urls(site, HEARTBEATS_HEADER)
+        assert await read_urls(site, HEARTBEATS_HEADER, JOURNAL_VERSION_HEADER)
+        assert await read_urls(site)  # Another program.
+
+    run_scenario()
