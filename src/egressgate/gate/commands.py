@@ -12,7 +12,13 @@ from egressgate.errors import ConflictError, InputError, RefusedError, Unavailab
 from egressgate.gate.event_log import log_command
 from egressgate.gate.held_pause import drop_pause, end_stop, get_held_pause, hold_pause
 from egressgate.gate.pending_stop import get_pending_stop
-from egressgate.gate.periods import GateLog, estimate_time, find_reached_time, update_command_time
+from egressgate.gate.periods import (
+    GateLog,
+    estimate_time,
+    find_reached_time,
+    get_entry_time,
+    update_command_time,
+)
 from egressgate.gate.policy_version import check_policy_version, get_policy_version
 from egressgate.gate.withdrawals import exceeds_date, find_command_index, select_withdrawal_time
 from egressgate.ledger.commands import Action, ActivateFormat, Command, Pause, Resume, SetBudget, Withdraw
@@ -131,9 +137,7 @@ async def _select_entry_time(log: GateLog, draft: Draft[SiteLedger], action: Act
         and ledger.needs_period(0)
     ):
         raise UnavailableError(f"the successor log's first period is not open yet: {log.delay_reason}")
-    if not is_time_agreed and log.get_last_round() is None:
-        raise UnavailableError(log.delay_reason or "the time is not confirmed yet")
-    return draft.time_seconds
+    return get_entry_time(log, draft, is_time_agreed)
 
 
 async def submit_held_pauses(log: GateLog, bootstrap: Bootstrap) -> None:

@@ -48,6 +48,13 @@ async def update_time(log: GateLog, draft: Draft[SiteLedger], *, is_forced: bool
             raise UnavailableError(f"the next budget period cannot open yet: {error.detail}") from error
 
 
+def get_entry_time(log: GateLog, draft: Draft[SiteLedger], is_time_agreed: bool) -> int:
+    """Return the time after `update_command_time`, or raise if it may be days old."""
+    if not is_time_agreed and log.get_last_round() is None:
+        raise UnavailableError(log.delay_reason or "the time is not confirmed yet")
+    return draft.time_seconds
+
+
 async def update_command_time(log: GateLog, draft: Draft[SiteLedger]) -> bool:
     """Like `update_time`, for a command, which does not wait for wrong clocks.
 

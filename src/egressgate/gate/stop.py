@@ -24,7 +24,7 @@ from egressgate.gate.pending_stop import (
     get_pending_stop,
     get_stored_stop,
 )
-from egressgate.gate.periods import GateLog, update_command_time
+from egressgate.gate.periods import GateLog, get_entry_time, update_command_time
 from egressgate.gate.policy_version import STOP_COUNT_SETTING, OutdatedRequestError, get_policy_version
 from egressgate.ledger.commands import STOP_ID_SIZE_BYTES
 from egressgate.ledger.entries import ReleaseEntry, StopEntry, StopRole
@@ -99,10 +99,10 @@ async def _advance_stop(log: GateLog) -> None:
         await commit_stop(log, replace(stop, stop_id=_draw_stop_id(log)))  # It preceded the activation.
     else:
         async with log.open_draft(is_time_required=False) as draft:
-            await update_command_time(log, draft)
+            time_seconds = get_entry_time(log, draft, await update_command_time(log, draft))
             # A refill or a later stop may have committed during those waits.
             if (stop := _find_unlogged_stop(log)) is not None and stop.stop_id is not None:
-                draft.add_entry(StopEntry(time=draft.time_seconds, stop_id=stop.stop_id, requester=stop.role))
+                draft.add_entry(StopEntry(time=time_seconds, stop_id=stop.stop_id, requester=stop.role))
 
 
 def _is_superseded(log: GateLog) -> bool:

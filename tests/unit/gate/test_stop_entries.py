@@ -1,5 +1,7 @@
 """In format 3, the gate logs each stop by itself, and only a resume that names that stop ends it."""
 
+import asyncio
+
 import pytest
 
 from egressgate.api import gate
@@ -8,6 +10,7 @@ from egressgate.errors import RefusedError
 from egressgate.gate.pending_stop import get_stored_stop
 from egressgate.ledger.commands import ActivateFormat, Pause, Resume
 from egressgate.ledger.entries import StopEntry
+from egressgate.ledger.period import SECONDS_PER_DAY
 from egressgate.ledger.site_ledger import SiteLedger
 from tests.simulation.runtime.loop import wait_until
 from tests.unit.gate.site import SimulatedSite, list_statuses, simulate_site
@@ -66,6 +69,17 @@ async def test_stop_is_logged_while_the_clocks_disagree(site: SimulatedSite) -> 
     site.world.time_offset_seconds += 10**7  # The period has ended, and the next one cannot open.
     await stop_releases(site)
     assert (await wait_for_stop_entry(site)).time < (await site.fetch_ledger()).period.end
+
+
+@simulate_site(log_format=3)
+async def test_stop_during_a_witness_outage_is_not_backdated(site: SimulatedSite) -> None:
+    for host in site.witnesses:
+        host.kill_process()
+    site.world.time_offset_seconds += 5 * SECONDS_PER_DAY
+    stop = (await stop_releases(site)).stop
+    await asyncio.sleep(60)
+    start_witnesses(site)
+    assert (await wait_for_stop_entry(site)).time >= stop.time
 
 
 @simulate_site(log_format=3)
