@@ -6,7 +6,7 @@ from egressgate.ledger.site_ledger import SiteLedger
 from egressgate.transport.rpc import Endpoint
 
 
-class Branch(Message, frozen=True, kw_only=True):
+class BranchState(Message, frozen=True, kw_only=True):
     """The newest state of one copy of the log, witnessed or not."""
 
     ledger: SiteLedger
@@ -14,7 +14,7 @@ class Branch(Message, frozen=True, kw_only=True):
 
 
 class Predecessor(Message, frozen=True, kw_only=True):
-    branches: list[Branch]  # The gate's own, and then that of each mirror that conflicts with it.
+    branches: list[BranchState]  # The gate's own, and then that of each mirror that conflicts with it.
     # The state at the last receipt that covers a period entry. Lost entries can branch off anywhere after it.
     receipted_ledger: SiteLedger | None
     later_actions: list[Action]  # Of every branch's commands after that receipt.

@@ -4,7 +4,7 @@ import asyncio
 from collections.abc import AsyncIterator, Iterable, Sequence
 
 from egressgate.api.log import Acknowledgement, Bootstrap
-from egressgate.api.successor import Branch, Predecessor
+from egressgate.api.successor import BranchState, Predecessor
 from egressgate.errors import ConflictError, RefusedError, UnavailableError
 from egressgate.gate.commands import FORMAT_FEATURES
 from egressgate.gate.periods import GateLog
@@ -24,34 +24,47 @@ from egressgate.transport.timing import CALL_TIMEOUT_SECONDS
 async def read_predecessor(log: GateLog) -> Predecessor:
     """Return what this gate knows of the policy and the spend that a successor must inherit."""
     await log.confirm_leadership()
-    store, heads = log.store, list(log.store.heads)
-    branches = [Branch(ledger=store.state, withdrawals=list(read_withdrawals(log).values()))]
+    if log.halt_reason is not None and not log.refiller.has_refilled():
+        raise ConflictError("the leader has changed since the refill; run `egressgate gate recover` again")
+    own_branch = BranchState(ledger=log.store.state, withdrawals=list(read_withdrawals(log).values()))
+    branches = log.refiller.conflicting_branches
+    receipted, later_actions = await _read_receipted_ledger(log)
+    min_time = receipted.time if receipted else 0
+    later_entries = (
+        entry for branch in branches for entry in branch.command_entries if entry.time >= min_time
+    )
+    return Predecessor(
+        branches=[own_branch, *(_summarize_branch(*branch) for branch in branches)],
+        receipted_ledger=receipted,
+        later_actions=later_actions + _list_actions(later_entries),
+    )
+
+
+def _summarize_branch(ledger: SiteLedger, entries: Iterable[CommandEntry]) -> BranchState:
+    # A withdrawal that a successor repeated has time 0, and is limited already.
+    withdrawals = [
+        withdrawal.limit_range(convert_to_date(entry.time)) if entry.time else withdrawal
+        for entry in entries
+        if isinstance(withdrawal := entry.parse_command().action, Withdraw)
+    ]
+    return BranchState(ledger=ledger, withdrawals=withdrawals)
+
+
+async def _read_receipted_ledger(log: GateLog) -> tuple[SiteLedger | None, list[Action]]:
+    """Return the state at the last receipt that covers a period entry, and the actions logged after it."""
+    heads, newest = list(log.store.heads), log.store.state
+    if heads[-1].delivered_size == newest.size and newest.period is not None:
+        return newest, []
     later_actions: list[Action] = []
-    branch_entries: list[CommandEntry] = []
-    for ledger, command_entries in log.refiller.conflicting_branches:
-        actions = _list_actions(command_entries)
-        withdrawals = [
-            action.limit_range(convert_to_date(entry.time))
-            for entry, action in zip(command_entries, actions, strict=True)
-            if isinstance(action, Withdraw)
-        ]
-        branches.append(Branch(ledger=ledger, withdrawals=withdrawals))
-        branch_entries += command_entries
     for generation, head in reversed(list(enumerate(heads))):
-        async for leaves in _iterate_leaves(log, generation, head.delivered_size, head.size):
+        ledger = SiteLedger()
+        async for leaves in _iterate_leaves(log, generation, 0, head.delivered_size):
+            ledger.apply_leaves(leaves)
+        async for leaves in _iterate_leaves(log, generation, ledger.size if ledger.period else 0, head.size):
             later_actions += _list_actions(SiteLedger.decode_entry(leaf.entry) for leaf in leaves)
-        ledger, earlier_actions = branches[0].ledger, []
-        if generation < len(heads) - 1 or head.delivered_size < head.size or ledger.period is None:
-            ledger = SiteLedger()
-            async for leaves in _iterate_leaves(log, generation, 0, head.delivered_size):
-                entries, _ = ledger.apply_leaves(leaves)
-                earlier_actions += _list_actions(entries)
         if ledger.period is not None:
-            later_actions += _list_actions(each for each in branch_entries if each.time >= ledger.time)
-            return Predecessor(branches=branches, receipted_ledger=ledger, later_actions=later_actions)
-        later_actions += earlier_actions
-    later_actions += _list_actions(branch_entries)
-    return Predecessor(branches=branches, receipted_ledger=None, later_actions=later_actions)
+            return ledger, later_actions
+    return None, later_actions
 
 
 async def start_successor(log: GateLog, bootstrap: Bootstrap) -> Acknowledgement:

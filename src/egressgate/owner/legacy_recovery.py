@@ -27,7 +27,9 @@ async def submit_deferred_budget(session: LogSession) -> None:
     unfinished, ledger = read_json_file(path, _UnfinishedRecovery), (await fetch_policy(session)).ledger
     roster = ledger.chain.roster
     copies = session.archive.list_commands(roster.generation, unfinished.bootstrap_command_count)
-    is_replaced = roster.origin != unfinished.successor.origin or any(
+    # A refused run leaves the file too, and a successor with a forfeit may then have taken its origin.
+    is_other_log = roster.origin != unfinished.successor.origin or ledger.forfeit is not None
+    is_replaced = is_other_log or any(
         isinstance(copy.command.action, SetBudget) and copy.command.sequence < ledger.next_sequence
         for copy in copies
     )

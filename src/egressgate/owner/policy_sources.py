@@ -10,7 +10,7 @@ from typing import get_args
 
 from msgspec.structs import replace
 
-from egressgate.api.successor import Branch
+from egressgate.api.successor import BranchState
 from egressgate.ledger import commands
 from egressgate.ledger.canonical import MAX_COUNT
 from egressgate.ledger.commands import PeriodLength, SetBudget, SetLifetimeCap, Withdraw
@@ -77,7 +77,7 @@ def list_differing_settings(policies: Sequence[SourcePolicy]) -> tuple[str, ...]
     )
 
 
-def read_branch_policy(branch: Branch) -> SourcePolicy:
+def read_branch_policy(branch: BranchState) -> SourcePolicy:
     ledger = branch.ledger
     return SourcePolicy(
         position=ledger.command_position,

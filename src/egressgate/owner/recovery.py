@@ -26,6 +26,8 @@ from egressgate.tlog.keys import parse_verifier_key
 from egressgate.tlog.note import parse_note
 from egressgate.transport.timing import POLL_INTERVAL_SECONDS
 
+_MAX_RETRY_COUNT = 3
+
 
 class Successor(msgspec.Struct, frozen=True, kw_only=True):
     """A new, paused log that replaces one whose newest entries are lost, and what that cost."""
@@ -71,6 +73,15 @@ async def recover_log(
     skips_lost_witnesses: bool = False,
 ) -> Recovery:
     """Refill the log from its mirror, and start a successor log if that leaves it halted."""
+    for _ in range(_MAX_RETRY_COUNT):
+        with contextlib.suppress(ConflictError):  # The leader or its log changed between two requests.
+            return await _attempt_recovery(session, skips_former_shard, skips_lost_witnesses)
+    return await _attempt_recovery(session, skips_former_shard, skips_lost_witnesses)
+
+
+async def _attempt_recovery(
+    session: LogSession, skips_former_shard: bool, skips_lost_witnesses: bool
+) -> Recovery:
     reply = await _request_refill(session, skips_former_shard, skips_lost_witnesses)
     refill = reply.recovery
     abandoned_roster_count = session.archive.discard_abandoned_rosters(refill.roster_notes)

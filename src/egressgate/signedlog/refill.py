@@ -76,7 +76,12 @@ class Refiller:
         self._lock = asyncio.Lock()
         self.copier = MirrorCopier(replica, features)
         self.conflicting_branches: list[Branch] = []  # Of the last refill. A successor obeys them too.
+        self._refill_publisher: Publisher[Any] | None = None  # Identifies the term of the last refill.
         self.archived_notes: RosterNotes = ()  # Of the last recovery. The owner logs the lost ones again.
+
+    def has_refilled(self) -> bool:
+        """Return whether a refill has finished in this term of leadership."""
+        return self._refill_publisher is self._get_publisher()
 
     def add_archive(self, source: str, chain: RosterChain) -> None:
         """Halt the log if `chain` has rosters that it lacks. The caller has confirmed its leadership."""
@@ -173,6 +178,7 @@ class Refiller:
                     if refusal is not None:
                         raise refusal
                     self.conflicting_branches = refill.conflicting_branches
+                    self._refill_publisher = self._get_publisher()
                     return refill
 
     async def _find_refusal(

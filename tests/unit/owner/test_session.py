@@ -4,7 +4,7 @@ import asyncio
 
 import pytest
 
-from egressgate.api.successor import Branch, Predecessor
+from egressgate.api.successor import BranchState, Predecessor
 from egressgate.errors import ConflictError, RefusedError, UnavailableError
 from egressgate.ledger.commands import Pause, SetBudget, Withdraw
 from egressgate.owner.session import LogSession, fetch_current_ledger, submit_action
@@ -42,7 +42,7 @@ async def test_successor_repeats_a_lost_withdrawal_only_up_to_its_date(
     with pytest.raises(UnavailableError):
         await submit_action(session.limit_time(10), await fetch_current_ledger(session), Withdraw())
     predecessor = Predecessor(
-        branches=[Branch(ledger=ledger, withdrawals=[])], receipted_ledger=ledger, later_actions=[]
+        branches=[BranchState(ledger=ledger, withdrawals=[])], receipted_ledger=ledger, later_actions=[]
     )
     actions = draft_successor(session.archive, predecessor, generation=1).actions
     assert [action.last_window for action, _ in actions[-2:]] == [START_DATE] * 2

@@ -41,6 +41,7 @@ from tests.unit.gate.test_owner_recovery import (
     open_session,
     restore_hosts,
     simulate_owner,
+    start_hosts,
 )
 
 BUDGET = SetBudget(epsilon="8", delta="1e-6")
@@ -67,6 +68,18 @@ async def commit_successor_of_format_1(site: SimulatedSite, session: LogSession)
     draft.add_leaves([build_genesis_leaf(bootstrap.roster_notes)])
     draft.add_entry(CommandEntry(time=0, command=bootstrap.commands[0][0]))
     await site.find_leader().program.log.start_generation(draft)
+
+
+def write_deferred_budget(session: LogSession, origin: str, bootstrap_command_count: int) -> Path:
+    fields = {
+        "format": 1,
+        "refilled_count": 0,
+        "successor": {"origin": origin, "cause": None, "lost_entry_count": 2},
+        "bootstrap_command_count": bootstrap_command_count,
+        "next_budget": msgspec.to_builtins(WEEKLY_BUDGET),
+    }
+    (path := session.archive.directory / "unfinished-recovery.json").write_text(json.dumps(fields))
+    return path
 
 
 def test_order_of_the_sources_has_no_effect() -> None:
@@ -159,23 +172,57 @@ async def test_successor_of_format_1_takes_no_budget_before_its_first_period(sit
 def test_recovery_logs_the_budget_that_0_4_0_deferred(tmp_path: Path, has_later_budget: bool) -> None:
     @simulate_site()
     async def run_scenario(site: SimulatedSite) -> None:
-        session, path = open_session(site, tmp_path), tmp_path / "unfinished-recovery.json"
+        session = open_session(site, tmp_path)
         await lose_release(site)
         await commit_successor_of_format_1(site, session)
         await asyncio.sleep(5)
         ledger = await site.fetch_ledger()
-        fields = {
-            "format": 1,
-            "refilled_count": 0,
-            "successor": {"origin": ledger.chain.roster.origin, "cause": None, "lost_entry_count": 2},
-            "bootstrap_command_count": 1,
-            "next_budget": msgspec.to_builtins(WEEKLY_BUDGET),
-        }
-        path.write_text(json.dumps(fields))
+        path = write_deferred_budget(session, ledger.chain.roster.origin, bootstrap_command_count=1)
         if has_later_budget:
             await submit_action(session, ledger, BUDGET)
         await recover_log(session)
         assert (await site.fetch_ledger()).next_budget == (None if has_later_budget else WEEKLY_BUDGET)
         assert not path.exists()
+
+    run_scenario()
+
+
+@simulate_owner
+async def test_refused_run_of_0_4_0_defers_no_budget_to_a_later_successor(site, session) -> None:
+    await lose_release(site)
+    origin = session.archive.read_chain().enrolment.format_origin(1)
+    path = write_deferred_budget(session, origin, bootstrap_command_count=2)
+    await recover_log(session)
+    assert (await site.fetch_ledger()).next_budget is None and not path.exists()
+
+
+@pytest.mark.parametrize("changes_leader", [False, True])
+def test_conflicting_mirror_is_a_source(tmp_path: Path, changes_leader: bool) -> None:
+    @simulate_site()
+    async def run_scenario(site: SimulatedSite) -> None:
+        session, lost_session = open_session(site, tmp_path / "kept"), open_session(site, tmp_path / "lost")
+        hosts, withdrawal = site.gates + site.witnesses, Withdraw(last_window=START_DATE)
+        await asyncio.sleep(5)
+        backups = take_backups(hosts)
+        for action in (replace(BUDGET, epsilon="2"), withdrawal):
+            await submit_action(lost_session, await site.fetch_ledger(), action)
+        kill_hosts(site.shards)
+        restore_hosts(hosts, backups)
+        await asyncio.sleep(120)
+        await submit_action(session, await site.fetch_ledger(), replace(BUDGET, lookback_days=3))
+        start_hosts(site.shards)
+        call_gate, pending_transfers = session.client.call, [True] * changes_leader
+
+        async def transfer_before_read(endpoint, *arguments):
+            if endpoint is GET_PREDECESSOR and pending_transfers and pending_transfers.pop():
+                await site.find_leader().program.log.transfer_leadership()
+                await asyncio.sleep(5)
+            return await call_gate(endpoint, *arguments)
+
+        session.client.call = transfer_before_read
+        await recover_log(session)
+        branch = (await session.call_endpoint(GET_PREDECESSOR, Empty())).branches[0]
+        assert branch.ledger.budget == replace(BUDGET, epsilon="2", lookback_days=3)
+        assert branch.withdrawals == [withdrawal]
 
     run_scenario()
