@@ -22,6 +22,8 @@ Each bug that was found in or after 0.3.0 has its own `bug-NAME.md`: how it show
 - [framing](framing.md): Never guess where a row starts
 - [cell-cost](cell-cost.md): A cell costs only its own bytes
 - [changed-days](changed-days.md): Totals describe the files as they are when the day is sent
+- [manifests](manifests.md): A day is a manifest
+- [undecidable-day-files](undecidable-day-files.md): What a directory without a manifest cannot show
 - [replica-vouching](replica-vouching.md): A majority vouches for the replica that gets the totals
 
 ## Replication and recovery

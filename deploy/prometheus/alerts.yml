@@ -183,13 +183,13 @@ groups:
         expr: egressgate_releaser_days_held_back > 0
         labels: {severity: critical}
         annotations:
-          summary: "A completed day cannot be read, or changed while it waited. The releaser's log names the file and the cause."
+          summary: "A day has no manifest, cannot be read, or changed while it waited; see the releaser's log. If its _SUCCESS is empty, run `egressgate outcomes seal`, or set completion = \"success-file\"."
       - alert: EgressgateDayIncomplete
         expr: egressgate_releaser_days_incomplete > 0
         for: 3h
         labels: {severity: warning}
         annotations:
-          summary: "A due day has no _SUCCESS marker. A day without outcomes needs one too."
+          summary: "A due day has no _SUCCESS marker from OutcomeWriter or `egressgate outcomes seal`. A day without outcomes needs one too."
       - alert: EgressgateDayWaiting
         expr: egressgate_releaser_days_waiting > 0
         for: 1d
