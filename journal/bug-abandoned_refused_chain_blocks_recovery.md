@@ -8,7 +8,7 @@
 
 **Fix.** The error names the shard and the file. The vendor must still delete it, since the shard cannot tell a restored site from a revoked key.
 
-**Still open.** The restored gate sends the same chain, under the same key, as a thief of that key would. These options were rejected without building them:
+**Left open, until [rosters got their own request](roster-delivery.md).** The restored gate sends the same chain, under the same key, as a thief of that key would. These options were rejected without building them:
 
 - Exempting replica keys, or letting the refused chain expire, serves the revoked key.
 - Asking the witnesses does so whenever they alone were restored.

@@ -16,7 +16,7 @@ successor needs only the feature, since its gate is halted anyway. The model log
 A real cluster took 845 changes, then released, started a successor, merged, and refilled an emptied gate. Its audit first took 193 s,
 because reading each snapshot's chain from the newest evicted every cached prefix. Without that it took 5 s.
 
-**Still open.** The chain is finite: about 845 changes with four witnesses, and 255 for the model log. Removing the limit needs requests
+**Left open, until [rosters got their own request](roster-delivery.md).** The chain is finite: about 845 changes with four witnesses, and 255 for the model log. Removing the limit needs requests
 that carry only a suffix, and verifiers that keep no whole chain. That was not attempted.
 
 **Test.** `unit/ledger/test_chain_length.py`, `unit/gate/test_long_chains.py`, which has the expected failure, and

@@ -14,7 +14,7 @@ else the mirror, and waits up to 1 s for them. That happens after each start unt
 A read of the send journal does not wait. When it did, an audit skipped the journal of a follower without a path to the vendor, which
 `test_releaser_misses_the_leader_while_replicas_miss_the_vendor` caught.
 
-**Still open.** A replica that gets no answer in that second serves the entries from before the revocation. It cannot tell that case from
+**[Undecidable](undecidable-isolated-replica.md).** A replica that gets no answer in that second serves the entries from before the revocation. It cannot tell that case from
 an outage without a revocation, in which it must serve.
 
 **Test.** `unit/gate/test_access.py`: `test_isolated_replica_refuses_a_revoked_reader_and_serves_a_valid_one`, and

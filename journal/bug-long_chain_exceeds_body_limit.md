@@ -7,7 +7,7 @@
 
 **Cause.** Every request to a shard carries the whole chain, and the gate does not know a proxy's limit when it admits a link.
 
-**Still open.** The limit must be raised. A cap of 1 MiB would refuse revocations at sites that have no such proxy.
+**Left open, until [rosters got their own request](roster-delivery.md).** The limit must be raised. A cap of 1 MiB would refuse revocations at sites that have no such proxy.
 
 Sending the shard only the shortest prefix with the present replica keys, witnesses, enrolment and generation was tried, since that needs no new format. In the simulator it
 delivered after links that change none of those. It failed again after one rotation of replica keys. With the limit before the witnesses too, as under one public URL, the roster change

@@ -14,7 +14,7 @@ without this and none with it, with and without a move.
 The chain was first kept only in memory, so a replica that restarted while the gate was down served the key again. It is now also a checksummed file, `refused-chain/1`,
 which a background task writes. A record in `mirrors.log` would be unknown to peers of 0.3.0. A failed write is repeated at the gate's next attempt, and a damaged file is ignored.
 
-**Still open.** A replica that has lost its disk, or that no attempt reached, serves the key until the gate's next attempt. Copying the chain between replicas needs a new peer message,
+**Left open, until [rosters got their own request](roster-delivery.md).** A replica that has lost its disk, or that no attempt reached, serves the key until the gate's next attempt. Copying the chain between replicas needs a new peer message,
 and was not tried. A revoked owner key can sign a diverging chain. The shard cannot verify that the refused chain was witnessed, and a restored gate may have lost it, so applying it to heads,
 deliveries or diverging chains could lock that gate out. That was not tried either.
 

@@ -9,7 +9,7 @@
 **Fix.** Before it serves a site's signed request, a replica asks a majority of the site's shard for its chain, and follows moves. That needs nothing from the site,
 so it also covers owners and shards of 0.3.0, and a restored model log. A registration by the owner would cover none of these.
 
-**Still open.** Without an answer within 1 s, the replica uses the last answer that it has in memory, and the last merge. Refusing instead would stop every model download
+**Left open, until [rosters got their own request](roster-delivery.md).** Without an answer within 1 s, the replica uses the last answer that it has in memory, and the last merge. Refusing instead would stop every model download
 of a shard's sites during its outage: without the shard, a rotated key's request has the bytes of a valid one. A flood of queries for the site can also make the shard refuse to answer.
 In the simulator, with a query's price raised to 0.1 s, eight clients for each replica did, and the rotated key read the lineage.
 Passing the shard's "busy" on to the reader was tried. It stopped the rotated key, and the current key too, so anyone who knows a site's origin could stop its audits and

@@ -15,7 +15,7 @@ A linked replica of 0.3.0 is assumed to have its keys.
 anything is signed (`admin/witness_keys.py`). It sends each new witness an empty `/v1/report`, whose refusal the witness signs. A valid query was rejected as the probe: it waits for a catch-up,
 and would give the log's origin to a mistyped URL. Another key, another key name or a 404 gives exit code 2.
 
-**Still open.** The check refuses only on a reply, because the administrator's machine need not reach the witnesses. A standard witness signs nothing but a checkpoint, which only the gate may
+**Left open, until [rosters got their own request](roster-delivery.md).** The check refuses only on a reply, because the administrator's machine need not reach the witnesses. A standard witness signs nothing but a checkpoint, which only the gate may
 offer. Wrong keys of those two kinds, and a witness that does not admit the site, still need an override. Nothing is lost meanwhile.
 
 **Test.** `test_roster_whose_witness_quorum_is_unreachable_is_not_logged`, `test_key_that_no_replica_has_causes_no_election` and
