@@ -60,6 +60,8 @@ Each bug that was found in or after 0.3.0 has its own `bug-NAME.md`: how it show
 
 - [joining-and-rotation](joining-and-rotation.md): Joining, rotation and recovery
 - [roster-handover](roster-handover.md): A key change is finished by a handover entry
+- [roster-delivery](roster-delivery.md): Rosters travel in their own request
+- [undecidable-isolated-replica](undecidable-isolated-replica.md): An isolated replica cannot know of a revocation
 - [certificate-revocation](certificate-revocation.md): A client certificate is revoked in the roster chain
 - [token-keys](token-keys.md): Keys in a PKCS#11 token
 - [kubernetes-registry](kubernetes-registry.md): The registry on Kubernetes

@@ -26,8 +26,7 @@ async def deliver_rosters_forever(log: GateLog) -> None:
         return log.count_witnessed_links() != link_count
 
     await log.wait_as_leader(lambda: log.features.is_enabled(ROSTER_DELIVERY_FEATURE))
-    await log.wait_as_leader(lambda: log.count_witnessed_links() > 1)
-    while True:
+    while await log.wait_as_leader(lambda: log.count_witnessed_links() > 1):
         chain = verify_chain(log.store.state.roster_notes[: log.count_witnessed_links()])
         async with asyncio.TaskGroup() as group:
             tasks = [
@@ -59,7 +58,7 @@ async def _deliver_chain(log: GateLog, chain: RosterChain, move_epoch: int | Non
 async def _update_present_mirror(log: GateLog, chain: RosterChain) -> None:
     """Without a backlog, the delivery of the roster's entry makes the request unnecessary."""
     store, generation = log.store, chain.roster.generation
-    if generation == store.generation:
+    if generation == store.generation and chain.notes[-1] in store.state.roster_notes:
         index = store.find_roster_index(chain.roster.epoch) or 0
         if await log.wait_as_leader(
             lambda: store.heads[generation].delivered_size > index, MIN_PAUSE_SECONDS
