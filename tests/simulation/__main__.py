@@ -27,6 +27,7 @@ from tests.simulation.raft.core_schedule import run_core_seed
 from tests.simulation.raft.node_schedule import run_node_seed
 from tests.simulation.runtime.host import enable_tracing
 from tests.simulation.shard import mutations as shard_mutations
+from tests.simulation.shard.roster_schedule import run_roster_seed
 from tests.simulation.shard.schedule import run_shard_seed
 from tests.simulation.system import mirror_mutations
 from tests.simulation.system import mutations as system_mutations
@@ -41,6 +42,7 @@ SIMULATORS = {
     "restore": run_restore_seed,
     "admin": run_admin_seed,
     "shard": run_shard_seed,
+    "rosters": run_roster_seed,
     "node": run_node_seed,
     "core": run_core_seed,
 }

@@ -21,6 +21,7 @@ from tests.simulation.runtime.loop import get_loop_seconds, run_simulation, wait
 from tests.simulation.shard import scripted_schedules as scripts
 from tests.simulation.shard.fleet import SimulatedShard, build_branches
 from tests.simulation.shard.mutations import MUTATIONS
+from tests.simulation.shard.roster_schedule import run_roster_seed
 from tests.simulation.shard.schedule import run_shard_seed
 from tests.support.site_log import START_DATE, SiteLogBuilder
 
@@ -34,6 +35,10 @@ SCRIPTED_MUTATIONS = {
     "shard-unverified-peer-counts": scripts.run_read_beside_unverified_member,
     "shard-unverified-replica-drops-branch": scripts.run_second_branch_beside_unverified_member,
 }
+
+
+def test_revocations_before_their_entries_are_kept_under_random_faults() -> None:
+    assert sum(run_roster_seed(seed).counts["early revocations"] for seed in range(20)) > 20
 
 
 def test_receipts_are_kept_under_random_faults() -> None:

@@ -5,7 +5,7 @@ from collections.abc import Callable, Sequence
 from typing import Any
 
 from egressgate.api.shard import MirrorHead, Proposal
-from egressgate.errors import AuthorizationError, UnavailableError, VerificationError
+from egressgate.errors import UnavailableError, VerificationError
 from egressgate.ledger.chain import RosterChain
 from egressgate.ledger.commands import Receipt
 from egressgate.ledger.entries import ReleaseEntry
@@ -24,11 +24,6 @@ def list_move_epochs(rosters: Sequence[Roster]) -> list[int]:
     keys = [roster.mirror and roster.mirror.key for roster in rosters]
     epochs = {key: epoch for epoch, key in enumerate(keys, 1) if key not in (None, keys[-1])}
     return sorted(epochs.values(), reverse=True)
-
-
-def is_move_confirmation(error: Exception) -> bool:
-    """Return whether a shard refused because the site has left. A failed TLS handshake has the same type."""
-    return isinstance(error, AuthorizationError) and "is not enrolled on" in str(error)
 
 
 class MirrorLink:

@@ -1,0 +1,44 @@
+"""A shard's schedule in which each site's revocation can arrive before its entry."""
+
+import contextlib
+
+from egressgate.api import shard
+from egressgate.api.rosters import ADD_ROSTER, add_rosters
+from egressgate.errors import AuthorizationError
+from tests.simulation.outcome import RunSummary
+from tests.simulation.runtime.loop import run_simulation
+from tests.simulation.shard.schedule import ShardSchedule, SiteHistory
+from tests.simulation.system.checks import require
+from tests.simulation.system.schedule import forbid_error_logs
+
+
+class RosterSchedule(ShardSchedule):
+    def __init__(self, seed: int) -> None:
+        super().__init__(seed)
+        self._revoked_origins: set[str] = set()
+
+    async def _read_head(self, member_id: int, site: SiteHistory) -> None:
+        branch = site.sent_branches[0]
+        if self._random.random() < 0.3:
+            await add_rosters(
+                lambda page: self.shard.call_signed(member_id, ADD_ROSTER, page, branch.key),
+                branch.checkpoints[branch.sizes[-1]][1],
+                first_epoch=1,
+            )
+            self._revoked_origins.add(branch.origin)
+            self._counts["early revocations"] += site.confirmed_size < branch.replacement_size
+        elif branch.origin in self._revoked_origins:
+            with contextlib.suppress(AuthorizationError):
+                await self.shard.call_signed(
+                    member_id, shard.READ_MIRROR_HEAD, branch.build_request(), branch.replaced_key
+                )
+                require(False, "revoked-key", "a key got an answer after its revocation was confirmed")
+        await super()._read_head(member_id, site)
+
+
+def run_roster_seed(seed: int) -> RunSummary:
+    async def run_schedule() -> RunSummary:
+        with forbid_error_logs():
+            return await RosterSchedule(seed).run_schedule()
+
+    return run_simulation(run_schedule())
