@@ -25,6 +25,7 @@ from egressgate.cli.common import (
 )
 from egressgate.cli.option_groups import expand_option_groups
 from egressgate.errors import InputError, NotFoundError
+from egressgate.privacy.payload import convert_to_safetensors
 from egressgate.transport.config import load_config
 
 app = create_app()
@@ -121,6 +122,9 @@ def show_release(
     payload_file: Annotated[
         Path | None, typer.Option("--payload", metavar="FILE", help="Write the exact bytes that left.")
     ] = None,
+    tensors_file: Annotated[
+        Path | None, typer.Option("--tensors", metavar="FILE", help="Write the noised sum as safetensors.")
+    ] = None,
     has_all_values: options.AllOption = False,
     timeout_seconds: AuditTimeoutOption = None,
     is_json: JsonOption = False,
@@ -145,6 +149,8 @@ def show_release(
         for path, data in zip((proof_file, policy_file, payload_file), contents, strict=True):
             if path is not None:
                 options.write_output_file(path, data)
+        if tensors_file is not None:
+            options.write_output_file(tensors_file, convert_to_safetensors(detail.definition, detail.payload))
         fields = msgspec.structs.asdict(detail)
         result |= msgspec.structs.asdict(fields.pop("release")) | fields
         text += "\n\n" + format_release(detail, has_all_values)

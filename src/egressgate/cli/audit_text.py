@@ -6,6 +6,8 @@ from egressgate.audit.reports.formatting import format_count, format_epsilon, fo
 from egressgate.audit.reports.release_detail import ReleaseDetail
 from egressgate.audit.reports.report import AuditReport, ReleaseFilter, ReleaseRow
 from egressgate.cli.common import escape_text, format_table
+from egressgate.privacy.encodings import compute_payload_size
+from egressgate.privacy.payload import decode_first_values
 
 SUMMARY_ROW_COUNT = 8
 SUMMARY_VALUE_COUNT = 16
@@ -107,10 +109,7 @@ def format_budget(report: AuditReport) -> str:
 
 def format_release(detail: ReleaseDetail, has_all_values: bool) -> str:
     row, query = detail.release, detail.definition
-    values = detail.values if has_all_values else detail.values[:SUMMARY_VALUE_COUNT]
-    labels = [f"{label}=" for label in query.categories or ()] or [""] * len(values)
-    suffix = f", ... (--all lists all {len(detail.values):,})" if len(values) < len(detail.values) else ""
-    payload = detail.payload[: 8 * len(values)].hex(" ", 8) + (" ..." if suffix else "")
+    values, payload = _format_payload(detail, has_all_values)
     usage = formatting.describe_usage(row)
     if row.model_version is not None:
         usage = f"merged by {usage}; inherited by {formatting.format_versions(detail.inherited_by)}"
@@ -121,6 +120,7 @@ def format_release(detail: ReleaseDetail, has_all_values: bool) -> str:
         usage += f"; possibly inherited by {heirs}, through supplied weights of unknown origin"
     delivery = formatting.DELIVERY_DESCRIPTIONS[row.delivery]
     source = f" of column {query.column}" if query.column else ""
+    source += f" in table {query.table}" if query.table else ""
     condition = "".join(f", {column} in {list(accepted)}" for column, accepted in query.where.items())
     fields = [
         ("Release", f"index {row.index}, query {row.query}, window {row.window}"),
@@ -133,10 +133,7 @@ def format_release(detail: ReleaseDetail, has_all_values: bool) -> str:
             "Charge",
             f"rho {row.rho / 1e12:.6g}; noise with standard deviation {detail.sigma:.6g} on each value",
         ),
-        (
-            "Values",
-            ", ".join(f"{label}{value:.6g}" for label, value in zip(labels, values, strict=False)) + suffix,
-        ),
+        ("Values", values),
         ("Payload", f"{format_count(row.size_bytes, 'byte')}, SHA-256 {row.payload_sha256}"),
         ("Bytes", payload),
         ("Logged", f"{format_time(row.logged_at)} UTC"),
@@ -146,6 +143,19 @@ def format_release(detail: ReleaseDetail, has_all_values: bool) -> str:
     ]
     receipt = f"\nReceipt:\n{detail.receipt}" if detail.receipt else ""
     return f"{_format_fields(fields)}\n\nProof:\n{detail.proof}{receipt}".rstrip()
+
+
+def _format_payload(detail: ReleaseDetail, has_all_values: bool) -> tuple[str, str]:
+    """Return the first values, or all, and the bytes that encode them."""
+    query = detail.definition
+    values = decode_first_values(query, detail.payload, query.size if has_all_values else SUMMARY_VALUE_COUNT)
+    labels = [f"{label}=" for label in query.categories or ()] or [""] * len(values)
+    text = ", ".join(f"{label}{value:.6g}" for label, value in zip(labels, values, strict=False))
+    payload = detail.payload[: compute_payload_size(len(values), query.payload_encoding)].hex(" ", -8)
+    if len(values) == query.size:
+        return text, payload
+    hint = "--tensors FILE writes" if query.tensors else "--all lists"
+    return f"{text}, ... ({hint} all {query.size:,})", f"{payload} ..."
 
 
 def _format_fields(fields: list[tuple[str, str]]) -> str:

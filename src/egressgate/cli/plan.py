@@ -1,5 +1,6 @@
 """`egressgate plan`."""
 
+import json
 from pathlib import Path
 from typing import Annotated
 
@@ -21,7 +22,7 @@ from egressgate.cli.plan_vendor import publish_proposal, simulate_plan
 from egressgate.errors import InputError
 from egressgate.ledger import plan_text
 from egressgate.owner.client import Owner
-from egressgate.owner.plan_file import read_plan_file
+from egressgate.owner.plan_file import read_plan_file, read_tensor_shapes
 from egressgate.owner.policy import DEFAULT_BUDGET, Policy, count_period_days, explain_site_plan
 from egressgate.privacy.plan import DEFAULT_MAX_QUERY_COUNT, Plan
 from egressgate.transport.site_config import read_time_seconds
@@ -92,6 +93,20 @@ def compare_plans(
     day_count = count_period_days(budget, time_seconds, policy)
     changes = plan_text.list_plan_changes(old_plan, plans[-1], budget, day_count)
     print_result({"changes": changes}, "\n".join(changes) or "The plans are the same.", is_json)
+
+
+@app.command(
+    "tensors", epilog=format_example("egressgate plan tensors adapter_model.safetensors >> plan.toml")
+)
+def print_tensors(
+    model_file: Annotated[Path, typer.Argument(metavar="FILE", help="A safetensors file.")],
+    is_json: JsonOption = False,
+) -> None:
+    """Print the names and shapes in a safetensors file as the `tensors` table of a plan's last query."""
+    shapes = read_tensor_shapes(model_file)
+    # JSON's strings and arrays of integers are TOML's too. A TOML writer would give each integer a line.
+    lines = [f"{json.dumps(name, ensure_ascii=False)} = {list(shape)}" for name, shape in shapes.items()]
+    print_result({"tensors": shapes}, "\n".join(["", "[query.tensors]", *lines]), is_json)
 
 
 app.command("simulate", epilog=format_example("egressgate plan simulate plan.toml --sites 340 --units 1000"))(

@@ -8,6 +8,7 @@ import msgspec
 from egressgate.ledger.commands import PeriodLength, SetBudget, SetLifetimeCap
 from egressgate.ledger.schedule import compute_schedule
 from egressgate.privacy.accounting import compute_epsilon, compute_rho_cap, get_grid_step
+from egressgate.privacy.encodings import BLOCK_VALUE_COUNT, INTEGER_SIZES_BYTES, Encoding
 from egressgate.privacy.plan import Plan, Query, encode_plan
 
 # The most periods that overlap a calendar year.
@@ -26,6 +27,7 @@ class QueryExplanation(msgspec.Struct, frozen=True, kw_only=True):
     rho: int
     budget_share: float
     sigma: float | None  # In the query's own units. None if its share is too small to be released.
+    encoding: Encoding = "int64"
 
 
 class PlanExplanation(msgspec.Struct, frozen=True, kw_only=True):
@@ -67,6 +69,7 @@ def explain_plan(
             rho=charge.rho,
             budget_share=plan_shares[query.name],
             sigma=charge.grid_sigma * get_grid_step(query) if charge.rho else None,
+            encoding=query.payload_encoding,
         )
         for query, charge in zip(plan.queries, schedule.charges.values(), strict=True)
     ]
@@ -127,7 +130,7 @@ def format_explanation(explanation: PlanExplanation) -> str:
         lines += [
             "",
             f"{query.name}: {query.description}.",
-            f"  Payload: {query.value_count} noised 64-bit integers, {query.payload_size_bytes} bytes.",
+            f"  Payload: {_describe_payload(query)}, {query.payload_size_bytes:,} bytes.",
             f"  One {unit} can move the result by at most {query.clip_norm:g} (L2 norm).",
             "  Its share of the budget rounds down to nothing, so it is always refused."
             if query.sigma is None
@@ -152,6 +155,11 @@ def format_explanation(explanation: PlanExplanation) -> str:
             *(f"Warning: {warning}" for warning in explanation.warnings),
         ]
     )
+
+
+def _describe_payload(query: QueryExplanation) -> str:
+    text = f"{query.value_count:,} noised {8 * INTEGER_SIZES_BYTES[query.encoding]}-bit integers"
+    return text if query.encoding == "int64" else f"{text} with an exponent for each {BLOCK_VALUE_COUNT}"
 
 
 def _describe_lifetime_cap(explanation: PlanExplanation) -> list[str]:
@@ -207,15 +215,23 @@ def list_plan_changes(old: Plan, new: Plan, budget: SetBudget, period_day_count:
 
 def _list_field_changes(old: Query, new: Query) -> list[str]:
     # Values are compared as JSON text, in which the labels 1 and true differ.
+    old_fields, new_fields = _flatten_fields(old), _flatten_fields(new)
     values = [
-        (field, _quote_value(getattr(old, field)), _quote_value(getattr(new, field)))
-        for field in Query.__struct_fields__
+        (field, _quote_value(old_fields.get(field)), _quote_value(new_fields.get(field)))
+        for field in old_fields | new_fields
     ]
     return [
         f"{new.name}: {field} changes from {old_value} to {new_value}."
         for field, old_value, new_value in values
         if old_value != new_value
     ]
+
+
+def _flatten_fields(query: Query) -> dict[str, object]:
+    """Each tensor is a field of its own, so that a change of one does not list thousands."""
+    fields = msgspec.structs.asdict(query) | {"encoding": query.payload_encoding, "tensors": None}
+    tensors = query.tensors or {}
+    return fields | {f"the shape of tensor {_quote_value(name)}": shape for name, shape in tensors.items()}
 
 
 def _describe_noise(query: QueryExplanation) -> str:
@@ -231,8 +247,11 @@ def describe_query(query: Query) -> str:
             text = f"the number of rows for each {column} in {_quote_value(query.categories)}"
         case "sum":
             text = f"the sum of {column}"
+        case "vector_sum" if query.tensors:
+            text = f"the sum of the {len(query.tensors):,} tensors in {column}, clipped as one vector"
         case "vector_sum":
             text = f"the sum of the {query.dimension}-element vectors in {column}"
+    text += f" of the table {_quote_value(query.table)}" if query.table else ""
     conditions = [
         f"{_quote_value(name)} is {' or '.join(map(_quote_value, labels))}"
         for name, labels in query.where.items()
@@ -242,8 +261,14 @@ def describe_query(query: Query) -> str:
 
 
 def list_columns(plan: Plan) -> list[str]:
-    names = [plan.privacy_unit, *(name for query in plan.queries for name in (query.column, *query.where))]
-    return [name for name in dict.fromkeys(names) if name is not None]
+    """A column of another table than the main one is `TABLE.COLUMN`."""
+    names = (
+        f"{query.table}.{name}" if query.table else name
+        for query in plan.queries
+        for name in (plan.privacy_unit, query.column, *query.where)
+        if name is not None
+    )
+    return list(dict.fromkeys(names))
 
 
 def _quote_value(value: object) -> str:

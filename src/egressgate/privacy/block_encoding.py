@@ -1,4 +1,4 @@
-"""The encodings int8 and int16: integers, then one exponent byte for each block of 256 of them.
+"""The encodings int8 and int16: blocks of one exponent byte and 256 integers. The last may have fewer.
 
 A grid value is its integer times two to its block's exponent. Only noised values are encoded, so the rounding
 and the exponents cost no budget. This module needs NumPy, which a reader of int64 payloads does not load.
@@ -7,7 +7,12 @@ and the exponents cost no budget. This module needs NumPy, which a reader of int
 import numpy as np
 from numpy.typing import NDArray
 
-from egressgate.privacy.encodings import BLOCK_VALUE_COUNT, INTEGER_SIZES_BYTES, Encoding
+from egressgate.privacy.encodings import (
+    BLOCK_VALUE_COUNT,
+    INTEGER_SIZES_BYTES,
+    Encoding,
+    compute_payload_size,
+)
 
 
 def encode_blocks(grid_values: NDArray[np.int64], encoding: Encoding) -> bytes:
@@ -22,18 +27,26 @@ def encode_blocks(grid_values: NDArray[np.int64], encoding: Encoding) -> bytes:
     # Ties round to even. Where the shift is 0, the offset is too.
     offsets = ((np.int64(1) << shifts) - 1 + (grid_values >> shifts & 1)) >> 1
     integers: NDArray[np.int64] = (grid_values + offsets) >> shifts
-    return integers.astype(data_type).tobytes() + exponents.astype(np.uint8).tobytes()
+    blocks = np.zeros(len(starts), _get_block_type(encoding))
+    blocks["exponent"] = exponents
+    blocks["integers"] = np.resize(integers.astype(data_type), blocks["integers"].shape)
+    return blocks.view(np.uint8)[: compute_payload_size(len(grid_values), encoding)].tobytes()
 
 
 def decode_blocks(payload: bytes | memoryview, value_count: int, encoding: Encoding) -> NDArray[np.int64]:
-    """Return the grid values of a payload of the right size, in any encoding. Any content is valid."""
-    data_type = _get_data_type(encoding)
-    grid_values = np.frombuffer(payload, data_type, value_count).astype(np.int64)
-    if encoding != "int64":
-        exponents = np.frombuffer(payload, np.uint8, offset=value_count * data_type.itemsize)
-        shifts = np.minimum(exponents, _get_max_exponent(encoding))
-        grid_values <<= np.repeat(shifts, BLOCK_VALUE_COUNT)[:value_count]
-    return grid_values
+    """Return the first `value_count` grid values of a payload in any encoding. Any content is valid."""
+    if encoding == "int64":
+        return np.frombuffer(payload, "<i8", value_count).astype(np.int64)
+    blocks = np.zeros(-(-value_count // BLOCK_VALUE_COUNT), _get_block_type(encoding))
+    size_bytes = compute_payload_size(value_count, encoding)
+    blocks.view(np.uint8)[:size_bytes] = np.frombuffer(payload, np.uint8, size_bytes)
+    grid_values = blocks["integers"].astype(np.int64)
+    grid_values <<= np.minimum(blocks["exponent"], _get_max_exponent(encoding))[:, None]
+    return grid_values.reshape(-1)[:value_count]
+
+
+def _get_block_type(encoding: Encoding) -> np.dtype[np.void]:
+    return np.dtype([("exponent", "u1"), ("integers", _get_data_type(encoding), BLOCK_VALUE_COUNT)])
 
 
 def _get_data_type(encoding: Encoding) -> np.dtype[np.signedinteger]:

@@ -26,8 +26,25 @@ def decode_values(query: Query, payload: bytes) -> list[float]:
         raise FormatError(
             f"the payload of query {query.name!r} has {len(payload)} bytes, not {query.payload_size_bytes}"
         )
+    return decode_first_values(query, payload, query.size)
+
+
+def decode_first_values(query: Query, prefix: bytes, max_value_count: int) -> list[float]:
+    """Like `decode_values`, for a `prefix` of the payload that holds those values."""
+    value_count = min(max_value_count, query.size)
     if query.payload_encoding != "int64":
         from egressgate.privacy.block_encoding import decode_blocks
 
-        payload = decode_blocks(payload, query.size, query.payload_encoding).astype("<i8").tobytes()
-    return scale_values(payload, get_grid_step(query))
+        prefix = decode_blocks(prefix, value_count, query.payload_encoding).astype("<i8").tobytes()
+    return scale_values(prefix[: value_count * VALUE_SIZE_BYTES], get_grid_step(query))
+
+
+def convert_to_safetensors(query: Query, payload: bytes) -> bytes:
+    """Return the values as float64 tensors, in the query's units. Without `tensors`, one has its name."""
+    from safetensors.numpy import save
+
+    from egressgate.privacy.block_encoding import decode_blocks
+
+    values = decode_blocks(payload, query.size, query.payload_encoding) * get_grid_step(query)
+    tensors = {each.name: values[each.start : each.end].reshape(each.shape) for each in query.tensor_ranges}
+    return save(tensors or {query.name: values})

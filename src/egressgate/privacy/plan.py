@@ -328,7 +328,7 @@ def _validate_query(query: Query) -> None:
     if query.kind == "vector_sum" and (query.dimension is None) == (query.tensors is None):
         raise InputError("kind 'vector_sum' requires the field 'dimension' or 'tensors', and not both")
     if query.tensors is not None:
-        _validate_tensors(query.tensors)
+        validate_tensors(query.tensors)
     if query.table is not None:
         validate_table_name(query.table)
     for field, value, choices in (
@@ -361,7 +361,7 @@ def validate_table_name(name: str) -> None:
         )
 
 
-def _validate_tensors(tensors: dict[str, tuple[int, ...]]) -> None:
+def validate_tensors(tensors: dict[str, tuple[int, ...]]) -> None:
     _validate_range("the number of tensors", len(tensors), 1, MAX_TENSOR_COUNT)
     for name, shape in tensors.items():
         # safetensors reserves `__metadata__`.

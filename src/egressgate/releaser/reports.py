@@ -23,7 +23,7 @@ class Release(msgspec.Struct, frozen=True, kw_only=True):
     payload_sha256: str | None = None
     rho: int | None = None  # In units of 1e-12.
     sigma: float | None = None  # In the query's own units, like `values`.
-    values: list[float] | None = None
+    values: list[float] | None = None  # Also None for a query with `tensors`.
     reason: str | None = None
 
 

@@ -44,10 +44,10 @@ def test_each_block_is_rounded_to_nearest_at_its_own_least_exponent(encoding, va
     assert decode_blocks(payload, len(expected), encoding).tolist() == expected
 
 
-def test_bytes_are_the_integers_and_then_the_exponents():
-    assert encode_blocks(np.array([1000, -20, 4]), "int8") == bytes([125, 256 - 2, 0, 3])
-    assert encode_blocks(np.array([-65_536, 1030]), "int16") == bytes([0, 0xC0, 2, 1, 2])
-    assert decode_blocks(bytes([128, 127, 255]), 2, "int8").tolist() == [-(2**63), 127 << 56]
+def test_bytes_are_the_exponent_and_then_the_integers():
+    assert encode_blocks(np.array([1000, -20, 4]), "int8") == bytes([3, 125, 256 - 2, 0])
+    assert encode_blocks(np.array([-65_536, 1030]), "int16") == bytes([2, 0, 0xC0, 2, 1])
+    assert decode_blocks(bytes([255, 128, 127]), 2, "int8").tolist() == [-(2**63), 127 << 56]
 
 
 @for_each_encoding

@@ -20,7 +20,7 @@ class ReleaseDetail(msgspec.Struct, frozen=True, kw_only=True):
     release: ReleaseRow
     entry: str  # The exact bytes of the leaf.
     payload: bytes  # The exact bytes that left; base64 in JSON.
-    values: list[float]  # In the query's own units, as is `sigma`.
+    values: list[float] | None  # In the query's own units, as is `sigma`. None for a query with `tensors`.
     sigma: float
     base_version: int | None
     plan_sha256: str
@@ -61,7 +61,7 @@ def describe_release(
         release=row,
         entry=leaf.entry.decode(),
         payload=leaf.payload,
-        values=decode_values(query, leaf.payload),
+        values=None if query.tensors else decode_values(query, leaf.payload),
         sigma=entry.grid_sigma * get_grid_step(query),
         base_version=entry.base_version,
         plan_sha256=entry.plan_sha256,

@@ -9,7 +9,7 @@ from egressgate.audit.reports import formatting
 from egressgate.audit.reports.payloads import MAX_VALUE_COUNT, PayloadPrefixes
 from egressgate.audit.reports.report import AuditReport, ReleaseRow
 from egressgate.privacy.accounting import compute_grid_sigma, get_grid_step
-from egressgate.privacy.payload import decode_grid_values
+from egressgate.privacy.payload import decode_first_values
 
 # The values of the page's two status filters. A release has each status whose test it passes.
 STATUS_FILTERS: dict[str, dict[str, Callable[[ReleaseRow], bool]]] = {
@@ -43,8 +43,8 @@ def build_release_table(
     statuses: dict[tuple[str, ...], int] = {}
     rows = []
     for row in reversed(releases):
-        grid_step = get_grid_step(plans[row.plan_sha256].get_query(row.query))
-        grid_values = decode_grid_values(payloads.get(row.payload_sha256, b""))
+        query, prefix = plans[row.plan_sha256].get_query(row.query), payloads.get(row.payload_sha256)
+        values = decode_first_values(query, prefix, MAX_VALUE_COUNT) if prefix else []
         # Versions are logged in order, so all that follow the first one may derive from the release too.
         heir_index = bisect.bisect_left(supplied, True, key=lambda version: version.may_derive_from(row))
         rows.append(
@@ -60,7 +60,7 @@ def build_release_table(
                 supplied[heir_index].version if heir_index < len(supplied) else None,
                 statuses.setdefault(_list_statuses(row), len(statuses)),
                 row.payload_sha256,
-                [_round_value(value * grid_step) for value in grid_values],
+                [_round_value(value) for value in values],
             )
         )
     return {

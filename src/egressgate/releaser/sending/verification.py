@@ -76,7 +76,7 @@ def _verify_release(
         payload_sha256=entry.payload_sha256,
         rho=entry.rho,
         sigma=entry.grid_sigma * get_grid_step(query),
-        values=decode_values(query, outcome.payload),
+        values=None if query.tensors else decode_values(query, outcome.payload),
         reason=outcome.reason,
     )
 

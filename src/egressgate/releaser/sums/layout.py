@@ -171,7 +171,9 @@ def compile_layout(
             return CompiledQuery(query, *compile_labels(query.column, query.categories))
         name = normalize_label(query.column)
         dimensions = (
-            other.dimension or 0 for other in read_queries if normalize_label(other.column or "") == name
+            other.size if other.kind == "vector_sum" else 0
+            for other in read_queries
+            if normalize_label(other.column or "") == name
         )
         column = ValueColumn(name, max(dimensions) if query.kind == "vector_sum" else 0)
         value_widths[column] = max(query.size, value_widths.get(column, 0))
