@@ -61,7 +61,8 @@ def sign_command(cluster, action, key):
 @pytest.mark.parametrize("role", ["auditor", "owner", "gate-0"])
 def test_only_the_releaser_can_release(cluster, tmp_path, role):
     config = load_config(cluster.get_config("releaser"), ReleaserConfig)
-    write_config(tmp_path / "releaser.toml", replace(config, tls=get_tls(cluster, role)))
+    tls = replace(get_tls(cluster, role), ca_file=config.tls.ca_file)  # The serials file is beside it.
+    write_config(tmp_path / "releaser.toml", replace(config, tls=tls))
     arguments = ("release", cluster.directory / "outcomes.csv", "--window", TODAY.replace(day=1), "--json")
     result = run_cli(*arguments, "--config", tmp_path / "releaser.toml", expected_exit_code=2)
     assert result.json["error"]["code"] == "forbidden"

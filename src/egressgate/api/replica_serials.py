@@ -96,10 +96,14 @@ class ReplicaSerials:
     def require_file(self) -> None:
         """Raise `InputError` without a file for this log: replaced replicas could then pose as a majority."""
         if self._path is not None and not self.stored_serials:
+            path = self._load_serials(self._path)
+            hint = (
+                f". {self._path.name} is another site's, so first check that the certificate is this site's"
+            )
             raise InputError(
-                f"{self._load_serials(self._path)} does not exist, and no totals are sent without it. Run "
+                f"{path} does not exist, and no totals are sent without it. Run "
                 "`egressgate roster write-serials --config owner.toml` on the administrator's machine, and "
-                "copy the file that it names to that path"
+                f"copy the file that it names to that path{hint if path != self._path else ''}"
             )
 
     def build_headers(self) -> dict[str, str]:
