@@ -54,7 +54,8 @@ def test_gate_that_has_diverged_sends_no_second_copy(create_scenario: Callable[.
     start_shard_until_halted(scenario)
     assert cluster.run_as("owner", "gate", "recover")["successor"]["origin"].endswith("/1")
     cluster.run_as("owner", "policy", "resume")
-    scenario.release(batch, status="refused", input_index=1)
+    cluster.run_as("owner", "gate", "recover")  # It returns once the gate has adopted the shard's branch.
+    scenario.release(batch, input_index=1)
     cluster.set_clock(NEXT_QUARTER)
     for clients in scenario.clients.values():
         clients.reset_windows(1)

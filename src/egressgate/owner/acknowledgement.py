@@ -15,7 +15,8 @@ def verify_acknowledgement(acknowledgement: Acknowledgement, archive: Archive, s
     """Check that `statement_note` is in a witnessed checkpoint, and archive the log's chain."""
     # 1. The chain is the owner's, and omits no change that the owner knows of, so no revoked key counts.
     chain = verify_chain(acknowledgement.roster_notes).verify_anchor(archive.anchor)
-    if chain.select_longer(archive.read_chain()).notes != chain.notes:
+    is_last_link = statement_note == chain.notes[-1]  # A recovery logs the lost rosters again, one by one.
+    if chain.select_longer(archive.read_chain()).notes != chain.notes and not is_last_link:
         raise VerificationError("roster-rollback", f"the proof uses the replaced roster {chain.roster.epoch}")
 
     # 2. The log key, a replica majority and a witness quorum signed the checkpoint.

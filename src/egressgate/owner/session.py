@@ -66,6 +66,7 @@ async def fetch_policy(session: LogSession) -> gate.PolicyReply:
 
 async def fetch_current_ledger(session: LogSession) -> SiteLedger:
     """Return the gate's state, if a command can be built on it."""
+    archived_chain = session.archive.find_chain()
     reply = await fetch_policy(session)
     if reply.halt_reason is not None:
         raise UnavailableError(f"the gate is halted: {reply.halt_reason}; run `egressgate gate recover`")
@@ -77,6 +78,11 @@ async def fetch_current_ledger(session: LogSession) -> SiteLedger:
             "rollback",
             f"the gate lacks command {ledger.next_sequence}, which it acknowledged earlier; "
             "run `egressgate gate recover`",
+        )
+    if archived_chain is not None and len(archived_chain.notes) > len(ledger.roster_notes):
+        raise UnavailableError(
+            f"the gate lacks roster {len(ledger.roster_notes)}, which it had committed; "
+            "run `egressgate gate recover`"
         )
     return ledger
 

@@ -351,7 +351,11 @@ class Outbound:
         chain = verify_chain(message.roster_notes)
         description["generation"] = message.generation
         call = functools.partial(self._send_mirror_request, chain, mirror or get_mirror(chain), description)
-        return await call_with_chain(call, endpoint, message, self.count_omitted_links(), stores_links=True)
+        # In a recovery, only a lost roster may name the shard, which stores no shorter chain.
+        stores_links = endpoint is shard.DELIVER
+        return await call_with_chain(
+            call, endpoint, message, self.count_omitted_links(), stores_links=stores_links
+        )
 
     async def _send_mirror_request(
         self,

@@ -9,12 +9,12 @@ from msgspec.structs import replace
 
 from egressgate.api import gate
 from egressgate.api.witness import ADD_ROSTER, AddRoster
-from egressgate.errors import VerificationError
+from egressgate.errors import UnavailableError, VerificationError
 from egressgate.ledger.commands import Pause, SetBudget
 from egressgate.ledger.roster import Replica
 from egressgate.owner.client import Owner
 from egressgate.owner.recovery import build_next_roster
-from egressgate.owner.session import LogSession, submit_action
+from egressgate.owner.session import LogSession, fetch_current_ledger, submit_action
 from egressgate.tlog.keys import KeyType
 from egressgate.transport.interfaces import PeerIdentity
 from egressgate.transport.rpc import call_endpoint
@@ -228,3 +228,15 @@ def test_owner_recovers_with_an_abandoned_roster_and_keeps_its_pause(tmp_path: P
         assert session.archive.read_chain() == expected_chain and (await site.fetch_ledger()).is_paused
 
     simulate_site()(run_scenario)()
+
+
+@simulate_owner
+async def test_commands_wait_until_a_recovery_has_logged_every_lost_roster_again(site, session) -> None:
+    for name in ("first", "second"):
+        await rotate_auditor_key(site, session, name)
+    restore_hosts(site.gates + site.witnesses + site.shards)
+    await asyncio.sleep(10)
+    with pytest.raises(UnavailableError, match="lacks roster 1"):
+        await fetch_current_ledger(session)
+    assert (await recover_site(site, session)).successor is None
+    assert (await fetch_current_ledger(session)).chain.roster.epoch == 2
