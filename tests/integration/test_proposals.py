@@ -106,7 +106,7 @@ def move_without_probe(cluster: MachineCluster) -> None:
     RosterEditor(cluster.get_config("owner")).set_enrolment(enrolment.sign_note(load_vendor_key(config)))
 
 
-def rotate_replica_keys(cluster: MachineCluster) -> None:
+def rotate_replica_keys(cluster: MachineCluster, *, is_shard_down: bool = False) -> None:
     """Replace every replica's key, and restart the gate without the retired keys."""
 
     def copy_keys(name: str) -> None:
@@ -119,7 +119,11 @@ def rotate_replica_keys(cluster: MachineCluster) -> None:
         arguments = ("owner", "roster", "rotate-key", "replica", "--member", name[-1])
         cluster.run_as(*arguments, "--prepare")
         copy_keys(name)
-        cluster.run_as(*arguments)
+        if is_shard_down:
+            result = cluster.run_as(*arguments, "--timeout", 10, expected_exit_code=75)
+            assert "in force at the gate" in result["error"]["message"]
+        else:
+            cluster.run_as(*arguments)
         copy_keys(name)
     cluster.kill_nodes(*names)
     cluster.start_nodes(names)
@@ -311,7 +315,7 @@ def test_gate_that_loses_every_disk_during_a_move_recovers_from_its_former_shard
         move_without_probe(cluster)
         cluster.run_release()
         if are_keys_rotated:
-            rotate_replica_keys(cluster)
+            rotate_replica_keys(cluster, is_shard_down=True)
 
         cluster.erase_disks(*(gate_names := cluster.list_members(f"{SITE}-gate")))
         cluster.kill_nodes(*cluster.list_members("shard-0"))
