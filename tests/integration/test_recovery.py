@@ -143,7 +143,7 @@ def test_override_cannot_undo_a_pause_that_a_restored_gate_lost(cluster_without_
     assert len(editor.get_chain().notes) == 1
 
 
-def test_recovery_reports_a_pause_that_only_the_archive_holds(cluster_without_shard, tmp_path):
+def test_recovery_keeps_a_pause_that_only_the_archive_holds(cluster_without_shard, tmp_path):
     cluster = cluster_without_shard
     nodes = [node for node in cluster.get_status() if node.group == GATE or node.role == "witness"]
     cluster.kill_nodes(*(names := [node.name for node in nodes]))
@@ -157,12 +157,7 @@ def test_recovery_reports_a_pause_that_only_the_archive_holds(cluster_without_sh
         shutil.copytree(tmp_path / node.name, node.data_dir)
     cluster.start_nodes([*names, *cluster.list_members("shard-0")])
 
-    message = cluster.run_as("owner", "gate", "recover", expected_exit_code=1)["error"]["message"]
-    for path in list(owner.archive.directory.rglob("*.json")):
-        if str(path) in message:
-            path.unlink()
-    cluster.run_as("owner", "policy", "pause")
-    cluster.run_as("owner", "gate", "recover")
+    assert "the owner's archive" in cluster.run_as("owner", "gate", "recover")["successor"]["cause"]
     assert owner.get_policy().is_paused
 
 

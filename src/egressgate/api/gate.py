@@ -177,10 +177,12 @@ class RecoveryReply(Message, frozen=True, kw_only=True, omit_defaults=True):
     withheld_releases: tuple[WithheldRelease, ...] = ()
 
 
-class ChainRecoveryRequest(Message, frozen=True, kw_only=True):
+class ChainRecoveryRequest(Message, frozen=True, kw_only=True, omit_defaults=True):
     roster_notes: RosterNotes = ()  # The owner's copy. It names the services that the log has lost.
     skips_former_shard: bool = False
     skips_lost_witnesses: bool = False
+    # The checkpoint that acknowledged a command which the log lacks. The owner has verified it.
+    acknowledged_checkpoint: bytes | None = None
 
 
 class ChainRecoveryReply(Message, frozen=True, kw_only=True):

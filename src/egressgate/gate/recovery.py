@@ -21,7 +21,9 @@ from egressgate.signedlog.rollback_check import (
     find_claimed_size,
     find_forked_mirror,
 )
+from egressgate.tlog.checkpoint import parse_checkpoint
 from egressgate.tlog.merkle import EMPTY_ROOT
+from egressgate.tlog.note import parse_note
 
 
 async def recover_log(log: GateLog, *, skips_former_shard: bool = False) -> RecoveryReply:
@@ -34,6 +36,11 @@ async def recover_from_chain(log: GateLog, request: ChainRecoveryRequest) -> Cha
     """Copy the missing leaves back from the shards, and report whether the log needs a successor."""
     await log.confirm_leadership()
     refiller, archived = log.refiller, _accept_archive(log, request.roster_notes)
+    if request.acknowledged_checkpoint is not None:
+        with refuse_invalid_entry():
+            checkpoint = parse_checkpoint(parse_note(request.acknowledged_checkpoint).text)
+        if checkpoint.origin == log.store.state.chain.roster.origin:
+            refiller.add_archive("the owner's archive", log.store.state.chain, checkpoint)
     await refiller.survey_witnesses(archived)
     try:
         refill = await refiller.refill_log(archived)

@@ -33,7 +33,6 @@ from egressgate.owner.policy import Policy, summarize_policy
 from egressgate.owner.recovery import Recovery, recover_log, restore_stop_before_refill
 from egressgate.owner.session import (
     LogSession,
-    check_recovered_commands,
     fetch_policy,
     fetch_proposal,
     submit_action,
@@ -194,8 +193,6 @@ class Owner(LogClient):
                 skips_former_shard=skips_former_shard,
                 skips_lost_witnesses=skips_lost_witnesses,
             )
-            if recovery.successor is None:
-                await check_recovered_commands(session)
             # The pending stop is read first, because the gate may log it at any time.
             is_stopped = is_stopped or (await session.call_endpoint(GET_STOP, Empty())).stop is not None
             ledger = (await fetch_policy(session)).ledger

@@ -74,7 +74,8 @@ async def recover_log(
 ) -> Recovery:
     """Refill the log from its mirror, and start a successor log if that leaves it halted."""
     for _ in range(_MAX_RETRY_COUNT):
-        with contextlib.suppress(ConflictError):  # The leader or its log changed between two requests.
+        # The leader, which alone knows why the log is halted, or its log can change between two requests.
+        with contextlib.suppress(ConflictError, RefusedError):
             return await _attempt_recovery(session, skips_former_shard, skips_lost_witnesses)
     return await _attempt_recovery(session, skips_former_shard, skips_lost_witnesses)
 
@@ -82,8 +83,7 @@ async def recover_log(
 async def _attempt_recovery(
     session: LogSession, skips_former_shard: bool, skips_lost_witnesses: bool
 ) -> Recovery:
-    reply = await _request_refill(session, skips_former_shard, skips_lost_witnesses)
-    refill = reply.recovery
+    refill = await _request_refill(session, skips_former_shard, skips_lost_witnesses)
     abandoned_roster_count = session.archive.discard_abandoned_rosters(refill.roster_notes)
     started = None
     if refill.last_witnessed is None:
@@ -105,14 +105,22 @@ async def _attempt_recovery(
 
 async def _request_refill(
     session: LogSession, skips_former_shard: bool, skips_lost_witnesses: bool
-) -> gate.ChainRecoveryReply:
+) -> gate.RecoveryReply:
     chain = session.archive.find_chain()
     request = gate.ChainRecoveryRequest(
         roster_notes=chain.notes if chain else (),
         skips_former_shard=skips_former_shard,
         skips_lost_witnesses=skips_lost_witnesses,
     )
-    return await session.call_endpoint(gate.RECOVER_FROM_CHAIN, request)
+    reply = (await session.call_endpoint(gate.RECOVER_FROM_CHAIN, request)).recovery
+    # If the witnesses and the mirror were restored too, only an archived acknowledgement proves the loss.
+    ledger = (await session.call_endpoint(gate.GET_POLICY, Empty())).ledger
+    lost_copies = session.archive.list_commands(*ledger.command_position)
+    if not (proofs := [copy.acknowledgement for copy in lost_copies if copy.acknowledgement]):
+        return reply
+    request = msgspec.structs.replace(request, acknowledged_checkpoint=proofs[-1].checkpoint)
+    refill = (await session.call_endpoint(gate.RECOVER_FROM_CHAIN, request)).recovery
+    return msgspec.structs.replace(refill, refilled_count=reply.refilled_count + refill.refilled_count)
 
 
 async def _start_successor(session: LogSession, refill: gate.RecoveryReply) -> Successor:

@@ -106,18 +106,6 @@ async def find_diverged_sequence(session: LogSession, ledger: SiteLedger) -> int
     return sequence
 
 
-async def check_recovered_commands(session: LogSession) -> None:
-    """A gate that was restored with its witnesses and its mirror does not halt for its lost commands."""
-    ledger = (await fetch_policy(session)).ledger
-    if files := session.archive.list_lost_command_files(ledger):
-        raise VerificationError(
-            "rollback",
-            "the gate and the mirror have lost acknowledged commands, which are no longer in force. Stop "
-            f"the releaser, move away {', '.join(map(str, files))}, and issue those commands again"
-            + ("; releases are stopped until `egressgate policy resume`" if ledger.is_paused else ""),
-        )
-
-
 async def submit_action(
     session: LogSession, ledger: SiteLedger, action: Action, payload: bytes = b""
 ) -> Acknowledgement:

@@ -35,6 +35,7 @@ from egressgate.signedlog.rollback_check import (
     drop_stale_reports,
     has_current_signatures,
 )
+from egressgate.tlog.checkpoint import Checkpoint
 from egressgate.tlog.keys import VerifierKey, parse_verifier_key
 from egressgate.tlog.note import Note, parse_note, sign_text
 
@@ -83,9 +84,9 @@ class Refiller:
         """Return whether a refill has finished in this term of leadership."""
         return self._refill_publisher is self._get_publisher()
 
-    def add_archive(self, source: str, chain: RosterChain) -> None:
-        """Halt the log if `chain` has rosters that it lacks. The caller has confirmed its leadership."""
-        self._get_publisher().keep_report(Report(source, chain, None))
+    def add_archive(self, source: str, chain: RosterChain, checkpoint: Checkpoint | None = None) -> None:
+        """Halt the log if it lacks `checkpoint` or part of `chain`. The caller has confirmed leadership."""
+        self._get_publisher().keep_report(Report(source, chain, checkpoint))
 
     async def survey_witnesses(self, archived: RosterChain) -> tuple[list[Report], str | None]:
         """Halt the log if the witnesses of the newest chain hold more. It may know only earlier ones.

@@ -1,7 +1,6 @@
 """`gate recover`, from the owner's archive, after moves, earlier successors and interruptions."""
 
 import asyncio
-import contextlib
 import dataclasses
 import datetime
 import functools
@@ -379,21 +378,20 @@ async def test_recovery_reinstates_a_pause_that_only_the_archive_holds(site, ses
     await submit_action(session, await site.fetch_ledger(), Pause())
     restore_hosts(hosts, backups)
     client = mock.Mock(config=mock.Mock(clock_file=None), run_operation=lambda operation: operation(session))
-    with contextlib.suppress(VerificationError):  # It names the lost command.
-        await Owner.recover_gate(client)
+    assert (await Owner.recover_gate(client)).successor.lost_entry_count == 1
     assert list_statuses(await site.release_window()) == ["refused"] * 2
 
 
 @pytest.mark.parametrize(
-    ("mirrored_actions", "lost_actions", "expected_status"),
+    ("mirrored_actions", "lost_actions", "expected_epsilon"),
     [
-        ([], [Close()], "refused"),
-        ([], [Pause(), Resume()], "delivered"),
-        ([Resume()], [Pause(), SetBudget(epsilon="1", delta="1e-6")], "refused"),
+        ([], [Close()], "8"),
+        ([], [Pause(), Resume()], "8"),
+        ([Resume()], [Pause(), SetBudget(epsilon="1", delta="1e-6")], "1"),
     ],
 )
-def test_recovery_follows_the_last_acknowledged_pause_state(
-    tmp_path: Path, mirrored_actions: list, lost_actions: list, expected_status: str
+def test_acknowledged_command_that_only_the_archive_holds_causes_a_successor(
+    tmp_path: Path, mirrored_actions: list, lost_actions: list, expected_epsilon: str
 ) -> None:
     @simulate_site()
     async def run_scenario(site: SimulatedSite) -> None:
@@ -409,11 +407,12 @@ def test_recovery_follows_the_last_acknowledged_pause_state(
             await submit_action(session, await site.fetch_ledger(), action)
         restore_hosts(site.gates + site.witnesses + site.shards, backups)
         client = mock.Mock(config=mock.Mock(clock_file=None), run_operation=lambda run: run(session))
-        for _ in range(2):
-            with pytest.raises(VerificationError, match="lost acknowledged commands") as caught:
-                await Owner.recover_gate(client)
-            assert ("releases are stopped" in str(caught.value)) == (expected_status == "refused")
-            assert list_statuses(await site.release_window()) == [expected_status] * 2
+        for is_first in (True, False):
+            assert ((await Owner.recover_gate(client)).successor is not None) == is_first
+            ledger = await site.fetch_ledger()
+            assert (ledger.is_paused, ledger.is_closed) == (True, Close() in lost_actions)
+            assert ledger.budget.epsilon == expected_epsilon
+            assert list_statuses(await site.release_window()) == ["refused"] * 2
 
     run_scenario()
 
@@ -513,8 +512,10 @@ def test_detached_signature_of_a_lost_resume_does_not_end_a_later_stop(tmp_path:
 
         restore_signatures()  # Version 0.3.0 removes none.
         restore_hosts(hosts, backups)
-        with pytest.raises(VerificationError, match="releases are stopped"):
+        with pytest.raises(SignatureNeededError):  # It has repeated the stop.
             await Owner.recover_gate(client)
+        kill_hosts(site.gates)  # Without the archive's copies, a restarted gate does not halt.
+        start_hosts(site.gates)
         for path in session.archive.list_lost_command_files(await site.fetch_ledger()):
             path.unlink()
         with pytest.raises(SignatureNeededError) as caught:
