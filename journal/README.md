@@ -36,6 +36,9 @@ Each bug that was found in or after 0.3.0 has its own `bug-NAME.md`: how it show
 - [raft-failure-detection](raft-failure-detection.md): Failure detection: outage against spurious elections and idle cost
 - [leader-handover](leader-handover.md): Replacing a hung, slow or isolated leader
 - [rollback-check](rollback-check.md): Every new leader asks the witnesses before it admits anything
+- [recovery-from-every-shard](recovery-from-every-shard.md): A recovery reads every shard, and a halted gate delivers nothing
+- [abandoned-branches](abandoned-branches.md): Only what a quorum witnessed is history
+- [undecidable-late-entries](undecidable-late-entries.md): A delivery that only a stopped shard replica holds
 - [mirror-check](mirror-check.md): The mirror is evidence of a rollback, for gates and for the model log
 - [group-identity](group-identity.md): A node checks whose disk it has, and whose peer it is
 - [stop](stop.md): Stopping without the outside

@@ -13,9 +13,8 @@ The record needs the feature `late-entries`, and so every replica upgraded. No n
 
 **Rejected.** A merge could ignore entries beyond those that the gate held at the recovery. No signed format states that size, existing versions have used such entries, and a merge must cover everything delivered.
 
-**What remains.** The shard has the only copy until the leader's next recheck, by default within an hour. If it loses every disk before that, the entries are still lost; the load check emptied it after 18 s.
-`test_late_entries_survive_the_loss_of_the_shard_before_a_recheck` is expected to fail.
-A gate whose own entries contradict the mirror keeps its branch, and refills only the entries for which it has a receipt.
+**What remained.** The shard had the only copy until the leader's next recheck, by default within an hour; the load check emptied it after 18 s.
+[That delay is now 3 s](undecidable-late-entries.md).
 
 **Test.** `tests/unit/gate/test_late_entries.py`, and `test_gate_refills_predecessor_entries_that_a_shard_replica_returned_late`. On the real programs, the version verifies after the shard is emptied:
 also with killed leaders and deleted derived state, and with a shard and clients of 0.3.0 and a gate replica that is upgraded after the merge. 1,000 seeds each of the `restore` and `system` simulators passed.
