@@ -32,7 +32,7 @@ class _SequenceBuilder:
         self._has_wrong_clocks = self._draw_boolean(0.6 if {"budget", "withdraw"} & {*names} else 0.15)
         self._nesting_probability = generator.choice((0, 0, 0.15, 0.4))
         self._fault_probability = generator.choice((0, 0.1, 0.35))
-        self._other_restore_probability = generator.choice((0, 0, 0, 0.15, 0.45))
+        self._other_restore_probability = generator.choice((0, 0, 0.15, 0.4, 0.7))
         self._backup_names: list[str] = []
         self._outages: dict[str, str] = {}  # The stopped member IDs, by group.
 
@@ -44,13 +44,14 @@ class _SequenceBuilder:
             if self._has_moves:
                 self._add_proposal()
             self._add_text(self._draw_backup())
-            if self._draw_boolean(0.8):
+            first_backup_name = self._backup_names[-1]
+            if self._draw_boolean(0.8 - self._other_restore_probability / 2):
                 self._add_text(self._draw_outage(self._shards[0] if self._draw_boolean(0.7) else None))
             if self._draw_boolean(0.6):
                 self._add_command("release")
             self._add_commands((0, 1, 1, 1, 2, 3))
             if self._draw_boolean(0.9):
-                self._add_restore()
+                self._add_restore(first_backup_name)
             self._add_commands((0, 1, 1, 2))
 
     def _draw_boolean(self, probability: float) -> bool:
@@ -97,9 +98,10 @@ class _SequenceBuilder:
     def _draw_command(self, name: str) -> str:
         return " ".join((name, *map(self._random.choice, ACTIONS[name].argument_choices)))
 
-    def _add_restore(self) -> None:
+    def _add_restore(self, first_backup_name: str) -> None:
         names = self._backup_names
-        name = "empty" if self._draw_boolean(0.15) else self._random.choice([*names, *names[-3:-1]])
+        other_name = self._random.choice([*names, *names[-3:-1]])
+        (name,) = self._random.choices((first_backup_name, other_name, "empty"), (3, 5, 1.5))
         others = ("witnesses", *self._shards, "model-log", "owner")
         holders = [each for each in others if self._draw_boolean(self._other_restore_probability)]
         if not holders or self._draw_boolean(0.8):

@@ -92,6 +92,7 @@ def run_steps(seed: int, steps: Sequence[Step]) -> RunSummary:
             _StepRunner(simulation).run_steps(steps)
             world.trace_event("healing")
             heal_and_check(simulation)
+            simulation.counts["seeds beyond the bound on forks"] += simulation.oracle.may_fork
             return RunSummary(world.compute_run_digest(), simulation.counts)
         finally:
             for host in cluster.list_hosts():
