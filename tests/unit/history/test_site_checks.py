@@ -21,7 +21,7 @@ from tests.unit.history.doctored_sites import (
     roll_back_audit,
 )
 from tests.unit.history.signing import LogBuilder, Signer
-from tests.unit.history.synthetic_site import CANARY, RHO_CAP, TOTAL, SyntheticSite
+from tests.unit.history.synthetic_site import CANARY, PLAN, RHO_CAP, TOTAL, SyntheticSite
 
 
 @pytest.fixture
@@ -113,13 +113,7 @@ def test_unknown_history_format_is_refused(tmp_path: Path) -> None:
         check_history([tmp_path / "history.jsonl"])
 
 
-@pytest.mark.parametrize(
-    ("named_size", "release_count", "expected_kinds"),
-    [(6, 0, set()), (5, 0, {Kind.LOST, Kind.UNLOGGED}), (6, 1, {Kind.OVER_CAP, Kind.RENOISED})],
-)
-def test_successor_log_excuses_only_the_entries_that_it_names_and_starts_spent(
-    site: SyntheticSite, tmp_path: Path, named_size: int, release_count: int, expected_kinds: set[Kind]
-) -> None:
+def start_successor_log(site: SyntheticSite, named_size: int) -> None:
     head = schema.TreeHead(named_size, site.build_tree().compute_root(named_size).hex())
     site.leaves.pop()
     site.record_final_logs()
@@ -131,6 +125,51 @@ def test_successor_log_excuses_only_the_entries_that_it_names_and_starts_spent(
     site.leaves = []
     earlier_links = msgspec.json.encode([site.roster_note])
     site.append_entry(schema.GenesisEntry, site.owner.sign_statement("roster", roster), payload=earlier_links)
+
+
+@pytest.mark.parametrize(
+    ("forfeited_length", "day_count", "is_resumed", "expected_kinds"),
+    [
+        ("quarter", 100, True, set()),
+        ("quarter", 100, False, {Kind.UNAUTHORISED}),
+        ("quarter", 8, True, {Kind.OVER_CAP}),
+        ("week", 8, True, {Kind.OVER_CAP}),  # Only the predecessor's period shows this one.
+    ],
+)
+def test_successor_releases_only_after_its_forfeit_and_a_resume(
+    site: SyntheticSite,
+    tmp_path: Path,
+    forfeited_length: str,
+    day_count: int,
+    is_resumed: bool,
+    expected_kinds: set[Kind],
+) -> None:
+    start_successor_log(site, named_size=6)
+    site.command_count = 0
+    forfeit = schema.Forfeit(0, site.window, 0, None, "8", "1e-6", [forfeited_length], [forfeited_length])
+    budget = schema.SetBudget("8", "1e-6", "week", None, 366, None)
+    start = schema.StartSuccessor(budget, None, None, compute_digest(PLAN), False, forfeit)
+    digest = site.append_command(schema.ActivateFormat(3))
+    digest = site.append_command(start, PLAN, previous_sha256=digest, expires_at=2**37)
+    if is_resumed:
+        site.append_command(schema.Resume(), previous_sha256=digest, expires_at=2**37)
+    for elapsed_days in (0, day_count):
+        site.advance_days(elapsed_days)
+        site.append_entry(schema.PeriodEntry, site.sign_checkpoint())
+    site.append_release("query-2")
+    site.events += [site.read_final_log("gate", 1), site.read_final_log("mirror", 1)]
+    report = check_site(site, tmp_path)
+    assert {violation.kind for violation in report.violations} == expected_kinds, report.format_summary()
+
+
+@pytest.mark.parametrize(
+    ("named_size", "release_count", "expected_kinds"),
+    [(6, 0, set()), (5, 0, {Kind.LOST, Kind.UNLOGGED}), (6, 1, {Kind.OVER_CAP, Kind.RENOISED})],
+)
+def test_successor_log_excuses_only_the_entries_that_it_names_and_starts_spent(
+    site: SyntheticSite, tmp_path: Path, named_size: int, release_count: int, expected_kinds: set[Kind]
+) -> None:
+    start_successor_log(site, named_size)
     site.start_first_period()
     for _ in range(release_count):
         site.append_release("query-1", grid_value=5)
