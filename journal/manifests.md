@@ -16,7 +16,7 @@ and with any other producer's list. `sources/scopes.py` finds those directories,
 | A file that a bare or foreign list lacks | Refused | Leaving it out: such a list can be stale, and a release cannot be repeated |
 | An empty marker beside `_committed_N` or `_metadata` | Held back | Taking the list as completion: it describes one write, and another may follow |
 | Sealing again | Accepts changes with a warning, but refuses a missing file | A `--force` option, which every pipeline that retries would always pass |
-| Another day's directory | Refused, even if it is the only argument | Refusing only a mixture, which still releases yesterday's rows as today's |
+| Another day's directory | Refused, unless every argument names it, which gives a warning | Refusing that too was built first. It broke 17 scripts that follow the manual, and any export that is named for the day of its run |
 | A date in a partition | A day, unless it is inside the window's directory or a manifest | A list of keys such as `dt`, which misses `event_date` |
 | Named objects | Their directory is listed, at one request for each 1,000 keys | Probing fixed names, which cannot find `_committed_N` |
 

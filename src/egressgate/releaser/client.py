@@ -344,7 +344,7 @@ class ReleaseClient:
             await self._record_first_release(report, attempt_id)
             diagnostics = totals.diagnostics
             return msgspec.structs.replace(
-                report, warnings=diagnostics.list_warnings(), diagnostics=diagnostics
+                report, warnings=files.warnings + diagnostics.list_warnings(), diagnostics=diagnostics
             )
         raise UnavailableError(f"the plan or policy changed {_MAX_PLAN_ATTEMPT_COUNT} times during the run")
 
@@ -423,7 +423,7 @@ class ReleaseClient:
             estimates=estimates,
             rho=sum(estimate.rho or 0 for estimate in estimates),
             rho_remaining=ledger.period.rho_cap - ledger.period.rho_spent if ledger.period else 0,
-            warnings=totals.diagnostics.list_warnings(),
+            warnings=files.warnings + totals.diagnostics.list_warnings(),
             diagnostics=totals.diagnostics,
         )
 

@@ -2,6 +2,7 @@
 
 import datetime
 import json
+import shutil
 import uuid
 from collections.abc import Callable, Iterator
 from pathlib import Path
@@ -56,28 +57,13 @@ def test_directory_of_days_stands_for_the_day_of_the_window(root: Path, find_nam
 def test_directory_of_another_day_is_refused(root: Path, find_names: FindNames, template: str) -> None:
     own_name, other_name = (f"eu/{template.format(day)}" for day in (10, 11))
     write_files(root, f"{own_name}/worker/a.csv", f"{other_name}/worker/b.csv", f"{other_name}/k=1/c.csv")
-    for pattern in ("", "**/worker/*.csv", other_name, f"{other_name}/k=1/c.csv"):
+    for pattern in ("", "**/worker/*.csv", "**/worker"):
         with pytest.raises(InputError, match=f"{other_name} is a directory of another day"):
             find_names(pattern, allow_partial=True)
     assert find_names(own_name) == ["a.csv"]
-
-
-def test_empty_or_linked_directory_of_another_day_is_refused(root: Path) -> None:
-    write_files(root, "2027-02-09/_SUCCESS", text="")
-    (root / "latest").symlink_to("2027-02-09")
-    for location in (root / "latest", root / "2027-02-09"):
-        with pytest.raises(InputError, match="another day"):
-            find_outcome_files(location, window=WINDOW)
-
-
-def test_link_that_is_named_for_the_window_assigns_its_target_to_that_day(root: Path) -> None:
-    write_files(root, "exported/2027-02-11/a.csv")
-    (link := root / "2027-02-10").symlink_to("exported/2027-02-11")
-    assert (
-        len(find_outcome_files(link, window=WINDOW))
-        == len(find_outcome_files(link / "a.csv", window=WINDOW))
-        == 1
-    )
+    shutil.rmtree(root / own_name)
+    with pytest.raises(InputError, match="another day"):
+        find_names()
 
 
 def test_date_above_a_day_or_in_one_of_its_partitions_is_no_other_day(
@@ -139,9 +125,7 @@ def test_linked_file_is_checked_in_the_directory_of_its_target(root: Path, argum
 
 
 @pytest.mark.parametrize("pattern", ["", "*.parquet"])
-@pytest.mark.parametrize(
-    "list_name", ["_metadata", "manifest", "part_manifest", f"{uuid.UUID(int=1)}-manifest.csv"]
-)
+@pytest.mark.parametrize("list_name", ["_metadata", "manifest", f"{uuid.UUID(int=1)}-manifest.csv"])
 def test_files_must_be_those_of_their_producers_list(
     root: Path, find_names: FindNames, list_name: str, pattern: str
 ) -> None:
@@ -183,3 +167,12 @@ def test_size_in_a_redshift_manifest_is_verified(root: Path, find_names: FindNam
     write_files(root, "a.csv", text="unit\na\n")
     with pytest.raises(InputError, match="does not match its size"):
         find_names()
+
+
+def test_named_file_is_not_compared_with_the_list_of_another_export(
+    root: Path, find_names: FindNames
+) -> None:
+    write_files(root, "outcomes.csv", "app.manifest")
+    write_files(root, "sales_manifest", text='{"entries": [{"url": "s3://b/sales_000.csv"}]}')
+    write_files(root, f"{uuid.UUID(int=1)}-manifest.csv", text="s3://b/sales/0.parquet\n")
+    assert find_names("outcomes.csv") == ["outcomes.csv"]

@@ -237,14 +237,6 @@ def test_new_change_time_causes_another_reading_before_the_send_time(
         (0, False, True),
         (1, True, True),
         (1, True, False),
-        pytest.param(
-            1,
-            False,
-            True,
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="journal/bug-late_part_after_manual_release.md"
-            ),
-        ),
     ],
 )
 def test_file_that_a_manual_release_lacks_is_reported(
@@ -382,13 +374,6 @@ def remove_attempt_ids(site: ClientSite) -> None:
     [
         (True, False),
         (True, True),
-        pytest.param(
-            False,
-            True,
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="journal/bug-refill_discards_manual_record.md"
-            ),
-        ),
     ],
 )
 def test_late_file_is_reported_after_a_manual_release_and_a_refill(
@@ -684,15 +669,23 @@ def test_copy_of_a_file_raises_an_alert_and_does_not_delay_the_day(
 
 
 @pytest.mark.parametrize("is_late", [False, True])
+@pytest.mark.parametrize("run", ["another host", "pending before a refill"])
 def test_file_that_a_manifest_lacks_is_reported_without_a_record_of_the_release(
-    tmp_path: Path, is_late: bool
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, run: str, is_late: bool
 ) -> None:
     async def scenario(site: ClientSite) -> None:
-        await site.create_client().release(day_directory, START_DATE - datetime.timedelta(days=1))
+        window = START_DATE - datetime.timedelta(days=1)
+        if run == "another host":
+            await site.create_client().release(day_directory, window)
+        else:
+            site.alter_reply = mock.Mock(side_effect=UnavailableError("the reply is lost"))
+            await create_recording_client(site, tmp_path).release(day_directory, window, timeout_seconds=3)
+            remove_attempt_ids(site)
         if is_late:
             CHANGES["added"](day_directory)
         assert await is_change_reported(site, tmp_path) == is_late
 
+    monkeypatch.chdir(tmp_path)
     (day_directory := publish_unlisted_day(tmp_path)).joinpath("superseded.csv").write_text(CSV)
     seal_outcomes(day_directory, ["a.csv"])
     run_scenario(scenario)

@@ -248,3 +248,19 @@ def test_dry_run_reports_a_release_of_a_predecessor_log_as_a_duplicate(outcomes:
         assert {estimate.status for estimate in undelivered.estimates} == {"refused"}
 
     run_scenario(scenario)
+
+
+def test_only_the_windows_directory_is_released_unless_another_is_named(tmp_path: Path) -> None:
+    async def scenario(site: ClientSite) -> None:
+        client = site.create_client()
+        with pytest.raises(InputError, match="another day"):
+            await client.release(directories, START_DATE)
+        assert "named for another day" in (await client.dry_run(directories[1], START_DATE)).warnings[0]
+        report = await client.release(tmp_path, START_DATE)
+        assert (report.exit_code, report.diagnostics.row_count, report.warnings) == (0, 2, [])
+
+    directories = [tmp_path / str(START_DATE), tmp_path / "2020-01-01"]
+    for directory in directories:
+        directory.mkdir()
+        (directory / "a.csv").write_text(CSV)
+    run_scenario(scenario)

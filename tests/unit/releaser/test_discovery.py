@@ -208,12 +208,7 @@ def test_data_file_of_a_table_is_refused_by_its_path(tmp_path: Path, name: str, 
     [
         "000000_0",
         "000012_0_copy_1",
-        pytest.param(
-            "a.parquet",
-            marks=pytest.mark.xfail(
-                strict=True, raises=pytest.fail.Exception, reason="an export may have this name"
-            ),
-        ),
+        "a.parquet",
     ],
 )
 def test_named_file_from_before_a_hive_table_became_transactional_is_refused(

@@ -37,7 +37,7 @@ from tests.support.object_store import (
     describe_object,
     serve_object_store,
 )
-from tests.unit.releaser.outcomes import build_plan
+from tests.unit.releaser.outcomes import build_plan, write_table
 
 PLAN = build_plan(Query(name="rows", kind="count", clip_norm=100))
 WINDOW = datetime.date(2027, 2, 10)
@@ -347,20 +347,6 @@ def test_short_listing_that_is_truncated_after_a_manifest_is_refused(root: Path)
         f"00000-0-{UUID}.parquet",
         f"00003-17-{UUID}-0-00001.parquet",
         f"{UUID}-0_1-27-45_20270210010203456.parquet",
-        pytest.param(
-            f"part-00000-{UUID}-c000.snappy.parquet",
-            marks=pytest.mark.xfail(
-                strict=True, raises=pytest.fail.Exception, reason="Delta Lake names its files as Spark does"
-            ),
-        ),
-        pytest.param(
-            "file7_1-27-45_20270210010203456.parquet",
-            marks=pytest.mark.xfail(
-                strict=True,
-                raises=pytest.fail.Exception,
-                reason="journal/bug-dated_file_is_taken_for_hudi.md",
-            ),
-        ),
     ],
 )
 def test_data_file_of_a_table_is_refused_if_the_table_check_is_forbidden(root: Path, name: str) -> None:
@@ -376,6 +362,25 @@ def test_data_file_of_a_table_is_refused_if_the_table_check_is_forbidden(root: P
         is_forbidden = True
         with pytest.raises(InputError, match="superseded and deleted rows"):
             find_outcome_files(template.format("bucket/data"))
+
+
+@pytest.mark.parametrize(
+    "template", [f"part-0000{{}}-{UUID}-c000.snappy.parquet", "file7_1-27-45_2027021001020345{}.parquet"]
+)
+def test_manifest_leaves_out_the_superseded_files_of_a_table_whose_log_is_forbidden(
+    root: Path, template: str
+) -> None:
+    def forbid_other_keys(request: StoreRequest) -> StoreResponse | None:
+        key = request.query.get("prefix", request.path.removeprefix("bucket/"))
+        return None if key.startswith("day/") else StoreResponse(403)
+
+    (root / "bucket/_delta_log").mkdir()
+    (root / "bucket/_delta_log/0.json").write_text("{}")
+    for version, units in enumerate((["a", "deleted"], ["a"])):
+        write_table(root / "bucket/day" / template.format(version), {"unit": units})
+    with serve_object_store(root, forbid_other_keys) as url_template:
+        seal_outcomes(url_template.format("bucket/day"), [template.format(1)])
+    assert count_rows(root, forbid_other_keys) == 1
 
 
 @pytest.mark.parametrize("stem", ["outcomes_2027-02-10", "outcomes_10-02-2027", f"{UUID}_2027-02-10"])

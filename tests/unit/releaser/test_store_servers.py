@@ -1,6 +1,8 @@
 """The store layer against a real S3-compatible server, and against emulators of Azure and Google Cloud."""
 
 import base64
+import datetime
+import hashlib
 import hmac
 import re
 import uuid
@@ -13,6 +15,7 @@ import pytest
 
 from benchmarks import workload
 from egressgate.errors import FileChangedError, InputError, NotFoundError
+from egressgate.releaser import OutcomeWriter, seal_outcomes
 from egressgate.releaser.sources.files import find_outcome_files
 from egressgate.releaser.sources.locations import resolve_location
 from egressgate.releaser.totals import compute_totals
@@ -97,6 +100,19 @@ def test_object_is_created_only_if_it_is_absent(server: StoreServer, directory: 
     assert store.read_file(store.write_file(path, b"third", entry)) == b"third"
     with pytest.raises(FileExistsError):
         store.write_file(path, b"fourth", entry)
+
+
+@pytest.mark.parametrize("server", ["s3", "abfs"], indirect=True)
+def test_day_is_completed_from_recorded_digests_and_sealed_again(server: StoreServer, directory: str) -> None:
+    writer = OutcomeWriter(server.url_template.format(directory), window := datetime.date(2027, 2, 10))
+    path = writer.write_table(workload.generate_outcomes(2000, 1))
+    writer.mark_complete()
+    store, _ = resolve_location(url := server.url_template.format(f"{directory}/{window}"))
+    entry = store.find_file(str(path))
+    assert store.fetch_recorded_digest(entry) == hashlib.sha256(store.read_file(entry)).hexdigest()
+    assert compute_totals(PLAN, url).diagnostics.row_count == 2000
+    assert seal_outcomes(url, base_version=3).warnings == []
+    assert find_outcome_files(url).choose_base_version(None) == 3
 
 
 def test_listing_of_several_pages_is_complete(server: StoreServer, directory: str) -> None:

@@ -21,6 +21,7 @@ from egressgate.errors import InputError
 from egressgate.privacy.payload import decode_values
 from egressgate.privacy.plan import Query, encode_plan
 from egressgate.releaser.options import ReadOptions, UnitMatching
+from egressgate.releaser.sealing import seal_outcomes
 from egressgate.releaser.sums.keys import convert_to_text
 from egressgate.releaser.sums.layout import LabelColumn, compile_layout
 from egressgate.releaser.sums.units import _FOLD_CACHE, _build_fold_table, encode_units
@@ -403,23 +404,23 @@ def test_unit_that_resembles_a_geometry_or_union_counts(
     assert count_unattended_units(tmp_path) == (2, {})
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-slash_truncates_partition_value.md"
-)
-def test_partition_values_with_an_unescaped_slash_are_distinct_units(tmp_path: Path) -> None:
+@pytest.mark.parametrize("slash", ["%2F", "/"])
+def test_units_with_a_slash_are_distinct_if_it_is_escaped_or_the_files_have_them(
+    tmp_path: Path, slash: str
+) -> None:
     for index, unit in enumerate(("a/b", "a/c")):
-        (directory := tmp_path / f"unit={unit}").mkdir(parents=True)
-        write_table(directory / "part.0.parquet", {"x": [index]})
+        (directory := tmp_path / f"unit={unit.replace('/', slash)}").mkdir(parents=True)
+        write_table(directory / "part.0.parquet", {"x": [index]} | ({"unit": [unit]} if slash == "/" else {}))
     assert count_units(tmp_path) == 2
 
 
-@pytest.mark.xfail(strict=True, raises=InputError, reason="journal/bug-slash_truncates_partition_value.md")
 @pytest.mark.parametrize("unit", ["a/_b", "a/../b"])
 def test_partition_value_with_an_unescaped_slash_is_not_refused(tmp_path: Path, unit: str) -> None:
     for index, value in enumerate((unit, "c")):
         (directory := tmp_path / f"unit={value}").mkdir(parents=True)
-        write_table(directory / "part.0.parquet", {"x": [index]})
-    assert count_units(tmp_path, is_unattended=True) >= 1
+        write_table(directory / "part.0.parquet", {"unit": [value], "x": [index]})
+    seal_outcomes(tmp_path, [f"unit={value}/part.0.parquet" for value in (unit, "c")])
+    assert count_units(tmp_path, is_unattended=True) == 2
 
 
 @pytest.mark.parametrize("directory", ["unit=7/worker-1", "unit=%37"])

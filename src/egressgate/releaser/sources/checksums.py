@@ -5,7 +5,7 @@ import threading
 import zlib
 from collections import deque
 from collections.abc import Callable, Generator, Iterator, Sequence
-from concurrent.futures import Future, ThreadPoolExecutor
+from concurrent.futures import Future, ThreadPoolExecutor, wait
 from contextlib import closing, contextmanager
 from dataclasses import dataclass
 from typing import NamedTuple
@@ -20,6 +20,7 @@ _HADOOP_MAGIC = b"crc\0"
 _BLOCK_SIZE_BYTES = 2**20
 _READ_AHEAD_BLOCK_COUNT = 32  # The files share them in proportion to their sizes.
 _MIN_PARALLEL_SIZE_BYTES = 2**16  # For smaller local files, threads mostly wait for the GIL.
+_CANCELLATION_POLL_SECONDS = 0.1
 _MAX_LOCAL_THREAD_COUNT = 8  # Each hashes about 1.5 GB/s.
 
 
@@ -111,6 +112,8 @@ def verify_while_reading(
             )
             yield
             verify_checksums([each for each in checksums if not is_concurrent(each)], cancellation)
+            while not wait([verification], _CANCELLATION_POLL_SECONDS).done:
+                check_cancellation(cancellation)
             verification.result()
         finally:
             has_ended.set()

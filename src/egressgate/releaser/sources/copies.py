@@ -11,6 +11,7 @@ import zlib
 from collections import Counter, defaultdict
 from collections.abc import Callable, Collection, Hashable, Iterable, Iterator, Mapping, Sequence
 from contextlib import closing
+from dataclasses import replace
 from functools import partial
 
 import pyarrow as pa
@@ -20,7 +21,7 @@ from egressgate.releaser.causes import Anomaly, Cause
 from egressgate.releaser.sources.concurrency import map_requests
 from egressgate.releaser.sources.file_names import remove_copy_affix, split_file_name
 from egressgate.releaser.sources.outcome_file import OutcomeFile
-from egressgate.releaser.sources.prefetch import Prefetcher
+from egressgate.releaser.sources.prefetch import PrefetchedFile, Prefetcher
 from egressgate.releaser.sources.row_counts import count_rows
 
 _SAMPLE_SIZE_BYTES, _BLOCK_SIZE_BYTES = 4096, 2**18
@@ -84,6 +85,10 @@ def find_copies_without_plan(digests: Mapping[OutcomeFile, str]) -> Iterator[Ano
     )
     files = [file for group in groups for file in group]
     counts = map_requests(count_first_rows, files, all(file.is_local for file in files))
+    files = [
+        replace(file, prefetched=PrefetchedFile(file.store, file.entry)) if not file.is_local else file
+        for file in files
+    ]
     row_counts = {file: count for file, count in zip(files, counts, strict=True) if count}
     byte_keys = {file: file.codec or digests[file] for file in row_counts}
     line_keys = {file: None for file in row_counts if file.format in ("csv", "jsonl") and not file.codec}

@@ -20,7 +20,7 @@ from egressgate.releaser.sources.lookups import Lookup, create_lookups, run_look
 from egressgate.releaser.sources.manifests import ManifestChecker
 from egressgate.releaser.sources.outcome_file import MAX_SMALL_FILE_SIZE_BYTES, OutcomeFile
 from egressgate.releaser.sources.running_digest import RunningDigest
-from egressgate.releaser.sources.scopes import DirectoryScope, find_outer_scopes, list_inner_scopes
+from egressgate.releaser.sources.scopes import find_outer_scopes, list_inner_scopes
 from egressgate.releaser.sources.store import FileEntry, Store, convert_file_errors
 
 __all__ = [
@@ -45,6 +45,7 @@ class FileListing(list[OutcomeFile]):
         self.entries: list[FileEntry] = []  # Everything that was found, read or ignored.
         self.base_versions: dict[str, int | None] = {}  # By the path of each marker that covers a file.
         self.checksums: list[Checksum] = []
+        self.warnings: list[str] = []  # About the arguments.
         self.unlisted_file_count = 0  # Ignored, because their manifest does not know them.
         self.omitted_file_count = 0  # Listed by a manifest, but left out under `allow_partial`.
 
@@ -95,9 +96,9 @@ def find_outcome_files(
     checker.check_scopes(scopes)
     for lookup in lookups:
         lookup.check_content()
-    if window is not None:
-        _check_days(lookups, scopes, checker, window)
+    warnings = [] if window is None else _check_days(lookups, checker, window)
     listing = build_listing(lookups, checker)
+    listing.warnings = warnings
     if not listing and not any(lookup.marker for lookup in lookups):
         cause = (
             "the marker lists none of the named parts" if checker.excluded_entries else "it holds no outcomes"
@@ -149,35 +150,31 @@ def _select_files(lookups: list[Lookup], checker: ManifestChecker) -> list[_Sele
     ]
 
 
-def _check_days(
-    lookups: list[Lookup], scopes: list[DirectoryScope], checker: ManifestChecker, window: datetime.date
-) -> None:
-    """Refuse a file in a directory of another day. A date above every scope, as of a backup, is no day."""
-    root = posixpath.commonprefix([scope.get_path("") for scope in scopes if not scope.is_link_target])
-    root_length = root.rfind("/")
-    directories = set()
-    for lookup in lookups:
-        # A link that is named for the window overrides any date in the path of its target.
-        named_days = [each.day for each in list_day_names(lookup.named_path)]
-        start = len(lookup.path) + 1 if named_days[-1:] == [window] else root_length
-        directories |= {
-            (posixpath.dirname(entry.path), start, entry in checker.listed_entries)
-            for entry in lookup.outcome_entries.values() or filter(None, [lookup.marker])
-            if entry not in checker.excluded_entries
-        }
-    for directory, start, is_listed in sorted(directories):
-        is_inside_day = False
+def _check_days(lookups: list[Lookup], checker: ManifestChecker, window: datetime.date) -> list[str]:
+    """Refuse a file of another day, unless every argument names that day. Return a warning in that case."""
+    common_directory = posixpath.commonprefix([f"{lookup.path}/" for lookup in lookups]).rpartition("/")[0]
+    directories = {
+        (posixpath.dirname(entry.path), entry in checker.listed_entries)
+        for lookup in lookups
+        for entry in lookup.outcome_entries.values()
+        if entry not in checker.excluded_entries
+    }
+    for directory, is_listed in sorted(directories):
+        is_inside_day = is_listed
         for name in list_day_names(directory):
-            is_below_root = len(name.directory) > root_length
-            if name.day == window:
-                is_inside_day = True
-            elif len(name.directory) >= start and not (
-                name.is_partition and (is_inside_day or (is_listed and is_below_root))
-            ):
+            is_named = len(name.directory) <= len(common_directory)
+            if not (name.day == window or is_named or (name.is_partition and is_inside_day)):
                 raise InputError(
                     f"{name.directory} is a directory of another day than the window {window}; "
                     f"name only that day's files, or move them to a directory that is named {window}"
                 )
+            is_inside_day |= name.day == window
+    names = list(list_day_names(common_directory))
+    if not names or any(name.day == window for name in names):
+        return []
+    return [
+        f"the files are in {names[-1].directory}, which is named for another day than the window {window}"
+    ]
 
 
 def _describe_file(

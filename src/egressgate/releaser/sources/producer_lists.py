@@ -104,7 +104,10 @@ def _parse_parquet_summary(scope: DirectoryScope, source: FileEntry, data: bytes
     return ProducerList("parquet", source, _resolve_paths(scope, paths), must_list=has_parquet_rows)
 
 
-def _parse_redshift_manifest(scope: DirectoryScope, source: FileEntry, data: bytes) -> ProducerList:
+def _parse_redshift_manifest(scope: DirectoryScope, source: FileEntry, data: bytes) -> ProducerList | None:
+    name_prefix = posixpath.basename(source.path).removesuffix("manifest")
+    if not scope.is_whole and not any(path.startswith(name_prefix) for path in scope.files):
+        return None  # It belongs to another export in the same directory.
     entries = msgspec.json.decode(data.decode("utf-8-sig"), type=_RedshiftManifest).entries
     paths = _resolve_paths(scope, [each.url for each in entries])
     for path, listed_entry in zip(paths, entries, strict=True):
@@ -113,8 +116,10 @@ def _parse_redshift_manifest(scope: DirectoryScope, source: FileEntry, data: byt
     return ProducerList("warehouse", source, paths, must_list=lambda _: True)
 
 
-def _parse_athena_manifest(scope: DirectoryScope, source: FileEntry, data: bytes) -> ProducerList:
+def _parse_athena_manifest(scope: DirectoryScope, source: FileEntry, data: bytes) -> ProducerList | None:
     paths = _resolve_paths(scope, filter(None, data.decode("utf-8-sig").splitlines()))
+    if not scope.is_whole and scope.files.keys().isdisjoint(paths):
+        return None  # The results of all queries share a directory.
     return ProducerList("warehouse", source, paths, must_list=lambda _: True)
 
 

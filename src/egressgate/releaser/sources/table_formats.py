@@ -16,7 +16,6 @@ from egressgate.releaser.sources.store import Store, convert_file_errors
 _UUID = "[0-9a-f]{8}(?:-[0-9a-f]{4}){3}-[0-9a-f]{12}"
 _HIVE_WRITE_ID = r"1?\d{7}"  # Not a date, as in base_20270210.
 _HUDI_WRITE_TOKEN = r"(?!\d{4}-\d\d-\d\d_)\d+-\d+-\d+"  # Not a date either.
-_HIVE_ORIGINAL_PATH = re.compile(r"/0\d{5}_\d{1,4}(_copy_\d+)?(\.[^/]*)?$")
 _FORMATS_BY_LOG_DIRECTORY = {
     "_delta_log": "a Delta Lake table",
     ".hoodie": "an Apache Hudi table",
@@ -65,9 +64,7 @@ def check_original_files(files: Iterable[tuple[Store, str]]) -> None:
         with convert_file_errors(f"cannot check whether {directory} is a table"), suppress(PermissionError):
             check_table_paths(f"{directory}/{name}/" for name in store.list_directory_names(directory))
 
-    locations = {
-        (store, posixpath.dirname(path)) for store, path in files if _HIVE_ORIGINAL_PATH.search(path)
-    }
+    locations = {(store, posixpath.dirname(path)) for store, path in files}
     map_requests(check_directory, list(locations), all(store.is_local for store, _ in locations))
 
 
