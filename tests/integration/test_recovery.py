@@ -232,8 +232,9 @@ def test_shorter_period_that_was_pending_does_not_shorten_the_forfeit(cluster_wi
 
 def test_successor_follows_a_roster_change_that_the_gate_lost(cluster_without_shard):
     cluster = cluster_without_shard
-    cluster.run_as("owner", "roster", "rotate-key", "owner")
-    cluster.run_as("owner", "roster", "rotate-key", "log")
+    for kind in ("owner", "log"):
+        result = cluster.run_as("owner", "roster", "rotate-key", kind, "--timeout", 10, expected_exit_code=75)
+        assert "in force at the gate" in result["error"]["message"]
     lose_undelivered_entries(cluster)
 
     assert cluster.run_as("owner", "gate", "recover")["successor"]["origin"].endswith("/1")
