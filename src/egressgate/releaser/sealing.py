@@ -59,7 +59,7 @@ def seal_outcomes(
         listing = (
             _select_present_files(lookup, previous) if files is None else _select_named_files(lookup, files)
         )
-        _check_single_day(lookup, listing)
+        _check_single_day(lookup, listing, are_files_named=files is not None)
         if base_version is None:
             base_version = listing.choose_base_version(previous.base_version)
 
@@ -137,12 +137,14 @@ def _find_relative_path(lookup: Lookup, text: str) -> str:
     raise InputError(f"{text!r} is in the list of files, but {lookup.name} has no such file")
 
 
-def _check_single_day(lookup: Lookup, listing: FileListing) -> None:
+def _check_single_day(lookup: Lookup, listing: FileListing, are_files_named: bool) -> None:
+    """A date in a partition is a cell only if the caller or the directory's name states one day."""
+    is_stated_day = are_files_named or any(list_day_names(lookup.named_path))
     directories = {
         name.day: name.directory
         for directory in {posixpath.dirname(file.path) for file in listing}
         for name in list_day_names(directory)
-        if not name.is_partition and len(name.directory) >= len(lookup.path)
+        if not (name.is_partition and is_stated_day) and len(name.directory) >= len(lookup.path)
     }
     if len(directories) > 1:
         first, second, *_ = sorted(directories.values())

@@ -66,12 +66,24 @@ def test_directory_of_another_day_is_refused(root: Path, find_names: FindNames, 
         find_names()
 
 
+def test_sealed_partitions_of_several_days_are_not_one_day(root: Path, find_names: FindNames) -> None:
+    for name in ("dt=2027-02-09", "dt=2027-02-10"):
+        write_files(root, f"{name}/due=2027-05-01/a.csv", f"{name}/due=2027-05-02/b.csv")
+        seal_outcomes(root / name)
+    assert find_names("dt=2027-02-10") == ["a.csv", "b.csv"]
+    for pattern in ("", "dt=*"):
+        with pytest.raises(InputError, match="dt=2027-02-09 is a directory of another day"):
+            find_names(pattern)
+    with pytest.raises(InputError, match="different days"):
+        seal_outcomes(root)
+
+
 def test_date_above_a_day_or_in_one_of_its_partitions_is_no_other_day(
     root: Path, find_names: FindNames
 ) -> None:
     write_files(root, "2027-03-01/2027-02-10/due=2027-05-01/a.csv", "2027-03-01/export/due=2027-05-01/b.csv")
     assert find_names("*/2027-02-10") == find_names("*/2027-02-10/*/a.csv") == ["a.csv"]
-    seal_outcomes(root / "2027-03-01/export")
+    seal_outcomes(root / "2027-03-01/export", ["due=2027-05-01/b.csv"])
     assert find_names("*/export") == ["b.csv"]
 
 

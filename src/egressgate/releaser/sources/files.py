@@ -154,14 +154,15 @@ def _check_days(lookups: list[Lookup], checker: ManifestChecker, window: datetim
     """Refuse a file of another day, unless every argument names that day. Return a warning in that case."""
     common_directory = posixpath.commonprefix([f"{lookup.path}/" for lookup in lookups]).rpartition("/")[0]
     directories = {
-        (posixpath.dirname(entry.path), entry in checker.listed_entries)
+        (posixpath.dirname(entry.path), checker.listed_entries.get(entry, entry.path))
         for lookup in lookups
         for entry in lookup.outcome_entries.values()
         if entry not in checker.excluded_entries
     }
-    for directory, is_listed in sorted(directories):
-        is_inside_day = is_listed
+    for directory, marker_directory in sorted(directories):
+        is_inside_day = False
         for name in list_day_names(directory):
+            is_inside_day |= len(name.directory) > len(marker_directory)
             is_named = len(name.directory) <= len(common_directory)
             if not (name.day == window or is_named or (name.is_partition and is_inside_day)):
                 raise InputError(

@@ -29,8 +29,8 @@ class ManifestChecker:
         self._allow_partial = allow_partial
         self.base_versions: dict[str, int | None] = {}  # By the path of each marker.
         self.checksums: list[Checksum] = []
-        self.listed_entries: set[FileEntry] = set()  # By a marker.
-        self.sealed_entries: set[FileEntry] = set()  # By a sealed one.
+        self.listed_entries: dict[FileEntry, str] = {}  # With the directory of the first marker to list each.
+        self.sealed_entries: set[FileEntry] = set()
         self.excluded_entries: set[FileEntry] = set()  # They are not read.
         self.unlisted_entries: set[FileEntry] = set()  # Those of them that their manifest does not know.
         self.omitted_paths: set[str] = set()  # Listed, but left out under `allow_partial`.
@@ -69,7 +69,8 @@ class ManifestChecker:
         self.base_versions[source.path] = marker.base_version
         if marker.parts is not None:
             self._exclude_files(scope, marker, scope.files.keys() - listed_paths)
-            self.listed_entries.update(scope.files.values())
+            for listed_entry in scope.files.values():
+                self.listed_entries.setdefault(listed_entry, scope.path)
         if marker.is_sealed:
             self.sealed_entries.update(scope.files.values())
         self._require_files(scope, listed_paths, "the marker")
