@@ -9,7 +9,8 @@
 #include "byte_vector.h"
 #include "row_keys.h"
 
-enum { TABLE_INDEX_BITS = 6, TABLE_COUNT = 1 << TABLE_INDEX_BITS, MIN_SLOT_COUNT = 256, PREFETCH_DISTANCE = 16 };
+/* Tables of one huge page each hold the keys of 2.3 million rows. */
+enum { TABLE_COUNT = 48, MIN_SLOT_COUNT = 1 << 8, HUGE_PAGE_SLOT_COUNT = 1 << 17, PREFETCH_DISTANCE = 16 };
 
 /* Linear probing; at most 3/4 of the slots are occupied. */
 typedef struct {
@@ -30,7 +31,7 @@ typedef struct {
 } DuplicateFilter;
 
 static size_t get_first_slot(const Table *table, Hash128 key) {
-    return (size_t)((key.high << TABLE_INDEX_BITS >> 32) * table->slot_count >> 32);
+    return (size_t)((key.high & UINT32_MAX) * table->slot_count >> 32);
 }
 
 /* Return the slot that holds or would hold `key`. */
@@ -48,9 +49,16 @@ static void free_table(DuplicateFilter *filter, Table *table) {
     *table = (Table){0};
 }
 
+/* Small steps up to a huge page would take five times as long, in moved keys and in page faults. */
+static size_t choose_next_slot_count(const DuplicateFilter *filter, size_t slot_count) {
+    if (slot_count == 0) return MIN_SLOT_COUNT;
+    bool is_within_limit = 8 * slot_count * sizeof(Hash128) * TABLE_COUNT < filter->memory_limit_bytes;
+    return slot_count < HUGE_PAGE_SLOT_COUNT && is_within_limit ? 8 * slot_count : slot_count / 2 * 3;
+}
+
 static bool grow_table(DuplicateFilter *filter, Table *table) {
     Table larger = *table;
-    larger.slot_count = table->slot_count == 0 ? MIN_SLOT_COUNT : table->slot_count / 2 * 3;
+    larger.slot_count = choose_next_slot_count(filter, table->slot_count);
     if ((larger.slots = map_zeroed(larger.slot_count * sizeof(Hash128))) == NULL) return false;
     filter->size_bytes += larger.slot_count * sizeof(Hash128);
     for (size_t index = 0; index < table->slot_count; index++) {
@@ -63,7 +71,7 @@ static bool grow_table(DuplicateFilter *filter, Table *table) {
 
 /* Return NULL if the key belongs to another pass. */
 static Table *find_table(DuplicateFilter *filter, Hash128 key) {
-    size_t index = (size_t)(key.high >> (64 - TABLE_INDEX_BITS));
+    size_t index = (size_t)((key.high >> 32) * TABLE_COUNT >> 32);
     return filter->start_index <= index && index < filter->end_index ? &filter->tables[index] : NULL;
 }
 
@@ -91,8 +99,11 @@ static inline __attribute__((always_inline)) void prefetch_slot(DuplicateFilter 
     __builtin_prefetch((void *)(address + 4 * sizeof(Hash128))); /* Most searches reach the next cache line. */
 }
 
+/* A table that grows has its old and its new slots at once. */
 static void enforce_limit(DuplicateFilter *filter) {
-    while (filter->size_bytes + filter->duplicate_bits.size_bytes > filter->memory_limit_bytes &&
+    if (filter->start_index == TABLE_COUNT) return;
+    size_t growth_bytes = filter->tables[filter->start_index].slot_count / 2 * 3 * sizeof(Hash128);
+    while (filter->size_bytes + growth_bytes + filter->duplicate_bits.size_bytes > filter->memory_limit_bytes &&
            filter->end_index - filter->start_index > 1) {
         free_table(filter, &filter->tables[--filter->end_index]);
     }
