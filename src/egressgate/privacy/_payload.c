@@ -45,9 +45,36 @@ static PyObject *add_payloads(PyObject *Py_UNUSED(module), PyObject *arguments) 
     return sums;
 }
 
+static PyObject *expand_blocks(PyObject *Py_UNUSED(module), PyObject *arguments) {
+    enum { BLOCK_VALUE_COUNT = 256 };
+    Py_buffer payload;
+    Py_ssize_t value_count, integer_bytes;
+    if (!PyArg_ParseTuple(arguments, "y*nn", &payload, &value_count, &integer_bytes)) return NULL;
+    PyObject *values = NULL;
+    if ((integer_bytes != 1 && integer_bytes != 2) || value_count < 0 || value_count > payload.len ||
+        value_count * integer_bytes + (value_count + BLOCK_VALUE_COUNT - 1) / BLOCK_VALUE_COUNT > payload.len)
+        PyErr_Format(PyExc_ValueError, "a payload of %zd bytes does not hold %zd integers of %zd bytes", payload.len,
+                     value_count, integer_bytes);
+    else values = PyBytes_FromStringAndSize(NULL, value_count * sizeof(int64_t));
+    const uint8_t *input = payload.buf;
+    for (Py_ssize_t start = 0; values != NULL && start < value_count; start += BLOCK_VALUE_COUNT) {
+        int exponent = Py_MIN(*input, 64 - 8 * integer_bytes);
+        Py_ssize_t end = Py_MIN(start + BLOCK_VALUE_COUNT, value_count);
+        input++;
+        for (Py_ssize_t index = start; index < end; index++, input += integer_bytes) {
+            int64_t integer = integer_bytes == 1 ? (int8_t)input[0] : (int16_t)(input[0] | input[1] << 8);
+            uint64_t value = (uint64_t)integer << exponent;
+            memcpy(PyBytes_AS_STRING(values) + index * sizeof value, &value, sizeof value);
+        }
+    }
+    PyBuffer_Release(&payload);
+    return values;
+}
+
 static PyMethodDef module_functions[] = {
     {"scale_values", scale_values, METH_VARARGS, NULL},
     {"add_payloads", add_payloads, METH_VARARGS, NULL},
+    {"expand_blocks", expand_blocks, METH_VARARGS, NULL},
     {0},
 };
 

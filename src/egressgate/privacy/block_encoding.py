@@ -1,7 +1,7 @@
 """The encodings int8 and int16: blocks of one exponent byte and 256 integers. The last may have fewer.
 
 A grid value is its integer times two to its block's exponent. Only noised values are encoded, so the rounding
-and the exponents cost no budget. This module needs NumPy, which a reader of int64 payloads does not load.
+and the exponents cost no budget. `payload` decodes without NumPy.
 """
 
 import numpy as np
@@ -13,6 +13,7 @@ from egressgate.privacy.encodings import (
     Encoding,
     compute_payload_size,
 )
+from egressgate.privacy.payload import convert_to_int64
 
 
 def encode_blocks(grid_values: NDArray[np.int64], encoding: Encoding) -> bytes:
@@ -27,26 +28,15 @@ def encode_blocks(grid_values: NDArray[np.int64], encoding: Encoding) -> bytes:
     # Ties round to even. Where the shift is 0, the offset is too.
     offsets = ((np.int64(1) << shifts) - 1 + (grid_values >> shifts & 1)) >> 1
     integers: NDArray[np.int64] = (grid_values + offsets) >> shifts
-    blocks = np.zeros(len(starts), _get_block_type(encoding))
+    blocks = np.zeros(len(starts), [("exponent", "u1"), ("integers", data_type, BLOCK_VALUE_COUNT)])
     blocks["exponent"] = exponents
     blocks["integers"] = np.resize(integers.astype(data_type), blocks["integers"].shape)
     return blocks.view(np.uint8)[: compute_payload_size(len(grid_values), encoding)].tobytes()
 
 
 def decode_blocks(payload: bytes | memoryview, value_count: int, encoding: Encoding) -> NDArray[np.int64]:
-    """Return the first `value_count` grid values of a payload in any encoding. Any content is valid."""
-    if encoding == "int64":
-        return np.frombuffer(payload, "<i8", value_count).astype(np.int64)
-    blocks = np.zeros(-(-value_count // BLOCK_VALUE_COUNT), _get_block_type(encoding))
-    size_bytes = compute_payload_size(value_count, encoding)
-    blocks.view(np.uint8)[:size_bytes] = np.frombuffer(payload, np.uint8, size_bytes)
-    grid_values = blocks["integers"].astype(np.int64)
-    grid_values <<= np.minimum(blocks["exponent"], _get_max_exponent(encoding))[:, None]
-    return grid_values.reshape(-1)[:value_count]
-
-
-def _get_block_type(encoding: Encoding) -> np.dtype[np.void]:
-    return np.dtype([("exponent", "u1"), ("integers", _get_data_type(encoding), BLOCK_VALUE_COUNT)])
+    """Return the first `value_count` grid values of a payload in any encoding. The array is read-only."""
+    return np.frombuffer(convert_to_int64(payload, value_count, encoding), "<i8")
 
 
 def _get_data_type(encoding: Encoding) -> np.dtype[np.signedinteger]:

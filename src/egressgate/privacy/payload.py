@@ -4,8 +4,9 @@ import struct
 from collections.abc import Sequence
 
 from egressgate.errors import FormatError
-from egressgate.privacy._payload import scale_values
+from egressgate.privacy._payload import expand_blocks, scale_values
 from egressgate.privacy.accounting import get_grid_step
+from egressgate.privacy.encodings import INTEGER_SIZES_BYTES, Encoding
 from egressgate.privacy.plan import VALUE_SIZE_BYTES, Query
 
 
@@ -31,12 +32,15 @@ def decode_values(query: Query, payload: bytes) -> list[float]:
 
 def decode_first_values(query: Query, prefix: bytes, max_value_count: int) -> list[float]:
     """Like `decode_values`, for a `prefix` of the payload that holds those values."""
-    value_count = min(max_value_count, query.size)
-    if query.payload_encoding != "int64":
-        from egressgate.privacy.block_encoding import decode_blocks
+    grid_values = convert_to_int64(prefix, min(max_value_count, query.size), query.payload_encoding)
+    return scale_values(grid_values, get_grid_step(query))
 
-        prefix = decode_blocks(prefix, value_count, query.payload_encoding).astype("<i8").tobytes()
-    return scale_values(prefix[: value_count * VALUE_SIZE_BYTES], get_grid_step(query))
+
+def convert_to_int64(payload: bytes | memoryview, value_count: int, encoding: Encoding) -> bytes:
+    """Return the first `value_count` grid values in the encoding int64. Any content is valid."""
+    if encoding == "int64":
+        return bytes(payload[: value_count * VALUE_SIZE_BYTES])
+    return expand_blocks(payload, value_count, INTEGER_SIZES_BYTES[encoding])
 
 
 def convert_to_safetensors(query: Query, payload: bytes) -> bytes:
