@@ -12,3 +12,12 @@ The gate logs the withdrawal first, so a missing `auditor.toml` or an outage of 
 
 **Cost.** An outage of the model log now fails the command after its whole timeout. A repeat logs a second entry, except with an offline key, where the newest command is proved
 again if it has the same range. The merge keeps its checks of witnesses and moves, which cover a restored model log and owners of 0.4.0.
+
+## A position was not enough
+
+The `admin` simulator then restored the gate, the witnesses, the shard and the owner's archive. The log passed the registered position with other entries, and a merge used the
+withdrawn release. A successor without the withdrawal did the same.
+
+The model log now also stores the range of each withdrawal that no version has read. A merge defers a site unless a withdrawal in its new entries covers each range, and names the
+command that the owner must repeat. Excluding only the matching releases was rejected: `model verify` recomputes exclusions from the mirrors, and the setting is in none.
+It costs one request in each merge and one Raft record in each registration; neither was measured.

@@ -7,6 +7,7 @@ from msgspec.structs import replace
 
 from egressgate.aggregator.earlier_entries import drop_excluded_updates
 from egressgate.aggregator.inventory import locate_sites
+from egressgate.aggregator.lost_withdrawals import fail_lost_withdrawals
 from egressgate.aggregator.mirror_heads import SiteRead
 from egressgate.aggregator.proposals import fetch_service_proposals
 from egressgate.aggregator.registry import REBUILD_ADVICE
@@ -35,6 +36,7 @@ async def read_new_releases(
     """Read every mirror up to its head, and record in `attempt` the sites that are deferred or unchecked."""
     reads, plans = await read_releases(session, site_reads, store, attempt.history)
     await _fail_unconfirmed_moves(session, attempt, reads)
+    await fail_lost_withdrawals(session.model_log_client, reads, reads)
     staleness = compute_staleness(attempt.history.manifests, attempt.version - 1, MERGE_ALGORITHM)
     expiring_versions = {version for version, count in staleness.items() if count == recipe.max_staleness}
     _apply_input_limit(reads.values(), excluded_sites, max_input_bytes, expiring_versions)
@@ -93,6 +95,7 @@ async def read_pinned_releases(
     with open_release_store() as later_store:
         later_reads, _ = await read_releases(session, later, later_store, attempt.history)
     await _fail_unconfirmed_moves(session, attempt, later_reads)
+    await fail_lost_withdrawals(session.model_log_client, reads, later_reads)
     _raise_first_error(later_reads.values())
     attempt.unchecked_sites.extend(
         read.enrolment.site for read in later_reads.values() if not read.witnessed.is_conclusive

@@ -10,10 +10,12 @@ from egressgate.api.log import MAX_BATCH_BYTES, Empty, RosterView
 from egressgate.api.merge_state import (
     READ_MERGE_REPORT,
     READ_WITHDRAWAL_POSITIONS,
+    READ_WITHDRAWAL_RANGES,
     STORE_MERGE_REPORT,
     MergeReport,
     MergeReportRequest,
     RegisteredWithdrawal,
+    WithdrawalRange,
 )
 from egressgate.api.replica_serials import ReplicaSerials
 from egressgate.api.vouching import VouchedGroupClient
@@ -123,6 +125,9 @@ class ModelLogClient:
         """Return a slot from `min_slot` on that the model log has reserved for `origin` alone."""
         request = vendor.SlotReservation(origin=origin, slot=min_slot)
         return (await self._group.call(vendor.RESERVE_SLOT, request, self._timeout_seconds)).slot
+
+    async def fetch_withdrawal_ranges(self) -> dict[str, list[WithdrawalRange]]:
+        return (await self._group.call(READ_WITHDRAWAL_RANGES, Empty(), self._timeout_seconds)).ranges
 
     async def fetch_withdrawal_positions(self) -> dict[str, RegisteredWithdrawal]:
         return (await self._group.call(READ_WITHDRAWAL_POSITIONS, Empty(), self._timeout_seconds)).positions

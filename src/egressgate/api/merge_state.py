@@ -7,6 +7,7 @@ from egressgate.api.log import MAX_BATCH_BYTES, MAX_ROSTER_CHAIN_BYTES, Empty, M
 from egressgate.api.rosters import ChainRequest
 from egressgate.ledger.canonical import Count, Digest
 from egressgate.ledger.chain import RosterChain
+from egressgate.ledger.commands import Withdraw
 from egressgate.lineage.recipe import Recipe
 from egressgate.transport.rpc import Endpoint
 
@@ -42,6 +43,15 @@ class WithdrawalPositions(Message, frozen=True, kw_only=True):
     positions: dict[str, RegisteredWithdrawal]  # By `Enrolment.origin`.
 
 
+class WithdrawalRange(Message, frozen=True, kw_only=True):
+    position: tuple[Count, Count]  # As in `Positions`.
+    selection: Withdraw  # It ends by the date of its entry.
+
+
+class WithdrawalRanges(Message, frozen=True, kw_only=True):
+    ranges: dict[str, list[WithdrawalRange]]  # By `Enrolment.origin`: those that no version has read.
+
+
 class MergeReport(Message, frozen=True, kw_only=True):
     """What the merge that built a version knew, and the version's payload does not hold."""
 
@@ -63,6 +73,7 @@ REGISTER_WITHDRAWAL = Endpoint("/v1/register-withdrawal", WithdrawalProof, Empty
 
 # Role operator.
 READ_WITHDRAWAL_POSITIONS = Endpoint("/v1/withdrawal-positions", Empty, WithdrawalPositions)
+READ_WITHDRAWAL_RANGES = Endpoint("/v1/withdrawal-ranges", Empty, WithdrawalRanges)
 # Idempotent. It precedes the submission of the version.
 STORE_MERGE_REPORT = Endpoint("/v1/store-merge-report", MergeReport, Empty, MAX_BATCH_BYTES)
 READ_MERGE_REPORT = Endpoint("/v1/merge-report", MergeReportRequest, MergeReport)

@@ -66,6 +66,14 @@ class Withdraw(_Action, frozen=True, kw_only=True, tag="withdraw"):
         is_in_range = (self.first_window or window) <= window <= (self.last_window or window)
         return is_in_range and (not self.queries or query in self.queries)
 
+    def covers_range(self, other: "Withdraw") -> bool:
+        """Return whether this withdrawal matches every release that `other` matches."""
+        return (
+            (self.first_window or datetime.date.min) <= (other.first_window or datetime.date.min)
+            and (self.last_window or datetime.date.max) >= (other.last_window or datetime.date.max)
+            and (not self.queries or (bool(other.queries) and set(self.queries) >= set(other.queries)))
+        )
+
     def limit_range(self, date: datetime.date) -> "Withdraw":
         """Return this withdrawal without the windows after `date`."""
         return msgspec.structs.replace(self, last_window=min(self.last_window or date, date))

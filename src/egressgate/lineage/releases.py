@@ -14,6 +14,7 @@ from egressgate.ledger.canonical import Count
 from egressgate.ledger.commands import Withdraw
 from egressgate.ledger.entries import ModelVersion
 from egressgate.ledger.log_state import Leaf
+from egressgate.ledger.period import convert_to_date
 from egressgate.ledger.site_ledger import SiteLedger
 from egressgate.lineage.usage import find_withdrawal
 from egressgate.tlog.merkle import Frontier
@@ -46,6 +47,15 @@ class LoggedWithdrawal(NamedTuple):
     generation: int
     log_index: int
     command: Withdraw
+    time_seconds: int  # Of its entry. It is 0 if a successor repeats the withdrawal, with a closed range.
+
+    def limit_range(self) -> Withdraw:
+        """Return `command` without the windows after the date on which it was first logged."""
+        return (
+            self.command.limit_range(convert_to_date(self.time_seconds))
+            if self.time_seconds
+            else self.command
+        )
 
 
 class EarlierUpdate(NamedTuple):
@@ -113,8 +123,8 @@ class RangeVerifier:
                     "usage-root", f"the leaves up to {frontier.size} do not match the root"
                 )
         withdrawals = [
-            LoggedWithdrawal(generation, index, command)
-            for generation, index, entry in self._other_entries
-            if (command := find_withdrawal(SiteLedger.decode_entry(entry))) is not None
+            LoggedWithdrawal(generation, index, command, entry.time)
+            for generation, index, data in self._other_entries
+            if (command := find_withdrawal(entry := SiteLedger.decode_entry(data))) is not None
         ]
         return SiteReleases(self.frontiers, self._release_count, self.size_bytes, withdrawals)

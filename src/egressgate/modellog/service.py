@@ -12,6 +12,7 @@ from egressgate.api.log import CHANGE_ROSTER, Acknowledgement, Empty, RosterView
 from egressgate.api.merge_state import (
     READ_MERGE_REPORT,
     READ_WITHDRAWAL_POSITIONS,
+    READ_WITHDRAWAL_RANGES,
     REGISTER_WITHDRAWAL,
     STORE_MERGE_REPORT,
 )
@@ -143,6 +144,7 @@ class ModelLogService:
         router.add_endpoint(STORE_MERGE_REPORT, lambda message, _: store_report(self.log, message), roles)
         router.add_endpoint(READ_MERGE_REPORT, lambda message, _: read_report(self.log, message), roles)
         router.add_endpoint(READ_WITHDRAWAL_POSITIONS, self._withdrawals.read_positions, roles)
+        router.add_endpoint(READ_WITHDRAWAL_RANGES, self._withdrawals.read_ranges, roles)
         router.add_endpoint(REGISTER_WITHDRAWAL, self._withdrawals.register_withdrawal, None)
         router.add_endpoint(ADD_ROSTER, self._rosters.add_rosters, None)
         router.add_endpoint(model_log.READ_MODEL_HEAD, self._read_head, None)

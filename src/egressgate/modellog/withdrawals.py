@@ -1,7 +1,8 @@
 """Orders sites' withdrawals with versions, so that a delayed or concurrent merge cannot ignore one.
 
 The position of each site's newest withdrawal is a replicated setting. It also shows that a restored mirror
-is behind, whichever witnesses the site has.
+is behind, whichever witnesses the site has. A second setting has the range of each withdrawal that no version
+has read, which shows that a restored log has lost one.
 """
 
 import asyncio
@@ -13,12 +14,15 @@ from egressgate.api.merge_state import (
     RegisteredWithdrawal,
     WithdrawalPositions,
     WithdrawalProof,
+    WithdrawalRange,
+    WithdrawalRanges,
     list_roster_digests,
 )
 from egressgate.errors import ConflictError, InputError, RefusedError, UnavailableError
 from egressgate.ledger.chain import RosterChain
+from egressgate.ledger.period import convert_to_date
 from egressgate.ledger.site_ledger import SiteLedger
-from egressgate.lineage.model_ledger import ModelLedger
+from egressgate.lineage.model_ledger import ModelLedger, SiteUsage
 from egressgate.lineage.usage import find_withdrawal
 from egressgate.modellog.merge_reports import find_report
 from egressgate.modellog.site_rosters import SiteRosters
@@ -31,8 +35,11 @@ from egressgate.transport.interfaces import Request
 # Until every replica has it, a later leader may not check versions against the positions.
 WITHDRAWAL_FEATURE = "withdrawal-positions"
 MAX_SITE_REGISTRATION_BYTES = 256 * 2**20  # The replicas' logs keep every change of a setting.
+MAX_UNREAD_RANGES_BYTES = 128 * 2**10  # Of one site, between two merges: over 1,000 withdrawals.
 _RECORD_OVERHEAD_BYTES = 256
 _SETTING_PREFIX = "withdrawal-position/1/"
+_RANGES_SETTING_PREFIX = "withdrawal-ranges/1/"
+_decode_ranges = msgspec.msgpack.Decoder(list[WithdrawalRange]).decode
 _decode_withdrawal = msgspec.msgpack.Decoder(RegisteredWithdrawal).decode
 
 
@@ -52,14 +59,18 @@ class WithdrawalRegistry:
         await self._share.wait_for_turn(chain.enrolment.origin, len(request.body))
         checkpoint = chain.roster.verify_checkpoint(parse_note(proof.checkpoint))
         verify_inclusion(proof.index, checkpoint.size, hash_leaf(proof.entry), proof.proof, checkpoint.root)
-        if find_withdrawal(SiteLedger.decode_entry(proof.entry)) is None:
+        if (selection := find_withdrawal(entry := SiteLedger.decode_entry(proof.entry))) is None:
             raise InputError(f"entry {proof.index} is not a withdrawal")
+        new_range = WithdrawalRange(
+            position=(chain.roster.generation, proof.index + 1),
+            selection=selection.limit_range(convert_to_date(entry.time)),
+        )
         confirmed_link_count = await self._rosters.count_confirmed_links(chain)
 
         # 2. Every later version is checked against it. This needs neither the witnesses nor the mirror.
         async with self.commit_lock:
             await log.confirm_leadership()
-            await self._store_position(chain, confirmed_link_count, proof.index + 1)
+            await self._store_withdrawal(chain, confirmed_link_count, new_range)
         await log.features.require_feature(WITHDRAWAL_FEATURE)
 
         # 3. Every earlier version is witnessed, so an audit that starts after the reply shows it.
@@ -69,21 +80,35 @@ class WithdrawalRegistry:
             await log.acknowledge_leaf(versions[-1].index)
         return Empty()
 
-    async def _store_position(self, chain: RosterChain, confirmed_link_count: int, size: int) -> None:
-        site, position = chain.enrolment.site, (chain.roster.generation, size)
+    async def _store_withdrawal(
+        self, chain: RosterChain, confirmed_link_count: int, new_range: WithdrawalRange
+    ) -> None:
+        site, position = chain.enrolment.site, new_range.position
         value = self._log.store.settings.get(name := _SETTING_PREFIX + chain.enrolment.origin)
         previous = _decode_withdrawal(value) if value else RegisteredWithdrawal()
         digests = list_roster_digests(chain)
+        ranges_value = self._log.store.settings.get(
+            ranges_name := _RANGES_SETTING_PREFIX + chain.enrolment.origin
+        )
+        cursor, ranges = _get_cursor(self._log.store.state.find_site(chain.enrolment.slot or 0)), []
         if not previous.is_forked_from(chain):
-            if position <= previous.position:
+            ranges = _select_unread(ranges_value, cursor)
+            if position <= previous.position and (position <= cursor or new_range in ranges):
                 return
+            position = max(position, previous.position)
             digests = max(digests, previous.roster_digests, key=len)
         elif not previous.is_forked_from(chain, confirmed_link_count):
             raise UnavailableError(
                 f"{site} has a withdrawal on another roster chain, and its shard has not confirmed this one"
             )
+        new_ranges_value = msgspec.msgpack.encode([*ranges, new_range])
+        if len(new_ranges_value) > MAX_UNREAD_RANGES_BYTES:
+            raise RefusedError(
+                f"the withdrawals of {site} since the last merge exceed {MAX_UNREAD_RANGES_BYTES:,} bytes"
+            )
         # A record holds the setting's old and new value.
         stored_bytes = previous.stored_bytes + 2 * len(value or b"") + _RECORD_OVERHEAD_BYTES
+        stored_bytes += len(ranges_value or b"") + len(new_ranges_value)
         if stored_bytes > MAX_SITE_REGISTRATION_BYTES:
             raise RefusedError(
                 f"the withdrawals of {site} have used their {MAX_SITE_REGISTRATION_BYTES:,} bytes"
@@ -91,11 +116,24 @@ class WithdrawalRegistry:
         withdrawal = RegisteredWithdrawal(
             position=position, roster_digests=digests, stored_bytes=stored_bytes
         )
+        # A merge ignores a range beyond the position, so an interruption registers nothing.
+        await self._log.commit_setting(ranges_name, new_ranges_value)
         await self._log.commit_setting(name, msgspec.msgpack.encode(withdrawal))
 
     async def read_positions(self, _message: Empty, _request: Request) -> WithdrawalPositions:
         await self._log.confirm_leadership()
         return WithdrawalPositions(positions=self._load_positions())
+
+    async def read_ranges(self, _message: Empty, _request: Request) -> WithdrawalRanges:
+        await self._log.confirm_leadership()
+        store = self._log.store
+        usages = {usage.origin: usage for usage in store.state.sites}
+        ranges = {}
+        for name, value in store.settings.items():
+            origin = name.removeprefix(_RANGES_SETTING_PREFIX)
+            if origin != name and (unread := _select_unread(value, _get_cursor(usages.get(origin)))):
+                ranges[origin] = unread
+        return WithdrawalRanges(ranges=ranges)
 
     def check_version(self, state: ModelLedger) -> None:
         """Raise `ConflictError` if the newest version of `state` uses a site with an unread withdrawal."""
@@ -104,9 +142,8 @@ class WithdrawalRegistry:
         checked_positions = report.checked_withdrawals if report else {}
         for usage in state.sites:
             if usage.release_count and usage.ranges and usage.origin in positions:
-                read_position = (len(usage.ranges) - 1, usage.ranges[-1].end)
                 position = positions[usage.origin].position
-                if read_position < position and checked_positions.get(usage.origin) != position:
+                if _get_cursor(usage) < position and checked_positions.get(usage.origin) != position:
                     raise ConflictError(f"{usage.site} has a withdrawal that this merge has not read")
 
     def _load_positions(self) -> dict[str, RegisteredWithdrawal]:
@@ -115,3 +152,12 @@ class WithdrawalRegistry:
             for name, value in self._log.store.settings.items()
             if name.startswith(_SETTING_PREFIX)
         }
+
+
+def _get_cursor(usage: SiteUsage | None) -> tuple[int, int]:
+    """Return the position up to which versions have read the site's log."""
+    return (len(usage.ranges) - 1, usage.ranges[-1].end) if usage and usage.ranges else (0, 0)
+
+
+def _select_unread(value: bytes | None, cursor: tuple[int, int]) -> list[WithdrawalRange]:
+    return [each for each in _decode_ranges(value) if each.position > cursor] if value else []

@@ -19,6 +19,8 @@ from egressgate.errors import (
     VerificationError,
 )
 from egressgate.ledger.commands import Pause, Withdraw
+from egressgate.ledger.entries import CommandEntry
+from egressgate.ledger.period import SECONDS_PER_DAY
 from egressgate.modellog import withdrawals
 from egressgate.tlog.merkle import build_inclusion_proof
 from egressgate.transport.group_client import GroupClient
@@ -100,6 +102,67 @@ async def test_withdrawal_binds_if_neither_the_mirror_nor_a_vendor_witness_has_i
     assert "a withdrawal shows" in (await merge_releases(vendor.session, "first")).deferred_sites["site-0000"]
     await vendor.deliver_log(site)
     assert (await merge_releases(vendor.session, "second")).exclusion_counts == {"withdrawn": 2}
+
+
+async def register_lost_withdrawal(vendor: SimulatedVendor, selection: Withdraw) -> None:
+    """Register a withdrawal that a restore then removes from the gate, the witnesses and the shard."""
+    lost_branch = copy.copy(site := vendor.sites[0])
+    lost_branch.start_log(site.ledger.roster_notes)
+    for leaf in site.leaves[1:]:
+        lost_branch.append_leaf(leaf)
+    lost_branch.append_command(selection)
+    await register_proof(vendor, prove_last_entry(lost_branch))
+
+
+@pytest.mark.parametrize("has_successor", [False, True])
+def test_withdrawal_that_only_the_model_log_holds_defers_the_site_until_it_is_repeated(
+    has_successor: bool,
+) -> None:
+    @simulate_vendor()
+    async def run_test(vendor: SimulatedVendor) -> None:
+        await vendor.deliver_updates()
+        _, preview = await preview_merge(vendor.session, "first")
+        await register_lost_withdrawal(vendor, Withdraw())
+        if has_successor:
+            start_successor(vendor.sites[0])
+        for _ in range(2):  # The log passes the lost position, with narrower withdrawals.
+            await withdraw_releases(vendor, Withdraw(queries=("other",)))
+        expected_text = f"egressgate policy withdraw --to {START_DATE}`"
+        with pytest.raises(UnavailableError, match=expected_text):
+            await merge_preview(vendor.session, "first", preview)
+        assert expected_text in (await merge_releases(vendor.session, "first")).deferred_sites["site-0000"]
+
+        await withdraw_releases(vendor, Withdraw(last_window=START_DATE))
+        assert (await merge_releases(vendor.session, "second")).exclusion_counts == {"withdrawn": 2}
+        assert (await merge_releases(vendor.session, "third")).deferred_sites == {}
+
+    run_test()
+
+
+@simulate_vendor()
+async def test_successor_that_repeats_a_lost_withdrawal_is_merged(vendor: SimulatedVendor) -> None:
+    await vendor.deliver_updates()
+    await register_lost_withdrawal(vendor, Withdraw())
+    start_successor(site := vendor.sites[0])
+    site.append_leaf(
+        CommandEntry(time=0, command=site.sign_command(Withdraw(last_window=START_DATE))).build_leaf()
+    )
+    await vendor.deliver_log(site)
+    assert (await merge_releases(vendor.session, "week")).exclusion_counts == {"withdrawn": 2}
+
+
+@simulate_vendor()
+async def test_earlier_open_range_does_not_replace_a_lost_withdrawal(vendor: SimulatedVendor) -> None:
+    site = vendor.sites[0]
+    await vendor.deliver_updates()
+    await withdraw_releases(vendor, Withdraw())
+    site.time_seconds += SECONDS_PER_DAY
+    await register_lost_withdrawal(vendor, Withdraw())
+    site.append_command(Pause())
+    await vendor.deliver_log(site)
+    assert (
+        "has lost a withdrawal" in (await merge_releases(vendor.session, "week")).deferred_sites["site-0000"]
+    )
 
 
 @simulate_vendor()
@@ -196,9 +259,9 @@ def test_former_owner_key_cannot_replace_a_registered_withdrawal(
 @simulate_vendor()
 async def test_registrations_of_one_site_take_bounded_storage(vendor: SimulatedVendor) -> None:
     await vendor.deliver_updates()
-    with mock.patch.object(withdrawals, "MAX_SITE_REGISTRATION_BYTES", 1000):
+    with mock.patch.object(withdrawals, "MAX_SITE_REGISTRATION_BYTES", 1500):
         for _ in range(2):
             await withdraw_releases(vendor, Withdraw(queries=("other",)))
-        with pytest.raises(RefusedError, match="1,000 bytes"):
+        with pytest.raises(RefusedError, match="1,500 bytes"):
             await withdraw_releases(vendor, Withdraw())
     assert (await merge_releases(vendor.session, "week")).exclusion_counts == {"withdrawn": 2}
