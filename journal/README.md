@@ -57,6 +57,7 @@ Each bug that was found in or after 0.3.0 has its own `bug-NAME.md`: how it show
 - [overload](overload.md): A server that is never silent
 - [reboots](reboots.md): Nights during a vendor's reboot
 - [rebooted-shard-replica](rebooted-shard-replica.md): A rebooted shard replica counts for deliveries (reversed)
+- [successor-statement](successor-statement.md): A successor states its result
 - [fair-share](fair-share.md): Authorise first, then give each site a share
 
 ## Keys and deployment

@@ -16,3 +16,5 @@ A third took the lower of both epsilons. Both [hid lost spend](bug-pending_short
 `test_interrupted_recovery_keeps_the_limits_of_a_pending_shorter_period` are expected to fail.
 
 **Cost.** The earlier bug is open again.
+
+**Closed in 0.5.0** by [the successor's statement](successor-statement.md).

@@ -11,3 +11,5 @@ the successor had epsilon 50 and no conflict.
 Reporting a conflict would pause that owner's successor too.
 
 **Test.** `test_restored_archive_does_not_repeat_an_abandoned_command` in `tests/unit/owner/test_session.py` is expected to fail.
+
+**Closed in 0.5.0** by [the successor's statement](successor-statement.md).

@@ -12,3 +12,5 @@ It [refunded a lost year](bug-diverged_successor_refunds_lost_year.md), and [dro
 if the recovery was interrupted. Both release more than the owner allowed, while this bug only refuses releases, so the attempt was undone.
 
 **Test.** Three cases of `test_successor_forfeits_only_a_period_that_can_be_open` in `tests/unit/gate/test_owner_recovery.py` are expected to fail.
+
+**Closed in 0.5.0** by [the successor's statement](successor-statement.md).

@@ -22,3 +22,5 @@ An auditor's state can, but need not exist. The change was dropped: it undoes a 
 **Cost.** One optional field in a command's copy. If a closure timed out, only an audit saw it, and the mirror lost it too, the owner must close the successor again.
 
 **Review.** An independent tester (a model) agreed that the changed test keeps the former assertion, and found that [a later command could overwrite the observation](bug-confirmed_closure_is_overwritten.md).
+
+**Closed in 0.5.0** by [the successor's statement](successor-statement.md).

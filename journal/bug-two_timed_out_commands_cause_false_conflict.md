@@ -10,3 +10,5 @@ Epsilon 12 was then acknowledged while the shard was down. After one restore of 
 **Fix.** None was tried. Ignoring an unacknowledged copy would weaken the check for a stale archive. The archive would have to keep every command that it signed for a sequence number.
 
 **Test.** `tests/unit/gate/test_owner_recovery.py`: `test_two_timed_out_commands_at_one_sequence_number_are_no_conflict` is expected to fail.
+
+**Closed in 0.5.0** by [the successor's statement](successor-statement.md).

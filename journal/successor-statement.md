@@ -1,0 +1,58 @@
+# A successor states its result
+
+## The problem
+
+`gate recover` rebuilt a policy by replaying the owner's lost commands, and the successor's own budget decided how long its first period was forfeited.
+One field had two jobs, so every fix for one broke the other:
+
+- A `--period week` before the first period opened granted new budget inside a spent quarter, and the audit said proven.
+- A pending shorter period needed [a second step](bug-interrupted_recovery_drops_pending_budget.md), and a longer one was [forfeited needlessly](bug-successor_forfeits_pending_period.md).
+- Replay needs an order, but the gate and the archive can each be the restored one. Detecting that [missed conflicts](bug-shared_last_command_hides_stale_archive.md) and
+  [invented them](bug-two_timed_out_commands_cause_false_conflict.md).
+
+## The decision
+
+One command, `start-successor`, commits with the genesis entry. It holds the policy and, apart from it, the forfeit. The policy is the strictest of all sources, and the
+log is paused, so nothing detects conflicts. A further setting is one field of `SourcePolicy` and one line of `combine_policies`.
+
+| Option for the dates | Why or why not |
+| --- | --- |
+| The owner signs final dates from the gate's reported time | Rejected on paper. A halted log has no quorum time, a delay past a boundary undercounts, and an offline signature expires at each midnight. |
+| The ledger derives them from the successor's budget | The former design. |
+| The owner signs lower bounds, the last receipted period, the highest cap and the lengths; the first period entry completes them | Chosen. The statement uses no clock, and every verifier recomputes the result. |
+
+The statement has two lists of lengths. With one, a year that a pending quarter had replaced was forfeited again, or left out of the lifetime spend.
+
+## What was wrong at first
+
+- The statement had no `next_budget`, because a forfeited period releases nothing. But `policy show` then reported a weekly budget with a period of three months.
+- Only the leader that refilled knows a conflicting mirror's branch. After a change of leader its stricter budget was dropped. The owner now repeats the refill.
+- The archive kept one copy for each sequence number, so a second timed-out command erased the first from the count. A copy now keeps its `alternatives` until one is acknowledged.
+- A refused run of 0.4.0 leaves `unfinished-recovery.json`. On real processes, its migration then logged a higher budget in the successor that 0.5.0 started.
+- If the witnesses and the mirror were restored too, the command exited with 1 and had the owner move acknowledged commands away. The admin simulator showed that this unbinds
+  withdrawals and closures. An acknowledgement is a witnessed checkpoint, so it now halts the gate, at the cost of the period's budget.
+
+## Removed
+
+| What | Before | After |
+| --- | --- | --- |
+| `owner/divergence.py`, `unacknowledged.py` and `lifetime.py` | 367 lines | None |
+| `owner/recovery.py` | 335 | 190 |
+| The owner's new modules, with 38 lines of migration | None | 377 |
+| Stored states between the start and the end of a recovery | 2: `unfinished-recovery.json`, and a signed budget that awaited the first period | None |
+
+The owner's recovery shrank from 702 lines to 567. All of `src` lost 804 lines and gained 1,007, because the ledger, the gate and the audit now check what only the owner computed.
+
+## Cost
+
+A raise that the gate lost must be repeated, and every successor needs a resume.
+
+The owner downloads no entry. The gate replays its own log to its last receipt, if entries follow that. These are the seconds of `gate recover` in that case, with a lifetime cap,
+on loopback. The versions alternated on a machine with a load above its 32 cores, so they show only that neither is far slower.
+
+| Log | 0.4.0 | 0.5.0 |
+| --- | --- | --- |
+| 16 small releases | 1.03, 1.20, 0.67 | 1.59, 1.61, 0.77 |
+| 160 releases, 80 MiB | 3.05, 1.36, 2.81 | 2.64, 2.57, 2.15 |
+
+If two branches both have receipts, the earlier spend covers each of them, but not their sum. Audits report that fork as a violation.
