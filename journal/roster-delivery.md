@@ -34,6 +34,8 @@ kept them when the majority held only the rosters, until the divergence also nam
 A restored log in format 1 or 2 is not told of rosters that only its shard holds.
 
 **Measured.** With the unit tests' rosters, a request for the mirror's head went from 2,070 to 166 bytes at epoch 0, and from 992,254 to 168 after 470 changes. The effect on a night was not timed.
+A real cluster on a loaded machine took 1,100 revocations, and then released, merged, recovered from a restore and passed its audits. In that one run, a rotation went from 0.8 to 1.8 s, a release from
+0.7 to 1.4 s, and an audit from 0.7 to 14 s (27 s for the first). Replies still carry the whole chain, so those times grow with it. Longer chains were not tried.
 
 **Removed.** About 640 lines of `src` went, and about 1,220 came. `shard/refused_chains.py` (88 lines), `api/long_chains.py` (22), `admin/long_chains.py` (44) and the delivery of entries to former shards are gone,
 with the doubled quota, two endpoints and the chain's reserve. Two stored states went: the files `refused-chain/1` and the feature `long-roster-chain`. The shard's records `rosters/1` and `drop-rosters/1`,
