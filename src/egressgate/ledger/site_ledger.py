@@ -21,8 +21,7 @@ from egressgate.ledger import commands
 from egressgate.ledger.commands import MAX_LOOKBACK_DAYS, Command, SetBudget, SetLifetimeCap
 from egressgate.ledger.entries import CommandEntry, PeriodEntry, ReleaseEntry, StopEntry
 from egressgate.ledger.forfeit import build_forfeited_period, compute_earlier_rho
-from egressgate.ledger.formats import FIRST_FORMATS, LogFeature
-from egressgate.ledger.formats import LOG_FORMAT as LOG_FORMAT
+from egressgate.ledger.formats import FIRST_FORMATS, LOG_FORMAT, LogFeature
 from egressgate.ledger.log_state import (
     Entry,
     Leaf,

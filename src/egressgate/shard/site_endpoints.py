@@ -22,8 +22,8 @@ from egressgate.api.witness import (
 from egressgate.errors import AuthorizationError, ConflictError, UnavailableError, VerificationError
 from egressgate.ledger.chain import RosterChain, RosterNotes, verify_chain
 from egressgate.ledger.commands import Receipt
+from egressgate.ledger.formats import LOG_FORMAT
 from egressgate.ledger.log_state import Leaf, LogState
-from egressgate.ledger.site_ledger import LOG_FORMAT
 from egressgate.shard.log_kinds import (
     MirroredLedger,
     authorize_reader,
