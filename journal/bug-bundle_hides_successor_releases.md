@@ -18,10 +18,7 @@ An override of the model log's witnesses had the same effect on `model_witnessed
 
 **Cost.** A bundle's `witnessed_at` is usually the time of the last entry, not that of the export. `model_witnessed_at` is likewise that of the model log's last entry.
 
-**Still open.** `test_bundle_cannot_hide_a_successor_from_before_cosigned_at` is expected to fail, and no fix exists. Take two sites with the same
-log, whose standard witnesses cosign it again. One is idle, and the other's owner has started a successor with other witnesses. The first auditor's honest bundle must
-verify, and the second auditor can seal the same bytes, because no signer in it learns of the successor. An offline verifier has no other input. Only the owner knows, and
-demanding the owner's fresh signature would just make it the owner's word, and stop every export while that key is offline.
+The time after `witnessed_at` is [undecidable](undecidable-hidden-successor.md).
 
 **Review.** An independent tester (a model) could not break `model_cosigned_at` on real processes. Clusters of 0.3.0 and 0.4.0 were exported with both
 versions: without a release, before a merge and after one. Both versions verified all 12 bundles. A bundle that was sealed again with model log

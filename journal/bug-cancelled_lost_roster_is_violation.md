@@ -24,3 +24,5 @@ An independent tester (a model) agreed that the rewritten test is as strict for 
 
 Another tester (a model) showed on real processes that a lost key rotation suffices. If a replica of 0.3.0 read the mirror under that roster, audits stay `incomplete`, with
 `undecided-send`. `test_read_under_a_lost_roster_in_a_journal_of_0_3_0_is_decided` is expected to fail.
+
+[Later fixed](unverifiable-records.md): such records of 0.3.0 are unverifiable, and no test of it is expected to fail.

@@ -28,3 +28,5 @@ An independent tester (a model) agreed that the replacement is stricter: the for
 The auditor keeps only 257 `signed_trees`, but losing more gave no false violation. An independent tester (a model) lost 257, 258 and 300 trees on the unit
 tests' site, with and without an earlier audit, and with a late repeat of the first tree. All 12 cases gave a `journal-gap`, and all failed without the notes.
 A deferred record keeps its own note, and a replica journals the note again whenever the root changes.
+
+[Later fixed](unverifiable-records.md): such records of 0.3.0 are unverifiable, and no test of it is expected to fail.

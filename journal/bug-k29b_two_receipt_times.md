@@ -1,4 +1,4 @@
-# One delivery can have two receipt times (open)
+# One delivery can have two receipt times
 
 **Found by.** An independent tester (a model).
 
@@ -7,7 +7,7 @@ time, and they the later one.
 
 **Cause.** Each replica dates the record that it stores, and replicas agree only on sizes and roots.
 
-**Fix.** None. Two designs were built. Each passed the reproduction and the test below, and each caused a worse bug.
+**Failed attempts.** Two designs made the shard sign one time. Each passed the reproduction, and each caused a worse bug.
 
 | Attempt | Result |
 | --- | --- |
@@ -16,10 +16,13 @@ time, and they the later one.
 
 Converging on the earliest or the latest time was not built: a majority may sign before it meets the other record, so there would still be two receipts.
 Agreement on the time takes ballots, and so a second round trip and sync for each delivery, in a format that replicas of 0.3.0 reject.
-Both times are moments at which a replica stored the delivery. Audits show the one that the gate committed, unless they had already stored an earlier one.
 
-**Test.** `tests/unit/shard/test_endpoints.py`: `test_delivery_that_two_replicas_took_has_one_receipt_time`, which is expected to fail.
+**Fix.** Both times are true: each is when one replica stored the delivery. The gate already agrees on one receipt, through Raft, so audits use that one. A receipt that only the shard has served
+is provisional, and the gate's replaces it, whatever its time or size. The replaced note stays in the state directory. Using the earliest time was rejected: an audit that never met that replica would differ.
 
-**Cost.** None.
+**Test.** `tests/unit/audit/test_receipts.py`, and `test_replicas_that_each_took_a_delivery_sign_receipts_that_differ_only_in_time`.
 
-**Review.** An independent tester (a model) agreed that both results follow from the designs, and are worse than the bug, which still reproduces. It did not rerun the attempts.
+**Cost.** One more row for each provisional receipt. An audit that cannot read the gate shows the provisional time, and a `delivery` event keeps it. If the gate itself loses its receipts,
+an auditor keeps the earlier originals, which a new auditor cannot get. Receipts that 0.4.0 stored count as the gate's.
+
+**Review.** An independent tester (a model) agreed that both results follow from the designs, and are worse than the bug. It did not rerun the attempts.

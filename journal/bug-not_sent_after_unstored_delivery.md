@@ -23,3 +23,5 @@ the gate. Speed was not measured.
 
 An independent tester (a model) agreed that the added first audits loosen no test. Two tests that lacked one passed for that reason alone. The simulated restore now has
 an earlier audit and a variant without a gap, and `test_never_sent_is_not_claimed_after_a_delivery_that_no_journal_records` covers the other case.
+
+[Later fixed](unverifiable-records.md): no audit reports `not-sent`, and no test of it is expected to fail.

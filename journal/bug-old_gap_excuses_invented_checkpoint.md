@@ -19,3 +19,5 @@ can read, so the two journals are the same, and one needs `violated` while the o
 **Cost.** Three more fields in the auditor's journal state.
 
 An independent tester (a model) agreed that the renamed expected failure is unchanged, and that its record is one that only 0.3.0 writes.
+
+[Later fixed](unverifiable-records.md): such records of 0.3.0 are unverifiable, and no test of it is expected to fail.

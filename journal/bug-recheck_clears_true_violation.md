@@ -15,3 +15,5 @@ is lost, is still cleared: a roster has no signing time, so it looks the same as
 **Test.** `test_upgrade_checks_the_size_of_a_request_whose_record_is_lost`. `test_upgrade_keeps_a_violation_with_a_valid_body_or_size` is expected to fail.
 
 **Cost.** None.
+
+[Later fixed](unverifiable-records.md): no stored violation is cleared, and no test of it is expected to fail.

@@ -213,7 +213,7 @@ def test_release_has_no_receipt_until_the_shard_returns(cluster):
     )
     report = cluster.run_as("auditor", "audit", "--timeout", 10, expected_exit_code=75)
     assert report["state"] == "lagging"
-    assert {row["delivery"] for row in report["releases"]} <= {"not-sent", "sent"}
+    assert {row["delivery"] for row in report["releases"]} <= {"no-receipt", "sent"}
     cluster.start_nodes(shard_nodes)
     cluster.run_release()
     assert {row["delivery"] for row in cluster.run_as("auditor", "audit")["releases"]} == {"delivered"}

@@ -174,7 +174,7 @@ async def audit_unstored_delivery(
 ) -> str:
     """Reboot the gate after a delivery that no shard replica stores, and return its audited `delivery`."""
     await wait_until_ready(deployment)
-    await clients.run_audit(10, keeps_state=True)  # A first audit never reports `not-sent`.
+    await clients.run_audit(10, keeps_state=True)
     await clients.release_window(clients.get_today(), ["tasks"], 30)
     await asyncio.sleep(5)  # Its delivery completes.
     network, gates = deployment.world.network, clients.site.hosts

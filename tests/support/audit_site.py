@@ -126,7 +126,6 @@ class FakeSite:
         self.witnesses: list[LogView] = []
         self.journals: list[list[gate.SendRecord]] = [[], [], []]
         self.journal_id = "first"
-        self.process_id: str | None = "first"  # None for replicas of version 0.3.0.
         self.has_quorum = True
         self.halt_reason: str | None = None
         self.plan_proposal: str | None = None
@@ -178,7 +177,7 @@ class FakeSite:
         sequence = journal[-1].sequence + 1 if journal else 0
         digest = hashlib.sha256(body).digest()
         record = gate.SendRecord(sequence, self.log.time_seconds, url, len(body), digest, self.generation)
-        journal.append(msgspec.structs.replace(record, **fields))
+        journal.append(msgspec.structs.replace(record, **{"signed_tree": None} | fields))
 
     def deliver_log(self) -> None:
         self.journal_delivery()
@@ -249,11 +248,7 @@ class FakeSite:
         await asyncio.sleep(0)
         if base_url in self.stopped_urls:
             raise UnavailableError(f"cannot connect to {base_url}")
-        response = await self.routers[base_url].handle_request(request)
-        if request.path == gate.READ_JOURNAL.path and self.process_id is not None:
-            headers = {**response.headers, gate.PROCESS_ID_HEADER: self.process_id}
-            return msgspec.structs.replace(response, headers=headers)
-        return response
+        return await self.routers[base_url].handle_request(request)
 
     def _write_config(self, directory: Path) -> AuditorConfig:
         write_config(directory / "trust.toml", self.trust)

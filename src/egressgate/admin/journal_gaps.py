@@ -7,6 +7,8 @@ from egressgate.errors import InputError, UnavailableError
 from egressgate.ledger.commands import MAX_REASON_LENGTH
 from egressgate.owner.signer import Signer
 
+_ACKNOWLEDGED_CHECKS = ("journal-gap", "unverifiable-send")
+
 
 def acknowledge_gaps(config: AuditorConfig, signer: Signer, reason: str, timeout_seconds: float) -> list[str]:
     """Sign and store an acknowledgement of the gaps that the auditor finds. Return their descriptions."""
@@ -21,7 +23,9 @@ def acknowledge_gaps(config: AuditorConfig, signer: Signer, reason: str, timeout
                 finding.check == "journal-unavailable" for finding in summary.warnings
             ):
                 raise UnavailableError("the audit could not read the whole log and every replica's journal")
-            details = [finding.detail for finding in summary.warnings if finding.check == "journal-gap"]
+            details = [
+                finding.detail for finding in summary.warnings if finding.check in _ACKNOWLEDGED_CHECKS
+            ]
             if details:
                 auditor.acknowledge_gaps(reason.strip(), signer.sign_statements)
             return details

@@ -221,5 +221,3 @@ READ_LEAVES = Endpoint("/v1/leaves", LeavesRequest, Leaves)
 READ_RECEIPTS = Endpoint("/v1/receipts", ReceiptsRequest, Receipts)
 # Roles auditor and owner. Each replica serves its own journal.
 READ_JOURNAL = Endpoint("/v1/journal", JournalRequest, JournalReply)
-# In its reply: a random ID of the replica's process. An auditor of 0.3.0 would reject a further field.
-PROCESS_ID_HEADER = "egressgate-process-id"

@@ -275,13 +275,9 @@ class Auditor:
         merged_position = find_merged_position(model)
         await self._site.wait_for_position(merged_position, timeout_seconds)
         findings.merge(assess_usage(site, model, self._site.is_confirmed, self._verified_versions))
-        has_current_mirror = findings.state == "ok" and not any(
-            finding.check == "mirror-behind" for finding in findings.warnings
-        )
         await self._site.read_stop(timeout_seconds)
         # 4. The journals come last, so that they cover every receipt.
-        vendor_position = merged_position if has_current_mirror else None
-        findings.merge(await self._journals.reconcile_journals(vendor_position, timeout_seconds))
+        findings.merge(await self._journals.reconcile_journals(timeout_seconds))
         findings.merge(self._model.assess_view())
         self._cross_check_findings, self._status = findings, None
         self._compared_position = merged_position

@@ -25,7 +25,11 @@ from egressgate.storage.files import create_directory, sync_directory, write_fil
 STORE_VERSION = 1
 BUSY_TIMEOUT_SECONDS = 60.0
 
-RecordKind = Literal["receipt", "journal", "site-checkpoint", "model-checkpoint"]
+# A "provisional-receipt" repeats a "receipt" that only the shard has served. If the gate commits another, it
+# becomes a "superseded-receipt", which no report uses, but which remains evidence of the shard's claim.
+RecordKind = Literal[
+    "receipt", "provisional-receipt", "superseded-receipt", "journal", "site-checkpoint", "model-checkpoint"
+]
 
 _SCHEMA = f"""
 BEGIN;
@@ -39,6 +43,8 @@ PRAGMA user_version = {STORE_VERSION};
 COMMIT;
 PRAGMA journal_mode = WAL;
 """
+_ADD_RECORD = "INSERT OR IGNORE INTO records VALUES (?, ?, ?, ?)"
+_DELETE_RECORD = "DELETE FROM records WHERE kind = ? AND generation = ? AND number = ?"
 _LEAF_RANGE = (
     "FROM leaves WHERE log = ? AND generation = ? AND leaf_index >= ? AND leaf_index < ? ORDER BY leaf_index"
 )
@@ -82,11 +88,54 @@ class AuditStore:
         return self._query_rows(f"SELECT entry, length(payload) {_LEAF_RANGE}", log, generation, start, end)
 
     def read_receipts(self, generation: int, after_size: int, last_size: int) -> Iterator[bytes]:
+        return (note for _, note in self._read_records("receipt", generation, after_size, last_size))
+
+    def commit_receipts(
+        self, generation: int, after_size: int, notes: dict[int, bytes], read_time: Callable[[bytes], int]
+    ) -> None:
+        """Durably replace the provisional receipts above `after_size` with the gate's `notes`, by size.
+
+        A gate that was refilled from a refilled shard has later receipts, so its earlier ones are kept.
+        """
+        span = (generation, after_size, max(notes))
+        is_stored = notes.items() <= dict(self._read_records("receipt", *span)).items()
+        if is_stored and not list(self._read_records("provisional-receipt", *span)):
+            return  # An audit that finds nothing new takes no write lock.
+        with self._open_transaction("IMMEDIATE"):
+            for size, note in list(self._read_records("provisional-receipt", *span)):
+                for kind in ("receipt", "provisional-receipt"):
+                    self._connection.execute(_DELETE_RECORD, (kind, generation, size))
+                if notes.get(size) != note:
+                    self._connection.execute(_ADD_RECORD, ("superseded-receipt", generation, size, note))
+            stored = dict(self._read_records("receipt", *span))
+            rows = [
+                (generation, size, note)
+                for size, note in notes.items()
+                if size not in stored or (stored[size] != note and read_time(note) < read_time(stored[size]))
+            ]
+            self._connection.executemany("REPLACE INTO records VALUES ('receipt', ?, ?, ?)", rows)
+
+    def add_provisional_receipts(self, generation: int, notes: dict[int, bytes]) -> None:
+        """Durably add those of the shard's `notes`, by size, that follow every stored receipt."""
+        statement = "SELECT coalesce(max(number), 0) FROM records WHERE kind = 'receipt' AND generation = ?"
+        with self._open_transaction("IMMEDIATE"):
+            (stored_size,) = self._connection.execute(statement, (generation,)).fetchone()
+            rows = [
+                (kind, generation, size, note)
+                for size, note in notes.items()
+                for kind in ("receipt", "provisional-receipt")
+                if size > stored_size
+            ]
+            self._connection.executemany(_ADD_RECORD, rows)
+
+    def _read_records(
+        self, kind: RecordKind, generation: int, after_number: int, last_number: int
+    ) -> Iterator[tuple[int, bytes]]:
         statement = (
-            "SELECT data FROM records WHERE kind = 'receipt' AND generation = ? "
+            "SELECT number, data FROM records WHERE kind = ? AND generation = ? "
             "AND number > ? AND number <= ? ORDER BY number"
         )
-        return (note for (note,) in self._query_rows(statement, generation, after_size, last_size))
+        return self._query_rows(statement, kind, generation, after_number, last_number)
 
     def stage_leaves(self, log: LogName, start: int, leaves: Iterable[Leaf]) -> None:
         """Hold leaves that no checkpoint covers yet, in a table that only this connection can see."""
@@ -126,27 +175,14 @@ class AuditStore:
         statement = "SELECT generation, number, data FROM records WHERE kind = ? ORDER BY generation, number"
         return list(self._query_rows(statement, kind))
 
-    def add_records(
-        self,
-        kind: RecordKind,
-        records: list[tuple[int, int, bytes]],
-        read_time: Callable[[bytes], int] | None = None,
-    ) -> None:
-        """Durably add each record whose generation and number are new, or whose `read_time` is earlier."""
-        if not records:
-            return
-        statement = "SELECT data FROM records WHERE kind = ? AND generation = ? AND number = ?"
+    def add_records(self, kind: RecordKind, records: list[tuple[int, int, bytes]]) -> None:
+        """Durably add each record whose generation and number are new."""
         with self._open_transaction("IMMEDIATE"):
-            for generation, number, data in records:
-                row = self._connection.execute(statement, (kind, generation, number)).fetchone()
-                if row is None or (read_time and row[0] != data and read_time(data) < read_time(row[0])):
-                    values = (kind, generation, number, data)
-                    self._connection.execute("REPLACE INTO records VALUES (?, ?, ?, ?)", values)
+            self._connection.executemany(_ADD_RECORD, [(kind, *record) for record in records])
 
     def delete_record(self, kind: RecordKind, generation: int, number: int) -> None:
         with self._open_transaction("IMMEDIATE"):
-            statement = "DELETE FROM records WHERE kind = ? AND generation = ? AND number = ?"
-            self._connection.execute(statement, (kind, generation, number))
+            self._connection.execute(_DELETE_RECORD, (kind, generation, number))
 
     def swap_journal_state(self, member_id: int, expected: bytes | None, data: bytes) -> bool:
         """Durably replace a journal's state, unless another process has changed it from `expected`."""

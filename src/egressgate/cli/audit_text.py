@@ -24,10 +24,7 @@ def format_verdict(report: AuditReport) -> str:
         model_log = f"up to {format_time(model_time)} UTC" if model_time else "not read"
         witnessed = f"witnessed up to {format_time(report.witnessed_at)} UTC; model log {model_log}"
         lines.append(f"{report.site}: {size}, {witnessed}")
-        if (cosigned_time := format_time(report.cosigned_at)) != format_time(report.witnessed_at):
-            lines.append(
-                f"Complete up to {cosigned_time} UTC, unless a successor log or an override followed"
-            )
+        lines += filter(None, [formatting.describe_later_cosignatures(report)])
     for kind, findings in (
         ("violation", report.violations),
         ("warning", report.warnings),
@@ -178,7 +175,7 @@ def _describe_times(releases: list[ReleaseRow], is_complete: bool) -> str:
         text = f"delivered from {format_time(min(times))} to {format_time(max(times))} UTC"
         undated_count = sum(row.delivery == "delivered" for row in releases) - len(times)
         return text + (f"; unknown for {format_count(undated_count, 'release')}" if undated_count else "")
-    return "never" if is_complete and all(row.delivery == "not-sent" for row in releases) else "unknown"
+    return "never" if is_complete and not releases else "unknown"
 
 
 def _describe_cap_use(period: PeriodRow) -> str:

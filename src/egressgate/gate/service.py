@@ -168,13 +168,7 @@ class GateService:
         headers = {**response.headers, **version.build_headers()}
         if not self.log.is_checked and request.path in RELEASE_PATHS:
             headers[UNCHECKED_HEADER] = "1"
-        if request.path == gate.READ_JOURNAL.path:
-            headers[gate.PROCESS_ID_HEADER] = self._process_id
         return msgspec.structs.replace(response, headers=headers)
-
-    @functools.cached_property
-    def _process_id(self) -> str:
-        return self.log.environment.random.randbytes(16).hex()
 
     async def prepare_shutdown(self) -> None:
         await self.log.transfer_leadership()

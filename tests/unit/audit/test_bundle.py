@@ -20,6 +20,7 @@ from egressgate.ledger.statement import parse_statement
 from egressgate.lineage.usage import Exclusion
 from tests.support.audit_site import MODEL_URL, OTHER_ORIGIN, SHARD_URL, TIMEOUT_SECONDS, LogView, list_checks
 from tests.support.site_log import SiteLogBuilder, derive_key
+from tests.unit.audit.test_report_facts import render_text
 
 # The line numbers in the `lines` fixture.
 FIRST_RELEASE, LAST_LEAF, CHECKPOINT, FIRST_RECEIPT, LAST_RECEIPT = 5, 12, 13, 14, 17
@@ -316,12 +317,11 @@ def test_renewed_cosignatures_of_an_ended_log_cannot_hide_its_successor(site, is
     assert report.ok and report.witnessed_at < site.run_audit().witnessed_at < report.cosigned_at
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-bundle_hides_successor_releases.md"
-)
-def test_bundle_cannot_hide_a_successor_from_before_cosigned_at(site):
+def test_bundle_claims_no_completeness_after_witnessed_at(site):
     report = verify_bundle_of_ended_log(site, is_standard=True)
-    assert not report.ok or report.cosigned_at < site.run_audit().witnessed_at
+    assert report.witnessed_at < site.run_audit().witnessed_at
+    for text in (render_text(report), render_page(report)):
+        assert "a successor log or an override in that time is unknown" in text
 
 
 def test_renewed_cosignatures_of_the_model_log_prove_no_later_time(site, lines):

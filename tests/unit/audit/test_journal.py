@@ -9,26 +9,34 @@ import pytest
 
 from egressgate.api.shard import MirrorReadRequest, MirrorRequest
 from egressgate.api.witness import AddRoster, LogQuery
+from egressgate.audit.checks.send_journal import MAX_UNVERIFIABLE_COUNT
 from egressgate.audit.store import AuditStore
 from egressgate.errors import UnavailableError
-from egressgate.ledger.roster import Mirror, Witness
+from egressgate.ledger.roster import Witness
 from egressgate.tlog.keys import KeyType
-from tests.support import site_log
 from tests.support.audit_site import GATE_URLS, SHARD_URL, TIMEOUT_SECONDS, WITNESS_URLS, list_checks
 from tests.support.site_log import derive_key
 
 
-def test_never_sent_differs_from_sent_without_a_receipt(site):
+def test_release_without_a_receipt_is_sent_only_if_a_journal_has_its_delivery(site):
     site.run_audit()
     site.log_night()
     site.journal_delivery()
     site.log_night()
     deliveries = [row.delivery for row in site.run_audit().releases]
-    assert deliveries == ["delivered"] * 4 + ["sent"] * 2 + ["not-sent"] * 2
+    assert deliveries == ["delivered"] * 4 + ["sent"] * 2 + ["no-receipt"] * 2
 
 
-def test_never_sent_is_not_claimed_while_a_journal_is_unread(site):
+def test_never_sent_is_not_claimed_after_a_memory_snapshot_is_restored(site):
     site.run_audit()
+    site.log_night()
+    snapshot = copy.deepcopy(site.journals)
+    site.journal_delivery()
+    site.journals[:] = snapshot
+    assert site.run_audit().releases[-1].delivery == "no-receipt"
+
+
+def test_unread_journal_is_a_warning(site):
     site.log_night()
     site.stopped_urls = {GATE_URLS[2]}
     report = site.run_audit()
@@ -108,8 +116,6 @@ def test_gap_in_a_journal_is_a_warning(site, damage):
     report = site.run_audit()
     assert (report.ok, list_checks(report.warnings)) == (True, ["journal-gap"])
     assert report.releases[-1].delivery == "no-receipt"
-    site.log_night()
-    assert site.run_audit().releases[-1].delivery == "not-sent"
 
 
 def store_legacy_violation(site, url, reason):
@@ -130,42 +136,38 @@ def move_last_witness(site, url):
     site.publish_checkpoint()
 
 
-@pytest.mark.parametrize("is_upgrade", [False, True])
-def test_trailing_slash_of_an_approved_url_is_justified(site, is_upgrade):
+def test_trailing_slash_of_an_approved_url_is_justified(site):
     move_last_witness(site, "https://new.example/")
     url = "https://new.example//add-checkpoint"
-    site.journal_request(url, b"x", tree_size=7, root=site.log.tree.compute_root(7))
-    if is_upgrade:
-        store_legacy_violation(site, url, "no roster approves this destination")
+    site.journal_request(url, b"x", tree_size=7, root=site.log.tree.compute_root(7), signed_tree=b"")
     report = site.run_audit()
     assert (report.state, report.warnings, report.journalled_request_count) == ("ok", [], 3)
 
 
-@pytest.mark.parametrize(("name", "state"), [("checkpoint", "ok"), ("roster", "ok"), ("rows", "violation")])
-def test_upgrade_rechecks_a_request_that_preceded_its_witness_url(site, name, state):
-    url, notes = "https://new.example", site.log.ledger.roster_notes
-    if name == "checkpoint":
-        journal_checkpoint(site, url)
-    else:
-        body = msgspec.msgpack.encode(AddRoster(roster_notes=notes)) if name == "roster" else b"rows"
-        site.journal_request(f"{url}/v1/add-roster", body)
-    store_legacy_violation(site, site.journals[0][-1].url, "no roster approves this destination")
-    move_last_witness(site, url)
-    assert site.run_audit().state == state
+def remove_evidence(site):
+    """Make the journal of replica 0 one that version 0.3.0 wrote."""
+    site.journals[0] = [
+        msgspec.structs.replace(record, roster_note=None, signed_tree=b"") for record in site.journals[0]
+    ]
 
 
-@pytest.mark.parametrize(("name", "state"), [("roster", "ok"), ("rows", "violation")])
-def test_upgrade_checks_the_size_of_a_request_whose_record_is_lost(site, name, state):
-    url, notes = "https://new.example", site.log.ledger.roster_notes
-    body = msgspec.msgpack.encode(AddRoster(roster_notes=notes)) if name == "roster" else bytes(100_000)
-    site.journal_request(f"{url}/v1/add-roster", body)
-    store_legacy_violation(site, site.journals[0][-1].url, "no roster approves this destination")
-    site.journals[0].pop()
-    move_last_witness(site, url)
-    assert site.run_audit().state == state
+def acknowledge_gaps(site, key=None):
+    with site.open_auditor() as auditor:
+        asyncio.run(auditor.cross_check(TIMEOUT_SECONDS))
+        auditor.acknowledge_gaps("restore", lambda items, _: [items[0].sign_note(key or site.log.owner_key)])
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-recheck_clears_true_violation.md")
+def assert_unverifiable_until_acknowledged(site):
+    for _ in range(2):
+        report = site.run_audit()
+        assert report.verdict == "incomplete" and "unverifiable-send" in list_checks(report.warnings)
+        acknowledge_gaps(site, site.log.auditor_key)
+    acknowledge_gaps(site)
+    report = site.run_audit()
+    assert (report.verdict, report.warnings) == ("proven", [])
+    assert "unverifiable-send" in list_checks(report.acknowledged)
+
+
 @pytest.mark.parametrize("is_record_lost", [False, True])
 def test_upgrade_keeps_a_violation_with_a_valid_body_or_size(site, is_record_lost):
     url = "https://new.example"  # The owner has signed no roster with this URL yet.
@@ -175,17 +177,25 @@ def test_upgrade_keeps_a_violation_with_a_valid_body_or_size(site, is_record_los
     if is_record_lost:
         site.journals[0].pop()
     move_last_witness(site, url)
+    acknowledge_gaps(site)
     assert site.run_audit().state == "violation"
 
 
-@pytest.mark.parametrize("is_upgrade", [False, True])
-def test_unwitnessed_checkpoint_that_a_restore_lost_is_only_a_gap(site, is_upgrade):
-    url = WITNESS_URLS[0] + "/add-checkpoint"
-    site.journal_request(url, b"x", tree_size=10, root=bytes(32))
-    if is_upgrade:
-        store_legacy_violation(site, url, "its tree of size 10 is not in the log")
-    else:
-        site.run_audit()
+def test_new_state_directory_checks_a_stored_violation_again(site, tmp_path):
+    journal_checkpoint(site, url := "https://new.example", signed_tree=b"")
+    store_legacy_violation(site, site.journals[0][-1].url, "no roster approves this destination")
+    move_last_witness(site, url)
+    assert site.run_audit().state == "violation"
+    site.config = msgspec.structs.replace(site.config, state_directory=tmp_path / "new-state")
+    assert site.run_audit().state == "ok"
+
+
+def test_unwitnessed_checkpoint_that_a_restore_lost_is_only_a_gap(site):
+    backup = copy.deepcopy(site.log)
+    site.log.append_roster()
+    journal_signed_checkpoint(site)
+    site.run_audit()
+    site.log = backup
     site.journals[0].pop()
     site.log_night()
     for report in (site.run_audit(), site.run_audit()):
@@ -208,95 +218,17 @@ def test_true_violation_survives_the_upgrade(site, name, reason, is_record_kept)
     assert [finding.check for finding in site.run_audit().violations] == ["unjustified-send"]
 
 
-@pytest.mark.parametrize(("halt_reason", "state"), [("restored", "lagging"), (None, "violation")])
-def test_read_under_an_archived_chain_is_justified_once_the_log_has_that_chain(site, halt_reason, state):
+@pytest.mark.parametrize(("halt_reason", "epoch"), [("restored", None), (None, 1)])
+def test_read_under_an_archived_chain_is_justified_once_the_log_has_that_chain(site, halt_reason, epoch):
     site.halt_reason = halt_reason
     site.journal_request(
-        "https://new.example/v1/report", msgspec.msgpack.encode(LogQuery(origin=site.origin))
+        "https://new.example/v1/report", msgspec.msgpack.encode(LogQuery(origin=site.origin)), epoch=epoch
     )
-    assert site.run_audit().state == state
+    assert site.run_audit().state == "lagging"
     site.halt_reason = None
     move_last_witness(site, "https://new.example")
     report = site.run_audit()
     assert (report.state, report.warnings, report.journalled_request_count) == ("ok", [], 3)
-
-
-def test_never_sent_is_not_claimed_without_the_shard(site):
-    site.run_audit()
-    site.log_night()
-    site.stopped_urls = {SHARD_URL}
-    assert site.run_audit().releases[-1].delivery == "no-receipt"
-
-
-@pytest.fixture
-def second_shard_url(monkeypatch):
-    url = "https://shard-0-1.example"
-    monkeypatch.setattr(site_log, "Mirror", lambda name, key, urls: Mirror(name, key, (*urls, url)))
-    return url
-
-
-def test_never_sent_is_not_claimed_without_every_shard_replica(second_shard_url, site):
-    site.run_audit()
-    site.log_night()
-    site.stopped_urls = {second_shard_url}
-    report = site.run_audit()
-    assert (report.verdict, report.releases[-1].delivery) == ("proven", "no-receipt")
-
-
-@pytest.mark.parametrize("has_earlier_audit", [False, True])
-def test_never_sent_is_claimed_only_after_an_audit_of_the_same_processes(site, has_earlier_audit):
-    if has_earlier_audit:
-        site.run_audit()
-    site.log_night()
-    site.process_id = "second"
-    assert site.run_audit().warnings == []
-    site.log_night()
-    assert [row.delivery for row in site.run_audit().releases[4:]] == ["no-receipt"] * 2 + ["not-sent"] * 2
-
-
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-not_sent_after_unstored_delivery.md"
-)
-def test_never_sent_is_not_claimed_after_a_memory_snapshot_is_restored(site):
-    site.run_audit()
-    site.log_night()
-    snapshot = copy.deepcopy(site.journals)
-    site.journal_delivery()
-    site.journals[:] = snapshot  # The restored memory keeps `process_id`.
-    assert site.run_audit().releases[-1].delivery != "not-sent"
-
-
-def test_never_sent_is_not_claimed_for_replicas_of_0_3_0(site):
-    site.process_id = None
-    site.run_audit()
-    site.log_night()
-    assert site.run_audit().releases[-1].delivery == "no-receipt"
-
-
-def test_never_sent_is_not_claimed_for_an_entry_that_precedes_a_restart_during_an_audit(site):
-    def restart_replicas(url: str, path: str) -> None:
-        if path == "/v1/journal" and site.process_id == "first":
-            site.log_night()
-            site.process_id = "second"
-
-    site.run_audit()
-    site.before_request = restart_replicas
-    site.run_audit()
-    assert site.run_audit().releases[-1].delivery == "no-receipt"
-
-
-def test_never_sent_is_not_claimed_by_the_first_audit_of_a_replaced_journal(site):
-    site.log_night()
-    site.journals[0] = []
-    assert site.run_audit().releases[-1].delivery == "no-receipt"
-
-
-def test_never_sent_is_not_claimed_after_a_delivery_that_no_journal_records(site):
-    site.run_audit()
-    record_count = len(site.journals[0])
-    site.run_nights().log_night()
-    del site.journals[0][record_count:]
-    assert site.run_audit().releases[-1].delivery == "no-receipt"
 
 
 @pytest.mark.parametrize("has_shrunk", [False, True])
@@ -340,27 +272,10 @@ def test_true_violation_survives_an_upgrade_while_a_replica_is_down(site, member
         )
 
 
-def test_false_violation_is_removed_by_the_first_audit_of_every_journal(site):
-    url = WITNESS_URLS[0] + "/add-checkpoint"
-    site.journal_request(url, b"x", tree_size=7, root=bytes(32))
-    store_legacy_violation(site, url, "its tree of size 7 is not in the log")
-    site.journals[0].pop()
-    site.stopped_urls = {GATE_URLS[0]}
-    assert site.run_audit().state == "violation"
-    site.stopped_urls = set()
-    assert site.run_audit().state == "ok"
-
-
-def test_checkpoint_outside_the_log_is_undecided_while_a_replica_is_down(site):
+def test_checkpoint_outside_the_log_is_a_violation_while_another_replica_is_down(site):
     UNJUSTIFIED_SENDS["other tree"](site)
-    site.stopped_urls = {GATE_URLS[1]}
-    for report in (site.run_audit(), site.run_audit()):
-        assert (report.state, list_checks(report.warnings)) == (
-            "lagging",
-            ["journal-unavailable", "undecided-send"],
-        )
-    site.stopped_urls = set()
-    assert list_checks(site.run_audit().violations) == ["unjustified-send"]
+    for site.stopped_urls in ({GATE_URLS[1]}, set()):
+        assert list_checks(site.run_audit().violations) == ["unjustified-send"]
 
 
 @pytest.mark.parametrize(
@@ -412,16 +327,14 @@ def test_lost_checkpoint_beside_intact_journals_needs_a_replica_majority(site, e
         assert list_checks(report.violations + report.warnings) == [expected_check]
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-intact_journals_after_restore_are_violation.md"
-)
 def test_lost_checkpoint_in_an_intact_journal_of_0_3_0_is_no_violation(site):
     backup = copy.deepcopy(site.log)
     site.log.append_roster()
-    journal_checkpoint(site, WITNESS_URLS[0])  # Version 0.3.0 writes no `signed_tree`.
+    journal_checkpoint(site, WITNESS_URLS[0])
+    remove_evidence(site)
     site.log = backup
     site.log_night()
-    assert site.run_audit().violations == []
+    assert_unverifiable_until_acknowledged(site)
 
 
 @pytest.mark.parametrize(("is_sent_again", "state"), [(False, "ok"), (True, "violation")])
@@ -429,7 +342,7 @@ def test_checkpoint_stays_approved_after_a_restore_loses_its_roster(site, is_sen
     backup, url = copy.deepcopy(site.log), "https://new.example"
     *others, last = site.log.ledger.chain.roster.witnesses
     site.log.append_roster(witnesses=(*others, msgspec.structs.replace(last, url=url)))
-    site.journal_request(f"{url}/add-checkpoint", b"x", tree_size=9, root=site.log.tree.compute_root(9))
+    journal_checkpoint(site, url, signed_tree=site.log.sign_checkpoint(witness_times=[]))
     assert site.run_audit().state == "ok"
     site.log = backup
     site.journals[0].pop()
@@ -473,25 +386,54 @@ def test_lost_roster_that_no_audit_could_read_is_no_violation(site, is_journal_r
     assert (report.state, list_checks(report.warnings)) == ("ok", ["journal-gap"])
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-cancelled_lost_roster_is_violation.md"
-)
 def test_lost_roster_in_a_journal_of_0_3_0_is_no_violation(site):
     journal_lost_roster(site, "https://new.example")
-    site.journals[0] = [
-        msgspec.structs.replace(record, roster_note=None, signed_tree=b"") for record in site.journals[0]
-    ]
-    assert site.run_audit().violations == []
+    remove_evidence(site)
+    assert_unverifiable_until_acknowledged(site)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-cancelled_lost_roster_is_violation.md"
-)
+def test_roster_whose_previous_link_is_lost_too_is_unverifiable(site):
+    backup = copy.deepcopy(site.log)
+    site.log.append_roster()
+    site.log.append_handover()
+    journal_lost_roster(site, "https://new.example")
+    site.log = backup
+    assert_unverifiable_until_acknowledged(site)
+
+
 def test_read_under_a_lost_roster_in_a_journal_of_0_3_0_is_decided(site):
     notes = (*site.log.ledger.roster_notes, site.log.sign_roster())
     body = msgspec.msgpack.encode(MirrorReadRequest(roster_notes=notes, generation=0, start=0))
     site.journal_request(f"{SHARD_URL}/v1/mirror", body, epoch=1)
+    remove_evidence(site)
     assert "undecided-send" not in list_checks(site.run_audit().warnings)
+    assert_unverifiable_until_acknowledged(site)
+
+
+@pytest.mark.parametrize("name", UNJUSTIFIED_SENDS)
+def test_record_without_evidence_is_unverifiable_only_if_a_restore_can_explain_it(site, name):
+    UNJUSTIFIED_SENDS[name](site)
+    remove_evidence(site)
+    if name in ("destination", "fixed body", "large page request", "other epoch", "other tree"):
+        assert_unverifiable_until_acknowledged(site)
+    else:
+        assert list_checks(site.run_audit().violations) == ["unjustified-send"]
+
+
+@pytest.mark.parametrize("record_count", [1, MAX_UNVERIFIABLE_COUNT + 1])
+def test_acknowledgement_covers_no_later_unverifiable_record(site, record_count):
+    for count in (record_count, 1):
+        for index in range(count):
+            site.journal_request(f"{SHARD_URL}/v1/mirror-head", b"%d" % index, signed_tree=b"")
+        assert_unverifiable_until_acknowledged(site)
+
+
+@pytest.mark.parametrize("name", UNJUSTIFIED_SENDS)
+def test_records_of_0_3_0_excuse_no_request_after_the_upgrade(site, name):
+    remove_evidence(site)
+    journal_signed_checkpoint(site)
+    UNJUSTIFIED_SENDS[name](site)
+    assert list_checks(site.run_audit().violations) == ["unjustified-send"]
 
 
 def test_journalled_roster_without_the_owners_signature_approves_nothing(site):
@@ -643,6 +585,10 @@ def test_retired_owner_key_approves_a_rollback_check(site, request_kind, state, 
 def test_gap_excuses_no_checkpoint_after_its_audit(site, member_id):
     site.journals[member_id].append(msgspec.structs.replace(site.journals[0][-1], sequence=9))
     assert list_checks(site.run_audit().warnings) == ["journal-gap"]
+    if member_id == 0:  # Until its next signed tree, a checkpoint may repeat one whose record is in the gap.
+        UNJUSTIFIED_SENDS["other tree"](site)
+        assert_unverifiable_until_acknowledged(site)
+        journal_signed_checkpoint(site)
     UNJUSTIFIED_SENDS["other tree"](site)
     assert list_checks(site.run_audit().violations) == ["unjustified-send"]
 
@@ -666,37 +612,34 @@ def journal_signed_checkpoint(site):
     journal_checkpoint(site, WITNESS_URLS[0], roster_note=roster_note, signed_tree=signed_tree)
 
 
-@pytest.mark.parametrize("cause", ["damaged record", "downgrade", "downgrade and upgrade"])
-def test_gap_excuses_a_checkpoint_whose_signatures_the_journal_may_lack(site, cause):
+@pytest.mark.parametrize("has_earlier_audit", [False, True])
+@pytest.mark.parametrize("fields", [{"sequence": 9}, {"signed_tree": b""}], ids=["damage", "downgrade"])
+def test_checkpoint_whose_signatures_the_journal_may_lack_is_unverifiable(site, fields, has_earlier_audit):
     journal_signed_checkpoint(site)
     backup = copy.deepcopy(site.log)
     site.log.append_roster()
-    if cause != "damaged record":
-        site.process_id = None if cause == "downgrade" else "second"
-        site.journals[1].append(msgspec.structs.replace(site.journals[0][0], sequence=9))
-        journal_checkpoint(site, WITNESS_URLS[1])
-    else:
-        journal_checkpoint(site, WITNESS_URLS[1], sequence=9)
+    journal_checkpoint(site, WITNESS_URLS[1], **fields)
     site.log = backup
+    journal_signed_checkpoint(site)
+    if has_earlier_audit:
+        site.run_audit()
     site.log_night()
-    assert site.run_audit().state == "ok"
+    assert_unverifiable_until_acknowledged(site)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-old_gap_excuses_invented_checkpoint.md"
-)
 def test_gap_excuses_no_invented_checkpoint_in_a_journal_of_0_3_0(site):
     site.journals[1].append(msgspec.structs.replace(site.journals[0][-1], sequence=9))
     UNJUSTIFIED_SENDS["other tree"](site)
-    assert list_checks(site.run_audit().violations) == ["unjustified-send"]
+    remove_evidence(site)
+    assert_unverifiable_until_acknowledged(site)
 
 
 @pytest.mark.parametrize("stopped_urls", [set(), {GATE_URLS[0]}])
-def test_gap_excuses_an_earlier_checkpoint_that_its_audit_could_not_check(site, stopped_urls):
+def test_checkpoint_of_0_3_0_beyond_the_log_is_unverifiable_once_the_log_reaches_it(site, stopped_urls):
     site.journal_request(WITNESS_URLS[0] + "/add-checkpoint", b"x", tree_size=10, root=bytes(32))
-    site.journals[1].append(msgspec.structs.replace(site.journals[0][0], sequence=9))
+    remove_evidence(site)
     site.stopped_urls = stopped_urls
-    assert "journal-gap" in list_checks(site.run_audit().warnings)
+    assert site.run_audit().state == "ok"
     site.stopped_urls = set()
     site.log_night()
-    assert site.run_audit().state == "ok"
+    assert_unverifiable_until_acknowledged(site)

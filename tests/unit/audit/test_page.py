@@ -225,8 +225,7 @@ def test_status_finds_exactly_its_releases_as_a_filter_and_as_a_search(page: Pag
     for name, status, expected in (
         ("delivery", "delivered", [4, 5, 6, 7]),
         ("delivery", "not delivered", [9, 10, 11, 12]),
-        ("delivery", "no receipt", [9, 10]),
-        ("delivery", "never sent", [11, 12]),
+        ("delivery", "no receipt", [9, 10, 11, 12]),
         ("usage", "merged", [4]),
         ("usage", "not merged", [5, 6, 7, 9, 10, 11, 12]),
         ("usage", "not merged yet", [6, 7, 9, 10, 11, 12]),

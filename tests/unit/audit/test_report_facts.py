@@ -44,7 +44,7 @@ def is_page_green(report: AuditReport) -> bool:
     return '<section id="verdict" class="ok">' in render_html(report, ReleaseFilter(), PayloadPrefixes())
 
 
-def test_releases_that_were_never_sent_did_not_leave_and_warn_after_an_hour(site: FakeSite) -> None:
+def test_releases_without_a_receipt_are_counted_separately_and_warn_after_an_hour(site: FakeSite) -> None:
     site.run_audit()
     site.log_night()
     assert is_page_green(site.run_audit())
@@ -52,9 +52,9 @@ def test_releases_that_were_never_sent_did_not_leave_and_warn_after_an_hour(site
     report = site.run_audit()
     assert (report.ok, list_checks(report.warnings), is_page_green(report)) == (True, ["undelivered"], False)
     assert re.search(
-        r"What left +4 releases delivered, .*; 4 more logged but never sent", render_text(report)
+        r"What left +4 releases delivered, .*; 4 more logged with no receipt", render_text(report)
     )
-    assert re.search(r"What left 4 releases .* 4 more logged but never sent", render_page_text(report))
+    assert re.search(r"What left 4 releases .* 4 more logged with no receipt", render_page_text(report))
 
 
 def test_time_of_leaving_is_that_of_the_receipt(site: FakeSite) -> None:
@@ -247,14 +247,14 @@ def test_supplied_weights_may_derive_from_everything_that_left_before(
 ) -> None:
     site.merge_version()
     site.run_audit()
-    site.run_nights().log_night()  # Of these two nights, the second is never sent before the weights.
+    site.run_nights().log_night()  # Of these two nights, the second has no receipt, and may have left.
     site.supply_weights(is_published)
     report = site.run_audit()
     selected = ReleaseFilter(model_version=2, includes_inherited=True).filter_report(report).releases
-    assert [row.index for row in selected] == list(range(4, 10))
+    assert [row.index for row in selected] == list(range(4, 12))
     for text in (render_text(report, model_version=2, includes_inherited=True), render_page_text(report)):
         assert re.search(
-            r"origin is unknown; they may derive from anything delivered by .* \(6 releases\)", text
+            r"origin is unknown; they may derive from anything delivered by .* \(8 releases\)", text
         )
     assert "origin is unknown" in render_text(report, model_version=2)
 

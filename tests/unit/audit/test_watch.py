@@ -128,7 +128,7 @@ def test_status_changes_when_an_unsent_release_is_sent(site: FakeSite) -> None:
     site.run_audit()
     site.log_night()
     with site.open_auditor() as auditor:
-        for delivery in ("not-sent", "sent"):
+        for delivery in ("no-receipt", "sent"):
             asyncio.run(auditor.cross_check(TIMEOUT_SECONDS))
             assert asyncio.run(auditor.poll(TIMEOUT_SECONDS)).undelivered_release_counts == {delivery: 2}
             site.journal_delivery()

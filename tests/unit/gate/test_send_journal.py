@@ -7,14 +7,13 @@ import random
 
 import pytest
 
-from egressgate.api.gate import PROCESS_ID_HEADER, READ_JOURNAL, JournalRequest, SendRecord
+from egressgate.api.gate import READ_JOURNAL, JournalRequest, SendRecord
 from egressgate.api.shard import DELIVER
 from egressgate.errors import UnavailableError
 from egressgate.signedlog.send_journal import JOURNAL_FILE_NAME, MAX_RECORD_AGE_SECONDS, SendJournal
 from egressgate.tlog.note import parse_note
 from egressgate.transport.content_coding import inflate_body
-from egressgate.transport.interfaces import PeerIdentity, Request
-from egressgate.transport.rpc import Call
+from egressgate.transport.interfaces import Request
 from tests.simulation.runtime.disk import Drive, StoredFile
 from tests.simulation.runtime.loop import get_loop_seconds, run_simulation
 from tests.unit.gate.site import SimulatedSite, simulate_site
@@ -107,21 +106,6 @@ def test_offset_inside_a_record_is_answered_like_one_beyond_the_end() -> None:
     journal.record_request(SendRecord(1, 0, "url", 1, b"second", 0))
     assert len(journal.read_page(offset).records) == 1
     assert journal.read_page(offset - 1).next_offset == journal.read_page(offset + 1).next_offset == 0
-
-
-@simulate_site()
-async def test_process_id_changes_only_with_a_restart(site: SimulatedSite) -> None:
-    host, http = site.gates[0], site.world.create_client("auditor", PeerIdentity("auditor", "auditor"))
-
-    async def read_process_id() -> str:
-        request = Call(READ_JOURNAL, JournalRequest(offset=0), None).request
-        return (await http.send_request(host.url, request, 30)).headers[PROCESS_ID_HEADER]
-
-    first_id = await read_process_id()
-    assert await read_process_id() == first_id
-    host.start_process()
-    await asyncio.sleep(1)
-    assert await read_process_id() != first_id
 
 
 @simulate_site()

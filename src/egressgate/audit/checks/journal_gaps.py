@@ -1,4 +1,4 @@
-"""Gaps in the send journals, and the owner's signed acknowledgements of them."""
+"""Gaps and unverifiable records in the send journals, and the owner's signed acknowledgements of them."""
 
 import contextlib
 from collections.abc import Sequence
@@ -7,6 +7,7 @@ from dataclasses import dataclass
 from egressgate.audit.checks.send_journal import JournalState, Range
 from egressgate.audit.findings import Assessment, Finding
 from egressgate.errors import VerificationError
+from egressgate.ledger.canonical import compute_digest
 from egressgate.ledger.chain import RosterChain
 from egressgate.ledger.commands import GapAcknowledgement
 from egressgate.ledger.statement import parse_statement
@@ -23,19 +24,26 @@ class JournalGaps:
         gap_counts = [(state.journal_id, state.gap_count)] if state.gap_count else []
         return gap_counts + [(url, 1) for url in self.unlogged_urls[member_id]]
 
+    def _list_unverifiable(self) -> dict[tuple[str, int], Finding]:
+        """Return each unverifiable record, by the item of `gap_counts` that acknowledges it."""
+        return {
+            (compute_digest(finding.detail.encode()), 1): finding
+            for member_id, state in enumerate(self.states)
+            for finding in name_journal(member_id, state.unverifiable)
+        }
+
     def build_acknowledgement(self, chain: RosterChain, reason: str) -> GapAcknowledgement:
         """Return the statement that covers exactly these gaps. It changes only if they do."""
+        gap_counts = [each for index in range(len(self.states)) for each in self._list_gap_counts(index)]
         return GapAcknowledgement(
             origin=chain.enrolment.origin,
-            gap_counts=tuple(
-                each for index in range(len(self.states)) for each in self._list_gap_counts(index)
-            ),
+            gap_counts=(*gap_counts, *self._list_unverifiable()),
             unjournalled_ranges=tuple(self.unjournalled_ranges),
             reason=reason,
         )
 
     def assess_gaps(self, chain: RosterChain, notes: list[str]) -> Assessment:
-        """A gap is a warning unless one of `notes`, signed by the present owner's key, names it."""
+        """Report each gap and unverifiable record. Those of `notes` by the present owner acknowledge it."""
         statements = []
         for note in notes:
             with contextlib.suppress(VerificationError):
@@ -59,13 +67,25 @@ class JournalGaps:
             for generation, start, end in self.unjournalled_ranges
         ]
         assessment = Assessment()
-        for detail, matches in gaps:
+        findings = [
+            (Finding("journal-gap", detail), matches, assessment.warnings) for detail, matches in gaps
+        ]
+        findings += [
+            (finding, [each for each in statements if item in each.gap_counts], assessment.lags)
+            for item, finding in self._list_unverifiable().items()
+        ]
+        for finding, matches, unacknowledged in findings:
             if matches:
                 reason = f"the owner's reason: {matches[0].reason}"
-                assessment.acknowledged.append(Finding("journal-gap", f"{detail}; {reason}"))
+                assessment.acknowledged.append(Finding(finding.check, f"{finding.detail}; {reason}"))
             else:
-                assessment.warnings.append(Finding("journal-gap", detail))
+                unacknowledged.append(finding)
         return assessment
+
+
+def name_journal(member_id: int, findings: list[Finding]) -> list[Finding]:
+    source = f"the send journal of replica {member_id}"
+    return [Finding(each.check, f"{source}, {each.detail}") for each in findings]
 
 
 def list_unlogged_urls(state: JournalState, chain: RosterChain) -> list[str]:

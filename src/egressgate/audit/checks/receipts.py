@@ -1,4 +1,8 @@
-"""The shard's signed receipts, checked against the site log."""
+"""The shard's signed receipts, checked against the site log.
+
+A receipt's time is one shard replica's, so two replicas can date one delivery differently. The gate commits
+one receipt for each delivery, and all audits use that one. One from the shard is provisional until then.
+"""
 
 from collections.abc import Iterator
 from dataclasses import dataclass
@@ -19,12 +23,12 @@ class VerifiedReceipt:
     mirror_key: str  # Of the shard that signed it.
 
 
-def read_receipt_time(note: bytes) -> int:
+def _read_receipt_time(note: bytes) -> int:
     return parse_statement(note.decode(), Receipt).body.time
 
 
 class ReceiptIndex:
-    """The first receipt for each size. With a `store` that has them all, only the newest stay in memory."""
+    """One receipt for each size. With a `store` that has them all, only the newest stay in memory."""
 
     def __init__(
         self, history: SiteHistory, store: AuditStore | None = None, max_cached_count: int = 0
@@ -55,18 +59,62 @@ class ReceiptIndex:
     def read_stored(
         self, store: AuditStore, generation: int, after_size: int, last_size: int
     ) -> Iterator[VerifiedReceipt]:
+        notes = store.read_receipts(generation, after_size, last_size)
+        return filter(None, (self._verify_stored(store, generation, note) for note in notes))
+
+    def _verify_stored(self, store: AuditStore, generation: int, note: bytes) -> VerifiedReceipt | None:
         try:
-            for note in store.read_receipts(generation, after_size, last_size):
-                if (receipt := self.verify_receipt(generation, note.decode())) is not None:
-                    yield receipt
+            return self.verify_receipt(generation, note.decode())
         except (VerificationError, UnicodeDecodeError) as error:
             raise store.create_corruption_error(error) from error
 
     def get_delivered_size(self, generation: int) -> int:
         return max(self._receipts.get(generation, ()), default=0)
 
-    def get_cached(self, generation: int, size: int) -> VerifiedReceipt | None:
-        return self._receipts.get(generation, {}).get(size)
+    def store_gate_receipts(
+        self, store: AuditStore, generation: int, after_size: int, notes: list[str]
+    ) -> int:
+        """Verify and store the gate's page of receipts above `after_size`. Return their largest size."""
+        if not (receipts := self._verify_receipts(generation, after_size, notes)):
+            return after_size
+        last_size = max(receipt.size for receipt in receipts.values())
+        notes_by_size = {receipt.size: note for note, receipt in receipts.items()}
+        store.commit_receipts(generation, after_size, notes_by_size, _read_receipt_time)
+        self._reload_range(store, generation, after_size, last_size, receipts)
+        return last_size
+
+    def store_mirror_receipts(self, store: AuditStore, generation: int, notes: list[str]) -> None:
+        """Verify the shard's receipts, and store those that cover further entries."""
+        after_size = self.get_delivered_size(generation)
+        if receipts := self._verify_receipts(generation, after_size, notes):
+            store.add_provisional_receipts(generation, {each.size: note for note, each in receipts.items()})
+            self._reload_range(store, generation, after_size, self._history.get_size(generation), receipts)
+
+    def _verify_receipts(
+        self, generation: int, after_size: int, notes: list[str]
+    ) -> dict[bytes, VerifiedReceipt]:
+        receipts = filter(None, (self.verify_receipt(generation, note) for note in notes))
+        return {receipt.note.encode(): receipt for receipt in receipts if receipt.size > after_size}
+
+    def _reload_range(
+        self,
+        store: AuditStore,
+        generation: int,
+        after_size: int,
+        last_size: int,
+        verified: dict[bytes, VerifiedReceipt],
+    ) -> None:
+        """The store decides between receipts, because other processes share it."""
+        receipts = [
+            verified.get(note) or self._verify_stored(store, generation, note)
+            for note in store.read_receipts(generation, after_size, last_size)
+        ]
+        cached = self._receipts.get(generation, {}).items()
+        self._receipts[generation] = {
+            size: each for size, each in cached if not after_size < size <= last_size
+        }
+        for receipt in filter(None, receipts):
+            self.add_receipt(generation, receipt)
 
     def verify_receipt(self, generation: int, note: str) -> VerifiedReceipt | None:
         """Return the verified receipt, or None if the copy still lacks its entries or its shard's key."""
@@ -90,8 +138,7 @@ class ReceiptIndex:
         if receipt.size <= self._evicted_sizes.get(generation, -1):
             return
         receipts = self._receipts.setdefault(generation, {})
-        if receipt.time < receipts.setdefault(receipt.size, receipt).time:
-            receipts[receipt.size] = receipt
+        receipts[receipt.size] = receipt
         if self._store is not None and len(receipts) > self._max_cached_count:
             for size in sorted(receipts)[: len(receipts) // 2]:
                 self._evicted_sizes[generation] = receipts.pop(size).size

@@ -4,11 +4,11 @@ A replica journals each request before it crosses the boundary. The log justifie
 witness or shard that the owner approved, and its body is one that the log determines.
 
 A restore can lose entries and rosters that were never witnessed. The journal's own copies of the owner's and
-the replicas' signatures then justify the requests that used them.
+the replicas' signatures then justify the requests that used them. If the journal may lack those copies, such
+a request is unverifiable: it is no violation, and no audit is proven until the owner acknowledges it.
 """
 
 import hashlib
-import re
 from collections.abc import Iterator
 from contextlib import suppress
 from itertools import pairwise
@@ -18,7 +18,7 @@ import msgspec
 from egressgate.api import shard, witness
 from egressgate.api.gate import JournalReply, SendRecord
 from egressgate.api.rosters import ADD_ROSTER, ChainRequest, select_first_epoch, shorten_chain
-from egressgate.audit.checks.log_copy import Position, SiteHistory
+from egressgate.audit.checks.log_copy import SiteHistory
 from egressgate.audit.findings import Finding
 from egressgate.audit.store import AuditStore
 from egressgate.errors import UpgradeNeededError, VerificationError
@@ -31,18 +31,17 @@ from egressgate.tlog.note import parse_note
 
 MAX_DEFERRED_COUNT = 256
 MAX_VIOLATION_COUNT = 20
+MAX_UNVERIFIABLE_COUNT = 20
 # An add-checkpoint body has at most 63 proof lines and the signature lines of two rosters.
 MAX_CHECKPOINT_REQUEST_BYTES = 16 * 2**10
 MAX_START_ENCODING_BYTES = 8  # The msgpack size of the largest index, beyond that of index 0.
-UNKNOWN_POSITION: Position = (2**32, 0)  # Beyond every entry.
 
 # `gate recover` sends these under the owner's archived chain, before the log has that chain again.
 _RECOVERY_PATHS = (witness.REPORT_LOG.path, shard.READ_MIRROR_HEAD.path, shard.READ_MIRROR.path)
 _OFFER_PATHS = (witness.ADD_CHECKPOINT_PATH, ADD_ROSTER.path)
 _WITNESS_PATHS = (witness.ADD_CHECKPOINT_PATH, ADD_ROSTER.path, witness.REPORT_LOG.path)
 _SHARD_ENDPOINTS = (ADD_ROSTER, shard.DELIVER, shard.READ_MIRROR_HEAD, shard.READ_MIRROR, shard.READ_PROPOSAL)
-_UNAPPROVED_REASON = "no roster approves this destination"
-_VIOLATION_PATTERN = re.compile(r"record \d+, (?P<size>\d+) bytes to (?P<url>\S+): (?P<reason>.*)")
+_PROTOCOL_PATHS = (*_WITNESS_PATHS, *(endpoint.path for endpoint in _SHARD_ENDPOINTS))
 
 Range = tuple[int, int, int]  # The generation, start and end of some entries.
 Tree = tuple[int, int, bytes]  # A generation, size and root.
@@ -57,17 +56,14 @@ class JournalState(msgspec.Struct, kw_only=True):
     request_count: int = 0
     size_bytes: int = 0
     gap_count: int = 0  # How often records were missing, or the journal was replaced or had shrunk.
-    gap_position: Position = (0, 0)  # A lost record could have been a delivery of any entry before this.
     sent_ranges: list[Range] = []  # Disjoint and sorted.
     deferred: list[SendRecord] = []  # They refer to entries or rosters that the copy does not have yet.
     violations: list[Finding] = []
-    # Versions up to 0.3.0 stored none of the following fields.
-    epoch_count: int = 0  # Of the chain under which `violations` were last checked.
+    unverifiable: list[Finding] = []  # The newest ones, so that each further one needs an acknowledgement.
     last_time: int = 2**63 - 1  # Of the last record that was read.
     # While the journal is read again: the `next_sequence` and `last_time` that the counts already cover.
     counted_sequence: int = 0
     counted_time: int = 0
-    unjournalled_end: Position = (0, 0)  # Of the last delivery that has a receipt and no record.
     # Those of `deferred` whose witness a committed roster approved. A restore may lose that roster.
     approved_checkpoints: list[SendRecord] = []
     replica_notes: RosterNotes = ()  # The replica's chain at `offset`. Empty if the log has all of it.
@@ -75,32 +71,30 @@ class JournalState(msgspec.Struct, kw_only=True):
     has_lost_tree: bool = False  # Some of `gap_count` are checkpoints that the log has lost.
     unlogged_urls: list[str] = []  # The witnesses and shards of requests that only `replica_notes` justified.
     min_branch_epoch: int = 0  # Follows the last logged change of the owner's key that this replica has had.
-    # The sum of all journals' `gap_count` when each record of this one was last decided.
-    decided_gap_count: int = 0
-    process_id: str | None = None  # Of the process that served the last page. Version 0.3.0 reports none.
     read_epoch_count: int = 0  # Of the log's chain, before this journal was last read to its end.
-    expects_signed_trees: bool = False  # The replica journals each tree's signatures, and none can be lost.
-    unsigned_trees: list[Tree] = []  # Those of `deferred` that lacked the expected signatures.
     delivery_notes: dict[bytes, RosterNotes] = {}  # The `replica_notes` of deferred deliveries, by digest.
-
-    def record_process_id(self, process_id: str | None) -> None:
-        """Any restart may have been a restore, which leaves no gap if no audit had read the lost records."""
-        if process_id is None or process_id != self.process_id:
-            self.process_id, self.gap_position = process_id, UNKNOWN_POSITION
+    # The journal may lack the replica's roster at `offset`, or the signatures of its newest tree.
+    may_lack_roster: bool = False
+    may_lack_tree: bool = False
+    deferred_without_evidence: list[SendRecord] = []  # Those of `deferred` that were read in that state.
 
     def record_gap(self) -> None:
         self.gap_count += 1
-        self.gap_position = UNKNOWN_POSITION
 
     def rewind_journal(self) -> None:
         if self.next_sequence >= self.counted_sequence:
             self.counted_sequence, self.counted_time = self.next_sequence, self.last_time
-        self.offset = self.next_sequence = self.min_branch_epoch = self.decided_gap_count = 0
-        self.replica_notes, self.read_epoch_count, self.expects_signed_trees = (), 0, False
+        self.offset = self.next_sequence = self.min_branch_epoch = 0
+        self.replica_notes, self.read_epoch_count = (), 0
+        self.may_lack_roster = self.may_lack_tree = False
 
 
 class _LostTreeError(Exception):
-    """The gate may have lost the entries of a record's checkpoint, so the record cannot be checked."""
+    """A replica majority signed a record's checkpoint, and the gate has lost its entries."""
+
+
+class _UnloggedRequestError(VerificationError):
+    """Only a roster or entries that the log lacks could justify the request."""
 
 
 def merge_ranges(ranges: list[Range]) -> list[Range]:
@@ -118,7 +112,6 @@ class SendChecker:
 
     `is_chain_final`: the log had no later roster when the records were written.
     `is_log_complete`: the witnesses confirm the log, and it awaits no recovery.
-    `gap_count`: the sum over all journals. `has_unread_journal`: there may be further gaps.
     """
 
     def __init__(
@@ -128,16 +121,12 @@ class SendChecker:
         chain: RosterChain,
         is_chain_final: bool,
         is_log_complete: bool = False,
-        gap_count: int = 0,
-        has_unread_journal: bool = True,
     ) -> None:
         self._history = history
         self._store = store
         self._chain = chain
         self._is_chain_final = is_chain_final
         self._is_log_complete = is_log_complete
-        self._gap_count = gap_count
-        self._has_unread_journal = has_unread_journal
         self._justified_sha256 = b""  # Of the last delivery that was checked, which its retries repeat.
         self._replica_checkers: dict[RosterNotes, SendChecker] = {}
         self.needs_newer_chain = False
@@ -175,37 +164,30 @@ class SendChecker:
                     state.record_gap()
                 state.request_count += record.max_send_count
                 state.size_bytes += record.max_send_count * record.size_bytes
-            state.expects_signed_trees &= record.sequence == state.next_sequence
+            if record.sequence != state.next_sequence or record.signed_tree == b"":
+                state.may_lack_roster = state.may_lack_tree = True
             state.next_sequence, state.last_time = record.sequence + 1, record.time
             self._apply_new_record(state, record)
         has_more = page.next_offset > state.offset
         state.journal_id, state.offset = page.journal_id, page.next_offset
         if not has_more:
-            if state.next_sequence < state.counted_sequence and not state.gap_count:
-                state.record_gap()  # It had shrunk before `recheck_violations`.
             state.counted_sequence = 0
         return has_more
-
-    def recheck_violations(self, state: JournalState) -> None:
-        """Read the journal again if a longer chain, or this version's rules, may justify a violation."""
-        if state.violations and state.epoch_count < len(self._chain.notes):
-            state.rewind_journal()
-            if state.epoch_count == 0:
-                state.violations = [each for each in state.violations if not self._may_be_false(each)]
-        state.epoch_count = max(state.epoch_count, len(self._chain.notes))
 
     def retry_deferred(self, state: JournalState) -> None:
         self._set_replica_notes(state, state.replica_notes)
         state.signed_trees = [tree for tree in state.signed_trees if not self._has_tree(tree)]
         deferred, state.deferred = state.deferred, []
         approved, state.approved_checkpoints = state.approved_checkpoints, []
+        without_evidence, state.deferred_without_evidence = state.deferred_without_evidence, []
         for record in deferred:
             notes = state.delivery_notes.get(record.sha256)
             checker = self._get_replica_checker(notes) if notes else self
             checker = checker if record.url in checker._paths_by_url else self
-            checker._apply_record(state, record, was_approved=record in approved)
+            has_evidence = record not in without_evidence and record.signed_tree != b""
+            checker._apply_record(state, record, was_approved=record in approved, has_evidence=has_evidence)
         if not state.deferred:
-            state.unsigned_trees, state.delivery_notes = [], {}
+            state.delivery_notes = {}
 
     def _get_replica_checker(self, notes: RosterNotes) -> "SendChecker":
         if notes not in self._replica_checkers:
@@ -213,34 +195,16 @@ class SendChecker:
             self._replica_checkers = {notes: checker}
         return self._replica_checkers[notes]
 
-    def _may_be_false(self, violation: Finding) -> bool:
-        """Return whether versions up to 0.3.0 stored such a violation against honest gates too."""
-        match = _VIOLATION_PATTERN.fullmatch(violation.detail)
-        if match is None or (path := self._paths_by_url.get(match["url"])) is None:
-            return False
-        if match["reason"] == _UNAPPROVED_REASON:  # A pending handover can use the next roster's URLs.
-            if not self._is_expected_size(path, int(match["size"])):
-                return False  # The journal may have lost the record, so that only its size can be checked.
-            return path in _RECOVERY_PATHS + _WITNESS_PATHS or match["url"].endswith(f"/{path}")
-        return path == witness.ADD_CHECKPOINT_PATH and match["reason"].startswith("its tree of size")
-
-    def _is_expected_size(self, path: str, size_bytes: int) -> bool:
-        if path == witness.ADD_CHECKPOINT_PATH:
-            return size_bytes <= MAX_CHECKPOINT_REQUEST_BYTES
-        if path == shard.READ_MIRROR.path:
-            request = shard.MirrorReadRequest(roster_notes=self._chain.notes, generation=0, start=0)
-            return size_bytes <= len(msgspec.msgpack.encode(request)) + MAX_START_ENCODING_BYTES
-        return path == shard.DELIVER.path or any(
-            request_path == path and len(msgspec.msgpack.encode(message)) == size_bytes
-            for request_path, message in _iterate_fixed_requests(self._chain)
-        )
-
     def _apply_new_record(self, state: JournalState, record: SendRecord) -> None:
         """Also accept what the replica's own chain justifies, because the log may have lost that."""
         if record.roster_note is not None:
-            self._set_replica_notes(state, notes := self._link_roster(state, record.roster_note))
-            state.expects_signed_trees = bool(notes) and (state.expects_signed_trees or not state.gap_count)
-        self._track_signed_trees(state, record)
+            notes = self._link_roster(state, record.roster_note)
+            self._set_replica_notes(state, notes or ())
+            state.may_lack_roster = notes is None
+        if record.signed_tree:
+            state.may_lack_tree = False
+        is_checkpoint = record.url.endswith(witness.ADD_CHECKPOINT_PATH)
+        has_evidence = not (state.may_lack_roster or (is_checkpoint and state.may_lack_tree))
         was_approved = is_justified = False
         if (notes := state.replica_notes) and (
             not self._follows_owner_rotation(state, record) or self._is_read_request(record, notes)
@@ -249,24 +213,14 @@ class SendChecker:
             path = checker._paths_by_url.get(record.url)
             if not (was_approved := path == witness.ADD_CHECKPOINT_PATH):
                 with suppress(VerificationError):
-                    is_justified = checker._verify_record(state, record, path)
+                    is_justified = checker._verify_record(state, record, path, has_evidence)
                     if path == shard.DELIVER.path and not is_justified and (record.epoch or 0) < len(notes):
                         state.delivery_notes[record.sha256] = notes  # The copy lacks its entries so far.
             if path is not None and record.url not in self._paths_by_url:
                 state.unlogged_urls = sorted({*state.unlogged_urls, record.url.removesuffix(path)})
-        self._apply_record(state, record, was_approved=was_approved, is_justified=is_justified)
-
-    def _track_signed_trees(self, state: JournalState, record: SendRecord) -> None:
-        if record.tree_size is None or record.root is None or record.start is not None:
-            return
-        self._keep_signed_tree(state, record)
-        tree = (record.generation, record.tree_size, record.root)
-        if record.signed_tree == b"":  # Version 0.3.0 wrote or served it.
-            state.expects_signed_trees = False
-        elif record.tree_size > 0 and (tree in state.signed_trees or self._has_tree(tree)):
-            state.expects_signed_trees |= record.signed_tree is not None
-        elif state.expects_signed_trees and tree not in state.unsigned_trees:
-            state.unsigned_trees = [*state.unsigned_trees[-MAX_DEFERRED_COUNT:], tree]
+        self._apply_record(
+            state, record, was_approved=was_approved, has_evidence=has_evidence, is_justified=is_justified
+        )
 
     def _follows_owner_rotation(self, state: JournalState, record: SendRecord) -> bool:
         """Return whether `replica_notes` lacks a rotation that precedes `record`.
@@ -295,12 +249,18 @@ class SendChecker:
             for member in verify_chain(notes).roster.witnesses
         )
 
-    def _link_roster(self, state: JournalState, note: str) -> RosterNotes:
-        """Return the `replica_notes` that end with `note`. They are empty unless the owner signed it."""
-        for notes in (self._chain.notes, state.replica_notes):
-            with suppress(VerificationError, UpgradeNeededError):
-                epoch = parse_statement(note, Roster).body.epoch
-                return verify_chain((*notes[:epoch], note)).verify_anchor(self._history.anchor).notes
+    def _link_roster(self, state: JournalState, note: str) -> RosterNotes | None:
+        """Return the `replica_notes` that end with `note`, or None if its previous link is unknown.
+
+        They are empty if the owner did not sign it.
+        """
+        with suppress(VerificationError, UpgradeNeededError):
+            roster = parse_statement(note, Roster).body
+            for notes in (self._chain.notes, state.replica_notes):
+                notes = notes[: roster.epoch]
+                if roster.previous_sha256 == (verify_chain(notes).head_sha256 if notes else None):
+                    return verify_chain((*notes, note)).verify_anchor(self._history.anchor).notes
+            return None
         return ()
 
     def _set_replica_notes(self, state: JournalState, notes: RosterNotes) -> None:
@@ -332,37 +292,50 @@ class SendChecker:
                     return
 
     def _apply_record(
-        self, state: JournalState, record: SendRecord, *, was_approved: bool, is_justified: bool = False
+        self,
+        state: JournalState,
+        record: SendRecord,
+        *,
+        was_approved: bool,
+        has_evidence: bool,
+        is_justified: bool = False,
     ) -> None:
         self._keep_signed_tree(state, record)
         path = witness.ADD_CHECKPOINT_PATH if was_approved else self._paths_by_url.get(record.url)
         subject = f"record {record.sequence}, {record.size_bytes} bytes to {record.url[:300]}: "
         try:
-            is_decided = is_justified or self._verify_record(state, record, path)
+            is_decided = is_justified or self._verify_record(state, record, path, has_evidence)
         except _LostTreeError:
             state.has_lost_tree = True
             state.record_gap()
             return
         except VerificationError as error:
-            violation = Finding("unjustified-send", subject + error.detail)
-            if len(state.violations) < MAX_VIOLATION_COUNT and violation not in state.violations:
-                state.violations.append(violation)
+            if has_evidence or not isinstance(error, _UnloggedRequestError):
+                violation = Finding("unjustified-send", subject + error.detail)
+                if len(state.violations) < MAX_VIOLATION_COUNT and violation not in state.violations:
+                    state.violations.append(violation)
+            elif (finding := Finding("unverifiable-send", subject + error.detail)) not in state.unverifiable:
+                state.unverifiable = [*state.unverifiable, finding][-MAX_UNVERIFIABLE_COUNT:]
             return
-        if is_decided and record.url.endswith(_RECOVERY_PATHS):
-            state.violations = [each for each in state.violations if not each.detail.startswith(subject)]
         if record.start is not None and record.tree_size is not None:
             sent_range = (record.generation, record.start, record.tree_size)
             state.sent_ranges = merge_ranges([*state.sent_ranges, sent_range])
         if not is_decided and all(_get_claim(record) != _get_claim(other) for other in state.deferred):
             state.deferred.append(record)
+            if not has_evidence:
+                state.deferred_without_evidence.append(record)
             if path == witness.ADD_CHECKPOINT_PATH:
                 state.approved_checkpoints.append(record)
 
-    def _verify_record(self, state: JournalState, record: SendRecord, path: str | None) -> bool:
+    def _verify_record(
+        self, state: JournalState, record: SendRecord, path: str | None, has_evidence: bool
+    ) -> bool:
         """Return True if the log justifies `record`, and False if that cannot be decided yet."""
         # 1. The destination is an endpoint of an approved witness or shard.
         if path is None:
-            return self._defer_for_chain(record, _UNAPPROVED_REASON)
+            if not record.url.endswith(_PROTOCOL_PATHS):
+                raise VerificationError("journal", "no roster can approve this destination")
+            return self._defer_for_chain(record, "no roster approves this destination", has_evidence)
         # 2. Compression added no bytes.
         if record.wire_size_bytes is not None and record.wire_size_bytes > record.size_bytes:
             raise VerificationError("journal", f"the deflated body has {record.wire_size_bytes} bytes")
@@ -370,18 +343,19 @@ class SendChecker:
         if path == shard.DELIVER.path:
             return self._verify_delivery(record)
         if path == witness.ADD_CHECKPOINT_PATH:
-            if not self._is_expected_size(path, record.size_bytes):
+            if record.size_bytes > MAX_CHECKPOINT_REQUEST_BYTES:
                 raise VerificationError("journal", "the body is too large for a checkpoint")
             tree = (record.generation, record.tree_size, record.root)
-            # A replica signs only a tree that it has stored. A gap explains no record after its audit.
-            has_new_gap = self._gap_count > state.decided_gap_count
-            may_be_lost = tree in state.signed_trees or (has_new_gap and tree not in state.unsigned_trees)
-            return self._verify_tree(record, is_witnessed=False, may_be_lost=may_be_lost)
+            # A replica signs only a tree that it has stored.
+            return self._verify_tree(record, is_witnessed=False, is_signed=tree in state.signed_trees)
         if path == shard.READ_MIRROR.path:
-            is_expected = self._is_expected_size(path, record.size_bytes)
+            request = shard.MirrorReadRequest(roster_notes=self._chain.notes, generation=0, start=0)
+            is_expected = record.size_bytes <= len(msgspec.msgpack.encode(request)) + MAX_START_ENCODING_BYTES
         else:
             is_expected = self._is_chain_request(path, record) or self._is_fixed_request(path, record.sha256)
-        return is_expected or self._defer_for_chain(record, "the body is not one that this endpoint needs")
+        return is_expected or self._defer_for_chain(
+            record, "the body is not one that this endpoint needs", has_evidence
+        )
 
     def _is_chain_request(self, path: str, record: SendRecord) -> bool:
         """Return whether the body is the one that the record's epoch and generation determine."""
@@ -404,7 +378,7 @@ class SendChecker:
             self._fixed_digests.add((request[0], hashlib.sha256(msgspec.msgpack.encode(request[1])).digest()))
         return True
 
-    def _verify_tree(self, record: SendRecord, *, is_witnessed: bool, may_be_lost: bool = False) -> bool:
+    def _verify_tree(self, record: SendRecord, *, is_witnessed: bool, is_signed: bool = False) -> bool:
         if record.tree_size is None or record.root is None or record.tree_size < 1:
             raise VerificationError("journal", "the record names no checkpoint")
         log = self._history.copies.get(record.generation)
@@ -417,12 +391,13 @@ class SendChecker:
             # A restored gate loses entries that no witness quorum has seen, and logs others at their indexes.
             if record.generation < self._chain.roster.generation:
                 return True
-            if may_be_lost:
+            if is_signed:
                 raise _LostTreeError
-            if self._has_unread_journal or not self._is_log_complete:
+            if not self._is_log_complete:
                 self.needs_newer_chain = True
                 return False
-        raise VerificationError("journal", f"its tree of size {record.tree_size} is not in the log")
+        error_type = VerificationError if is_witnessed else _UnloggedRequestError
+        raise error_type("journal", f"its tree of size {record.tree_size} is not in the log")
 
     def _verify_delivery(self, record: SendRecord) -> bool:
         start, size, epoch, note = record.start, record.tree_size, record.epoch, record.checkpoint
@@ -458,13 +433,15 @@ class SendChecker:
                 continue
         return False
 
-    def _defer_for_chain(self, record: SendRecord, reason: str) -> bool:
+    def _defer_for_chain(self, record: SendRecord, reason: str, has_evidence: bool = True) -> bool:
         # A log that has lost only an unwitnessed roster does not halt, so only the record's epoch shows that.
-        has_roster = self._is_log_complete and (record.epoch or 0) < len(self._chain.notes)
+        # Without evidence, the record does not wait for that roster, which no recovery may ever restore.
+        awaits_roster = has_evidence and (record.epoch or 0) >= len(self._chain.notes)
+        has_roster = self._is_log_complete and not awaits_roster
         # A recovery also sends lost rosters to the shard, and a checkpoint to a standard witness of theirs.
         is_offer = record.epoch is not None and record.url.endswith(_OFFER_PATHS)
         if self._is_chain_final and (has_roster or not (is_offer or record.url.endswith(_RECOVERY_PATHS))):
-            raise VerificationError("journal", reason)
+            raise _UnloggedRequestError("journal", reason)
         self.needs_newer_chain = True
         return False
 

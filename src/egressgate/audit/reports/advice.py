@@ -81,6 +81,11 @@ _ADVICE = {
         "Start every gate replica, run `egressgate gate recover`, and audit again. If this persists, treat "
         "it as a violation.",
     ),
+    "unverifiable-send": Advice(
+        "The log does not justify a request of the gate. Its journal cannot show if a restore is the cause.",
+        "If a restore explains it, the owner runs `egressgate policy acknowledge-gap`. Otherwise treat it as "
+        "a violation.",
+    ),
     "stop-unknown": Advice(
         "The gate did not say whether releases are stopped.",
         "Run `egressgate policy show`, or audit again.",

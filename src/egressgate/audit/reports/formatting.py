@@ -18,7 +18,6 @@ _VERDICTS: dict[AuditState, tuple[str, str]] = {
 DELIVERY_DESCRIPTIONS: dict[Delivery, str] = {
     "delivered": "delivered",
     "sent": "sent, no receipt yet",
-    "not-sent": "never sent",
     "no-receipt": "no receipt",
 }
 
@@ -68,9 +67,18 @@ def list_undelivered_counts(releases: list[ReleaseRow]) -> list[str]:
     descriptions: dict[Delivery, str] = {
         "sent": "sent with no receipt yet",
         "no-receipt": "logged with no receipt, and possibly sent",
-        "not-sent": "logged but never sent",
     }
     return [f"{counts[name]:,} more {text}" for name, text in descriptions.items() if counts[name]]
+
+
+def describe_later_cosignatures(report: AuditReport) -> str | None:
+    """Return what a bundle shows of the time after `witnessed_at`."""
+    if (time := format_time(report.cosigned_at)) == format_time(report.witnessed_at):
+        return None
+    return (
+        f"Its witnesses saw nothing newer up to {time} UTC; "
+        "a successor log or an override in that time is unknown"
+    )
 
 
 def describe_supplied_weights(report: AuditReport, version: int | None) -> str | None:

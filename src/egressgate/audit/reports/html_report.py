@@ -45,6 +45,7 @@ def render_html(report: AuditReport, selection: ReleaseFilter, payloads: Payload
         warnings=warnings,
         chart=build_budget_chart(report),
         forecast=formatting.describe_forecast(report),
+        later_cosignatures=formatting.describe_later_cosignatures(report),
         cap_names=CAP_NAMES,
         selection=selection.describe_selection(),
         is_complete=selection.is_complete(report),

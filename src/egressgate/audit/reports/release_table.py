@@ -18,7 +18,6 @@ STATUS_FILTERS: dict[str, dict[str, Callable[[ReleaseRow], bool]]] = {
         "not delivered": lambda row: row.delivery != "delivered",
         "no receipt": lambda row: row.delivery in ("sent", "no-receipt"),
         "sent, no receipt yet": lambda row: row.delivery == "sent",
-        "never sent": lambda row: row.delivery == "not-sent",
     },
     "usage": {
         "merged": lambda row: row.usage == "merged",

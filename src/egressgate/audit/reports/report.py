@@ -6,7 +6,6 @@ from typing import Literal
 
 import msgspec
 
-from egressgate.audit.checks.log_copy import Position
 from egressgate.audit.checks.periods import PeriodRow
 from egressgate.audit.findings import AuditState, Finding, PendingProposal, Verdict, View
 from egressgate.ledger.remaining_runs import Cap
@@ -18,9 +17,9 @@ _MAX_TIME_SECONDS = 253_402_300_799  # The end of the year 9999.
 # The gate's clock may be ahead of the witnesses' by the tolerance, and the model log's as far behind.
 _MAX_CLOCK_SKEW = datetime.timedelta(seconds=2 * CLOCK_TOLERANCE_SECONDS)
 
-# "sent" has a journal record and no receipt yet. "not-sent" has neither, and the shard lacks it too.
-# "no-receipt" is one of those two: the shard or a journal was unavailable or incomplete, as it is offline.
-Delivery = Literal["delivered", "sent", "not-sent", "no-receipt"]
+# "sent" has a journal record and no receipt yet. "no-receipt" has neither. It may have been sent too, because
+# a restored snapshot of a replica erases records without a trace.
+Delivery = Literal["delivered", "sent", "no-receipt"]
 # "not-merged" and "withdrawn" hold as of `AuditReport.model_witnessed_at`. The next version may merge the
 # first, and must exclude the second. "unknown" means that a version which was not verified may have used it.
 Usage = Literal["merged", "excluded", "not-merged", "withdrawn", "unknown"]
@@ -69,7 +68,7 @@ class VersionRow(msgspec.Struct, frozen=True, kw_only=True):
             return True
         # A receipt is never dated before its entries, so it can be as far ahead as the gate's clock.
         earliest_time = min(release.logged_at, release.delivered_at or release.logged_at)
-        return release.delivery != "not-sent" and earliest_time - self.logged_at <= _MAX_CLOCK_SKEW
+        return earliest_time - self.logged_at <= _MAX_CLOCK_SKEW
 
 
 class PolicyChange(msgspec.Struct, frozen=True, kw_only=True):
@@ -183,14 +182,11 @@ class Traffic:
     request_count: int = 0
     size_bytes: int = 0
     sent_ranges: list[tuple[int, int, int]] = field(default_factory=list)  # Generation, start and end.
-    # Every delivery of an entry between these positions has a record, so one without a record was not sent.
-    complete_from: Position = (0, 0)
-    complete_to: Position = (0, 0)
 
     def classify_entry(self, generation: int, index: int) -> Delivery:
         if any(sent[0] == generation and sent[1] <= index < sent[2] for sent in self.sent_ranges):
             return "sent"
-        return "not-sent" if self.complete_from <= (generation, index) < self.complete_to else "no-receipt"
+        return "no-receipt"
 
 
 @dataclass(frozen=True, slots=True, kw_only=True)

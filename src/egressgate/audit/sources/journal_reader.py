@@ -6,13 +6,16 @@ from contextlib import suppress
 import msgspec
 from msgspec.structs import replace
 
-from egressgate.api.gate import PROCESS_ID_HEADER, READ_JOURNAL, JournalReply, JournalRequest
+from egressgate.api.gate import READ_JOURNAL, JournalReply, JournalRequest
 from egressgate.api.log import JOURNAL_VERSION_HEADER
-from egressgate.audit.checks.journal_gaps import JournalGaps, find_unjournalled_ranges, list_unlogged_urls
-from egressgate.audit.checks.log_copy import Position
+from egressgate.audit.checks.journal_gaps import (
+    JournalGaps,
+    find_unjournalled_ranges,
+    list_unlogged_urls,
+    name_journal,
+)
 from egressgate.audit.checks.send_journal import (
     MAX_DEFERRED_COUNT,
-    UNKNOWN_POSITION,
     JournalState,
     SendChecker,
     merge_ranges,
@@ -22,7 +25,7 @@ from egressgate.audit.reports.report import Traffic
 from egressgate.audit.sources.peers import Peers
 from egressgate.audit.sources.site_reader import SiteReader
 from egressgate.audit.store import AuditStore
-from egressgate.errors import EgressGateError, UnavailableError, VerificationError
+from egressgate.errors import UnavailableError, VerificationError
 from egressgate.ledger.chain import RosterChain
 from egressgate.transport.call_history import Candidate
 from egressgate.transport.calls import Attempt, run_call
@@ -45,69 +48,42 @@ class JournalReader:
         return [
             violation
             for _, member_id, data in self._store.list_records("journal")
-            for violation in _list_violations(member_id, self._decode_state(data))
+            for violation in name_journal(member_id, self._decode_state(data).violations)
         ]
 
-    async def reconcile_journals(
-        self, vendor_position: Position | None, timeout_seconds: float
-    ) -> Assessment:
-        """`vendor_position` bounds what the vendor holds without a receipt. None if that is unknown."""
+    async def reconcile_journals(self, timeout_seconds: float) -> Assessment:
         assessment, history = Assessment(), self._site.history
         if (chain := history.chain) is None:
             return assessment
-        position, timeout_seconds = history.position, min(timeout_seconds, CALL_TIMEOUT_SECONDS)
+        timeout_seconds = min(timeout_seconds, CALL_TIMEOUT_SECONDS)
         # A poll may add receipts while the journals are read, so the sizes to cover are taken first.
         delivered_sizes = {each: self._site.receipts.get_delivered_size(each) for each in history.copies}
         stored = {member_id: data for _, member_id, data in self._store.list_records("journal")}
         states = [
             self._decode_state(stored.get(member_id)) for member_id in range(len(chain.roster.replicas))
         ]
-        is_log_complete = self._site.is_confirmed
         failures, has_undecided_send, newest_chain = await self._read_journals(states, chain, timeout_seconds)
         if has_undecided_send:
             detail = (
-                "the log does not justify a journalled request that a restore may explain; start every "
-                "replica, and finish any interrupted `egressgate gate recover`"
+                "the log does not justify a journalled request that a restore may explain; "
+                "finish any interrupted `egressgate gate recover`"
             )
             assessment.lags.append(Finding("undecided-send", detail))
-        traffic = Traffic(
-            sent_ranges=merge_ranges([each for state in states for each in state.sent_ranges]),
-            complete_from=vendor_position or UNKNOWN_POSITION,
-        )
+        traffic = Traffic(sent_ranges=merge_ranges([each for state in states for each in state.sent_ranges]))
         unjournalled_ranges = []
         if not failures:
-            traffic.complete_to = position
             for generation, size in delivered_sizes.items():
                 unjournalled_ranges += find_unjournalled_ranges(generation, size, traffic.sent_ranges)
-        unjournalled_end = max(
-            ((generation, end) for generation, _, end in unjournalled_ranges), default=(0, 0)
-        )
-        for state in states:
-            if unjournalled_end > state.unjournalled_end:
-                state.unjournalled_end, state.gap_position = unjournalled_end, UNKNOWN_POSITION
-        committed_position = UNKNOWN_POSITION
-        if is_log_complete and any(state.gap_position == UNKNOWN_POSITION for state in states):
-            # The copy predates the journals' pages, so a lost record may be of a later entry.
-            with suppress(EgressGateError):
-                committed_position = await self._site.read_committed_position(timeout_seconds)
         for member_id, state in enumerate(states):
-            if state.gap_position == UNKNOWN_POSITION:
-                state.gap_position = committed_position
             # If a concurrent audit stored its state first, the next audit continues from that one.
             if (data := msgspec.msgpack.encode(state)) != stored.get(member_id):
                 self._store.swap_journal_state(member_id, stored.get(member_id), data)
             traffic.request_count += state.request_count
             traffic.size_bytes += state.size_bytes
-            traffic.complete_from = max(traffic.complete_from, state.gap_position)
-            assessment.violations += _list_violations(member_id, state)
+            assessment.violations += name_journal(member_id, state.violations)
             if (failure := failures.get(member_id)) is not None:
                 detail = f"the send journal of replica {member_id}: {failure}"
                 assessment.warnings.append(Finding("journal-unavailable", detail))
-        for generation, size in delivered_sizes.items():
-            indexes = range(size, history.get_size(generation))
-            has_unsent = any(traffic.classify_entry(generation, index) == "not-sent" for index in indexes)
-            if has_unsent and await self._site.may_mirror_exceed(generation, size, timeout_seconds):
-                traffic.complete_from = UNKNOWN_POSITION
         unlogged_urls = [list_unlogged_urls(state, newest_chain) for state in states]
         self.traffic, self.gaps = traffic, JournalGaps(states, unjournalled_ranges, unlogged_urls)
         assessment.merge(self.gaps.assess_gaps(chain, self._store.read_acknowledgements()))
@@ -131,10 +107,7 @@ class JournalReader:
             http, url = attempt.bind_client(self._peers.gate_http), self._urls[attempt.target]
             call = Call(READ_JOURNAL, JournalRequest(offset=states[attempt.target].offset), None)
             request = replace(call.request, headers={**call.request.headers, JOURNAL_VERSION_HEADER: "2"})
-            response = await http.send_request(url, request, attempt.timeout_seconds)
-            page = call.decode_reply(response)
-            states[attempt.target].record_process_id(response.headers.get(PROCESS_ID_HEADER))
-            return page
+            return call.decode_reply(await http.send_request(url, request, attempt.timeout_seconds))
 
         answers = await run_call(
             self._peers.history,
@@ -157,11 +130,8 @@ class JournalReader:
 
         Also return whether a record that conflicts with the log could not be decided, and the newest chain.
         """
-        unchecked = [(state, list(state.violations)) for state in states if state.epoch_count == 0]
         checker = SendChecker(self._site.history, self._store, chain, is_chain_final=False)
         for state in states:
-            if self._site.is_confirmed:
-                checker.recheck_violations(state)
             checker.retry_deferred(state)
         failures = await self._read_pages(states, checker, timeout_seconds)
         for member_id in range(len(states)) - failures.keys():
@@ -171,26 +141,15 @@ class JournalReader:
             # has committed now includes every change that the records read so far could have used.
             with suppress(UnavailableError, VerificationError):
                 chain, is_halted = await self._site.read_committed_chain(timeout_seconds)
-                is_unread = any(len(states[each].deferred) < MAX_DEFERRED_COUNT for each in failures)
                 checker = SendChecker(
                     self._site.history,
                     self._store,
                     chain,
                     is_chain_final=True,
                     is_log_complete=self._site.is_confirmed and not is_halted,
-                    gap_count=sum(state.gap_count for state in states),
-                    has_unread_journal=is_unread,
                 )
                 for state in states:
                     checker.retry_deferred(state)
-        for member_id, state in enumerate(states):
-            if self._site.is_confirmed and member_id not in failures and not state.deferred:
-                state.decided_gap_count = sum(each.gap_count for each in states)
-        if failures or checker.needs_newer_chain:
-            # Only an audit that decides every record can refute a violation that version 0.3.0 stored.
-            for state, violations in unchecked:
-                if removed := [each for each in violations if each not in state.violations]:
-                    state.violations, state.epoch_count = removed + state.violations, 0
         return failures, checker.needs_newer_chain, chain
 
     async def _read_pages(
@@ -219,8 +178,3 @@ class JournalReader:
                 break
             responsive_states = {each: states[each] for each in pages if not isinstance(pages[each], str)}
         return failures | dict.fromkeys(unfinished_ids, f"it has more than {MAX_PAGE_COUNT} new pages")
-
-
-def _list_violations(member_id: int, state: JournalState) -> list[Finding]:
-    source = f"the send journal of replica {member_id}"
-    return [Finding(each.check, f"{source}, {each.detail}") for each in state.violations]

@@ -6,25 +6,22 @@ from contextlib import suppress
 
 from egressgate.api import gate, shard
 from egressgate.api.log import Empty, LeavesRequest
-from egressgate.api.rosters import select_first_epoch, shorten_chain
 from egressgate.api.stop import GET_STOP
 from egressgate.audit.checks.fork_evidence import ForkError, read_checkpoint
 from egressgate.audit.checks.log_copy import Position, SiteCopy, SiteHistory
-from egressgate.audit.checks.receipts import ReceiptIndex, read_receipt_time
+from egressgate.audit.checks.receipts import ReceiptIndex
 from egressgate.audit.findings import Assessment, Finding, View
 from egressgate.audit.reports.report import convert_to_datetime
 from egressgate.audit.sources.log_reader import LogReader
 from egressgate.audit.sources.peers import Peers, await_reply, record_failure
-from egressgate.audit.sources.site_calls import call_as_site, count_omitted_links
+from egressgate.audit.sources.site_calls import call_as_site
 from egressgate.audit.store import AuditStore
 from egressgate.errors import EgressGateError, InputError, NotFoundError, UnavailableError, VerificationError
 from egressgate.ledger.chain import RosterChain, verify_chain
 from egressgate.ledger.log_state import Leaf
-from egressgate.transport.call_history import Candidate
-from egressgate.transport.calls import Attempt, run_call
 from egressgate.transport.group_client import GroupClient, ShardClient
-from egressgate.transport.rpc import Endpoint, Message, Reply, call_endpoint
-from egressgate.transport.timing import LIVE_SERVER_OVERDUE_SECONDS, STRAGGLER_SECONDS
+from egressgate.transport.rpc import Endpoint, Message, Reply
+from egressgate.transport.timing import LIVE_SERVER_OVERDUE_SECONDS
 
 
 class SiteReader(LogReader[SiteCopy, gate.HeadReply]):
@@ -57,11 +54,6 @@ class SiteReader(LogReader[SiteCopy, gate.HeadReply]):
         reply = await await_reply(self._client.call(gate.GET_POLICY, Empty(), timeout_seconds))
         chain = verify_chain(reply.ledger.roster_notes).verify_anchor(self.history.anchor)
         return chain.select_longer(self.history.chain or chain), reply.halt_reason is not None
-
-    async def read_committed_position(self, timeout_seconds: float) -> Position:
-        """Return the position that bounds every entry which any replica has sent so far."""
-        ledger = (await await_reply(self._client.call(gate.GET_POLICY, Empty(), timeout_seconds))).ledger
-        return max(self.history.position, (ledger.chain.roster.generation, ledger.size))
 
     async def read_stop(self, timeout_seconds: float) -> None:
         """Ask the leader for a stop, or a pause that is not witnessed yet. Neither has a proof.
@@ -120,32 +112,6 @@ class SiteReader(LogReader[SiteCopy, gate.HeadReply]):
         )
         return assessment
 
-    async def may_mirror_exceed(self, generation: int, size: int, timeout_seconds: float) -> bool:
-        """Ask every shard replica, because one alone may hold a delivery that a majority's answer omits."""
-        chain = self.history.chain
-        if chain is None or (mirror := chain.enrolment.mirror) is None:
-            return True
-        request = shard.MirrorRequest(roster_notes=chain.notes, generation=generation)
-        request = shorten_chain(request, select_first_epoch(chain.notes, count_omitted_links(self.history)))
-        credentials = self._peers.create_credentials(mirror.shard, mirror.key)
-
-        async def read_head(attempt: Attempt[str]) -> shard.MirrorHead:
-            http = attempt.bind_client(self._peers.outbound_http)
-            return await call_endpoint(
-                http, attempt.target, shard.READ_MIRROR_HEAD, request, attempt.timeout_seconds, credentials
-            )
-
-        answers = await run_call(
-            self._peers.history,
-            [Candidate(url) for url in mirror.urls],
-            read_head,
-            timeout_seconds,
-            fan_out="all",
-            fails_fast=True,
-            straggler_seconds=STRAGGLER_SECONDS,
-        )
-        return any(url not in answers.replies or answers.replies[url].size > size for url in mirror.urls)
-
     async def _follow_mirror(
         self, client: ShardClient, chain: RosterChain, generation: int, timeout_seconds: float
     ) -> int:
@@ -178,7 +144,9 @@ class SiteReader(LogReader[SiteCopy, gate.HeadReply]):
             # The gate may have served leaves whose receipts it lacks. A later receipt would misdate them.
             while start < min(copied_size, size) and (leaves := await read_page(start, size)):
                 start += len(leaves)
-            self._add_receipts(generation, [*notes, head.receipt] if head.receipt else notes)
+            self.receipts.store_mirror_receipts(
+                self._store, generation, [*notes, head.receipt] if head.receipt else notes
+            )
         return size
 
     async def _read_head(self, is_linearizable: bool, timeout_seconds: float) -> gate.HeadReply:
@@ -243,24 +211,7 @@ class SiteReader(LogReader[SiteCopy, gate.HeadReply]):
             page = await self._read_page(
                 gate.READ_RECEIPTS, request, timeout_seconds, lambda page: not page.receipts
             )
-            if (size := self._add_receipts(generation, page.receipts, is_from_gate=True)) <= cursor:
+            size = self.receipts.store_gate_receipts(self._store, generation, cursor, page.receipts)
+            if size <= cursor:
                 raise UnavailableError(f"no receipt of a known shard was served after size {cursor}")
             self._receipt_cursors[generation] = size
-
-    def _add_receipts(self, generation: int, notes: list[str], *, is_from_gate: bool = False) -> int:
-        """Verify and store each receipt that the copy covers. Return the largest of their sizes.
-
-        A refilled shard signs new receipts, so the gate's replaces a later one. A shard cannot backdate one.
-        """
-        receipts = [receipt for note in notes if (receipt := self.receipts.verify_receipt(generation, note))]
-        new_receipts = [
-            receipt
-            for receipt in receipts
-            if (cached := self.receipts.get_cached(generation, receipt.size)) is None
-            or (is_from_gate and receipt.time < cached.time)
-        ]
-        records = [(generation, receipt.size, receipt.note.encode()) for receipt in new_receipts]
-        self._store.add_records("receipt", records, read_receipt_time if is_from_gate else None)
-        for receipt in new_receipts:
-            self.receipts.add_receipt(generation, receipt)
-        return max((receipt.size for receipt in receipts), default=0)
