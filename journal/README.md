@@ -81,6 +81,8 @@ Each bug that was found in or after 0.3.0 has its own `bug-NAME.md`: how it show
 
 - [auditor-views](auditor-views.md): Comparing views that were read at different moments
 - [verdicts](verdicts.md): Proven, incomplete or violated
+- [unverifiable-records](unverifiable-records.md): Journal records that cannot be decided
+- [undecidable-hidden-successor](undecidable-hidden-successor.md): Whether a successor followed a bundle's last entry
 - [evidence-bundle](evidence-bundle.md): A bundle from which nothing can be dropped
 - [audit-events](audit-events.md): Events for a SIEM, and acknowledged gaps
 - [watch-memory](watch-memory.md): The memory of a watching auditor
