@@ -114,7 +114,7 @@ def shrink_seed(arguments: argparse.Namespace) -> int:
         print(repr(find_failure(seed, steps)))
     option = f" --mutation {arguments.mutation}" if arguments.mutation else ""
     print(f"Replay: python -m tests.simulation replay {seed}{option} --steps '{format_steps(steps)}'")
-    print(f'Regression case for test_admin.py: ({seed}, "{format_steps(steps)}")')
+    print(f'Regression case for admin/regression_cases.py: ({seed}, "{format_steps(steps)}")')
     return 1
 
 

@@ -92,11 +92,12 @@ def _record_result(fact: Fact, result: CommandResult, *other_holders: str) -> Co
     "budget", ("1", "4", "8", "12"), PERIOD_LENGTHS, ("1e-6", "1e-6", "1e-8"), weight=2, message_count=20
 )
 def set_budget(simulation: Simulation, epsilon: str, period_length: str, delta: str = "1e-6") -> None:
-    fact = simulation.oracle.begin_budget(
-        Budget(compute_rho_cap(float(epsilon), float(delta)), period_length)
+    fact = simulation.oracle.add_fact(
+        "budget", Budget(compute_rho_cap(float(epsilon), float(delta)), period_length)
     )
     options = ("--epsilon", epsilon, "--period", period_length, "--delta", delta)
     _record_result(fact, simulation.run_as("owner", "policy", "set-budget", *options, "--yes"))
+    simulation.oracle.record_budget(fact)
 
 
 @register_action("lifetime-cap", ("8", "10", "14"), weight=0.7, message_count=30)

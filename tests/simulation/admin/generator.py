@@ -2,12 +2,15 @@
 
 Uniform draws rarely interact. So a seed uses only a few kinds of command, and arranges them in incidents: a
 backup, commands that an outage keeps from being witnessed or delivered, a restore, a recovery, and further
-commands.
+commands. One seed in four instead varies a sequence that once failed, because a fix often misses its
+neighbours.
 """
 
 import random
 
 from tests.simulation.admin.actions import ACTIONS
+from tests.simulation.admin.facts import HOLDERS
+from tests.simulation.admin.regression_cases import REGRESSION_CASES
 from tests.simulation.admin.steps import Step, parse_steps
 
 _CONCURRENT_COMMANDS = ("pause", "release", "withdraw", "merge", "audit")
@@ -54,13 +57,63 @@ class _SequenceBuilder:
                 self._add_restore(first_backup_name)
             self._add_commands((0, 1, 1, 2))
 
+    def add_lossy_incident(self) -> None:
+        """Use one kind of command around a restore of the gate alone, which loses what an outage delayed."""
+        self._commands = [
+            each for each in self._commands if each in (self._commands[0], "cancel", "resume", "merge")
+        ]
+        self._fault_probability = self._other_restore_probability = 0
+        self._has_wrong_clocks = self._commands[0] in ("budget", "withdraw", "lifetime-cap")
+        self._add_text("release 6; release 5" if self._has_wrong_clocks else "release 6")
+        if self._commands[0] == "accept":
+            self._add_proposal()
+        self._add_text(self._draw_backup())
+        if self._draw_boolean(0.85):
+            self._add_text(self._draw_outage("shard-0"))
+            self._add_text(f"release 0; {self._draw_backup()}")
+        backup_name = self._random.choice(self._backup_names)
+        self._add_commands((0, 1, 1), unwitnessed_probability=0.65)
+        abandoned_backup_name = self._backup_names[-1]
+        self._add_restore(backup_name)
+        self._add_commands((1, 1, 2), unwitnessed_probability=0)
+        if self._draw_boolean(0.35):
+            self._add_text(f"restore {abandoned_backup_name} gate")
+
+    def add_variation(self) -> None:
+        self.steps = parse_steps(self._random.choice(REGRESSION_CASES)[1])
+        self._backup_names = [step.arguments[0] for step in self.steps if step.action == "backup"]
+        if any(step.action == "propose" for step in self.steps):
+            self._shards = ["shard-0", "shard-1"]
+        for _ in range(self._random.randint(1, 4)):
+            index = self._random.randrange(len(self.steps))
+            self.steps, (step, *later_steps) = self.steps[:index], self.steps[index:]
+            self._vary_step(step)
+            self.steps += later_steps
+        self._add_commands((0, 0, 1, 2))
+        if self._backup_names and self._draw_boolean(0.4):
+            self._add_restore(self._random.choice(self._backup_names))
+
+    def _vary_step(self, step: Step) -> None:
+        if self._draw_boolean(0.5):
+            if ACTIONS[step.action].message_count and self._draw_boolean(0.5):
+                self._add_nested_step(step.action)
+            self.steps.append(step)
+            self._add_text(self._draw_fault()) if self._draw_boolean(0.5) else self._add_commands((0, 1, 1))
+        elif step.action == "restore":
+            holders = sorted({*step.arguments[1:]} ^ {self._random.choice(HOLDERS)})
+            self.steps.append(step._replace(arguments=(step.arguments[0], *holders)))
+        elif step.action == "down":
+            self._add_text(self._draw_outage(step.arguments[0]))
+        else:
+            self._add_commands((1,))
+
     def _draw_boolean(self, probability: float) -> bool:
         return self._random.random() < probability
 
     def _add_text(self, text: str, message_offset: int | None = None) -> None:
         self.steps += [step._replace(message_offset=message_offset) for step in parse_steps(text)]
 
-    def _add_commands(self, counts: tuple[int, ...]) -> None:
+    def _add_commands(self, counts: tuple[int, ...], unwitnessed_probability: float = 0.25) -> None:
         for _ in range(self._random.choice(counts)):
             while self._draw_boolean(self._fault_probability):
                 self._add_text(self._draw_fault())
@@ -68,7 +121,7 @@ class _SequenceBuilder:
             (name,) = self._random.choices((name, "release", "merge", "audit"), (20, 3, 1, 1))
             if name == "accept":
                 self._add_proposal()
-            is_unwitnessed = self._draw_boolean(0.25)
+            is_unwitnessed = self._draw_boolean(unwitnessed_probability)
             if is_unwitnessed:
                 self._add_text(self._draw_outage("witnesses"))
             self._add_command(name)
@@ -88,12 +141,15 @@ class _SequenceBuilder:
             self._has_proposal = False
             self._shards.reverse()
         while ACTIONS[name].message_count and self._draw_boolean(self._nesting_probability):
-            concurrent = self._random.choice([each for each in _CONCURRENT_COMMANDS if each != name])
-            texts = (lambda: "interrupt", self._draw_fault, lambda each=concurrent: self._draw_command(each))
-            (draw_text,) = self._random.choices(texts, (4, 4, 1))
-            self._add_text(draw_text(), self._random.randint(1, ACTIONS[name].message_count))
+            self._add_nested_step(name)
         self._add_text(self._draw_command(name))
         self._add_text(self._draw_backup())
+
+    def _add_nested_step(self, name: str) -> None:
+        concurrent = self._random.choice([each for each in _CONCURRENT_COMMANDS if each != name])
+        texts = (lambda: "interrupt", self._draw_fault, lambda each=concurrent: self._draw_command(each))
+        (draw_text,) = self._random.choices(texts, (4, 4, 1))
+        self._add_text(draw_text(), self._random.randint(1, ACTIONS[name].message_count))
 
     def _draw_command(self, name: str) -> str:
         return " ".join((name, *map(self._random.choice, ACTIONS[name].argument_choices)))
@@ -166,6 +222,8 @@ class _SequenceBuilder:
 
 def draw_steps(seed: int) -> list[Step]:
     builder = _SequenceBuilder(seed)
-    builder.add_incidents()
+    (builder.add_incidents, builder.add_lossy_incident, builder.add_incidents, builder.add_variation)[
+        seed % 4
+    ]()
     used_names = {step.arguments[0] for step in builder.steps if step.action.startswith("restore")}
     return [step for step in builder.steps if step.action != "backup" or step.arguments[0] in used_names]

@@ -69,10 +69,9 @@ class Oracle(FactTable):
         """Return the date by which any period that is open today has ended."""
         return max(compute_period_end(self.get_today(), length) for length in self._list_period_lengths())
 
-    def begin_budget(self, budget: Budget) -> Fact:
-        period_end = self.compute_latest_period_end()
-        self._period_ends[fact := self.add_fact("budget", budget)] = period_end
-        return fact
+    def record_budget(self, fact: Fact) -> None:
+        """Call it when the command has ended. The budget may be pending until the open period ends."""
+        self._period_ends[fact] = self.compute_latest_period_end()
 
     def begin_release(self, window: datetime.date, certificate_serial: int) -> Fact:
         prohibitions = [

@@ -1,0 +1,52 @@
+"""Sequences that once failed, each with its seed. Tests replay them, and a share of all seeds varies them."""
+
+REGRESSION_CASES = [
+    (
+        0,
+        "release 6; backup a; down shard-0; release 0; down witnesses; rotate-auditor; backup b; "
+        "restore a gate; up; recover; rotate-auditor; restore b gate",
+    ),
+    (
+        0,
+        "release 6; propose shard-1; down shard-0; release 0; down witnesses 01; accept; backup a; "
+        "down shard-1; up witnesses; wait 2; restore a gate; up; wait 2; release 6",
+    ),
+    (
+        0,
+        "release 6; propose shard-1; down shard-0; release 0; backup a; down witnesses 01; accept; "
+        "down shard-1; up witnesses; wait 2; restore a gate; up shard-1; wait 2; "
+        "recover skip-former-shard",
+    ),
+    (
+        0,
+        "release 6; down shard-0 12; release 0; down shard-0 0; restore empty gate; up shard-0 12; wait 2; "
+        "recover; up; wait 3; merge; propose shard-1; accept",
+    ),
+    (
+        0,
+        "release 6; release 5; release 4; backup a; down shard-0; plan both; clock gate -1; "
+        "restore a gate; up; wait 2; recover; budget 1 week",
+    ),
+    (0, "release 6; down shard-0; release 0; backup a; rotate-replicas 012; restore a gate"),
+    (
+        0,
+        "release 6; propose shard-1; down shard-0; accept; release 5; backup a; down shard-1; release 0; "
+        "restore a gate; up shard-1; wait 2; recover; up; restart gate; merge; propose shard-0; "
+        "down witnesses 01; accept; down shard-0; up witnesses; wait 2; down shard-1; restore empty gate; "
+        "up shard-0; wait 3; recover",
+    ),
+    (
+        0,
+        "release 6; backup a; down witnesses 123; rotate-auditor; down witnesses 0; restore a gate; "
+        "up witnesses 123; wait 2; recover; cancel; rotate-log",
+    ),
+    (0, "release 6; backup b0; rotate-replicas 0; restore b0 gate"),
+    (0, "pause; restore empty gate witnesses"),
+    (0, "backup a; close; restore a gate witnesses shard-0"),
+    (0, "release 0; backup a; withdraw 2 0; restore a gate witnesses shard-0"),
+    (0, "backup a; down witnesses; rotate-replicas 01; restore a gate; up witnesses; resume"),
+    (0, "rotate-auditor; rotate-auditor; restore empty gate witnesses shard-0"),
+    (37, "interrupt@10; revoke-releaser; revoke-releaser"),
+    (419, "propose shard-1; backup a; down witnesses 123; accept; restore a gate"),
+    (304, "propose shard-1; accept; propose shard-0; down witnesses 123; accept; restore empty gate shard-1"),
+]
