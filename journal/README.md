@@ -15,6 +15,9 @@ Each bug that was found in or after 0.3.0 has its own `bug-NAME.md`: how it show
 - [noise-in-advance](noise-in-advance.md): Noise in advance, for an announced release only
 - [lifetime-cap](lifetime-cap.md): A lifetime cap, and the activation of its format
 - [ambiguous-rows](ambiguous-rows.md): Rows that are ambiguous, and what a unit is
+- [repeated-rows](repeated-rows.md): A repeated row counts once
+- [declared-units](declared-units.md): A unit has one text, which the site can declare
+- [undecidable-rows](undecidable-rows.md): What rows alone cannot show
 - [field-quoting](field-quoting.md): Quoting in files with tabs or vertical bars
 - [file-discovery](file-discovery.md): Every file is read once, listed or refused
 - [outcome-files](outcome-files.md): Reading outcome files

@@ -1,0 +1,20 @@
+# What rows alone cannot show
+
+In each case, two inputs have the same bytes and need different answers. The README's limits state the assumption. Where a declaration separates them, it is named.
+
+| Bytes | One input | The other | What separates them |
+| --- | --- | --- | --- |
+| Equal rows in several files | A second export: count once | Tasks of one unit with equal outcomes: count each | `row_id_column` |
+| The units `2027-02-10 01:02:03` and `1802221323000`. Likewise `7000` and `7,000`, bytes and their base64, `0.1` and `0.10000000149011612`, or two notations of a duration, a time, a struct or a JSON string | One unit from two exporters: one clip norm | Two units with those labels: two | `unit_type`, `unit_pattern` or `unit_register` |
+| The unit `10000000000000002.00` in CSV | An exact decimal: count it | A float that stands for several units: skip it | `unit_matching = "exact"` |
+| That text outside CSV | An exact decimal: count it | A rounded copy of another unit: skip it | `unit_register` |
+| The line `x,unit,note` under the header `unit,x,note` | The header of an appended export: hold the day back | A row of the unit `x`: send the day | Nothing. Units are assumed not to be named like columns |
+| The line `x,2027,note` under that header | A header with a numeric name: hold the day back | A row of the unit `x`: send the day | With `unit_type` or `unit_pattern`, `release` refuses and `releaser serve` alerts |
+
+## A day without a usable row
+
+The file `unit,x` / `a,Decimal<1.5>` may come from a broken exporter, and then its day should wait for a correction. It may also be the empty day, which must leave, plus one unit
+with a bad cell. The vendor sees whether a day arrives, so holding it back would reveal that unit with certainty.
+
+No threshold helps. Any day is reached from the empty one by adding one unit at a time, so a rule that holds some day back for its cells holds one back whose neighbour leaves.
+A noised threshold would itself spend budget. So `releaser serve` sends the day and alerts, and `release`, which a person runs, refuses it.
