@@ -8,7 +8,7 @@ import pytest
 
 from egressgate.api import proposals, vendor
 from egressgate.api.log import CHANGE_ROSTER, RosterChange
-from egressgate.errors import RefusedError, UnavailableError
+from egressgate.errors import AuthorizationError, RefusedError, UnavailableError
 from egressgate.transport.group_client import GroupClient
 from tests.simulation.runtime.disk import EMPTY_BACKUP
 from tests.simulation.runtime.host import Host
@@ -178,13 +178,96 @@ async def test_emptied_log_answers_no_proposal_read_before_its_refill(
     await operator.group.call(proposals.READ_PROPOSAL_PAGE, proposals.ProposalPageRequest(index=0), 20)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="journal/bug-emptied_model_log_denies_proposal.md"
-)
+async def publish_page(operator: Operator) -> None:
+    await operator.group.call(
+        proposals.UPDATE_PROPOSAL_PAGE, proposals.ProposalPage(index=0, proposals={}), 20
+    )
+
+
+async def read_page(operator: Operator) -> None:
+    await operator.group.call(proposals.READ_PROPOSAL_PAGE, proposals.ProposalPageRequest(index=0), 20)
+
+
+async def confirm_proposals(operator: Operator, lost_revision: int) -> int:
+    request = proposals.ProposalLoss(lost_revision=lost_revision)
+    return (await operator.group.call(proposals.CONFIRM_PROPOSALS, request, 20)).lost_revision
+
+
 @simulate_deployment
 async def test_emptied_log_without_versions_answers_no_proposal_read(
     deployment: Deployment, _clients: SiteClients
 ) -> None:
     await wait_until_ready(deployment)
-    restore_hosts(deployment.model_log.hosts)
-    await check_proposal_reads_fail(Operator(deployment), "model recover")
+    await publish_page(operator := Operator(deployment))
+    restore_hosts(operator.hosts)
+    await check_proposal_reads_fail(operator, "model recover")
+
+
+@simulate_deployment
+async def test_restored_log_serves_proposals_only_once_their_newest_loss_is_repaired(
+    deployment: Deployment, clients: SiteClients
+) -> None:
+    operator, lost_revision = await start_with_one_version(deployment, clients), 0
+    await publish_page(operator)
+    backups = operator.take_backups()
+    await publish_page(operator)
+    await operator.merge_version("second", 60)
+    for _ in range(2):
+        restore_hosts(operator.hosts, backups)
+        assert await operator.recover_log() == (1, 2)
+        await publish_page(operator)
+        lost_revision = await confirm_proposals(operator, lost_revision)
+        await check_proposal_reads_fail(operator, "lost service proposals")
+    assert await confirm_proposals(operator, lost_revision) == 0
+    await read_page(operator)
+
+
+@simulate_deployment
+async def test_proposals_need_the_mirror_only_after_a_reboot_and_no_recovery(
+    deployment: Deployment, _clients: SiteClients
+) -> None:
+    await wait_until_ready(deployment)
+    await publish_page(operator := Operator(deployment))
+    for host in deployment.shard_hosts:
+        host.kill_process()
+    for host in operator.hosts:
+        host.start_process()
+    await read_page(operator)
+    with pytest.raises(UnavailableError, match="mirror"):
+        await publish_page(operator)
+    for host in operator.hosts:
+        host.cut_power()
+        host.start_process()
+    await check_proposal_reads_fail(operator, "mirror")
+    for host in deployment.shard_hosts:
+        host.start_process()
+    await read_page(operator)
+
+
+@simulate_deployment
+async def test_emptied_shard_gets_the_revision_of_a_page_that_0_4_0_stored(
+    deployment: Deployment, _clients: SiteClients
+) -> None:
+    await wait_until_ready(deployment)
+    await read_page(operator := Operator(deployment))
+    leader = operator.hosts[operator.hosts[0].program.log.leader_id]
+    await leader.process.create_task(leader.program.log.commit_setting("service-proposals/1/7", b"page"))
+    for hosts in (deployment.shard_hosts, deployment.shard_hosts[:1]):
+        await asyncio.sleep(130)
+        restore_hosts(hosts, [EMPTY_BACKUP] * len(hosts))
+    restore_hosts(operator.hosts)
+    await check_proposal_reads_fail(operator, "lost service proposals")
+    assert all(host.program.replica.store.totals.proposal_revision for host in deployment.shard_hosts)
+
+
+@simulate_deployment
+async def test_site_cannot_raise_the_proposal_revision(deployment: Deployment, clients: SiteClients) -> None:
+    await wait_until_ready(deployment)
+    await clients.release_window(clients.get_today(), ["tasks"], 30)
+    leader = clients.site.hosts[clients.site.hosts[0].program.log.leader_id]
+
+    async def check_refusal() -> None:
+        with pytest.raises(AuthorizationError, match="only a replica of the model log"):
+            await leader.program.log.get_mirror().raise_proposal_revision(1)
+
+    await leader.process.create_task(check_refusal())

@@ -69,16 +69,25 @@ async def fetch_service_proposals(
 
 
 async def restore_service_proposals(session: Session) -> None:
-    archive = ProposalArchive(session.config)
+    """Publish the archived proposals that the model log has lost. It then serves proposals again."""
+    archive, lost_revision = ProposalArchive(session.config), await _confirm_proposals(session, 0)
     for index in archive.list_page_indexes():
         await _reconcile_page(session, archive, index, is_recovery=True)
+    if await _confirm_proposals(session, lost_revision):
+        raise UnavailableError("the model log has lost proposals again; repeat `egressgate model recover`")
+
+
+async def _confirm_proposals(session: Session, lost_revision: int) -> int:
+    request = proposals.ProposalLoss(lost_revision=lost_revision)
+    return (await session.model_log_client.call_leader(proposals.CONFIRM_PROPOSALS, request)).lost_revision
 
 
 async def _reconcile_page(
     session: Session, archive: ProposalArchive, index: int, *, is_recovery: bool
 ) -> dict[int, ArchivedServiceProposal]:
     """Overwrite a replaced note only if `is_recovery`, and if it was not proposed again after a backup."""
-    client, request = session.model_log_client, proposals.ProposalPageRequest(index=index)
+    client = session.model_log_client
+    request = proposals.ProposalPageRequest(index=index, accepts_loss=is_recovery)
     notes = (await client.call_leader(proposals.READ_PROPOSAL_PAGE, request)).proposals
     records = archive.read_page(index)
     serials: Mapping[int, int] = {}

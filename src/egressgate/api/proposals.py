@@ -20,8 +20,13 @@ class SiteProposalReply(Message, frozen=True, kw_only=True):
     proposal: str | None  # A vendor-signed `ServiceProposal`.
 
 
-class ProposalPageRequest(Message, frozen=True, kw_only=True):
+class ProposalPageRequest(Message, frozen=True, kw_only=True, omit_defaults=True):
     index: Count
+    accepts_loss: bool = False  # A recovery reads the page although proposals are lost.
+
+
+class ProposalLoss(Message, frozen=True, kw_only=True):
+    lost_revision: Count  # Identifies a loss of proposals; 0 means none.
 
 
 class ProposalPage(Message, frozen=True, kw_only=True):
@@ -59,3 +64,5 @@ READ_PROPOSAL_PAGE = Endpoint("/v1/service-proposals", ProposalPageRequest, Prop
 UPDATE_PROPOSAL_PAGE = Endpoint("/v1/publish-service-proposals", ProposalPage, Empty, 2**20)
 # Role operator. Idempotent, because no serial decreases. The reply has all serials of the page.
 RAISE_PROPOSAL_SERIALS = Endpoint("/v1/raise-proposal-serials", ProposalSerials, ProposalSerials)
+# Role operator. Idempotent. The request names a loss that is repaired, and the reply any that remains.
+CONFIRM_PROPOSALS = Endpoint("/v1/confirm-service-proposals", ProposalLoss, ProposalLoss)

@@ -74,6 +74,14 @@ class Proposal(Message, frozen=True, kw_only=True):
     plan: bytes | None
 
 
+class RevisionRequest(MirrorRequest, frozen=True, kw_only=True):
+    revision: Count  # Of the model log's service proposals.
+
+
+class RevisionReply(Message, frozen=True, kw_only=True):
+    revision: Count  # The highest that a majority holds.
+
+
 class LogFormat(Message, frozen=True, kw_only=True):
     log_format: int  # The newest format of site logs that this member can replay.
 
@@ -88,3 +96,7 @@ READ_MIRROR_HEAD = Endpoint("/v1/mirror-head", MirrorRequest, MirrorHead, MAX_RO
 # A shard that the site has left serves it too, to replica keys only.
 READ_MIRROR = Endpoint("/v1/mirror", MirrorReadRequest, MirrorPage, MAX_ROSTER_CHAIN_BYTES)
 READ_PROPOSAL = Endpoint("/v1/proposal", MirrorRequest, Proposal, MAX_ROSTER_CHAIN_BYTES)
+# The model log's replica keys only. Idempotent, because the revision never decreases.
+RAISE_PROPOSAL_REVISION = Endpoint(
+    "/v1/raise-proposal-revision", RevisionRequest, RevisionReply, MAX_ROSTER_CHAIN_BYTES
+)

@@ -9,7 +9,7 @@ import contextlib
 from collections.abc import AsyncIterator, Iterator
 
 from egressgate.api.log import MAX_BATCH_BYTES, Acknowledgement
-from egressgate.errors import EgressGateError, NotLeaderError, RefusedError, UnavailableError
+from egressgate.errors import EgressGateError, NotFoundError, NotLeaderError, RefusedError, UnavailableError
 from egressgate.ledger.chain import RosterNotes, verify_chain
 from egressgate.ledger.log_state import LogState
 from egressgate.ledger.roster import Roster
@@ -76,6 +76,13 @@ class ModelMirror:
         while True:
             if await backoff.run_attempt(self._complete_mirror):
                 await self._log.wait_until_recheck(lambda: False)
+
+    async def raise_proposal_revision(self, revision: int) -> int:
+        """Return the higher of `revision` and the mirror's, once the mirror holds it."""
+        # A shard of 0.4.0 lacks the endpoint, and holds no revision.
+        with self._report_mirror_failure(), contextlib.suppress(NotFoundError):
+            return await self._log.get_mirror().raise_proposal_revision(revision)
+        return revision
 
     async def recover_log(self, archived_notes: RosterNotes) -> int:
         """Refill the log from its mirror, and return the number of leaves that it had lost.

@@ -12,6 +12,8 @@ from egressgate.errors import InputError
 from egressgate.ledger.service_proposal import ServiceProposal
 from egressgate.ledger.statement import parse_statement
 from egressgate.lineage.model_ledger import ModelLedger
+from egressgate.modellog.mirror import ModelMirror
+from egressgate.modellog.proposal_revision import RevisionTracker
 from egressgate.signedlog.log import SignedLog
 from egressgate.transport.interfaces import Request
 from egressgate.transport.router import Router
@@ -22,14 +24,16 @@ _SERIALS_SETTING = "service-proposal-serials/1/{}"
 
 
 class ProposalEndpoints:
-    def __init__(self, log: SignedLog[ModelLedger]) -> None:
+    def __init__(self, log: SignedLog[ModelLedger], mirror: ModelMirror) -> None:
         self._log = log
+        self.revisions = RevisionTracker(log, mirror, _PAGE_SETTING.format(""))
 
     def add_routes(self, router: Router) -> None:
         router.add_endpoint(proposals.READ_SERVICE_PROPOSAL, self._read_proposal, None)
         router.add_endpoint(proposals.READ_PROPOSAL_PAGE, self._read_page, OPERATOR_ROLES)
         router.add_endpoint(proposals.UPDATE_PROPOSAL_PAGE, self._update_page, OPERATOR_ROLES)
         router.add_endpoint(proposals.RAISE_PROPOSAL_SERIALS, self._raise_serials, OPERATOR_ROLES)
+        router.add_endpoint(proposals.CONFIRM_PROPOSALS, self._confirm_proposals, OPERATOR_ROLES)
 
     async def _read_proposal(
         self, request: proposals.SiteProposalRequest, _: Request
@@ -40,10 +44,11 @@ class ProposalEndpoints:
         return proposals.SiteProposalReply(proposal=note)
 
     async def _read_page(self, request: ProposalPageRequest, _: Request) -> ProposalPage:
-        return ProposalPage(index=request.index, proposals=await self._load_notes(request.index))
+        notes = await self._load_notes(request.index, accepts_loss=request.accepts_loss)
+        return ProposalPage(index=request.index, proposals=notes)
 
     async def _update_page(self, page: ProposalPage, _: Request) -> Empty:
-        notes = await self._load_notes(page.index)
+        notes = await self._load_notes(page.index, accepts_loss=True)
         vendor_key = self._log.store.state.chain.enrolment.vendor_key
         for slot, note in page.proposals.items():
             enrolment = parse_statement(note, ServiceProposal).verify_signer(vendor_key).parse_enrolment()
@@ -52,7 +57,7 @@ class ProposalEndpoints:
                     f"the proposal for {enrolment.site} is not for slot {slot} of page {page.index}"
                 )
         value = zlib.compress(msgspec.msgpack.encode(notes | page.proposals))
-        await self._log.commit_setting(_PAGE_SETTING.format(page.index), value)
+        await self.revisions.commit_page(_PAGE_SETTING.format(page.index), value)
         return Empty()
 
     async def _raise_serials(self, request: ProposalSerials, _: Request) -> ProposalSerials:
@@ -63,8 +68,15 @@ class ProposalEndpoints:
             await self._log.commit_setting(name, msgspec.msgpack.encode(serials | raised))
         return ProposalSerials(index=request.index, serials=serials | raised)
 
-    async def _load_notes(self, page_index: int) -> dict[int, str]:
+    async def _confirm_proposals(self, request: proposals.ProposalLoss, _: Request) -> proposals.ProposalLoss:
+        await self._log.confirm_leadership()
+        lost_revision = await self.revisions.confirm_recovery(request.lost_revision)
+        return proposals.ProposalLoss(lost_revision=lost_revision)
+
+    async def _load_notes(self, page_index: int, *, accepts_loss: bool = False) -> dict[int, str]:
         await self._log.confirm_leadership()
         self._log.require_complete_log()
+        if not accepts_loss:
+            await self.revisions.require_complete_proposals()
         value = self._log.store.settings.get(_PAGE_SETTING.format(page_index))
         return msgspec.msgpack.decode(zlib.decompress(value), type=dict[int, str]) if value else {}

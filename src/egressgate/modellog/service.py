@@ -16,7 +16,7 @@ from egressgate.api.merge_state import (
     REGISTER_WITHDRAWAL,
     STORE_MERGE_REPORT,
 )
-from egressgate.api.proposals import RAISE_PROPOSAL_SERIALS, UPDATE_PROPOSAL_PAGE
+from egressgate.api.proposals import CONFIRM_PROPOSALS, RAISE_PROPOSAL_SERIALS, UPDATE_PROPOSAL_PAGE
 from egressgate.api.rosters import ADD_ROSTER
 from egressgate.api.serial_reports import REPORT_SERIALS
 from egressgate.errors import ConflictError, NotFoundError, UnavailableError
@@ -71,6 +71,7 @@ class ModelLogService:
             settings, ModelLedger, environment, peers, [WITHDRAWAL_FEATURE, SITE_ROSTERS_FEATURE]
         )
         self._mirror = ModelMirror(self.log)
+        self._proposals = ProposalEndpoints(self.log, self._mirror)
         self._first_chain = verify_chain(settings.bootstrap.roster_notes)
         self._rosters = SiteRosters(self.log, self._first_chain.enrolment.vendor_key)
         self._withdrawals = WithdrawalRegistry(self.log, self._rosters)
@@ -84,6 +85,7 @@ class ModelLogService:
                 CHANGE_ROSTER,
                 UPDATE_PROPOSAL_PAGE,
                 RAISE_PROPOSAL_SERIALS,
+                CONFIRM_PROPOSALS,
                 REGISTER_WITHDRAWAL,
                 ADD_ROSTER,
                 STORE_MERGE_REPORT,
@@ -96,7 +98,11 @@ class ModelLogService:
         self._model_read_semaphore = asyncio.Semaphore(_MAX_QUEUED_MODEL_READS)
 
     async def run(self) -> None:
-        leader_tasks = [self._mirror.refill_mirror_forever, self.log.fresh_cosignatures.refresh_forever]
+        leader_tasks = [
+            self._mirror.refill_mirror_forever,
+            self._proposals.revisions.compare_forever,
+            self.log.fresh_cosignatures.refresh_forever,
+        ]
         await self.log.run(leader_tasks, self._mirror.prepare_witnessing)
 
     def get_max_request_bytes(self, request: Request) -> int:
@@ -148,7 +154,7 @@ class ModelLogService:
         router.add_endpoint(REGISTER_WITHDRAWAL, self._withdrawals.register_withdrawal, None)
         router.add_endpoint(ADD_ROSTER, self._rosters.add_rosters, None)
         router.add_endpoint(model_log.READ_MODEL_HEAD, self._read_head, None)
-        ProposalEndpoints(self.log).add_routes(router)
+        self._proposals.add_routes(router)
         if (reply_key := self.log.find_signing_key(log_key)) is not None:
             options = (self._first_chain.anchor.origin, reply_key, self._rosters.admission)
             router.add_signed(model_log.READ_LINEAGE, self._read_lineage, *options)

@@ -18,11 +18,12 @@ from egressgate.shard.records import (
     MirrorLeaves,
     Record,
     StoreConflict,
+    StoreProposalRevision,
     StoreRosters,
     decode_record,
     encode_record,
 )
-from egressgate.shard.snapshot import ROSTERS_ORIGIN, Heads, MirrorState, Snapshot
+from egressgate.shard.snapshot import REVISION_KEY, ROSTERS_ORIGIN, Heads, MirrorState, Snapshot
 from egressgate.shard.store import Replay, ShardStore, is_replay_costly
 
 MAX_UNSENT_ANSWER_BYTES = 64 << 20
@@ -159,6 +160,8 @@ class Exchanger:
         snapshot = self._store.get_snapshot(key)
         if snapshot.heads == peer_heads:
             return [], []
+        if key == REVISION_KEY and snapshot.heads > peer_heads:
+            return [encode_record(StoreProposalRevision(snapshot.heads[0].size))], []
         if snapshot.proposal is not None:
             return ([encode_record(snapshot.proposal)] if snapshot.heads > peer_heads else []), []
         records: list[bytes] = []

@@ -73,7 +73,8 @@ DISK_USAGE_REQUEST = Offer("disk usage/1", (), [])
 FEATURES_REQUEST = Offer("peer features/1", (), [])
 
 ROSTERS_FEATURE = "rosters"  # The record `StoreRosters`.
-OWN_FEATURES = PeerFeatures((ROSTERS_FEATURE,))
+REVISION_FEATURE = "proposal-revision"  # The record `StoreProposalRevision`.
+OWN_FEATURES = PeerFeatures((ROSTERS_FEATURE, REVISION_FEATURE))
 
 PeerRequest = Offer | Restart | ChangesRequest
 PeerReply = Answer | Changes | Done | Refusal | DiskUsage | PeerFeatures

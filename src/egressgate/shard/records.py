@@ -67,6 +67,12 @@ class StoreProposal(msgspec.Struct, frozen=True, array_like=True, tag="proposal/
     sequence: int = 0  # Orders proposals that have the same time.
 
 
+class StoreProposalRevision(msgspec.Struct, frozen=True, array_like=True, tag="proposal-revision/1"):
+    """The revision of the model log's service proposals. The highest one wins."""
+
+    revision: int
+
+
 class SkipDamagedRecord(msgspec.Struct, frozen=True, array_like=True, tag="damaged/1"):
     """Stands in for an unreadable record during a replay. It is never stored."""
 
@@ -79,6 +85,7 @@ Record = (
     | StoreRosters
     | DropRosters
     | StoreProposal
+    | StoreProposalRevision
     | SkipDamagedRecord
 )
 decode_record: Callable[[bytes], Record] = create_record_decoder(Record)

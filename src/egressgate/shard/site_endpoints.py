@@ -29,10 +29,16 @@ from egressgate.shard.log_kinds import (
     authorize_reader,
     verify_delivered_checkpoint,
 )
-from egressgate.shard.peer_messages import ROSTERS_FEATURE
-from egressgate.shard.records import AppendModelLeaves, MirrorLeaves, StoreConflict, StoreRosters
+from egressgate.shard.peer_messages import REVISION_FEATURE, ROSTERS_FEATURE
+from egressgate.shard.records import (
+    AppendModelLeaves,
+    MirrorLeaves,
+    StoreConflict,
+    StoreProposalRevision,
+    StoreRosters,
+)
 from egressgate.shard.replica import ShardReplica
-from egressgate.shard.snapshot import PROPOSAL_KEY, MirrorState, Snapshot
+from egressgate.shard.snapshot import PROPOSAL_KEY, REVISION_KEY, MirrorState, Snapshot
 from egressgate.shard.store import is_replay_costly
 from egressgate.tlog.checkpoint import Checkpoint, parse_checkpoint
 from egressgate.tlog.keys import VerifierKey
@@ -87,6 +93,7 @@ class SiteEndpoints:
         router.add_signed(shard.READ_MIRROR_HEAD, self._read_head, *options)
         router.add_signed(shard.READ_MIRROR, self._read_page, *options)
         router.add_signed(shard.READ_PROPOSAL, self._read_proposal, *options)
+        router.add_signed(shard.RAISE_PROPOSAL_REVISION, self._raise_revision, *options)
         router.add_signed(shard.READ_LOG_FORMAT, self._read_log_format, settings.shard, settings.key)
         router.add_signed(ADD_ROSTER, self._add_rosters, settings.shard, settings.key)
         router.add_endpoint(READ_KNOWN_CHECKPOINTS, self._read_known_checkpoints, None)
@@ -234,6 +241,19 @@ class SiteEndpoints:
         if (record := (await self._replica.confirm_state(PROPOSAL_KEY)).proposal) is None:
             return shard.Proposal(proposal=None, plan=None)
         return shard.Proposal(proposal=record.proposal, plan=record.plan)
+
+    async def _raise_revision(
+        self, request: shard.RevisionRequest, signer: VerifierKey
+    ) -> shard.RevisionReply:
+        read = await self._read_mirror(request, signer)
+        if not (read.is_replica and read.request_chain.enrolment.is_model_log):
+            raise AuthorizationError("only a replica of the model log may raise the proposal revision")
+        record = None
+        if request.revision > self._store.totals.proposal_revision:
+            self._replica.require_feature(REVISION_FEATURE)
+            record = self._replica.store_record(StoreProposalRevision(request.revision))
+        heads = (await self._replica.confirm_state(REVISION_KEY, record)).heads
+        return shard.RevisionReply(revision=heads[0].size if heads else 0)
 
     async def _read_log_format(self, _request: Empty, _signer: VerifierKey) -> shard.LogFormat:
         return shard.LogFormat(log_format=LOG_FORMAT)

@@ -18,6 +18,7 @@ from egressgate.shard.log_kinds import MirroredLedger
 from egressgate.shard.records import StoreConflict, StoreProposal, StoreRosters, encode_record
 
 PROPOSAL_KEY = ""
+REVISION_KEY = "proposal revision"  # Its one head has the revision of the service proposals as its size.
 ROSTERS_ORIGIN = "advance chain"  # In the head of `advance_chain`. No log's origin contains a space.
 MAX_PROPOSAL_SEQUENCE = 2**16 - 1
 MAX_EVIDENCE_BYTES = 2**20  # In one message between replicas. With the largest record, it fits a frame.

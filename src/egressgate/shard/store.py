@@ -29,12 +29,14 @@ from egressgate.shard.records import (
     SkipDamagedRecord,
     StoreConflict,
     StoreProposal,
+    StoreProposalRevision,
     StoreRosters,
     decode_record,
 )
 from egressgate.shard.segments import Segment, SegmentReader
 from egressgate.shard.snapshot import (
     PROPOSAL_KEY,
+    REVISION_KEY,
     ROSTERS_ORIGIN,
     MirrorState,
     Snapshot,
@@ -78,6 +80,7 @@ class _Totals(msgspec.Struct):
     plan_digests: list[str] = []  # A row's checksum cannot show that the row is missing.
     damaged_indexes: list[int] = []
     advance_link_counts: dict[str, int] = {}  # By the key of each `advance_chain`.
+    proposal_revision: int = 0
 
 
 class ShardStore:
@@ -123,6 +126,8 @@ class ShardStore:
             self._set_advance_chain(key, verify_chain(notes), record_index=0)
         if totals.proposal is not None:
             self._set_proposal(totals.proposal, record_index=0)
+        if totals.proposal_revision:
+            self._set_revision(totals.proposal_revision, record_index=0)
         self._changed_mirrors.clear()
 
     def apply_record(self, index: int, data: bytes) -> None:
@@ -144,6 +149,8 @@ class ShardStore:
             # Of two proposals with the same rank, release 0.1.0 kept the later one.
             if self.totals.proposal is None or self.totals.proposal.time <= record.time:
                 self._set_proposal(record, index)
+        elif isinstance(record, StoreProposalRevision):
+            self._set_revision(max(record.revision, self.totals.proposal_revision), index)
         elif self.is_new_record(record):
             mirror = self._mirrors[record.origin]
             conflicts = (*mirror.conflicts[1 - MAX_CONFLICT_COUNT :], record.checkpoint)
@@ -173,6 +180,8 @@ class ShardStore:
             return False
         if isinstance(record, StoreProposal):
             return (build_proposal_head(record),) > self.get_snapshot(PROPOSAL_KEY).heads
+        if isinstance(record, StoreProposalRevision):
+            return record.revision > self.totals.proposal_revision
         if isinstance(record, StoreRosters):
             snapshot = self.get_snapshot(record.key)
             return snapshot.extend_chain(record).notes != (snapshot.chain.notes if snapshot.chain else ())
@@ -320,6 +329,11 @@ class ShardStore:
         self.totals.proposal = record
         heads = (build_proposal_head(record),)
         self._set_snapshot(Snapshot(PROPOSAL_KEY, heads, (), record, record_index, self._change_count + 1))
+
+    def _set_revision(self, revision: int, record_index: int) -> None:
+        self.totals.proposal_revision = revision
+        heads = (SnapshotHead(REVISION_KEY, revision, b""),)
+        self._set_snapshot(Snapshot(REVISION_KEY, heads, (), None, record_index, self._change_count + 1))
 
     def _set_snapshot(self, snapshot: Snapshot) -> None:
         self._change_count = snapshot.change_count

@@ -35,7 +35,7 @@ from egressgate.signedlog.fresh_cosignatures import FreshCosignatures
 from egressgate.signedlog.mirror_link import MirrorLink
 from egressgate.signedlog.outbound import WitnessAttempt
 from egressgate.signedlog.publisher import PrepareWitnessing, Publisher, Round
-from egressgate.signedlog.records import StoreSetting
+from egressgate.signedlog.records import StoreSetting, decode_record
 from egressgate.signedlog.refill import Refiller
 from egressgate.signedlog.replica import LogReplica, ReplicaSettings
 from egressgate.signedlog.rollback_check import describe_recovery
@@ -268,6 +268,12 @@ class SignedLog(Generic[State]):
     async def commit_setting(self, name: str, value: bytes | None) -> None:
         """Replace a replicated value outside the tree. None removes it."""
         await self._replica.commit_record(StoreSetting(name, self.store.settings.get(name), value))
+
+    def has_weak_election_since_setting(self, name: str) -> bool:
+        """Return whether an election may have lost records, after the last commit of the setting `name`."""
+        return self._node.has_weak_election_since(
+            lambda data: isinstance(record := decode_record(data), StoreSetting) and record.name == name
+        )
 
     async def commit_draft(self, draft: Draft[State]) -> None:
         """Commit `draft` without the admission checks of `open_draft`."""

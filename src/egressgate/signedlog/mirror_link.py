@@ -60,6 +60,9 @@ class MirrorLink:
     async def fetch_proposal(self) -> Proposal:
         return await self._replica.outbound.fetch_proposal()
 
+    async def raise_proposal_revision(self, revision: int) -> int:
+        return await self._replica.outbound.raise_proposal_revision(revision)
+
     async def send_leaves(self, start: int, leaves: list[Leaf], witnessed: StoreCheckpoint) -> MirrorHead:
         """Deliver a site's `leaves`, from index `start` up to the checkpoint `witnessed`."""
         frontier = read_frontier(start, self._replica.store.get_subtree_reader(witnessed.generation))

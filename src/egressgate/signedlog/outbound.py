@@ -291,6 +291,10 @@ class Outbound:
         message = shard.MirrorRequest(roster_notes=chain.notes, generation=chain.roster.generation)
         return await self._call_mirror(shard.READ_PROPOSAL, message)
 
+    async def raise_proposal_revision(self, revision: int) -> int:
+        message = shard.RevisionRequest(roster_notes=self._get_chain().notes, generation=0, revision=revision)
+        return (await self._call_mirror(shard.RAISE_PROPOSAL_REVISION, message)).revision
+
     async def send_leaves(
         self, frontier: Frontier, leaves: list[Leaf], witnessed: StoreCheckpoint
     ) -> shard.MirrorHead:
