@@ -10,9 +10,16 @@
 `model recover`, and `policy show` reports the proposals as unknown. The other reads were left unchanged after reading their code: a merge lists the versions before it reads withdrawal positions or a report,
 and heads, lineage and models need a witnessed checkpoint, which an emptied log lacks.
 
-**Still open.** Proposals are outside the tree, so nothing shows their loss if no entry was lost with them, or once the refill has ended and `model recover` has not yet published them again.
-Such a log looks like a rebooted one, and refusing there would make every reboot need `model recover`. The error now says only that the model log holds no proposal, and names that command.
+**Second fix.** Proposals are outside the tree, so nothing showed their loss if no entry was lost with them. Each change now raises a revision on the model log's mirror before it is confirmed.
+A leader that finds the mirror ahead commits that fact, and serves no proposal until `model recover` names that loss as repaired. A read waits for the mirror only after an election without a verified majority.
 
-**Test.** `test_emptied_log_answers_no_proposal_read_before_its_refill` in `tests/simulation/test_model_recovery.py`. `test_emptied_log_without_versions_answers_no_proposal_read` is expected to fail.
+| Rejected | Reason |
+| --- | --- |
+| Refuse after every such election | Every power cut would need `model recover` |
+| The newest proposal that a site has seen | A site that had not read it yet would still be told that there is none |
+| The proposals themselves on the shard | The registry already has the copies, and the shard would need an order for each page |
 
-**Cost.** After most of the model log's replicas reboot, proposals are unknown until its rollback check passes. No format changes. Speed was not measured.
+**Test.** `test_emptied_log_answers_no_proposal_read_before_its_refill` in `tests/simulation/test_model_recovery.py`, and the tests after it.
+
+**Cost.** Two requests to the mirror and one more Raft record for each published page, and one request a minute. `vendor propose` needed every shard already. One new shard record, and one new setting.
+A loss of the model log and its mirror together is not detected. Speed was not measured.
