@@ -144,6 +144,8 @@ def test_successor_of_a_log_that_diverged_across_periods_counts_each_of_them(
     assert "fork" in [finding["check"] for finding in report["violations"]]
     assert policy["lifetime_cap"]["earlier_rho"] == 2 * report["periods"][0]["rho_cap"]
     assert report["lifetime"]["rho"] == policy["lifetime_cap"]["earlier_rho"]
+    run_policy(cluster, "set-budget", "--lifetime-epsilon", 90)
+    assert run_policy(cluster, "show")["lifetime_cap"] == policy["lifetime_cap"] | {"epsilon": "90"}
     assert "lifetime-understated" not in [finding["check"] for finding in report["warnings"]]
 
 

@@ -15,6 +15,7 @@ from egressgate.ledger.period import convert_to_date
 from egressgate.ledger.site_ledger import SiteLedger
 from egressgate.owner.archive import Archive
 from egressgate.owner.client import Owner
+from egressgate.owner.policy import Policy
 from egressgate.privacy.accounting import compute_rho_cap
 from egressgate.provision.site import AUDITOR_CONFIG_FILE_NAME
 from egressgate.transport.config import load_config
@@ -28,9 +29,16 @@ def run_owner_audit(owner_config_file: Path, timeout_seconds: float) -> AuditRep
     return _audit_history(owner_config_file, timeout_seconds)[0]
 
 
-def audit_earlier_rho(owner_config_file: Path, timeout_seconds: float) -> int:
+def audit_earlier_rho(owner_config_file: Path, policy: Policy, timeout_seconds: float) -> int:
     """Return the most that the logs before the newest, and the forfeited periods, can have spent."""
+    stated_rho = policy.lifetime_cap.earlier_rho if policy.lifetime_cap else 0
+    if policy.generation == 0:
+        return stated_rho
     report, history = _audit_history(owner_config_file, timeout_seconds)
+    forfeits = [copy.state.forfeit for copy in history.copies.values()]
+    is_stated = sum(bool(each and each.receipted_period) for each in forfeits) == policy.generation
+    if report.violations and (is_stated or policy.lifetime_cap is not None):
+        return stated_rho  # A fork is reported permanently. The ledger adds what each successor stated.
     if not report.is_site_log_current or report.violations or report.lifetime is None:
         raise UnavailableError("the spend of the site's earlier logs is unknown; see `egressgate audit`")
     rho = report.lifetime.rho - sum(row.rho for row in report.releases if row.generation == report.generation)
@@ -44,7 +52,7 @@ def audit_earlier_rho(owner_config_file: Path, timeout_seconds: float) -> int:
                 "an auditor that saw those entries"
             )
         rho += uncounted_rho or 0
-    return rho
+    return max(rho, stated_rho)
 
 
 def _audit_history(owner_config_file: Path, timeout_seconds: float) -> tuple[AuditReport, SiteHistory]:

@@ -99,7 +99,7 @@ def set_budget(
     build_budget(DEFAULT_BUDGET, **changes)  # Invalid values are reported even if the gate is unreachable.
     owner = Owner(config, timeout_seconds).share_timeout()
     policy = owner.get_policy()
-    earlier_rho = 0 if lifetime_epsilon is None else _find_earlier_rho(config, policy, timeout_seconds)
+    earlier_rho = 0 if lifetime_epsilon is None else audit_earlier_rho(config, policy, timeout_seconds)
 
     def build_change(base: Policy) -> LimitChange:
         budget = build_budget(base.next_budget or base.budget or DEFAULT_BUDGET, **changes)
@@ -201,12 +201,6 @@ def approve_plan(
 
 app.add_typer(policy_releases.app)
 app.add_typer(policy_keys.app)
-
-
-def _find_earlier_rho(config: Path, policy: Policy, timeout_seconds: float) -> int:
-    """Return the spend before this log. A gate that started a successor may have none of its predecessors."""
-    stated_rho = policy.lifetime_cap.earlier_rho if policy.lifetime_cap else 0
-    return max(stated_rho, audit_earlier_rho(config, timeout_seconds)) if policy.generation else stated_rho
 
 
 def _submit_change(
