@@ -12,3 +12,7 @@ Now only the recorded `first_model_log_urls` counts, and without it the state is
 
 The only difference is `model_log_urls` in the site's `auditor.toml`. Reporting it would be a new outbound message that sites on 0.4.0 do not send.
 `accepted` in the second history would let the vendor retire an address that is in use, so both are `unknown`, and `test_accepted_move_without_a_record` now expects that.
+
+**Review.** An independent reviewer (a model) agreed that `unknown` is the only answer that the vendor's data supports, with two qualifications. The histories are the same only if the registry
+lacks its copy of the proposal, whose `changes_roster` otherwise separates them. And a separating fact could exist: `accept-proposal` could send a signed acceptance. It would not cover earlier
+acceptances or sites on 0.4.0, so the case is undecidable only for those, and merely unrecorded for later ones.

@@ -223,6 +223,17 @@ def test_restored_rotation_creates_another_replica_key_unless_it_is_resumed(clus
     assert editor.rotate_key("replica", 1).roster.epoch == 2
 
 
+def test_restored_rotation_does_not_replace_a_new_rotation(cluster: RunningCluster) -> None:
+    editor = RosterEditor(cluster.get_config("owner"))
+    with patch.object(editor, "_install_keys", side_effect=InterruptedError), pytest.raises(InterruptedError):
+        editor.rotate_key("replica", 1)
+    backup = read_change_files(editor)
+    first = editor.rotate_key("replica", 1, is_resume=True).roster
+    restore_files(backup)
+    second = editor.rotate_key("replica", 1).roster
+    assert (first.epoch, second.epoch) == (1, 2) and first.replicas[1] != second.replicas[1]
+
+
 @pytest.mark.parametrize("is_resume", [False, True])
 def test_key_of_a_revocation_that_timed_out_is_kept_only_with_resume(
     cluster: RunningCluster, tmp_path: Path, is_resume: bool

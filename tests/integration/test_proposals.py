@@ -483,6 +483,9 @@ def test_owner_sees_proposals_in_policy_audits_and_events_until_they_are_accepte
         ):
             cluster.erase_disks(*names)
             cluster.start_nodes(names)
+            if command == ("model", "recover"):
+                arguments = ("roster", "accept-proposal", sha256, "--timeout", 3)
+                cluster.run_as("owner", *arguments, expected_exit_code=75)
             cluster.run_as("operator", *command)
             assert list(list_proposals(cluster).values()) == report["proposals"]
 

@@ -216,6 +216,9 @@ def test_unreported_replacement_blocks_no_other_change(cluster: RunningCluster) 
     assert cluster.run_as("owner", "roster", "rotate-key", "log")["roster"]["epoch"] == 3
     cluster.run_as("owner", "roster", "replace-replica", 2, "--resume", expected_exit_code=2)
     assert cluster.run_as("owner", "roster", "show")["epoch"] == 3
+    cluster.kill_nodes(f"{GATE}-0")
+    error = cluster.run_as("owner", "roster", "replace-replica", 0, expected_exit_code=75)["error"]
+    assert "members 0, 1, 2" in error["message"]  # The rotation has not cleared the unreported serials.
 
 
 def test_releaser_without_its_serials_file_sends_no_totals(cluster: RunningCluster) -> None:

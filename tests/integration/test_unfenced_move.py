@@ -87,6 +87,18 @@ def run_old_copy(command: str, config_file: Path, setup_code: str = "") -> Itera
             process.kill()
 
 
+def test_old_copy_of_a_witness_runs_only_until_it_reaches_a_peer(cluster: MachineCluster) -> None:
+    old_file = move_as_destroyed(cluster, "witness-0")
+    cluster.start_nodes(["witness-0"])
+    setup_code = "from egressgate.witness import fencing\nfencing.MAX_DELAY_SECONDS = 1.0"
+    with run_old_copy("witness", old_file, setup_code) as log_file:
+        wait_until(lambda: "listening on" in log_file.read_text())
+        cluster.kill_nodes("witness-0")
+        cluster.start_nodes(["witness-1"])
+        cluster.start_nodes(["witness-0"])  # It gives the peer its token at once.
+        wait_until(lambda: "--disk-destroyed" in log_file.read_text())
+
+
 def test_old_copy_of_a_witness_stops_at_its_catch_up(cluster: MachineCluster) -> None:
     names = ["witness-0", "witness-1", "witness-2"]
     old_url, *peer_urls = (cluster.get_node(name).url for name in names)

@@ -63,12 +63,15 @@ async def replay_requests(site: SimulatedSite, role: str, requests: list[Request
 
 @simulate_site()
 async def test_totals_without_a_policy_version_are_refused_before_any_charge(site: SimulatedSite) -> None:
+    log_size = (await site.fetch_ledger()).size
     http = site.world.create_client("releaser", PeerIdentity("releaser", "releaser"))
     with pytest.raises(UpgradeNeededError, match="egressgate-policy-version"):
         await GroupClient(http, [host.url for host in site.gates]).call(
             gate.RELEASE, site.build_request(), 10
         )
-    assert (await site.fetch_ledger()).lifetime_rho == 0
+    await asyncio.sleep(30)  # A request that had been queued would be logged by now.
+    ledger = await site.fetch_ledger()
+    assert (ledger.size, ledger.lifetime_rho) == (log_size, 0)
 
 
 @pytest.mark.parametrize("cause", ["pause", "budget", "future-window"])
