@@ -16,6 +16,7 @@ from egressgate.ledger.chain import RosterChain, RosterNotes, verify_chain
 from egressgate.ledger.log_state import format_roster_key
 from egressgate.ledger.roster import UNKNOWN_ROOT, Mirror, TreeHead
 from egressgate.signedlog.log import refuse_invalid_entry
+from egressgate.signedlog.refill import SURVEYED_SIZE_SETTING
 from egressgate.signedlog.rollback_check import (
     Rollback,
     find_claimed_size,
@@ -55,6 +56,7 @@ async def recover_from_chain(log: GateLog, request: ChainRecoveryRequest) -> Cha
             + refill.shard_errors[needed_shards[0].key]
         )
     reports, failure = await refiller.survey_witnesses(archived)  # The mirror may have shown a longer chain.
+    await refiller.halt_if_keys_are_retired(archived)
     rollback = await refiller.recheck_log()
     if rollback is not None and failure is not None and not request.skips_lost_witnesses:
         raise UnavailableError(
@@ -111,7 +113,7 @@ def _accept_archive(log: GateLog, roster_notes: RosterNotes) -> RosterChain:
 async def prepare_successor(log: GateLog, successor: RosterChain) -> None:
     """Raise unless the log is halted, and the last roster of `successor` may end it now."""
     archived, roster = _accept_archive(log, successor.notes[:-1]), successor.roster
-    await log.refiller.survey_witnesses(archived)
+    reports, failure = await log.refiller.survey_witnesses(archived)
     await log.refiller.inspect_mirror(archived)
     if (rollback := await log.refiller.recheck_log()) is None:
         raise RefusedError("the log is complete, so it needs no successor")
@@ -124,6 +126,9 @@ async def prepare_successor(log: GateLog, successor: RosterChain) -> None:
         or roster.last_witnessed != _select_last_witnessed(log, chain, rollback)
     ):
         raise ConflictError("the successor does not name the newest roster and the last witnessed checkpoint")
+    if failure is None:
+        size = max((report.checkpoint.size for report in reports if report.checkpoint), default=0)
+        await log.commit_setting(SURVEYED_SIZE_SETTING.format(roster.generation), b"%d" % size)
 
 
 def _select_last_witnessed(log: GateLog, chain: RosterChain, rollback: Rollback) -> TreeHead:

@@ -147,6 +147,7 @@ class GateService:
                 self._path_checker.check_forever,
                 functools.partial(deliver_rosters_forever, self.log),
             ],
+            self.log.refiller.discard_abandoned_successor,
             replica_tasks=[self._missed_rosters.fetch_forever, self._missed_rosters.check_forever],
         )
 

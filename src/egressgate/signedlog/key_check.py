@@ -73,6 +73,21 @@ class KeyCheck:
                     f"member {member_id} must lead: key_directory of this one lacks {vkey}"
                 )
 
+    async def lacks_keys(self, roster: Roster) -> bool:
+        """Return whether the members cannot sign under `roster`, even if the silent ones have their keys."""
+        replies = []
+        for member_id, member in enumerate(roster.replicas):
+            request, reply = _KeysRequest((roster.log_key, member.key)), bytes([True, True])
+            if member_id == self._node.member_id:
+                reply = await self._report_keys(member_id, request)
+            elif self._node.has_link(member_id):
+                with suppress(UnavailableError):
+                    data = msgspec.msgpack.encode(request)
+                    reply = await self._node.call_member(member_id, data, PEER_TIMEOUT_SECONDS)
+            replies.append(reply)
+        log_key_count, replica_key_count = map(sum, zip(*replies, strict=True))
+        return not log_key_count or replica_key_count < roster.replica_majority
+
     async def require_roster_keys(self, current: Roster, roster: Roster) -> None:
         """Raise if the members lack new keys that the handover from `current` to `roster` needs."""
         if roster.internal_keys == current.internal_keys:

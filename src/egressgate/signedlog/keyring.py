@@ -12,7 +12,7 @@ logger = logging.getLogger(__name__)
 
 class Keyring:
     def __init__(self, load_keys: Callable[[], Sequence[SigningKey]]) -> None:
-        # By the key that a request's roster names: a key can be refused only because that roster is outdated.
+        # By the digest of a request's roster: a key can be refused only because that roster is outdated.
         self.refused_keys: dict[str, set[VerifierKey]] = collections.defaultdict(set)
         self._load_keys = load_keys
         self._logged_error: str | None = None
@@ -42,14 +42,14 @@ class Keyring:
             self._logged_error = str(error)
             return ()
 
-    def select_request_key(self, vkey: str) -> SigningKey:
+    def select_request_key(self, vkey: str, roster_sha256: str) -> SigningKey:
         """Return the key `vkey`, or the newest cosignature key that the shard has not refused.
 
         A restored log can name a key that a later roster has retired.
         """
         cosigners = [key for verifier, key in self._keys.items() if verifier.key_type == KeyType.COSIGNATURE]
         keys = [key for key in (self.find_key(vkey), *reversed(cosigners)) if key is not None]
-        refused_keys = self.refused_keys[vkey]
+        refused_keys = self.refused_keys[roster_sha256]
         if all(key.verifier in refused_keys for key in keys):
             refused_keys.clear()
         return next(key for key in keys if key.verifier not in refused_keys)

@@ -276,7 +276,7 @@ class Outbound:
         try:
             return await self._call_mirror(shard.READ_MIRROR_HEAD, message)
         except AuthorizationError:
-            self._keyring.refused_keys[chain.roster.replicas[self._member_id].key].add(signing_key.verifier)
+            self._keyring.refused_keys[chain.head_sha256].add(signing_key.verifier)
             raise
 
     async def fetch_mirror_page(
@@ -371,7 +371,10 @@ class Outbound:
     ) -> Reply:
         description = description | {"epoch": message.epoch}
         group = ShardClient(
-            self._create_client(None, **description),
+            # The journal keeps a roster that the log lacks, because a recovery may find it abandoned.
+            self._create_client(
+                None, None if chain.notes[-1] in self._get_chain().notes else chain, **description
+            ),
             mirror.urls,
             self._create_credentials(chain, mirror.shard, mirror.key),
             self._history,
@@ -407,7 +410,7 @@ class Outbound:
         return Credentials(key, audience, parse_verifier_key(reply_key), self._environment.random)
 
     def _select_request_key(self, chain: RosterChain) -> SigningKey:
-        return self._keyring.select_request_key(chain.roster.replicas[self._member_id].key)
+        return self._keyring.select_request_key(chain.roster.replicas[self._member_id].key, chain.head_sha256)
 
 
 def get_mirror(chain: RosterChain) -> Mirror:

@@ -81,6 +81,10 @@ class Publisher(Generic[State]):
             self._set_delay_reason(self.rollback.reason)
         self._replica.changes.notify_waiters()
 
+    def repeat_rollback_check(self) -> None:
+        """Admit and deliver nothing until the log has passed the check again."""
+        self._checked_weak_quorum_count, self._has_passed_check = None, False
+
     def start_round(self) -> int:
         """Ask for a round that starts after this call, and return its number."""
         self._requested_count = self._started_count + 1
@@ -228,7 +232,7 @@ class Publisher(Generic[State]):
         reports = [each for each in reports if (each.source, each.generation) not in self._kept_reports]
         self.rollback = find_rollback(self._replica.store, [*self._kept_reports.values(), *reports])
         if self.rollback is not None:
-            self._checked_weak_quorum_count, self._has_passed_check = None, False
+            self.repeat_rollback_check()
 
     def _set_delay_reason(self, reason: str | None) -> None:
         if reason is not None and reason != self.delay_reason:

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import dataclasses
+import itertools
 from collections.abc import Callable, Iterator
 from typing import Any
 
@@ -14,9 +15,10 @@ from egressgate.errors import (
     UnavailableError,
     VerificationError,
 )
-from egressgate.ledger.abandoned_branches import find_fork_epoch
+from egressgate.ledger.abandoned_branches import find_fork_epoch, intersects_every_quorum
 from egressgate.ledger.canonical import MAX_COUNT
-from egressgate.ledger.chain import RosterChain, RosterNotes
+from egressgate.ledger.chain import RosterChain, RosterNotes, verify_chain
+from egressgate.ledger.log_state import LogState
 from egressgate.ledger.roster import Mirror, Witness
 from egressgate.signedlog.features import FeatureNegotiator
 from egressgate.signedlog.mirror_copy import Branch, MirrorCopier
@@ -34,10 +36,14 @@ from egressgate.signedlog.rollback_check import (
     describe_difference,
     drop_stale_reports,
     has_current_signatures,
+    is_overtaken,
 )
 from egressgate.tlog.checkpoint import Checkpoint
 from egressgate.tlog.keys import VerifierKey, parse_verifier_key
 from egressgate.tlog.note import Note, parse_note, sign_text
+
+# By a successor's generation: the largest size of its predecessor that witnesses reported at its start.
+SURVEYED_SIZE_SETTING = "surveyed-size/1/{}"
 
 
 @dataclasses.dataclass(slots=True)
@@ -141,6 +147,34 @@ class Refiller:
                 )
             await self.copier.discard_leaves(store.generation, index)
 
+    async def discard_abandoned_successor(self, state: LogState) -> None:
+        """Remove an unwitnessed successor, and raise, if the witnesses have followed its predecessor."""
+        replica, store, roster = self._replica, self._replica.store, state.chain.roster
+        size_text = store.settings.get(SURVEYED_SIZE_SETTING.format(roster.generation))
+        if store.head.checkpoint or size_text is None or store.find_roster_index(roster.epoch):
+            return
+        chain = verify_chain(state.roster_notes[:-1])
+        reports, _ = await collect_chain_reports(store, replica.outbound, chain, None)
+        reports = [
+            report
+            for report in reports
+            if report.checkpoint is not None
+            and report.checkpoint.size > int(size_text)
+            and state.roster_notes[-1] not in report.chain.notes
+        ]
+        if intersects_every_quorum(chain.roster, [report.witness_key for report in reports]):
+            self._get_publisher().repeat_rollback_check()
+            await self.copier.discard_leaves(roster.generation, 0)
+            raise UnavailableError(f"the witnesses have abandoned generation {roster.generation}")
+
+    async def halt_if_keys_are_retired(self, archived: RosterChain) -> None:
+        """Logging a lost roster again needs a handover. Without its keys, only a successor can hold it."""
+        rosters = archived.rosters[self._replica.store.state.chain.roster.epoch :]
+        for roster, next_roster in itertools.pairwise(rosters):
+            if next_roster.last_witnessed is None and await self._replica.key_check.lacks_keys(roster):
+                self.add_archive("the owner's archive", archived)
+                return
+
     async def _build_probe_note(self, chain: RosterChain) -> Note | None:
         """Return the last witnessed checkpoint, or else that of the genesis entry, for standard witnesses."""
         replica, store = self._replica, self._replica.store
@@ -170,12 +204,12 @@ class Refiller:
                 await publisher.request_round()
                 await self._discard_abandoned_rosters(self.select_chain(archived))
                 own_chain, refusal = store.state.chain, await self._find_refusal(archived)
-                chain = self.select_chain(archived)
+                chain = selected_chain = self.select_chain(archived)
                 if isinstance(refusal, VerificationError):  # Its leaves decide between the chains.
                     is_archive_other = archived and find_fork_epoch(archived.notes, chain.notes) is not None
                     chain = archived if archived and is_archive_other else store.get_witnessed_chain()
                 await self._copy_shards(chain, refill)
-                if store.state.chain == own_chain:
+                if (store.state.chain, self.select_chain(archived)) == (own_chain, selected_chain):
                     if refusal is not None:
                         raise refusal
                     self.conflicting_branches = refill.conflicting_branches
@@ -199,15 +233,17 @@ class Refiller:
 
         async def probe_shard(mirror: Mirror) -> None:
             with _record_shard_error(chain, mirror, refill):
-                await replica.outbound.fetch_mirror_page(chain, 0, MAX_COUNT, mirror)
+                page = await replica.outbound.fetch_mirror_page(chain, 0, MAX_COUNT, mirror)
+                if page.later_roster_notes:  # Even a former shard gets each witnessed roster.
+                    report = Report(mirror.shard, verify_chain(chain.notes + page.later_roster_notes), None)
+                    await replica.node.confirm_leadership()
+                    self._get_publisher().keep_report(report)
 
         def list_readable_shards() -> list[Mirror]:
             return [mirror for mirror in mirrors if mirror.key not in refill.shard_errors]
 
         # Any number of silent former shards then costs one timeout.
-        for error in await asyncio.gather(
-            *map(probe_shard, list_readable_shards()[1:]), return_exceptions=True
-        ):
+        for error in await asyncio.gather(*map(probe_shard, list_readable_shards()), return_exceptions=True):
             if error is not None:
                 raise error
         for generation in range(chain.roster.generation + 1):
@@ -263,7 +299,11 @@ class Refiller:
             }
             return len(keys - {None})
 
-        reported = sorted((report.chain for report in reports), key=count_holders, reverse=True)
+        reported = sorted(
+            (report.chain for report in reports if not is_overtaken(report, reports)),
+            key=count_holders,
+            reverse=True,
+        )
         shared = [chain for chain in reported if count_holders(chain) >= MIN_CLAIM_COUNT]
         selected = shared[0] if shared else own_chain
         for chain in (*shared, own_chain, archived or own_chain, *reported):

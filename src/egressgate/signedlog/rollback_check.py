@@ -122,7 +122,7 @@ async def collect_chain_reports(
         return chain.roster.has_witness_quorum(keys)
 
     answers = await outbound.call_witnesses(
-        chain.rosters[store.state.chain.roster.epoch :],
+        chain.rosters[min(own_chain.roster.epoch, chain.roster.epoch) :],
         request_report,
         has_quorum,
         None,  # The owner's request can outlive the leader's tasks.
@@ -216,12 +216,34 @@ def drop_stale_reports(store: LogStore[Any], reports: list[Report]) -> list[Repo
     ]
 
 
+def is_overtaken(report: Report, reports: list[Report]) -> bool:
+    """Return whether a member of every quorum cosigned as large a tree without the last roster of `report`.
+
+    An emptied log has no checkpoint of its own by which to recognise an abandoned roster.
+    """
+    if report.witness_key is None:
+        return False
+    position = (report.generation, report.checkpoint.size if report.checkpoint else 0)
+    others = [
+        each
+        for each in reports
+        if each.checkpoint is not None
+        and (each.generation, each.checkpoint.size) >= position
+        and report.chain.notes[-1] not in each.chain.notes
+    ]
+    keys = [each.witness_key for each in others]
+    is_successor = report.chain.roster.generation > report.generation  # Its entries have another origin.
+    return bool(others) and not is_successor and intersects_every_quorum(others[0].chain.roster, keys)
+
+
 def find_own_checkpoint(store: LogStore[Any], chain: RosterChain, note: Note) -> Checkpoint | None:
     """Return the checkpoint if a replica majority signed it under the roster in force at its size, or later.
 
     Revoked keys therefore cannot halt the log, even with the help of a witness or of the shard.
     """
-    first_epoch = store.find_epoch(parse_checkpoint(note.text).size)
+    checkpoint, enrolment = parse_checkpoint(note.text), chain.enrolment
+    has_ended = checkpoint.origin in map(enrolment.format_origin, range(store.generation))
+    first_epoch = 0 if has_ended else store.find_epoch(checkpoint.size)
     if store.state.outgoing_epoch is not None:
         first_epoch = min(first_epoch, store.state.outgoing_epoch)
     for roster in chain.rosters[first_epoch:]:

@@ -15,13 +15,14 @@ from egressgate.ledger.roster import Replica
 from egressgate.owner.client import Owner
 from egressgate.owner.recovery import build_next_roster
 from egressgate.owner.session import LogSession, fetch_current_ledger, submit_action
+from egressgate.signedlog.witness_signing import WitnessClient
 from egressgate.tlog.keys import KeyType
 from egressgate.transport.interfaces import PeerIdentity
 from egressgate.transport.rpc import call_endpoint
 from egressgate.witness.registry import LogRegistry
 from tests.support.site_log import derive_key
 from tests.unit.gate.site import SimulatedSite, list_statuses, simulate_site
-from tests.unit.gate.test_mirror_check import get_halt_reason, take_backups
+from tests.unit.gate.test_mirror_check import get_halt_reason, recover_with_successor, take_backups
 from tests.unit.gate.test_owner_recovery import (
     change_roster,
     kill_hosts,
@@ -240,3 +241,26 @@ async def test_commands_wait_until_a_recovery_has_logged_every_lost_roster_again
         await fetch_current_ledger(session)
     assert (await recover_site(site, session)).successor is None
     assert (await fetch_current_ledger(session)).chain.roster.epoch == 2
+
+
+@simulate_owner
+async def test_unwitnessed_successor_is_discarded_if_its_predecessor_continued(site, session) -> None:
+    kill_hosts(site.shards)
+    await site.release_window(2)
+    complete_backups = take_backups(site.gates)
+    restore_hosts(site.gates)
+    start_hosts(site.shards)
+    with mock.patch.object(WitnessClient, "collect_cosignatures", side_effect=UnavailableError("outage")):
+        with pytest.raises(UnavailableError):
+            await recover_with_successor(site)
+        assert site.find_leader().program.log.store.generation == 1
+        successor_backups = take_backups(site.gates)
+        restore_hosts(site.gates, complete_backups)
+    await asyncio.sleep(10)
+    original = await site.release_window(1)
+    assert list_statuses(original) == ["delivered"] * 2
+    restore_hosts(site.gates, successor_backups)
+    assert (await recover_site(site, session)).successor is None
+    assert [each.payload for each in await site.release_window(1)] == [each.payload for each in original]
+    assert list_statuses(await site.release_window()) == ["delivered"] * 2
+    assert [host.program.log.store.generation for host in site.gates] == [0] * 3
