@@ -20,6 +20,12 @@ which the quorum tolerates, or halt the gate as before.
 | Replace it if most peers hold the other | Unsafe with two of three peers, of which one is faulty |
 | **Replace it if a full quorum signs that it holds the other** | Chosen. A witness asks only its `peer_urls` |
 
+**An emptied gate** has no checkpoint by which to judge, so it compares the witnesses with each other. The first version took the longest chain instead.
+A scripted `admin` sequence then showed requests under a roster that the log never got, and an audit called them unjustified.
+
+**An unwitnessed successor** in a backup is discarded if its predecessor has grown since. Comparing the witnesses with the checkpoint that it names was wrong:
+after a fork it names the shard's, which can be smaller. So its start records the size that the witnesses reported (`surveyed-size/1`).
+
 **Merges** needed no change: they already defer a site only for a position that a quorum may hold.
 
 **What remains.** `egressgate verify` accepts fork evidence with only the replicas' signatures, because stored evidence has no others. Audits no longer write

@@ -1,26 +1,33 @@
 """A branch that no witness quorum cosigned, held by one witness or by a backup of the gate."""
 
 import asyncio
+import contextlib
+import datetime
+import sqlite3
 from pathlib import Path
 from unittest import mock
 
+import msgspec
 import pytest
 from msgspec.structs import replace
 
 from egressgate.api import gate
 from egressgate.api.witness import ADD_ROSTER, AddRoster
-from egressgate.errors import UnavailableError, VerificationError
+from egressgate.errors import CorruptStateError, UnavailableError, VerificationError
 from egressgate.ledger.commands import Pause, SetBudget
+from egressgate.ledger.entries import format_release_key
 from egressgate.ledger.roster import Replica
+from egressgate.ledger.site_ledger import SiteLedger
 from egressgate.owner.client import Owner
 from egressgate.owner.recovery import build_next_roster
 from egressgate.owner.session import LogSession, fetch_current_ledger, submit_action
+from egressgate.signedlog.store import LogStore
 from egressgate.signedlog.witness_signing import WitnessClient
 from egressgate.tlog.keys import KeyType
 from egressgate.transport.interfaces import PeerIdentity
 from egressgate.transport.rpc import call_endpoint
 from egressgate.witness.registry import LogRegistry
-from tests.support.site_log import derive_key
+from tests.support.site_log import START_DATE, derive_key
 from tests.unit.gate.site import SimulatedSite, list_statuses, simulate_site
 from tests.unit.gate.test_mirror_check import get_halt_reason, recover_with_successor, take_backups
 from tests.unit.gate.test_owner_recovery import (
@@ -264,3 +271,18 @@ async def test_unwitnessed_successor_is_discarded_if_its_predecessor_continued(s
     assert [each.payload for each in await site.release_window(1)] == [each.payload for each in original]
     assert list_statuses(await site.release_window()) == ["delivered"] * 2
     assert [host.program.log.store.generation for host in site.gates] == [0] * 3
+
+
+def test_stored_discard_record_of_version_1_is_applied() -> None:
+    """In the fixture's Raft records, the window of 4 days ago replaces the unwitnessed one of 5 days ago."""
+    data = (Path(__file__).parents[2] / "fixtures" / "discard-1-records.json").read_bytes()
+    records = msgspec.json.decode(data, type=list[bytes])
+    assert any(b"discard/1" in record for record in records)
+    store = LogStore(SiteLedger, records.__getitem__, lambda: None, CorruptStateError)
+    with contextlib.closing(sqlite3.connect(":memory:")) as database:
+        store.load_state(database)
+        for index, record in enumerate(records):
+            assert store.apply_record(index, record) is None
+        keys = [format_release_key(START_DATE - datetime.timedelta(days), "tasks") for days in (4, 5)]
+        assert [store.find_index(0, key) for key in keys] == [4, None]
+    assert store.state.verify_checkpoint(store.head.checkpoint.note).size == store.head.delivered_size == 6
