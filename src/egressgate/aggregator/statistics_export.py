@@ -31,10 +31,12 @@ async def export_statistics(
     ratios: Sequence[tuple[str, str]] = (),
     *,
     include_updates: bool = False,
+    include_wide_values: bool = False,
 ) -> StatisticsExport:
     """Combine the versions from `first_version` to `last_version`, one at a time.
 
     The last is the newest by default, and the first is the last. `ratios` holds pairs of query names.
+    An update of more than 65,536 values lists them only with `include_wide_values`.
     """
     history = await session.model_log_client.fetch_history()
     last = history.get_version(last_version).manifest
@@ -45,10 +47,13 @@ async def export_statistics(
         raise InputError(f"the first version, {first_version}, is after the last, {last.version}")
     if same_names := [name for name, other in ratios if name == other]:
         raise InputError(f"a ratio needs two different queries, not {same_names[0]} twice")
-    statistics: defaultdict[str, DistinctStatistic] = defaultdict(DistinctStatistic)
-    # By the queries' names and their definitions' digests.
-    pairs: defaultdict[tuple[tuple[str, str], str, str], tuple[DistinctStatistic, DistinctStatistic]] = (
-        defaultdict(lambda: (DistinctStatistic(), DistinctStatistic()))
+    # By definition digest and cadence.
+    statistics: defaultdict[tuple[str, str], DistinctStatistic] = defaultdict(
+        lambda: DistinctStatistic(include_wide_values=include_wide_values)
+    )
+    # By the queries' names, their definitions' digests and their cadence.
+    pairs: defaultdict[tuple[tuple[str, str], str, str, str], list[DistinctStatistic]] = defaultdict(
+        lambda: [DistinctStatistic(include_wide_values=include_wide_values) for _ in range(2)]
     )
     # A name stands for its definition, whatever another site or another version calls that.
     named_digests: dict[str, set[str]] = {name: set() for names in ratios for name in names}
@@ -56,7 +61,7 @@ async def export_statistics(
     def add_pairs(definitions: Definitions, version: int) -> None:
         for names in dict.fromkeys(ratios):
             for numerator, denominator in pair_releases(definitions, *map(named_digests.__getitem__, names)):
-                totals = pairs[names, numerator.digest, denominator.digest]
+                totals = pairs[names, numerator.digest, denominator.digest, numerator.query.cadence]
                 totals[0].add_releases(numerator, version)
                 totals[1].add_releases(denominator, version)
 
@@ -68,7 +73,8 @@ async def export_statistics(
             release_count += result.summary.release_count
             for digest, definition in definitions.items():
                 if include_updates or definition.query.kind != "vector_sum":
-                    statistics[digest].add_releases(definition, version)
+                    for part in definition.split_by_cadence():
+                        statistics[digest, part.query.cadence].add_releases(part, version)
             for name, digests in named_digests.items():
                 new_digests = find_named_digests(definitions, name) - digests
                 has_later_name |= not new_digests.isdisjoint(earlier_digests)
@@ -86,7 +92,7 @@ async def export_statistics(
             raise InputError(
                 f"a ratio needs two different queries; {' and '.join(names)} have one definition"
             )
-        raise InputError(f"no site has releases of both {' and '.join(names)} for one window")
+        raise InputError(f"no site has releases of both {' and '.join(names)} for one window and cadence")
     return StatisticsExport(
         first_version=first_version,
         version=last.version,

@@ -47,6 +47,7 @@ CSV_HEADER = (
     "interval_low",
     "interval_high",
     "base_versions",
+    "cadence",
 )
 
 app = create_app("Export the statistics that model versions merged.")
@@ -73,7 +74,11 @@ def show_statistics(
     ] = None,
     include_updates: Annotated[
         bool | None,
-        typer.Option("--updates/--no-updates", help="Include vector sums. By default, only without --from."),
+        typer.Option(
+            "--updates/--no-updates",
+            help="Include vector sums. By default, only without --from, and without the values of one "
+            "that has more than 65,536.",
+        ),
     ] = None,
     csv_file: Annotated[
         Path | None, typer.Option("--csv", "--output", metavar="FILE", help="Write one row for each value.")
@@ -93,7 +98,12 @@ def show_statistics(
     result = run_operation(
         config,
         lambda session: export_statistics(
-            session, first_version, last_version, pairs, include_updates=has_updates
+            session,
+            first_version,
+            last_version,
+            pairs,
+            include_updates=has_updates,
+            include_wide_values=bool(include_updates),
         ),
         timeout_seconds,
     )
@@ -149,6 +159,9 @@ def _list_csv_rows(result: "StatisticsExport", is_by_base_version: bool) -> Iter
     for item, base_versions in _list_statistics(result, is_by_base_version):
         shared = versions | {name: getattr(item, name) for name in CSV_HEADER if hasattr(item, name)}
         shared["base_versions"] = base_versions
+        if not item.totals:
+            yield shared | {"query": item.query.name}
+            continue
         labels = item.query.categories or range(item.query.size)
         for label, total, mean, (low, high) in zip(
             labels, item.totals, item.weighted_means, item.total_intervals, strict=True

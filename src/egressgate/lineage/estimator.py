@@ -3,19 +3,26 @@
 Every result is the same on every machine. Only elementwise IEEE 754 operations are used, and sums run in
 index order: `np.sum`, `np.dot` and `np.linalg.norm` choose their order by CPU and library version.
 
-A `Matrix` is read a chunk at a time, and no result depends on the size of a chunk.
+A `Matrix` is read a tile at a time, and no result depends on the size of a tile.
 Vectors are in units of their query's `clip_norm`, and counts in units of the denominator's.
 """
 
 import math
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable
 from dataclasses import dataclass
 
 import numpy as np
 from numpy.typing import NDArray
 
+from egressgate.lineage.matrices import (
+    Matrix,
+    RowIndex,
+    build_row,
+    iterate_row_chunks,
+    list_column_ranges,
+    map_parts,
+)
 from egressgate.lineage.spool import Floats as Floats
-from egressgate.lineage.spool import Matrix, iterate_chunks
 
 # Noise exceeds this many standard deviations, in a count or in a vector's norm, with probability below 2e-8.
 TAIL_SIGMAS = 6.0
@@ -24,7 +31,7 @@ COUNT_FLOOR_SIGMAS = 2.0
 DENOMINATOR_FLOOR_SIGMAS = 3.0
 CLIP_RADIUS_FACTOR = 3.0
 MIN_CONSENSUS_SITE_COUNT = 3
-MEDIAN_BLOCK_VALUE_COUNT = 2**22  # 32 MiB: some columns of every site.
+MEDIAN_BLOCK_VALUE_COUNT = 2**20  # 8 MiB: some columns of every site.
 _MIN_LOOP_COLUMN_COUNT = 256  # From this width, a call for each row is faster than `accumulate`.
 
 
@@ -49,9 +56,36 @@ class Updates:
         rows = np.flatnonzero(self.counts > self.compute_count_margins())
         return rows if len(rows) >= MIN_CONSENSUS_SITE_COUNT else None
 
-    def iterate_means(self, rows: NDArray[np.intp]) -> Iterator[Floats]:
-        for index, vectors in iterate_chunks(self.vectors, rows):
-            yield vectors / self.counts[index, None]
+    def read_means(self, rows: RowIndex, columns: slice) -> Floats:
+        return self.vectors[rows, columns] / self.counts[rows, None]
+
+
+@dataclass(frozen=True, slots=True)
+class GroupSums:
+    """A matrix whose row i is the sum of the rows of `source` from `starts[i]` up to `ends[i]`."""
+
+    source: Matrix
+    starts: NDArray[np.intp]
+    ends: NDArray[np.intp]
+
+    @property
+    def shape(self) -> tuple[int, int]:
+        return len(self.starts), self.source.shape[1]
+
+    def __getitem__(self, key: tuple[RowIndex, slice], /) -> Floats:
+        starts, lengths = self.starts[key[0]], self.ends[key[0]] - self.starts[key[0]]
+        if lengths.max() == 1:
+            return self.source[starts, key[1]]
+        groups = np.repeat(np.arange(len(starts)), lengths)
+        rows = np.arange(len(groups)) + (starts - (np.cumsum(lengths) - lengths))[groups]
+        sums, end = np.empty((len(starts), len(range(self.shape[1])[key[1]]))), 0
+        for index in iterate_row_chunks(self.source, rows):
+            tile, start, end = self.source[index, key[1]], end, end + len(index)
+            if start and groups[start] == groups[start - 1]:
+                tile[0] += sums[groups[start]]
+            run_starts = np.flatnonzero(np.diff(groups[start:end], prepend=-1))
+            sums[groups[start] : groups[end - 1] + 1] = sum_groups(tile, run_starts)
+        return sums
 
 
 def sum_rows(values: Floats, total: Floats | None = None) -> Floats:
@@ -85,9 +119,26 @@ def sum_groups(values: Floats, starts: NDArray[np.intp]) -> Floats:
     return totals
 
 
-def compute_norms(vectors: Floats) -> Floats:
-    """Return the L2 norm over the last axis."""
-    return np.sqrt(sum_rows((vectors * vectors).T))
+def compute_norm(vector: Floats) -> float:
+    return float(compute_row_norms(vector[None])[0])
+
+
+def compute_row_norms(
+    matrix: Matrix,
+    read_tile: Callable[[RowIndex, slice], Floats] | None = None,
+    rows: NDArray[np.intp] | None = None,
+) -> Floats:
+    """Return the L2 norm of each of `rows`, or of all. `read_tile` derives other values from `matrix`."""
+
+    def compute_chunk(index: RowIndex) -> Floats:
+        totals: Floats | float = 0.0
+        for columns in list_column_ranges(matrix):
+            squares = np.square(read_tile(index, columns) if read_tile else matrix[index, columns])
+            squares[:, 0] += totals
+            totals = sum_rows(squares.T)
+        return np.asarray(np.sqrt(totals))
+
+    return np.concatenate(map_parts(matrix, compute_chunk, list(iterate_row_chunks(matrix, rows))))
 
 
 def compute_median(values: Floats) -> Floats:
@@ -106,7 +157,7 @@ def find_absurd_rows(
     norm of the median site's.
     """
     if (rows := sites.find_reliable_rows()) is not None:
-        mean_norms = np.concatenate([compute_norms(means) for means in sites.iterate_means(rows)])
+        mean_norms = compute_row_norms(sites.vectors, sites.read_means, rows)
         mean_bound = min(mean_bound, outlier_factor * float(compute_median(mean_norms)))
     if math.isinf(mean_bound):
         return np.zeros(len(release_norms), np.bool_)
@@ -140,45 +191,68 @@ def compute_variance_weights(sites: Updates) -> Floats:
 
 def compute_median_mean(sites: Updates, rows: NDArray[np.intp]) -> Floats:
     """Return the coordinate-wise median of the means of `rows`."""
-    step = max(1, MEDIAN_BLOCK_VALUE_COUNT // len(rows))
-    return np.concatenate(
-        [
-            compute_median(sites.vectors[rows, start : start + step] / sites.counts[rows, None])
-            for start in range(0, sites.vectors.shape[1], step)
-        ]
+    return build_row(
+        sites.vectors,
+        lambda columns: compute_median(sites.read_means(rows, columns)),
+        max(1, MEDIAN_BLOCK_VALUE_COUNT // len(rows)),
     )
 
 
-def clip_toward_median(
-    sites: Updates, center_rows: NDArray[np.intp] | None = None
-) -> Iterator[tuple[slice, Floats]]:
-    """Yield chunks of the vectors, each within a radius of the median, whatever count its site claims.
+@dataclass(frozen=True, slots=True)
+class _ClippedVectors:
+    sites: Updates
+    center: Floats
+    norms: Floats  # Of each site's residual: its vector, less its count times `center`.
+    limits: Floats
+
+    @property
+    def shape(self) -> tuple[int, ...]:
+        return self.sites.vectors.shape
+
+    def __getitem__(self, key: tuple[RowIndex, slice], /) -> Floats:
+        vectors, norms, limits = self.sites.vectors[key], self.norms[key[0]], self.limits[key[0]]
+        if not (is_clipped := norms > limits).any():
+            return vectors
+        expected = self.sites.counts[key[0], None] * self.center[key[1]]
+        clipped = expected + (vectors - expected) * (limits / np.maximum(norms, limits))[:, None]
+        return np.where(is_clipped[:, None], clipped, vectors)
+
+
+def clip_toward_median(sites: Updates, center_rows: NDArray[np.intp] | None = None) -> Matrix:
+    """Return the vectors, each within a radius of the median, whatever count its site claims.
 
     The median is that of `center_rows`, which are all reliable rows by default.
     """
     if (rows := sites.find_reliable_rows()) is None:
-        yield from iterate_chunks(sites.vectors)
-        return
-    center = compute_median_mean(sites, rows if center_rows is None else center_rows)
-    center_norm = float(compute_norms(center))
-    distances = np.concatenate([compute_norms(means - center) for means in sites.iterate_means(rows)])
+        return sites.vectors
+    vectors, center = sites.vectors, compute_median_mean(sites, rows if center_rows is None else center_rows)
+    center_norm = compute_norm(center)
+    distances = compute_row_norms(
+        vectors, lambda index, columns: sites.read_means(index, columns) - center[columns], rows
+    )
     radius = max(center_norm, CLIP_RADIUS_FACTOR * float(compute_median(distances)))
     noise_norms = sites.compute_noise_norms() + sites.compute_count_margins() * center_norm
-    all_limits = np.maximum(sites.counts, 0.0) * radius + noise_norms
-    for index, vectors in iterate_chunks(sites.vectors):
-        expected, limits = sites.counts[index, None] * center, all_limits[index]
-        residuals = vectors - expected
-        norms = compute_norms(residuals)
-        clipped = expected + residuals * (limits / np.maximum(norms, limits))[:, None]
-        yield index, np.where((norms > limits)[:, None], clipped, vectors)
+    norms = compute_row_norms(
+        vectors, lambda index, columns: vectors[index, columns] - sites.counts[index, None] * center[columns]
+    )
+    return _ClippedVectors(sites, center, norms, np.maximum(sites.counts, 0.0) * radius + noise_norms)
+
+
+def _sum_weighted_rows(vectors: Matrix, weights: Floats) -> Floats:
+    return build_row(
+        vectors,
+        lambda columns: sum_chunks(
+            vectors[index, columns] * weights[index, None] for index in iterate_row_chunks(vectors)
+        ),
+    )
 
 
 def divide_weighted(
     sites: Updates, weights: Floats, *, is_clipped: bool, center_rows: NDArray[np.intp] | None = None
 ) -> FleetMean:
     """Return the ratio of the weighted sums of the vectors and of the counts. The divisor has a floor."""
-    chunks = clip_toward_median(sites, center_rows) if is_clipped else iterate_chunks(sites.vectors)
-    total = sum_chunks(vectors * weights[index, None] for index, vectors in chunks)
+    vectors = clip_toward_median(sites, center_rows) if is_clipped else sites.vectors
+    total = _sum_weighted_rows(vectors, weights)
     squared_weights = weights * weights
     count = float(sum_rows(weights * sites.counts))
     count_variance = float(sum_rows(squared_weights * sites.count_variances))
@@ -189,6 +263,6 @@ def divide_weighted(
 
 def divide_sums(sites: Updates) -> Floats:
     """Return the sum of the vectors divided by the sum of the counts, or zeros if that is 0."""
-    total = sum_chunks(vectors for _, vectors in iterate_chunks(sites.vectors))
+    total = _sum_weighted_rows(sites.vectors, np.ones_like(sites.counts))
     count = float(sum_rows(sites.counts))
     return total / count if count else np.zeros_like(total)

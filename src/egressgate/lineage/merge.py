@@ -4,7 +4,7 @@
 """
 
 import math
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Mapping
 from dataclasses import replace
 
 import msgspec
@@ -12,8 +12,9 @@ import numpy as np
 from numpy.typing import NDArray
 
 from egressgate.lineage import estimator, pooling
-from egressgate.lineage.estimator import Floats, Updates, sum_groups
+from egressgate.lineage.estimator import Floats, GroupSums, Updates, sum_groups
 from egressgate.lineage.manifest import Manifest, compute_staleness
+from egressgate.lineage.matrices import store_matrix
 from egressgate.lineage.model_file import convert_weights, decode_model, encode_model
 from egressgate.lineage.model_ledger import MAX_MODEL_BYTES
 from egressgate.lineage.recipe import (
@@ -24,11 +25,12 @@ from egressgate.lineage.recipe import (
     Recipe,
 )
 from egressgate.lineage.release_table import NO_BASE_VERSION, Definition, Definitions, Mask, Selection
-from egressgate.lineage.spool import SpooledMatrix, iterate_chunks
 from egressgate.privacy.plan import VALUE_SIZE_BYTES, Query, normalize_label
 
 TENSOR_HEADER_BYTES = 256  # Bounds one tensor's entry in a safetensors header.
 OFFSET_GROWTH_BYTES = 16  # Bounds how much longer a tensor's two offsets in that header can become.
+# From this many releases a site, reading stored sums four times is faster than adding the releases again.
+MIN_STORED_SUM_RELEASE_COUNT = 3
 
 
 def resolve_recipe(recipe: Recipe, definitions: Definitions, manifests: Mapping[int, Manifest]) -> Recipe:
@@ -83,8 +85,9 @@ def compute_model(definitions: Definitions, parent_model: bytes, recipe: Recipe)
     tensors, definitions = decode_model(parent_model), _select_inputs(definitions, recipe)
     for definition in _select_updates(definitions):
         query, denominator = definition.query, definition.denominator
-        releases = _load_updates(definition, definitions)
-        sites = _sum_by_site(definition, releases, iterate_chunks(releases.vectors))
+        sites = _sum_by_site(definition, _load_updates(definition, definitions))
+        if len(definition.rows) >= MIN_STORED_SUM_RELEASE_COUNT * len(sites.counts):
+            sites = replace(sites, vectors=store_matrix(sites.vectors, definition.spool))
         mean = _compute_mean(sites, recipe, _get_mean_norm(denominator) if denominator else math.inf)
         scale = recipe.learning_rate * query.clip_norm / (denominator.clip_norm if denominator else 1.0)
         tensor = tensors.get(definition.digest, np.zeros(query.size))
@@ -97,7 +100,7 @@ def compute_shares(definitions: Definitions, recipe: Recipe) -> dict[str, dict[i
     """Return, by vector sum and slot, the shares of the noised counts and of the step before clipping."""
     shares, definitions = {}, _select_inputs(definitions, recipe)
     for definition in _select_updates(definitions):
-        sites = _sum_scalars(_load_updates(definition, definitions), definition.site_starts)
+        sites = _sum_by_site(definition, _load_updates(definition, definitions))
         counts = np.maximum(sites.counts, 0.0)
         columns = [
             (values / (values.sum() or 1.0)).tolist()
@@ -110,14 +113,11 @@ def compute_shares(definitions: Definitions, recipe: Recipe) -> dict[str, dict[i
 def _find_absurd_rows(
     definition: Definition, definitions: Definitions, mean_bound: float, recipe: Recipe
 ) -> Mask:
-    releases, norms = _load_updates(definition, definitions), np.empty(len(definition.rows))
-
-    def record_norms() -> Iterator[tuple[slice, Floats]]:
-        for index, vectors in iterate_chunks(releases.vectors):
-            norms[index] = estimator.compute_norms(vectors)
-            yield index, vectors
-
-    sites = _sum_by_site(definition, releases, record_norms())
+    releases = _load_updates(definition, definitions)
+    # The encodings may have rounded a vector up and its count down.
+    rounding_factors = definition.rounding_factors * _select_counts(definition, definitions).rounding_factors
+    norms = estimator.compute_row_norms(releases.vectors) / rounding_factors
+    sites = _sum_by_site(definition, releases)
     return estimator.find_absurd_rows(releases, norms, sites, mean_bound, recipe.outlier_factor)
 
 
@@ -172,33 +172,20 @@ def _load_updates(definition: Definition, definitions: Definitions) -> Updates:
     vectors, variances = definition.values, definition.compute_variances()
     if definition.denominator is None:  # Each release counts as exactly 1.
         return Updates(vectors, variances, np.ones_like(variances), np.zeros_like(variances))
-    counts = definitions[_get_denominator_digest(definition)]
-    counts = counts.select_rows(_find_count_rows(definition, definitions))
+    counts = _select_counts(definition, definitions)
     return Updates(vectors, variances, counts.values[:, :1][:, 0], counts.compute_variances())
 
 
-def _sum_scalars(releases: Updates, starts: NDArray[np.intp]) -> Updates:
-    """Return each site's count and variances. Of its `vectors`, only the number of columns applies."""
+def _select_counts(definition: Definition, definitions: Definitions) -> Definition:
+    counts = definitions[_get_denominator_digest(definition)]
+    return counts.select_rows(_find_count_rows(definition, definitions))
+
+
+def _sum_by_site(definition: Definition, releases: Updates) -> Updates:
+    starts = definition.site_starts
+    vectors = GroupSums(releases.vectors, starts, np.append(starts[1:], len(definition.rows)))
     columns = (releases.vector_variances, releases.counts, releases.count_variances)
-    return Updates(releases.vectors, *(sum_groups(column, starts) for column in columns))
-
-
-def _sum_by_site(
-    definition: Definition, releases: Updates, chunks: Iterable[tuple[slice, Floats]]
-) -> Updates:
-    """Add up each site's rows of `chunks`, which are those of `releases.vectors`, into the spool."""
-    slots, size = definition.rows["slot"], definition.query.size
-    addresses, partial_sum = [], None
-    for index, vectors in chunks:
-        if partial_sum is not None:
-            vectors[0] += partial_sum
-        sums = sum_groups(vectors, np.flatnonzero(np.append(True, np.diff(slots[index]) != 0)))
-        is_continued = index.stop < len(slots) and slots[index.stop] == slots[index.stop - 1]
-        sums, partial_sum = (sums[:-1], sums[-1]) if is_continued else (sums, None)
-        address = definition.spool.append_bytes(sums.tobytes())
-        addresses.append(address + size * VALUE_SIZE_BYTES * np.arange(len(sums)))
-    site_vectors = SpooledMatrix(definition.spool, np.concatenate(addresses), size, "f8")
-    return replace(_sum_scalars(releases, definition.site_starts), vectors=site_vectors)
+    return Updates(vectors, *(sum_groups(column, starts) for column in columns))
 
 
 def _get_mean_norm(denominator: Query) -> float:

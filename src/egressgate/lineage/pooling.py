@@ -11,7 +11,7 @@ import numpy as np
 
 from egressgate.lineage import estimator
 from egressgate.lineage.estimator import FleetMean, Floats, Updates, sum_chunks, sum_rows
-from egressgate.lineage.spool import iterate_chunks
+from egressgate.lineage.matrices import iterate_row_chunks
 
 # The assumed squared distance between a site's true mean and the fleet's, in squared clip norms.
 BETWEEN_SITE_VARIANCE = 0.2
@@ -101,9 +101,12 @@ def _combine_small_sites(sites: Updates, weights: Floats) -> tuple[Updates, Floa
     ranking = np.argsort(-(weights * sites.counts), kind="stable")
     separate, combined = (np.sort(rows) for rows in np.split(ranking, [MAX_SEPARATE_SITE_COUNT]))
     vectors = np.zeros((MAX_SEPARATE_SITE_COUNT + 1, sites.vectors.shape[1]))
-    for index, chunk in iterate_chunks(sites.vectors, separate):
-        vectors[np.searchsorted(separate, index)] = chunk
-    weighted = (chunk * weights[index, None] for index, chunk in iterate_chunks(sites.vectors, combined))
+    for index in iterate_row_chunks(sites.vectors, separate):
+        vectors[np.searchsorted(separate, index)] = sites.vectors[index, :]
+    weighted = (
+        sites.vectors[index, :] * weights[index, None]
+        for index in iterate_row_chunks(sites.vectors, combined)
+    )
     vectors[-1] = sum_chunks(weighted, vectors[-1])
 
     def append_total(values: Floats, factors: Floats) -> Floats:
@@ -123,5 +126,5 @@ def _measure_evidence(estimate: FleetMean) -> float:
     if estimate.count_variance:
         return estimate.count / math.sqrt(estimate.count_variance)
     # Without a denominator: the norm of d standard normal values has mean near sqrt(d), and variance below 1.
-    norm = float(estimator.compute_norms(estimate.mean))
+    norm = estimator.compute_norm(estimate.mean)
     return norm / math.sqrt(estimate.variance) - math.sqrt(len(estimate.mean))

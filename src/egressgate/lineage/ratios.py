@@ -10,6 +10,7 @@ import numpy as np
 from egressgate.errors import InputError
 from egressgate.lineage.release_table import Definition, Definitions
 from egressgate.lineage.statistics import CONFIDENCE_SIGMAS, Interval, PooledStatistic, Statistic
+from egressgate.privacy.plan import Cadence
 
 
 @dataclass(frozen=True)
@@ -20,6 +21,7 @@ class Ratio:
     denominator: str
     numerator_sha256: str
     denominator_sha256: str
+    cadence: Cadence
     labels: list[str | int]
     site_count: int
     window_count: int  # Summed over the sites.
@@ -68,15 +70,22 @@ def find_named_digests(definitions: Definitions, name: str) -> set[str]:
 def pair_releases(
     definitions: Definitions, numerator_digests: Collection[str], denominator_digests: Collection[str]
 ) -> Iterator[tuple[Definition, Definition]]:
-    """Yield each pair of these definitions, reduced to the sites' windows that have both.
+    """Yield each pair of these definitions with one cadence, reduced to the sites' windows that have both.
 
     Each denominator gets its numerator's base version, so that no group separates a pair.
     """
     numerators, denominators = (
-        [item.drop_repeated_windows() for digest, item in definitions.items() if digest in digests]
+        [
+            part.drop_repeated_windows()
+            for digest, item in definitions.items()
+            if digest in digests
+            for part in item.split_by_cadence()
+        ]
         for digests in (numerator_digests, denominator_digests)
     )
     for numerator, denominator in itertools.product(numerators, denominators):
+        if numerator.query.cadence != denominator.query.cadence:
+            continue
         rows = denominator.find_last_rows(numerator.compute_window_keys())
         if (is_paired := rows >= 0).any() and numerator.digest != denominator.digest:
             pair = numerator.select_rows(is_paired), denominator.select_rows(rows[is_paired])  # Copies.
@@ -100,6 +109,10 @@ def compute_pooled_ratio(
 
 def compute_ratio(names: tuple[str, str], numerator: Statistic, denominator: Statistic) -> Ratio:
     """Divide by a single value, or by the histogram with the same categories."""
+    if not numerator.totals:
+        raise InputError(
+            f"{names[0]} has {numerator.query.size:,} values; to list their ratios, pass --updates"
+        )
     divisors, categories = denominator.totals, numerator.query.categories
     if denominator.query.size == 1 and not denominator.query.categories:
         divisors = divisors * numerator.query.size
@@ -119,6 +132,7 @@ def compute_ratio(names: tuple[str, str], numerator: Statistic, denominator: Sta
         denominator=names[1],
         numerator_sha256=numerator.definition_sha256,
         denominator_sha256=denominator.definition_sha256,
+        cadence=numerator.cadence,
         labels=list(categories or range(numerator.query.size)),
         site_count=numerator.site_count,
         window_count=numerator.release_count,

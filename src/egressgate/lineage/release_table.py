@@ -12,13 +12,18 @@ from numpy.typing import NDArray
 
 from egressgate.errors import VerificationError
 from egressgate.ledger.canonical import compute_digest
+from egressgate.lineage.matrices import PayloadMatrix
 from egressgate.lineage.releases import DecodedRelease, LoggedWithdrawal
-from egressgate.lineage.spool import Floats, Integers, Spool, SpooledMatrix
+from egressgate.lineage.spool import Floats, Integers, Spool
 from egressgate.lineage.usage import ExclusionReason
 from egressgate.privacy.accounting import GRID_BOUND
+from egressgate.privacy.encodings import INTEGER_SIZES_BYTES, Encoding
 from egressgate.privacy.plan import Plan, Query
 
 NO_BASE_VERSION = -1
+# Each of a block's 256 values is rounded by at most 1/127 or 1/32,767 of the largest, so its norm grows by at
+# most 16 times that fraction.
+_ROUNDING_FACTORS: dict[Encoding, float] = {"int8": 1 + 16 / 127, "int16": 1 + 16 / 32_767, "int64": 1.0}
 ROW_TYPE = np.dtype(
     [
         ("slot", "u2"),
@@ -70,9 +75,23 @@ class Definition:
         return list(self.rows["slot"][self.site_starts].tolist())
 
     @property
-    def values(self) -> SpooledMatrix:
+    def values(self) -> PayloadMatrix:
         """A row for each release, in units of `clip_norm`."""
-        return SpooledMatrix(self.spool, self.rows["address"], self.query.size, "<i8", GRID_BOUND)
+        sizes = np.array([INTEGER_SIZES_BYTES[query.payload_encoding] for _, query in self.sources], np.uint8)
+        return PayloadMatrix(self.spool, self.rows["address"], self.query.size, sizes[self.rows["source"]])
+
+    @property
+    def rounding_factors(self) -> Floats:
+        """For each release, the most by which its encoding can have multiplied its norm."""
+        factors = np.array([_ROUNDING_FACTORS[query.payload_encoding] for _, query in self.sources])
+        return factors.take(self.rows["source"])
+
+    def split_by_cadence(self) -> list["Definition"]:
+        """Return the daily releases and then the weekly ones, without an empty part."""
+        is_weekly = np.array([query.cadence == "week" for _, query in self.sources])[self.rows["source"]]
+        if is_weekly.all() or not is_weekly.any():
+            return [self]
+        return [self.select_rows(~is_weekly), self.select_rows(is_weekly)]
 
     def compute_variances(self) -> Floats:
         """Return the variance of the noise in each row of `values`."""
@@ -80,8 +99,9 @@ class Definition:
         return sigmas * sigmas
 
     def iterate_payload_digests(self) -> Iterator[str]:
-        for address in self.rows["address"][:, None]:
-            yield compute_digest(self.spool.read_records(address, self.query.payload_size_bytes).tobytes())
+        for address, source in zip(self.rows["address"][:, None], self.rows["source"].tolist(), strict=True):
+            size_bytes = self.sources[source][1].payload_size_bytes
+            yield compute_digest(self.spool.read_records(address, size_bytes).tobytes())
 
     def select_rows(self, selector: NDArray[Any]) -> "Definition":
         return replace(self, rows=self.rows[selector])

@@ -1,19 +1,17 @@
-"""Matrices whose rows stay in files, so that a merge holds only one chunk of values in memory."""
+"""The temporary storage of a merge's payloads and sums."""
 
 import io
-from collections.abc import Iterator
-from dataclasses import dataclass
-from typing import IO, Any, Protocol
+import os
+import threading
+from typing import IO, Any
 
 import numpy as np
 from numpy.typing import NDArray
 
-from egressgate.privacy.plan import VALUE_SIZE_BYTES
-
 Floats = NDArray[np.float64]
 Integers = NDArray[np.int64]
 
-CHUNK_VALUE_COUNT = 2**16  # 512 KiB. A chunk has at least one row.
+_MIN_CONCURRENT_READ_BYTES = 2**16  # A shorter read gains more from the file's buffer.
 _OFFSET_BIT_COUNT = 48  # An address is a file's index, and then an offset in that file.
 
 
@@ -23,8 +21,9 @@ class Spool:
     def __init__(self, file: IO[bytes], file_index: int = 0) -> None:
         self.files = {file_index: file}
         self._own_index = file_index
+        self._read_lock = threading.Lock()  # Threads may read concurrently, while none appends.
 
-    def append_bytes(self, data: bytes) -> int:
+    def append_bytes(self, data: bytes | memoryview) -> int:
         """Return the address of `data`."""
         file = self.files[self._own_index]
         offset = file.seek(0, io.SEEK_END)
@@ -39,9 +38,8 @@ class Spool:
         starts = np.flatnonzero(np.diff(ordered, prepend=-size_bytes - 1) != size_bytes).tolist()
         for start, end in zip(starts, [*starts[1:], len(addresses)], strict=False):
             file_index, offset = divmod(int(ordered[start]), 1 << _OFFSET_BIT_COUNT)
-            file: Any = self.files[file_index]
-            file.seek(offset)
-            if file.readinto(records[start:end].reshape(-1).data) != (end - start) * size_bytes:
+            buffer = records[start:end].reshape(-1).data
+            if self._read_into(self.files[file_index], offset, buffer) != len(buffer):
                 raise EOFError(f"spool file {file_index} ends within the records at offset {offset}")
         if np.array_equal(addresses, ordered):
             return records
@@ -49,40 +47,11 @@ class Spool:
         result[order] = records
         return result
 
-
-class Matrix(Protocol):
-    """A two-dimensional array, or a `SpooledMatrix`."""
-
-    @property
-    def shape(self) -> tuple[int, ...]: ...
-
-    def __getitem__(self, key: tuple[slice | NDArray[np.intp], slice], /) -> Floats: ...
-
-
-@dataclass(frozen=True, slots=True)
-class SpooledMatrix:
-    spool: Spool
-    addresses: Integers  # Of each row.
-    column_count: int
-    data_type: str  # Of a stored value, which has `VALUE_SIZE_BYTES`.
-    divisor: float = 1.0  # From a stored value to an element.
-
-    @property
-    def shape(self) -> tuple[int, int]:
-        return len(self.addresses), self.column_count
-
-    def __getitem__(self, key: tuple[slice | NDArray[np.intp], slice], /) -> Floats:
-        rows, columns = key
-        start, end, _ = columns.indices(self.column_count)
-        addresses = self.addresses[rows] + start * VALUE_SIZE_BYTES
-        records = self.spool.read_records(addresses, (end - start) * VALUE_SIZE_BYTES)
-        values: Floats = records.view(self.data_type) / float(self.divisor)
-        return values
-
-
-def iterate_chunks(matrix: Matrix, rows: NDArray[np.intp] | None = None) -> Iterator[tuple[Any, Floats]]:
-    """Yield the index and the values of each chunk of `rows`, which are all rows by default, in order."""
-    step = max(1, CHUNK_VALUE_COUNT // matrix.shape[1])
-    for start in range(0, matrix.shape[0] if rows is None else len(rows), step):
-        index = slice(start, start + step) if rows is None else rows[start : start + step]
-        yield index, matrix[index, :]
+    def _read_into(self, file: Any, offset: int, buffer: memoryview) -> int:
+        with self._read_lock:
+            # A file that is still in memory has no name, and no descriptor.
+            if len(buffer) < _MIN_CONCURRENT_READ_BYTES or getattr(file, "name", None) is None:
+                file.seek(offset)
+                return int(file.readinto(buffer))
+            file.flush()
+        return os.preadv(file.fileno(), [buffer], offset)

@@ -1,32 +1,38 @@
 """The fleet-wide statistics of the releases in one or more versions."""
 
 import datetime
+import functools
 import hashlib
 import math
 from collections import defaultdict
-from collections.abc import Iterable
 from dataclasses import dataclass
 
 import numpy as np
 
 from egressgate.lineage.estimator import Floats, sum_rows
+from egressgate.lineage.matrices import iterate_row_chunks, list_column_ranges, map_parts
 from egressgate.lineage.model_ledger import MAX_SLOT_COUNT
-from egressgate.lineage.release_table import NO_BASE_VERSION, Definition
-from egressgate.lineage.spool import iterate_chunks
-from egressgate.privacy.plan import Query
+from egressgate.lineage.release_table import NO_BASE_VERSION, Definition, Definitions
+from egressgate.privacy.plan import MAX_LABEL_COUNT, Cadence, Query
 
 CONFIDENCE_LEVEL = 0.95
 CONFIDENCE_SIGMAS = 1.959963984540054  # The standard normal distribution's quantile at 0.975.
+# By default, a wider vector sum lists no values: they would take about 170 bytes each.
+MAX_LISTED_VALUE_COUNT = MAX_LABEL_COUNT
 
 Interval = tuple[float, float]
 
 
 @dataclass(frozen=True)
 class Statistic:
-    """Values are in the query's own units. A standard error is that of the noise in each value."""
+    """Values are in the query's own units. A standard error is that of the noise in each value.
+
+    The three lists are empty above `MAX_LISTED_VALUE_COUNT` values, unless those were requested.
+    """
 
     definition_sha256: str
     query: Query
+    cadence: Cadence
     site_count: int
     release_count: int
     first_window: datetime.date
@@ -52,24 +58,21 @@ class PooledStatistic(Statistic):
 
 
 class RunningStatistic:
-    """The sums of one definition's releases, which may be added in several parts."""
+    """The sums of the releases of one definition and cadence, which may be added in several parts."""
 
-    def __init__(self) -> None:
+    def __init__(self, *, include_wide_values: bool = False) -> None:
+        self._include_wide_values = include_wide_values
         self._digest = ""
         self._query: Query | None = None
         self._slots: set[int] = set()
         self._windows: set[int] = set()  # Ordinals, including the first and the last.
         self._release_count = 0
-        # Of the values, their variances, the values divided by their variances, and the inverse variances.
-        self._sums: list[Floats] = []
+        self._sums: list[Floats] = []  # As `_compute_sums` returns them.
 
-    def add_releases(self, definition: Definition) -> None:
-        variances = definition.compute_variances()
-        total, weighted_total = np.zeros(definition.query.size), np.zeros(definition.query.size)
-        for index, values in iterate_chunks(definition.values):
-            total = sum_rows(values, total)
-            weighted_total = sum_rows(values / variances[index, None], weighted_total)
-        sums = [total, sum_rows(variances), weighted_total, sum_rows(1 / variances)]
+    def add_releases(self, definition: Definition, sums: list[Floats] | None = None) -> None:
+        has_values = self._include_wide_values or definition.query.size <= MAX_LISTED_VALUE_COUNT
+        if sums is None or not has_values:
+            sums = _compute_sums(definition, has_values=has_values)
         self._sums = [old + new for old, new in zip(self._sums, sums, strict=True)] if self._sums else sums
         self._digest, self._query = definition.digest, self._query or definition.query
         self._slots.update(definition.slots)
@@ -86,6 +89,7 @@ class RunningStatistic:
         return Statistic(
             definition_sha256=self._digest,
             query=self._query,
+            cadence=self._query.cadence,
             site_count=len(self._slots),
             release_count=self._release_count,
             first_window=datetime.date.fromordinal(min(self._windows)),
@@ -101,10 +105,11 @@ class RunningStatistic:
 class DistinctStatistic:
     """Counts each site's window once, in the first version that has it, and keeps base versions apart."""
 
-    def __init__(self) -> None:
-        self._pooled = RunningStatistic()
+    def __init__(self, *, include_wide_values: bool = False) -> None:
+        create_statistic = functools.partial(RunningStatistic, include_wide_values=include_wide_values)
+        self._pooled = create_statistic()
         # By `base_version` and `is_unknown_version`.
-        self._groups: defaultdict[tuple[int, bool], RunningStatistic] = defaultdict(RunningStatistic)
+        self._groups: defaultdict[tuple[int, bool], RunningStatistic] = defaultdict(create_statistic)
         self._slot_bits: dict[int, bytes] = {}  # By the window's ordinal: the slots that are counted.
 
     def add_releases(self, definition: Definition, version: int) -> None:
@@ -138,20 +143,45 @@ class DistinctStatistic:
         return PooledStatistic(**vars(self._pooled.get_statistic()), by_base_version=groups)
 
 
-def compute_statistic(definition: Definition) -> Statistic:
+def compute_statistic(definition: Definition, sums: list[Floats] | None = None) -> Statistic:
     running = RunningStatistic()
-    running.add_releases(definition)
+    running.add_releases(definition, sums)
     return running.get_statistic()
 
 
-def compute_statistics_digest(statistics: Iterable[Statistic]) -> str:
-    digest = hashlib.sha256()
-    for item in sorted(statistics, key=lambda item: item.definition_sha256):
-        values = [
-            *item.totals,
-            item.total_standard_error,
-            *item.weighted_means,
-            item.weighted_mean_standard_error,
-        ]
-        digest.update(bytes.fromhex(item.definition_sha256) + np.array(values, "<f8").tobytes())
-    return digest.hexdigest()
+def compute_version_statistics(definitions: Definitions) -> tuple[str, list[Statistic]]:
+    """Return the manifest's digest, which covers every release, and statistics that count a window once."""
+    digest, statistics = hashlib.sha256(), {key: list[Statistic]() for key in definitions}
+    for key in sorted(definitions):
+        for part in definitions[key].split_by_cadence():
+            total, variance, weighted_total, precision = sums = _compute_sums(part, has_values=True)
+            distinct, scale = part.drop_repeated_windows(), part.query.clip_norm
+            statistics[key].append(compute_statistic(distinct, sums if distinct is part else None))
+            total *= scale
+            weighted_total /= precision
+            weighted_total *= scale
+            digest.update(bytes.fromhex(key))
+            for values in (
+                total,
+                [math.sqrt(variance) * scale],
+                weighted_total,
+                [scale / math.sqrt(precision)],
+            ):
+                digest.update(np.asarray(values, "<f8").data)
+    return digest.hexdigest(), [item for items in statistics.values() for item in items]
+
+
+def _compute_sums(definition: Definition, *, has_values: bool) -> list[Floats]:
+    """Sum the values, their variances, the values divided by their variances, and the inverse variances."""
+    matrix, variances = definition.values, definition.compute_variances()
+    total, weighted_total = np.zeros((2, definition.query.size if has_values else 0))
+
+    def add_columns(columns: slice) -> None:
+        for index in iterate_row_chunks(matrix):
+            values = matrix[index, columns]
+            total[columns] = sum_rows(values, total[columns])
+            weighted_total[columns] = sum_rows(values / variances[index, None], weighted_total[columns])
+
+    if has_values:
+        map_parts(matrix, add_columns, list_column_ranges(matrix))
+    return [total, sum_rows(variances), weighted_total, sum_rows(1 / variances)]

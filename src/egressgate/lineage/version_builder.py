@@ -15,8 +15,10 @@ from egressgate.lineage.model_ledger import SiteUsage, UsageTree, VersionPayload
 from egressgate.lineage.recipe import MERGE_ALGORITHM, Recipe
 from egressgate.lineage.release_table import Definitions, Rows, Selection, sort_definitions
 from egressgate.lineage.releases import SiteReleases
-from egressgate.lineage.statistics import Statistic, compute_statistic, compute_statistics_digest
+from egressgate.lineage.statistics import Statistic, compute_version_statistics
 from egressgate.lineage.usage import Exclusion, ExclusionReason, UsageRange
+
+_EMPTY_STATISTICS_SHA256 = compute_digest(b"")
 
 
 @dataclass(frozen=True, slots=True)
@@ -78,13 +80,9 @@ def build_merge(
 
     # 3. The model and the statistics, from the remaining releases alone.
     definitions = sort_definitions(selection.definitions.values())
+    statistics_sha256, statistics = compute_version_statistics(definitions)
     model = compute_model(definitions, parent_model, recipe)
-    # The manifest's digest covers every listed release, including those that repeat a window.
-    statistics = [compute_statistic(definition) for definition in definitions.values()]
-    payload = build_payload(header, source, model, statistics, selection.exclusions)
-    for index, definition in enumerate(definitions.values()):
-        if (distinct := definition.drop_repeated_windows()) is not definition:
-            statistics[index] = compute_statistic(distinct)
+    payload = build_payload(header, source, model, statistics_sha256, selection.exclusions)
     return MergeOutput(payload, statistics, definitions)
 
 
@@ -111,7 +109,7 @@ def build_payload(
     header: VersionHeader,
     source: MergeInput,
     model: bytes,
-    statistics: Sequence[Statistic] = (),
+    statistics_sha256: str = _EMPTY_STATISTICS_SHA256,
     exclusions: Iterable[tuple[Rows, ExclusionReason]] = (),
 ) -> VersionPayload:
     exclusions_by_log: dict[tuple[int, int], list[Exclusion]] = defaultdict(list)
@@ -131,7 +129,7 @@ def build_payload(
         parent_version=header.parent_version,
         recipe=header.recipe,
         model_sha256=compute_digest(model),
-        statistics_sha256=compute_statistics_digest(statistics),
+        statistics_sha256=statistics_sha256,
         usage_size=tree.size,
         usage_root=tree.root,
     )

@@ -16,7 +16,7 @@ from egressgate.lineage.model_file import decode_model, encode_model
 from egressgate.lineage.recipe import Recipe
 from egressgate.lineage.release_table import Selection, group_by_definition
 from egressgate.lineage.releases import DecodedRelease
-from egressgate.lineage.statistics import compute_statistic, compute_statistics_digest
+from egressgate.lineage.statistics import compute_statistic, compute_version_statistics
 from egressgate.privacy.accounting import GRID_BOUND, get_grid_step
 from egressgate.privacy.payload import encode_grid_values
 from egressgate.privacy.plan import Plan, Query
@@ -216,7 +216,7 @@ def test_algorithm_has_not_changed(algorithm: int, model_digest: str) -> None:
     ]
     definitions = group_by_definition([release for pair in pairs for release in pair], PLANS)
     assert compute_digest(encode_model(run_merge(pairs, Recipe(algorithm=algorithm))[0]))[:16] == model_digest
-    assert compute_statistics_digest(map(compute_statistic, definitions.values()))[:16] == "8abe52bc7cb62fb2"
+    assert compute_version_statistics(definitions)[0][:16] == "8abe52bc7cb62fb2"
 
 
 def test_statistics_have_standard_errors_and_coverage():

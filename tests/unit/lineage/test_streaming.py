@@ -8,11 +8,11 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from egressgate.lineage import estimator, merge, spool
+from egressgate.lineage import estimator, matrices, merge, spool
 from egressgate.lineage.recipe import Recipe
 from egressgate.lineage.release_table import ReleaseStore, Selection, group_by_definition
 from egressgate.lineage.releases import DecodedRelease
-from egressgate.lineage.statistics import compute_statistic, compute_statistics_digest
+from egressgate.lineage.statistics import compute_version_statistics
 from egressgate.privacy.accounting import GRID_BOUND
 from egressgate.privacy.plan import Plan
 from tests.unit.lineage.test_merge import COUNT, EMPTY_MODEL, MEAN, UPDATE, build_pair
@@ -37,7 +37,7 @@ def merge_selection(selection: Selection, algorithm: int) -> tuple[bytes, str, l
     merge.screen_updates(selection, EMPTY_MODEL, Recipe(algorithm=algorithm), {})
     return (
         merge.compute_model(selection.definitions, EMPTY_MODEL, Recipe(algorithm=algorithm)),
-        compute_statistics_digest(map(compute_statistic, selection.definitions.values())),
+        compute_version_statistics(selection.definitions)[0],
         [slot for rows, _ in selection.exclusions for slot in rows["slot"].tolist()],
     )
 
@@ -49,10 +49,10 @@ def test_chunks_and_arrival_order_change_no_bit(
 ) -> None:
     plans = build_plans(dimension)
     releases = [release for slot in range(80) for release in build_site(slot, 1 + slot % 9, dimension)]
-    monkeypatch.setattr(spool, "CHUNK_VALUE_COUNT", 2**30)
+    monkeypatch.setattr(matrices, "TILE_VALUE_COUNT", 2**30)
     expected = merge_selection(Selection(group_by_definition(releases, plans)), algorithm)
     assert expected[2] == list(range(0, 80, 11))
-    monkeypatch.setattr(spool, "CHUNK_VALUE_COUNT", chunk_value_count)
+    monkeypatch.setattr(matrices, "TILE_VALUE_COUNT", chunk_value_count)
     monkeypatch.setattr(estimator, "MEDIAN_BLOCK_VALUE_COUNT", chunk_value_count)
     random.Random(1).shuffle(releases)
     assert merge_selection(Selection(group_by_definition(releases, plans)), algorithm) == expected
