@@ -23,3 +23,30 @@ and with any other producer's list. `sources/scopes.py` finds those directories,
 **Removed.** The guesses about converted files, lists of inputs and the shell's working directory; the unit counts and run labels that decided whether copies hold a day back,
 with their second reading of the files; the name pattern for Hive's original files; the directory lock that excluded agents of 0.3.0; and the writing of a padded
 marker for 0.2.0. No stored state was removed.
+
+## Cost
+
+SHA-256 runs at 1.6 GB/s on one core. Small files and objects are hashed from the bytes that their reader fetches (`RunningDigest`). Large local files are hashed on up to
+8 other threads meanwhile, and share the page cache with their readers. `OutcomeWriter` stores each object's digest in its metadata, so completing a day downloads no large part.
+
+Medians of three runs in seconds, with their ranges, on 4 cores of a 32-core machine with a load of about 20. Differences under 30% are noise.
+
+Two million rows on tmpfs, with the versions alternating. Each completes the day itself, so that of 0.4.0 has no digests. The totals were identical.
+
+| Day | `mark_complete`, 0.4.0 | Now | Reading, 0.4.0 | Now |
+| --- | --- | --- | --- | --- |
+| 20,000 parts, 157 MB | 0.36 | 1.17 | 1.53 (1.34-1.73) | 2.38 (2.26-2.68) |
+| 2,000 parts, 508 MB | 0.03 | 0.63 | 0.79 (0.72-0.94) | 0.92 (0.88-0.98) |
+| 4 parts, 992 MB | 0.00 | 0.34 | 1.74 (1.68-1.88) | 2.57 (2.26-2.58) |
+| 200 Parquet files, 625 MB | 0.00 | 0.18 | 1.48 (1.07-1.50) | 1.33 (1.25-1.66) |
+
+`benchmarks.store_read --rows 500000`, before and after `outcomes seal`. On a sealed day, 0.4.0 verifies in a separate pass, so that column shows what hashing the reader's bytes gains.
+
+| Day | 0.4.0, no manifest | 0.4.0, sealed | Now, sealed |
+| --- | --- | --- | --- |
+| 5,000 parts | 3.89 (2.51-4.23), 435 MB | 8.19 (7.36-8.79), 872 MB | 3.59 (3.43-3.75), 436 MB |
+| 50 Parquet files | 0.97 (0.91-1.15), 176 MB | 2.14 (1.91-2.23), 485 MB | 1.56 (1.46-1.71), 352 MB |
+| 1 Parquet file | 1.78 (1.66-2.24), 142 MB | 2.12 (1.89-2.56), 416 MB | 2.26 (2.01-2.79), 416 MB |
+
+A digest needs the columns that the plan does not read. A Parquet object of over 8 MiB, or of over 1 MiB with several row groups, is fetched again after its columns,
+because row groups and columns are read side by side, and SHA-256 needs the bytes in order. A local day that exceeds the page cache can be read from disk twice; that was not measured.

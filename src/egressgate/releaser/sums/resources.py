@@ -14,7 +14,7 @@ _MIN_THREADED_SIZE_BYTES = 32 * _MIB
 _MIN_THREADED_FILE_SIZE_BYTES = {"parquet": 2**18, "arrow": 2**19, "jsonl": 2**16, "csv": 2**17}
 # Measured: the interpreter with its libraries, and the buffers of one thread (journal/memory-limit.md).
 BASE_SIZE_BYTES, _THREAD_SIZE_BYTES = 128 * _MIB, 72 * _MIB
-_FILE_SIZE_BYTES, _SEGMENT_SIZE_BYTES = 1536, 2048  # The objects that describe one.
+_FILE_SIZE_BYTES, _SEGMENT_SIZE_BYTES = 2048, 2048  # The objects that describe one.
 _MIB_PER_THREAD = 256
 _MAX_PREFETCH_SIZE_BYTES = 256 * _MIB
 _CLIENT_SIZE_BYTES = 64 * _MIB  # A store's client, with the buffers of its connections.
