@@ -132,6 +132,7 @@ class _FaultyDisk:
     def __init__(self, disk: Disk, injector: _Injector) -> None:
         self.open_database, self.delete_database = disk.open_database, disk.delete_database
         self.has_file, self.get_free_bytes = disk.has_file, disk.get_free_bytes
+        self.open_directory = disk.open_directory
         self.read_marker, self.delete_marker = disk.read_marker, disk.delete_marker
         self._disk = disk
         self._injector = injector

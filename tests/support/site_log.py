@@ -11,11 +11,20 @@ from msgspec.structs import replace
 from egressgate.errors import VerificationError
 from egressgate.ledger.canonical import compute_digest
 from egressgate.ledger.chain import verify_chain
-from egressgate.ledger.commands import Action, ApprovePlan, Receipt, SetBudget
-from egressgate.ledger.entries import CommandEntry, PeriodEntry, ReleaseEntry
+from egressgate.ledger.commands import Action, ActivateFormat, ApprovePlan, Receipt, SetBudget
+from egressgate.ledger.entries import (
+    CommandEntry,
+    PayloadLostEntry,
+    PeriodEntry,
+    ReleaseEntry,
+    verify_inline_payload,
+)
+from egressgate.ledger.formats import LOG_FORMAT
 from egressgate.ledger.log_state import HandoverEntry, Leaf, RosterEntry, build_genesis_leaf
+from egressgate.ledger.payload_file import describe_payload
 from egressgate.ledger.roster import Enrolment, Mirror, Replica, Roster, TreeHead, Witness
 from egressgate.ledger.site_ledger import SiteLedger
+from egressgate.limits import MAX_INLINE_PAYLOAD_BYTES
 from egressgate.privacy.payload import encode_grid_values
 from egressgate.privacy.plan import encode_plan, parse_plan_toml
 from egressgate.tlog.keys import KeyType, SigningKey, generate_signing_key
@@ -40,6 +49,8 @@ dimension = 4
 denominator = "tasks"
 clip_norm = 1.0
 """
+# The payload of `update` has three chunks.
+WIDE_PLAN_TOML = PLAN_TOML.replace(b"dimension = 4", b"dimension = 40000")
 
 
 def derive_key(name: str, key_type: KeyType = KeyType.ED25519) -> SigningKey:
@@ -56,6 +67,7 @@ class SiteLogBuilder:
 
     def __init__(self, site: str = "site-0000", slot: int = 0, replica_count: int = 3) -> None:
         self.time_seconds = START_TIME_SECONDS
+        self.files: dict[str, bytes] = {}  # By `PayloadFile.sha256`.
         self.owner_key = derive_key(f"{site}/owner")
         self.auditor_key = derive_key(f"{site}/auditor")
         self.log_key = derive_key(f"egressgate/{site}/0123456789abcdef")
@@ -96,7 +108,7 @@ class SiteLogBuilder:
         self.append_leaf(build_genesis_leaf(roster_notes))
 
     def append_leaf(self, leaf: Leaf) -> None:
-        self.ledger.apply_leaf(leaf)
+        self.ledger.apply_leaf(leaf, verify_inline_payload)
         self.leaves.append(leaf)
         self.tree.append(hash_leaf(leaf.entry))
 
@@ -122,6 +134,10 @@ class SiteLogBuilder:
     def append_command(self, action: Action, payload: bytes = b"") -> None:
         entry = CommandEntry(time=self.time_seconds, command=self.sign_command(action))
         self.append_leaf(entry.build_leaf(payload))
+
+    def activate_format(self, log_format: int = LOG_FORMAT) -> "SiteLogBuilder":
+        self.append_command(ActivateFormat(format=log_format))
+        return self
 
     def approve_plan(self, plan_toml: bytes = PLAN_TOML) -> None:
         plan = encode_plan(parse_plan_toml(plan_toml))
@@ -154,6 +170,8 @@ class SiteLogBuilder:
         window: datetime.date = START_DATE,
         grid_values: Sequence[int] | None = None,
         base_version: int | None = None,
+        *,
+        as_file: bool = False,
     ) -> Leaf:
         schedule = self.ledger.get_schedule()
         charge = schedule.charges[query]
@@ -167,14 +185,23 @@ class SiteLogBuilder:
             base_version=base_version,
         )
         default_values = [self.ledger.size] * (charge.payload_size_bytes // 8)
-        return entry.build_leaf(encode_grid_values(grid_values or default_values))
+        payload = encode_grid_values(grid_values or default_values)
+        if not as_file or len(payload) <= MAX_INLINE_PAYLOAD_BYTES:
+            return entry.build_leaf(payload)
+        file = describe_payload(payload)
+        self.files[file.sha256] = payload
+        return entry.build_file_leaf(file)
 
-    def append_night(self, window: datetime.date = START_DATE) -> None:
+    def append_loss(self, index: int, generation: int = 0) -> None:
+        entry = PayloadLostEntry(time=self.time_seconds, generation=generation, index=index)
+        self.append_leaf(entry.build_leaf())
+
+    def append_night(self, window: datetime.date = START_DATE, *, as_files: bool = False) -> None:
         """Append one release of every query, after opening a new period if one is due."""
         if self.ledger.needs_period(self.time_seconds):
             self.open_period()
         for query in self.ledger.get_schedule().charges:
-            self.append_leaf(self.build_release(query, window))
+            self.append_leaf(self.build_release(query, window, as_file=as_files))
 
     def sign_roster(self, **changes: object) -> str:
         """Return the next link of the chain, with `changes` applied to the current roster."""
@@ -206,6 +233,6 @@ def assert_rejected(log: SiteLogBuilder, leaf: Leaf, check: str) -> None:
     """Assert that the ledger rejects `leaf` with `check`, and that its state does not change."""
     before = log.ledger.copy_state()
     with pytest.raises(VerificationError) as caught:
-        log.ledger.apply_leaf(leaf)
+        log.ledger.apply_leaf(leaf, verify_inline_payload)
     assert caught.value.check == check
     assert log.ledger == before

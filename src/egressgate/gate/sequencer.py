@@ -3,8 +3,11 @@
 import asyncio
 import collections
 import contextlib
+import functools
+from collections.abc import Callable
 from dataclasses import dataclass, field
 
+from egressgate import limits
 from egressgate.api.gate import ReleaseRequest
 from egressgate.api.policy_version import PolicyVersion
 from egressgate.errors import (
@@ -25,6 +28,9 @@ from egressgate.gate.stop import (
 )
 from egressgate.gate.withdrawals import WithdrawalIndex
 from egressgate.ledger.entries import ReleaseEntry
+from egressgate.ledger.formats import LogFeature
+from egressgate.ledger.log_state import Leaf
+from egressgate.ledger.payload_file import describe_payload
 from egressgate.ledger.period import convert_to_date
 from egressgate.ledger.schedule import Charge
 from egressgate.ledger.site_ledger import SiteLedger
@@ -61,6 +67,7 @@ class Sequencer:
         self._noise_supply = noise_supply
         self._withdrawals = WithdrawalIndex(log)
         self._queue: collections.deque[_Submission] = collections.deque()
+        self._file_holds = contextlib.ExitStack()  # Of the files of the batch that is being committed.
         self.is_waiting_for_noise = False
 
     @property
@@ -115,7 +122,8 @@ class Sequencer:
             if not self._queue:
                 await self._noise_supply.prepare_sampler()
             await log.wait_as_leader(lambda: bool(self._queue) or is_period_due(log))
-            await self._backoff.run_attempt(self._commit_batch)
+            with self._file_holds:
+                await self._backoff.run_attempt(self._commit_batch)
 
     async def _commit_batch(self) -> None:
         async with self._log.open_draft() as draft:
@@ -157,13 +165,27 @@ class Sequencer:
             draws = await self._noise_supply.take_noise(draft.state, charges)
         finally:
             self.is_waiting_for_noise = False
-        leaves = [
-            _build_entry(request, query, charge, time_seconds).build_leaf(
-                add_noise(request.totals[query], draws[query], charges[query].encoding)
-            )
-            for query, charge in charges.items()
-        ]
+        leaves, has_files = (
+            [],
+            limits.STORES_PAYLOAD_FILES and draft.state.supports_feature(LogFeature.PAYLOAD_FILES),
+        )
+        for query, charge in charges.items():
+            entry = _build_entry(request, query, charge, time_seconds)
+            build_payload = functools.partial(add_noise, request.totals[query], draws[query], charge.encoding)
+            if has_files and charge.payload_size_bytes > limits.MAX_INLINE_PAYLOAD_BYTES:
+                leaves.append(await self._store_file(entry, build_payload))
+            else:
+                leaves.append(entry.build_leaf(build_payload()))
         draft.add_leaves(leaves, request.attempt_id)
+
+    async def _store_file(self, entry: ReleaseEntry, build_payload: Callable[[], bytes]) -> Leaf:
+        """A crash before the commit leaves a file that no entry names. It is never sent, and is deleted."""
+        run_in_worker = self._log.environment.run_in_worker
+        payload = await run_in_worker(build_payload)
+        file = await run_in_worker(functools.partial(describe_payload, payload))
+        self._file_holds.enter_context(self._log.payloads.hold_files([file]))
+        await self._log.payloads.write_file(file, payload)
+        return entry.build_file_leaf(file)
 
 
 def _depends_on_time(draft: Draft[SiteLedger], submission: _Submission) -> bool:

@@ -5,9 +5,11 @@ from typing import Annotated, Literal
 
 import msgspec
 
-from egressgate.ledger.canonical import Count
+from egressgate.errors import VerificationError
+from egressgate.ledger.canonical import Count, encode_canonical
 from egressgate.ledger.commands import Command, StopId
-from egressgate.ledger.log_state import Entry
+from egressgate.ledger.log_state import Entry, Leaf, compute_payload_digest
+from egressgate.ledger.payload_file import ChunkList, PayloadFile
 from egressgate.ledger.statement import parse_statement
 
 ModelVersion = Annotated[int, msgspec.Meta(ge=0, le=65_535)]
@@ -31,10 +33,16 @@ def format_plan_key(plan_sha256: str) -> str:
     return f"plan/{plan_sha256}"
 
 
-class ReleaseEntry(Entry, frozen=True, kw_only=True, tag="release"):
-    """One charge. The leaf's payload is the noised values."""
+def format_loss_key(generation: int, index: int) -> str:
+    return f"payload-lost/{generation}/{index}"
 
-    # The ledger compares the three strings with the payload and the plan, so they need no pattern, which
+
+class ReleaseEntry(Entry, frozen=True, kw_only=True, tag="release"):
+    """One charge. The noised values are the leaf's payload, or else `file`."""
+
+    is_payload_applied = False
+
+    # The three strings are compared with the payload and the plan, so they need no pattern, which
     # would triple the time to decode an entry.
     payload_sha256: _ComparedText | None = None
     window: datetime.date
@@ -43,9 +51,44 @@ class ReleaseEntry(Entry, frozen=True, kw_only=True, tag="release"):
     rho: Count  # In units of 1e-12.
     grid_sigma: Count  # The discrete Gaussian's scale, in grid units.
     base_version: ModelVersion | None
+    file: ChunkList | msgspec.UnsetType = msgspec.UNSET
+
+    @property
+    def payload_file(self) -> PayloadFile | None:
+        if (file := self.file) is msgspec.UNSET:
+            return None
+        return PayloadFile(
+            size_bytes=file.size_bytes, chunk_digests=file.chunk_digests, sha256=self.payload_sha256 or ""
+        )
+
+    def build_file_leaf(self, file: PayloadFile) -> Leaf:
+        """Return the leaf that binds `file` to this entry."""
+        chunks = ChunkList(size_bytes=file.size_bytes, chunk_digests=file.chunk_digests)
+        return Leaf(encode_canonical(msgspec.structs.replace(self, payload_sha256=file.sha256, file=chunks)))
 
     def list_lookup_keys(self) -> tuple[str, ...]:
         return (format_release_key(self.window, self.query),)
+
+
+def verify_inline_payload(entry: ReleaseEntry, payload: bytes, size_bytes: int) -> None:
+    """Check the `payload` of a release's leaf. `size_bytes` is the size that the plan fixes."""
+    is_inline = entry.file is msgspec.UNSET
+    if compute_payload_digest(payload) != (entry.payload_sha256 if is_inline else None):
+        detail = f"the payload of {entry.query} for {entry.window} does not match its entry"
+        raise VerificationError("payload-digest", detail)
+    if is_inline and len(payload) != size_bytes:
+        detail = f"the payload of {entry.query} for {entry.window} has {len(payload)} bytes, not {size_bytes}"
+        raise VerificationError("charge", detail)
+
+
+class PayloadLostEntry(Entry, frozen=True, kw_only=True, tag="payload-lost"):
+    """No replica and no shard has the file of an earlier release. The release stays charged."""
+
+    generation: Count
+    index: Count
+
+    def list_lookup_keys(self) -> tuple[str, ...]:
+        return (format_loss_key(self.generation, self.index),)
 
 
 class CommandEntry(Entry, frozen=True, kw_only=True, tag="command"):

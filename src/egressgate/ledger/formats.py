@@ -17,6 +17,7 @@ class LogFeature(enum.Enum):
     PLAN_VERSION_2 = "a plan with tensors, table, encoding, cadence or a larger size"
     STOP_ENTRY = "a stop entry"
     ROSTER_DIGESTS = "a roster chain that requests do not carry"
+    PAYLOAD_FILES = "a payload file, or the entry of its loss"
     SUCCESSOR_START = "a start-successor command"
 
 
@@ -26,5 +27,6 @@ FIRST_FORMATS = {
     LogFeature.PLAN_VERSION_2: 3,
     LogFeature.STOP_ENTRY: 3,
     LogFeature.ROSTER_DIGESTS: 3,
+    LogFeature.PAYLOAD_FILES: 3,
     LogFeature.SUCCESSOR_START: 3,
 }

@@ -20,6 +20,7 @@ from egressgate.ledger.canonical import (
     encode_canonical,
 )
 from egressgate.ledger.chain import RosterChain, RosterNotes, verify_chain
+from egressgate.ledger.payload_file import PayloadFile
 from egressgate.ledger.roster import Roster
 from egressgate.tlog.checkpoint import Checkpoint
 from egressgate.tlog.merkle import Frontier
@@ -28,6 +29,8 @@ from egressgate.tlog.tiles import MAX_ENTRY_BYTES
 
 ENTRY_FORMAT = 1
 MAX_RUN_LENGTH = 256  # Bounds the slice that `apply_leaves` copies for each run.
+# Gets a release's entry, its leaf's payload and the size that the plan fixes, and raises to reject the leaf.
+VerifyRelease = Callable[[Any, bytes, int], None]
 
 
 class Leaf(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -37,6 +40,9 @@ class Leaf(msgspec.Struct, frozen=True, array_like=True, gc=False):
 
 class Entry(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True, tag_field="type"):
     """The fields of every entry."""
+
+    # If false, the state never depends on the payload, so a log can be replayed without it.
+    is_payload_applied: ClassVar[bool] = True
 
     format: Literal[1] = 1
     time: Timestamp
@@ -170,22 +176,33 @@ class LogState(msgspec.Struct, kw_only=True):
             raise
         return entry
 
-    def apply_leaf(self, leaf: Leaf) -> tuple[Entry, list[bytes]]:
+    @classmethod
+    def list_files(cls, leaf: Leaf) -> list[PayloadFile]:
+        """Return the files beside the log that a valid `leaf` names."""
+        return []
+
+    def apply_leaf(
+        self, leaf: Leaf, verify_release: VerifyRelease | None = None
+    ) -> tuple[Entry, list[bytes]]:
         """Validate and append `leaf`. Return its entry and the subtree hashes that it completes."""
-        entries, hashes = self.apply_run((leaf,))
+        entries, hashes = self.apply_run((leaf,), verify_release)
         return entries[0], hashes
 
-    def apply_leaves(self, leaves: Sequence[Leaf]) -> tuple[list[Entry], list[bytes]]:
+    def apply_leaves(
+        self, leaves: Sequence[Leaf], verify_release: VerifyRelease | None = None
+    ) -> tuple[list[Entry], list[bytes]]:
         """Like `apply_leaf` for each of `leaves`. If one is invalid, those before it remain applied."""
         entries: list[Entry] = []
         hashes: list[bytes] = []
         while (start := len(entries)) < len(leaves):
-            run_entries, run_hashes = self.apply_run(leaves[start : start + MAX_RUN_LENGTH])
+            run_entries, run_hashes = self.apply_run(leaves[start : start + MAX_RUN_LENGTH], verify_release)
             entries += run_entries
             hashes += run_hashes
         return entries, hashes
 
-    def apply_run(self, leaves: Sequence[Leaf]) -> tuple[list[Entry], list[bytes]]:
+    def apply_run(
+        self, leaves: Sequence[Leaf], verify_release: VerifyRelease | None = None
+    ) -> tuple[list[Entry], list[bytes]]:
         """Validate and append the first of `leaves`, and any next ones that are valid in one step with it.
 
         Return their entries and the subtree hashes that they complete. Only the first leaf can raise.
@@ -216,15 +233,17 @@ class LogState(msgspec.Struct, kw_only=True):
         elif self.outgoing_epoch is not None:
             raise VerificationError("handover", f"entry {self.size} precedes the handover of a roster change")
         else:
-            entries = self._apply_entries(entry, leaves)
+            entries = self._apply_entries(entry, leaves, verify_release)
         self.time = entry.time
         return entries, self.frontier.append_entries([leaf.entry for leaf in leaves[: len(entries)]])
 
     def _verify_payload(self, entry: Entry, payload: bytes) -> None:
-        if entry.payload_sha256 != compute_payload_digest(payload):
+        if entry.is_payload_applied and entry.payload_sha256 != compute_payload_digest(payload):
             raise VerificationError("payload-digest", f"the payload of entry {self.size} does not match it")
 
-    def _apply_entries(self, first: Entry, leaves: Sequence[Leaf]) -> list[Entry]:
+    def _apply_entries(
+        self, first: Entry, leaves: Sequence[Leaf], verify_release: VerifyRelease | None
+    ) -> list[Entry]:
         """Apply `first`, the entry of `leaves[0]`. A subclass may go on to entries with the same time."""
         self._apply_entry(first, leaves[0].payload)
         return [first]

@@ -3,9 +3,11 @@
 import contextlib
 import datetime
 import decimal
+import re
 from collections.abc import Sequence
 from typing import cast
 
+from msgspec import UNSET
 from msgspec.structs import replace
 
 from egressgate.errors import (
@@ -19,29 +21,36 @@ from egressgate.errors import (
 )
 from egressgate.ledger import commands
 from egressgate.ledger.commands import MAX_LOOKBACK_DAYS, Command, SetBudget, SetLifetimeCap
-from egressgate.ledger.entries import CommandEntry, PeriodEntry, ReleaseEntry, StopEntry
+from egressgate.ledger.entries import CommandEntry, PayloadLostEntry, PeriodEntry, ReleaseEntry, StopEntry
 from egressgate.ledger.forfeit import build_forfeited_period, compute_earlier_rho
 from egressgate.ledger.formats import FIRST_FORMATS, LOG_FORMAT, LogFeature
 from egressgate.ledger.log_state import (
     Entry,
     Leaf,
     LogState,
+    VerifyRelease,
 )
+from egressgate.ledger.payload_file import PayloadFile
 from egressgate.ledger.period import SECONDS_PER_DAY, Period, compute_period_bounds, convert_to_date
 from egressgate.ledger.schedule import Charge, Schedule, compute_schedule
 from egressgate.ledger.statement import parse_statement
+from egressgate.limits import MAX_INLINE_PAYLOAD_BYTES
 from egressgate.privacy.accounting import compute_rho_cap
 from egressgate.privacy.plan import decode_plan
 from egressgate.tlog.note import parse_note
 
 MAX_LIFETIME_RHO = 2**64 - 1  # A snapshot's largest integer. 19 periods at the largest epsilon exceed it.
 _PRUNED_WINDOW_COUNT = 32  # Pruning copies every window, so it waits until about this many have expired.
+_DIGEST_PATTERN = re.compile("[0-9a-f]{64}")
+_FILE_FIELD = b',"file":{'  # In canonical JSON, no string contains it.
 
 
 class SiteLedger(LogState, kw_only=True, dict=True):
     """The policy, spend and recent release keys after some prefix of a site log."""
 
-    entry_types = LogState.entry_types | ReleaseEntry | CommandEntry | PeriodEntry | StopEntry
+    entry_types = (
+        LogState.entry_types | ReleaseEntry | CommandEntry | PeriodEntry | StopEntry | PayloadLostEntry
+    )
     needs_format_activation = True
 
     next_sequence: int = 0
@@ -69,6 +78,13 @@ class SiteLedger(LogState, kw_only=True, dict=True):
     def command_position(self) -> tuple[int, int]:
         """The generation and the sequence number of the next command."""
         return self.chain.roster.generation, self.next_sequence
+
+    @classmethod
+    def list_files(cls, leaf: Leaf) -> list[PayloadFile]:
+        if _FILE_FIELD not in leaf.entry:
+            return []
+        entry = cls.decode_entry(leaf.entry)
+        return [file] if isinstance(entry, ReleaseEntry) and (file := entry.payload_file) else []
 
     def copy_state(self) -> "SiteLedger":
         ledger = super().copy_state()
@@ -218,18 +234,20 @@ class SiteLedger(LogState, kw_only=True, dict=True):
                     return query
         return None
 
-    def _apply_entries(self, first: Entry, leaves: Sequence[Leaf]) -> list[Entry]:
+    def _apply_entries(
+        self, first: Entry, leaves: Sequence[Leaf], verify_release: VerifyRelease | None
+    ) -> list[Entry]:
         if not isinstance(first, ReleaseEntry):
-            return super()._apply_entries(first, leaves)
+            return super()._apply_entries(first, leaves, verify_release)
         entries = self._decode_run(first, leaves) if len(leaves) > 1 else [first]
         try:
-            self._apply_releases(entries, leaves)
+            self._apply_releases(entries, leaves, verify_release)
         except VerificationError:
             # Find the valid prefix. An invalid first release raises its own error.
-            self._apply_releases([first], leaves)
+            self._apply_releases([first], leaves, verify_release)
             for index in range(1, len(entries)):
                 try:
-                    self._apply_releases([entries[index]], [leaves[index]])
+                    self._apply_releases([entries[index]], [leaves[index]], verify_release)
                 except VerificationError:
                     return list(entries[:index])
         return list(entries)
@@ -246,7 +264,6 @@ class SiteLedger(LogState, kw_only=True, dict=True):
                     first.window,
                 ):
                     break
-                self._verify_payload(entry, leaf.payload)
                 entries.append(entry)
         return entries
 
@@ -257,10 +274,14 @@ class SiteLedger(LogState, kw_only=True, dict=True):
             self._open_period(entry)
         elif isinstance(entry, StopEntry) and not payload:
             self._apply_stop(entry)
+        elif isinstance(entry, PayloadLostEntry) and not payload:
+            self._verify_loss(entry)
         else:
             raise FormatError(f"entry {self.size} must have no payload")
 
-    def _apply_releases(self, entries: list[ReleaseEntry], leaves: Sequence[Leaf]) -> None:
+    def _apply_releases(
+        self, entries: list[ReleaseEntry], leaves: Sequence[Leaf], verify_release: VerifyRelease | None
+    ) -> None:
         """Charge all of `entries`, which share their time and window, or none of them."""
         window, time_seconds = entries[0].window, entries[0].time
         queries = [entry.query for entry in entries]
@@ -268,15 +289,28 @@ class SiteLedger(LogState, kw_only=True, dict=True):
         for entry, charge, leaf in zip(entries, charges, leaves, strict=False):
             if entry.plan_sha256 != charge.plan_sha256:
                 raise VerificationError("plan", f"entry {self.size} does not name the approved plan")
-            if (
-                entry.rho != charge.rho
-                or entry.grid_sigma != charge.grid_sigma
-                or len(leaf.payload) != charge.payload_size_bytes
-            ):
-                detail = f"entry {self.size} has the wrong rho, sigma or payload size"
-                raise VerificationError("charge", detail)
+            if entry.rho != charge.rho or entry.grid_sigma != charge.grid_sigma:
+                raise VerificationError("charge", f"entry {self.size} has the wrong rho or sigma")
+            if entry.file is not UNSET and (file := entry.payload_file):
+                self._verify_file(file, charge)
+            if verify_release is not None:
+                verify_release(entry, leaf.payload, charge.payload_size_bytes)
         self._record_charges(charges, period)
         self._record_keys(window, queries, time_seconds)
+
+    def _verify_file(self, file: PayloadFile, charge: Charge) -> None:
+        self.require_feature(LogFeature.PAYLOAD_FILES)
+        if not file.size_bytes == charge.payload_size_bytes > MAX_INLINE_PAYLOAD_BYTES:
+            raise VerificationError(
+                "charge", f"entry {self.size} cannot have a file of {file.size_bytes} bytes"
+            )
+        if not _DIGEST_PATTERN.fullmatch(file.sha256):
+            raise VerificationError("payload-digest", f"entry {self.size} has an invalid payload_sha256")
+
+    def _verify_loss(self, entry: PayloadLostEntry) -> None:
+        self.require_feature(LogFeature.PAYLOAD_FILES)
+        if (entry.generation, entry.index) >= (self.chain.roster.generation, self.size):
+            raise VerificationError("payload-lost", f"entry {self.size} does not name an earlier entry")
 
     def _record_charges(self, charges: list[Charge], period: Period) -> None:
         self.period = period

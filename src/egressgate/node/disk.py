@@ -13,6 +13,7 @@ from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 
 from egressgate.errors import InputError
+from egressgate.node.directory import LocalDirectory
 from egressgate.node.thread_pool import ThreadPool
 from egressgate.storage.files import create_directory, read_checksummed_range
 
@@ -22,6 +23,7 @@ VOLATILE_FILE_SYSTEMS = ("tmpfs", "ramfs")
 MARKER_FILE_NAME = "marker"
 MARKER_FORMAT = b"egressgate-marker/v1 "
 MAX_CONCURRENT_SYNCS = 4
+MAX_CONCURRENT_DIRECTORY_JOBS = 8
 
 
 class LocalFile:
@@ -97,11 +99,17 @@ class LocalDisk:
     """Created by `open_disk`. `directory_descriptor` is the open, locked `data_directory`."""
 
     def __init__(
-        self, data_directory: Path, directory_descriptor: int, runtime_directory: Path, pool: ThreadPool
+        self,
+        data_directory: Path,
+        directory_descriptor: int,
+        runtime_directory: Path,
+        pool: ThreadPool,
+        directory_pool: ThreadPool,
     ) -> None:
         self._data_directory = data_directory
         self._directory_descriptor = directory_descriptor
         self._pool = pool
+        self._directory_pool = directory_pool
         self._marker_file = runtime_directory / MARKER_FILE_NAME
         self._new_marker_file = runtime_directory / f"{MARKER_FILE_NAME}.new"
         self._open_marker: LocalFile | None = None
@@ -117,6 +125,9 @@ class LocalDisk:
         os.fdatasync(descriptor)
         os.posix_fadvise(descriptor, 0, 0, os.POSIX_FADV_DONTNEED)
         return LocalFile(descriptor, self._pool)
+
+    def open_directory(self, name: str) -> LocalDirectory:
+        return LocalDirectory(self._get_path(name), self._directory_pool)
 
     def has_file(self, name: str) -> bool:
         return self._get_path(name).exists()
@@ -200,7 +211,9 @@ def open_disk(data_directory: Path, runtime_directory: Path) -> Iterator[LocalDi
         # Separate from the CPU workers, so that a sync never queues behind a computation.
         pool = ThreadPool("sync", MAX_CONCURRENT_SYNCS)
         stack.callback(pool.close_pool)
-        disk = LocalDisk(data_directory, descriptor, runtime_directory, pool)
+        directory_pool = ThreadPool("directory", MAX_CONCURRENT_DIRECTORY_JOBS)
+        stack.callback(directory_pool.close_pool)
+        disk = LocalDisk(data_directory, descriptor, runtime_directory, pool, directory_pool)
         stack.callback(disk.close_marker)
         yield disk
 

@@ -17,7 +17,7 @@ from msgspec.structs import asdict, replace
 from egressgate.errors import CorruptStateError, UnavailableError, VerificationError
 from egressgate.ledger.canonical import compute_digest
 from egressgate.ledger.chain import RosterChain, RosterNotes, verify_chain
-from egressgate.ledger.entries import CommandEntry
+from egressgate.ledger.entries import CommandEntry, verify_inline_payload
 from egressgate.ledger.log_state import MAX_RUN_LENGTH, Entry, Leaf, LogState
 from egressgate.ledger.site_ledger import SiteLedger
 from egressgate.shard.log_kinds import MirroredLedger, ModelLogCopy
@@ -203,7 +203,9 @@ class ShardStore:
     def replay_leaves(self, record: MirrorLeaves) -> Replay:
         """Check that the record's new leaves extend this replica's prefix. It checks no cosignature."""
         ledger, leaves = self._start_replay(record)
-        return self._finish_replay(record, ledger, leaves, ledger.apply_leaves(leaves)[0])
+        return self._finish_replay(
+            record, ledger, leaves, ledger.apply_leaves(leaves, verify_inline_payload)[0]
+        )
 
     def extends_mirror(self, record: MirrorLeaves) -> bool:
         """Return whether the hashes of the record's new leaves lead to its checkpoint. It needs no replay."""
@@ -356,7 +358,7 @@ async def apply_leaves_in_steps(ledger: LogState, leaves: list[Leaf]) -> list[En
     entries: list[Entry] = []
     while (start := len(entries)) < len(leaves):
         await asyncio.sleep(0)
-        entries += ledger.apply_run(leaves[start : start + MAX_RUN_LENGTH])[0]
+        entries += ledger.apply_run(leaves[start : start + MAX_RUN_LENGTH], verify_inline_payload)[0]
     return entries
 
 

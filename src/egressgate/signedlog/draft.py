@@ -3,7 +3,8 @@
 from collections.abc import Sequence
 from typing import Generic, TypeVar
 
-from egressgate.ledger.log_state import Entry, Leaf, LogState
+from egressgate.ledger.entries import verify_inline_payload
+from egressgate.ledger.log_state import Entry, Leaf, LogState, VerifyRelease
 
 State = TypeVar("State", bound=LogState)
 
@@ -30,10 +31,15 @@ class Draft(Generic[State]):
         self.add_leaves([entry.build_leaf(payload)])
         return self.state.size - 1
 
-    def add_leaves(self, leaves: Sequence[Leaf], attempt_id: bytes = b"") -> None:
+    def add_leaves(
+        self,
+        leaves: Sequence[Leaf],
+        attempt_id: bytes = b"",
+        verify_release: VerifyRelease | None = verify_inline_payload,
+    ) -> None:
         """Add `leaves`. If the ledger rejects any but the first, the draft must be discarded."""
         start = self.state.size
-        entries, hashes = self.state.apply_leaves(leaves)
+        entries, hashes = self.state.apply_leaves(leaves, verify_release)
         self.leaves += leaves
         self.attempt_ids += [attempt_id] * len(leaves)
         self.hashes += hashes

@@ -15,6 +15,7 @@ from egressgate.errors import (
     CorruptStateError,
     FormatError,
     InputError,
+    NotFoundError,
     NotLeaderError,
     RefusedError,
     SequenceError,
@@ -23,7 +24,9 @@ from egressgate.errors import (
     VerificationError,
 )
 from egressgate.ledger.chain import MAX_FORMAT_2_LINK_COUNT, RosterChain, RosterNotes, verify_chain
+from egressgate.ledger.entries import format_loss_key
 from egressgate.ledger.log_state import RosterEntry, build_genesis_leaf
+from egressgate.ledger.payload_file import PayloadFile
 from egressgate.ledger.roster import Roster, TreeHead, Witness
 from egressgate.ledger.statement import parse_statement
 from egressgate.node.environment import Environment
@@ -69,6 +72,7 @@ class SignedLog(Generic[State]):
         self._node = replica.node
         self.environment = environment
         self.store: LogView[State] = replica.store
+        self.payloads = replica.payloads
         self.features = FeatureNegotiator(replica, feature_names)
         self.refiller = Refiller(replica, self.features, self._get_publisher, self.get_mirror)
         self.fresh_cosignatures = FreshCosignatures(replica, self._get_publisher)
@@ -240,6 +244,22 @@ class SignedLog(Generic[State]):
         has_quorum = functools.partial(roster.has_witness_quorum, keys)
         await outbound.call_witnesses([roster], request_chain, has_quorum, None, operation="report")
         return has_quorum()
+
+    async def read_chunks(self, file: PayloadFile, chunks: range) -> bytes:
+        """Return verified chunks of a logged file. The caller checks that its entry is witnessed."""
+        with _report_missing_file():
+            return await self.payloads.read_chunks(file, chunks)
+
+    async def read_file(self, file: PayloadFile) -> bytes:
+        with _report_missing_file():
+            return await self.payloads.read_file(file)
+
+    def is_payload_lost(self, generation: int, index: int) -> bool:
+        """Return whether a committed entry logs the loss of the file of leaf `index`."""
+        key, store = format_loss_key(generation, index), self.store
+        return any(
+            store.find_index(each, key) is not None for each in range(generation, store.generation + 1)
+        )
 
     def open_mirror_connection(self) -> None:
         self._replica.outbound.open_mirror_connection()
@@ -432,6 +452,14 @@ class SignedLog(Generic[State]):
             "is_halted": float(self.halt_reason is not None),
             "is_delayed": float(self.delay_reason is not None),
         }
+
+
+@contextlib.contextmanager
+def _report_missing_file() -> Iterator[None]:
+    try:
+        yield
+    except NotFoundError as error:
+        raise UnavailableError(f"{error}; the file is under repair") from error
 
 
 @contextlib.contextmanager

@@ -11,6 +11,7 @@ from egressgate.errors import CorruptStateError, InputError, NotLeaderError, Upg
 from egressgate.ledger.formats import LogFeature
 from egressgate.ledger.site_ledger import SiteLedger
 from egressgate.node.environment import Environment
+from egressgate.node.payload_store import PayloadStore
 from egressgate.node.waiting import ChangeSignal
 from egressgate.raft.node import RaftNode, RaftTiming
 from egressgate.raft.proposals import propose_record, schedule_rebuild
@@ -73,6 +74,7 @@ class LogReplica(Generic[State]):
         self.environment = environment
         self.recheck_interval_seconds = settings.recheck_interval_seconds
         self.changes = ChangeSignal()
+        self.payloads = PayloadStore(environment)
         self.store = LogStore(
             state_type, lambda index: self.node.read_record(index), self._handle_change, self.schedule_rebuild
         )

@@ -169,7 +169,7 @@ class LogStore(Generic[State]):
         draft = self.proposed_draft
         if draft is None or draft.base_state is not base_state or draft.leaves != record.leaves:
             draft = Draft(base_state)
-            draft.add_leaves(record.leaves)
+            draft.add_leaves(record.leaves, verify_release=None)
         state = draft.state
         earlier_notes = self.state.roster_notes
         is_extension = state.roster_notes[: len(earlier_notes)] == earlier_notes
@@ -233,7 +233,9 @@ class LogStore(Generic[State]):
         draft, indexes, last_segment = Draft(self._state_type()), {}, None
         while (start := draft.state.size) < size:
             segment, draft = self._find_segment(generation, start), Draft(draft.state)
-            draft.add_leaves(self._read_append_record(generation, start).leaves[: size - start])
+            draft.add_leaves(
+                self._read_append_record(generation, start).leaves[: size - start], verify_release=None
+            )
             indexes.update(draft.indexes)
             last_segment = replace(segment, end=draft.state.size, hashes=b"".join(draft.hashes))
         head, checkpoint, after_size = self.heads[generation], None, 0

@@ -31,11 +31,42 @@ class File(Protocol):
     def close(self) -> None: ...
 
 
+class Directory(Protocol):
+    """A subdirectory for large files, whose content is read and written beside the event loop.
+
+    The creation, renaming or deletion of a file survives power loss only after `sync_names` returns.
+    """
+
+    def list_names(self) -> list[str]: ...
+
+    def get_size_bytes(self, name: str) -> int | None:
+        """Return None for an absent file. A name that an earlier process left is durable once reported."""
+
+    async def read_range(self, name: str, offset: int, size_bytes: int) -> bytes:
+        """Like `File.read_with_zero_fill`. An absent file is empty."""
+
+    async def write_range(self, name: str, offset: int, data: bytes) -> None:
+        """Write at any offset. It creates the file and the directory if they are absent."""
+
+    async def sync_file(self, name: str, size_bytes: int) -> None:
+        """Truncate the file to `size_bytes`, and make its content durable."""
+
+    def rename_file(self, source_name: str, target_name: str) -> None: ...
+
+    def delete_file(self, name: str) -> None:
+        """Delete the file, if it exists."""
+
+    async def sync_names(self) -> None: ...
+
+
 class Disk(Protocol):
     """One node's data directory, and its marker in the runtime directory, which a reboot erases."""
 
     def open_file(self, name: str) -> File:
         """Open `name`, durably creating it if it is absent."""
+
+    def open_directory(self, name: str) -> Directory:
+        """Return the subdirectory `name`. This does no I/O."""
 
     def has_file(self, name: str) -> bool: ...
 

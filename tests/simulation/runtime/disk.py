@@ -125,6 +125,86 @@ class FakeFile:
         self._stored.write(offset, None if data is None else bytes(data))
 
 
+class FakeDirectory:
+    """Its files are in `Drive.files`, under the name of the directory and a slash."""
+
+    def __init__(self, disk: "FakeDisk", name: str) -> None:
+        self._disk = disk
+        self._drive = disk.drive
+        self._prefix = f"{name}/"
+        self._was_synced = False
+
+    def list_names(self) -> list[str]:
+        return [
+            path.removeprefix(self._prefix) for path in self._drive.files if path.startswith(self._prefix)
+        ]
+
+    def get_size_bytes(self, name: str) -> int | None:
+        if (stored := self._drive.files.get(self._prefix + name)) is None:
+            return None
+        if not self._was_synced:
+            self._disk.require_attached()
+            self._finish_sync(self._list_changes())
+        return len(stored.content)
+
+    async def read_range(self, name: str, offset: int, size_bytes: int) -> bytes:
+        await asyncio.sleep(0)
+        if self._prefix + name not in self._drive.files:
+            return b""
+        return self._open_file(name).read_with_zero_fill(offset, size_bytes)
+
+    async def write_range(self, name: str, offset: int, data: bytes) -> None:
+        await asyncio.sleep(0)
+        if self._drive.is_full:
+            raise OSError(errno.ENOSPC, "simulated full disk")
+        file = self._open_file(name)
+        if file.get_size_bytes() < offset + len(data):
+            file.truncate(offset + len(data))
+        file.overwrite(offset, data)
+
+    async def sync_file(self, name: str, size_bytes: int) -> None:
+        file = self._open_file(name)
+        file.truncate(size_bytes)
+        await file.sync()
+
+    def rename_file(self, source_name: str, target_name: str) -> None:
+        self._link_file(target_name, self._drive.files[self._prefix + source_name])
+        self._link_file(source_name, None)
+
+    def delete_file(self, name: str) -> None:
+        self._link_file(name, None)
+
+    async def sync_names(self) -> None:
+        changes = self._list_changes()
+        await self._drive.wait_for_sync()
+        self._disk.require_attached()
+        if self._drive.is_sync_failing:
+            raise OSError(errno.EIO, "simulated sync failure")
+        self._drive.sync_count += 1
+        self._finish_sync(changes)
+
+    def _list_changes(self) -> set[int]:
+        changes = self._drive.unsynced_links.items()
+        return {number for number, (path, _) in changes if path.startswith(self._prefix)}
+
+    def _finish_sync(self, changes: set[int]) -> None:
+        for number in changes:
+            self._drive.unsynced_links.pop(number, None)
+        self._was_synced = True
+
+    def _open_file(self, name: str) -> FakeFile:
+        if (path := self._prefix + name) not in self._drive.files:
+            self._link_file(name, StoredFile())
+        return FakeFile(self._disk, path, self._drive.files[path])
+
+    def _link_file(self, name: str, stored: StoredFile | None) -> None:
+        self._disk.require_attached()
+        drive, path = self._drive, self._prefix + name
+        drive.link_count += 1
+        drive.unsynced_links[drive.link_count] = path, drive.files.get(path)
+        drive.link_file(path, stored)
+
+
 class FakeDatabase(sqlite3.Connection):
     """An in-memory database that saves its committed image when it is closed."""
 
@@ -164,6 +244,9 @@ class FakeDisk:
     def open_file(self, name: str) -> FakeFile:
         self.require_attached()
         return FakeFile(self, name, self.drive.files.setdefault(name, StoredFile()))
+
+    def open_directory(self, name: str) -> FakeDirectory:
+        return FakeDirectory(self, name)
 
     def has_file(self, name: str) -> bool:
         return name in self.drive.files
@@ -211,6 +294,9 @@ class Drive:
         self._random = generator
         self._disk: FakeDisk | None = None
         self.files: dict[str, StoredFile] = {}
+        # The changes of names in subdirectories, by number: each path, and the file that it named before.
+        self.unsynced_links: dict[int, tuple[str, StoredFile | None]] = {}
+        self.link_count = 0
         self.databases: dict[str, bytes] = {}
         self.durable_databases: dict[str, bytes] = {}
         self.marker: bytes | None = None
@@ -235,9 +321,18 @@ class Drive:
             self._disk.detach()
             self._disk = None
 
+    def link_file(self, path: str, stored: StoredFile | None) -> None:
+        if stored is None:
+            self.files.pop(path, None)
+        else:
+            self.files[path] = stored
+
     def lose_power(self) -> None:
         self.detach_disk()
         self.marker = None
+        while self.unsynced_links and self._random.random() < 0.8:
+            self.link_file(*self.unsynced_links.popitem()[1])
+        self.unsynced_links.clear()
         for stored in self.files.values():
             stored.lose_power(self._random)
         if self._random.random() < 0.5:
@@ -259,6 +354,7 @@ class Drive:
         self.files = {
             name: StoredFile(bytearray(data), bytearray(data)) for name, data in backup.files.items()
         }
+        self.unsynced_links.clear()
         self.databases = dict(backup.databases)
         self.durable_databases = dict(backup.databases)
 

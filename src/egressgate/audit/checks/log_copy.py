@@ -15,7 +15,7 @@ from egressgate.audit.findings import LogName
 from egressgate.errors import VerificationError
 from egressgate.ledger.abandoned_branches import find_fork_epoch, is_abandoned
 from egressgate.ledger.chain import RosterChain, TrustAnchor
-from egressgate.ledger.entries import PeriodEntry, ReleaseEntry
+from egressgate.ledger.entries import PeriodEntry, ReleaseEntry, verify_inline_payload
 from egressgate.ledger.log_state import Entry, Leaf, LogState
 from egressgate.ledger.period import Period
 from egressgate.ledger.site_ledger import SiteLedger
@@ -202,7 +202,7 @@ class SiteCopy(LogCopy[SiteLedger]):
 
     def _apply_prefix(self, leaves: list[Leaf]) -> tuple[list[Entry], list[bytes]]:
         period = self.state.period
-        entries, hashes = self.state.apply_run(leaves)
+        entries, hashes = self.state.apply_run(leaves, verify_inline_payload)
         if period is not None and isinstance(entries[0], PeriodEntry):
             self.final_periods[period.start] = period
         return entries, hashes

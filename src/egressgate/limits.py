@@ -1,0 +1,15 @@
+"""The size limits of payloads, and of the requests that carry them."""
+
+# In log format 3, a larger payload of a release is a file beside the log.
+MAX_INLINE_PAYLOAD_BYTES = 16 * 2**10
+# Part of log format 3. The digests of the largest release, 1,024 chunks, fit one entry.
+CHUNK_SIZE_BYTES = 128 * 2**10
+MAX_FILE_BYTES = 512 * 2**20
+MAX_FILE_CHUNK_COUNT = MAX_FILE_BYTES // CHUNK_SIZE_BYTES
+# Of one request. Two concurrent requests take 8.4 s at 1 Mbit/s, within a proxy's timeout of 15 s.
+MAX_RANGE_CHUNK_COUNT = 4
+# The body of a request with chunks. It is nginx's default limit.
+MAX_CHUNK_REQUEST_BYTES = 2**20
+
+# Whether a gate stores large payloads as files. It stays off until every reader of a log supports them.
+STORES_PAYLOAD_FILES = False

@@ -1,0 +1,189 @@
+"""Payload files in one subdirectory of a node's data directory.
+
+A file is written under its name plus `PARTIAL_SUFFIX`. It gets its final name once it is complete, synced and
+checked against its digest. Damage makes it partial again, so that its intact chunks remain.
+"""
+
+import asyncio
+import collections
+import contextlib
+import functools
+import hashlib
+import weakref
+from collections.abc import Callable, Iterable, Iterator
+
+from egressgate.errors import InputError, NotFoundError, VerificationError
+from egressgate.ledger.payload_file import PayloadFile, compute_chunk_digests
+from egressgate.limits import CHUNK_SIZE_BYTES, MAX_RANGE_CHUNK_COUNT
+from egressgate.node.environment import Environment
+
+PARTIAL_SUFFIX = ".partial"
+# A transfer names a file for this long after its last request. That outlasts the requests' own timeouts.
+TRANSFER_IDLE_SECONDS = 600.0
+_BLOCK_SIZE_BYTES = 16 * CHUNK_SIZE_BYTES  # Bounds the memory that hashing one file takes.
+_MAX_PARTIAL_COUNT = 1024  # The missing chunks of further partial files are found by reading them again.
+
+
+class PayloadStore:
+    """Every method that reads or writes checks sizes and digests. A failed write or sync raises `OSError`."""
+
+    def __init__(self, environment: Environment, directory_name: str = "payloads") -> None:
+        self.directory_name = directory_name
+        self.on_damage: Callable[[PayloadFile], None] = lambda _: None
+        self._directory = environment.disk.open_directory(directory_name)
+        self._run_in_worker = environment.run_in_worker
+        # The keys of all four are file names.
+        self._locks: weakref.WeakValueDictionary[str, asyncio.Lock] = weakref.WeakValueDictionary()
+        self._missing_chunks: dict[str, set[int]] = {}
+        self._hold_counts: collections.Counter[str] = collections.Counter()
+        self._transfer_times: dict[str, float] = {}  # In loop time, the oldest first.
+        self._unsynced_names: set[str] = set()  # Final names that a power loss could still undo.
+
+    def has_file(self, file: PayloadFile) -> bool:
+        """Return whether `file` is complete and durable. It reads no content."""
+        name = file.name
+        return name not in self._unsynced_names and self._directory.get_size_bytes(name) == file.size_bytes
+
+    async def check_file(self, file: PayloadFile) -> bool:
+        """Like `has_file`, but also check the content. A damaged file becomes partial."""
+        name = file.name
+        async with self._get_lock(name):
+            if not self.has_file(file):
+                return False
+            if await self._compute_digest(name, file.size_bytes) == file.sha256:
+                return True
+            self._directory.rename_file(name, name + PARTIAL_SUFFIX)
+        self.on_damage(file)
+        return False
+
+    async def list_missing_chunks(self, file: PayloadFile) -> list[int]:
+        """Return the indexes of the chunks that the store lacks. If there is none, the file is durable."""
+        return await self.write_chunks(file, 0, b"")
+
+    async def write_chunks(self, file: PayloadFile, start: int, data: bytes) -> list[int]:
+        """Store `data`, the chunks from index `start`, and return the result of `list_missing_chunks`."""
+        name = file.name
+        chunks = await self._run_in_worker(lambda: file.verify_chunks(start, data)) if data else range(0)
+        self._record_transfer(name)
+        async with self._get_lock(name):
+            if self.has_file(file):
+                return []
+            # After an error or a cancellation below, the next call reads the partial file again.
+            missing = self._missing_chunks.pop(name, None) or await self._scan_partial_file(file)
+            if not missing.isdisjoint(chunks):
+                await self._directory.write_range(name + PARTIAL_SUFFIX, start * CHUNK_SIZE_BYTES, data)
+                missing.difference_update(chunks)
+            if missing := missing or await self._complete_file(file):
+                self._missing_chunks[name] = missing
+                if len(self._missing_chunks) > _MAX_PARTIAL_COUNT:
+                    del self._missing_chunks[next(iter(self._missing_chunks))]
+            return sorted(missing)
+
+    async def write_file(self, file: PayloadFile, data: bytes) -> None:
+        """Durably store the whole payload."""
+        if missing := await self.write_chunks(file, 0, data):
+            raise VerificationError("payload-digest", f"chunk {missing[0]} of the payload was not stored")
+
+    async def read_chunks(self, file: PayloadFile, chunks: range) -> bytes:
+        """Return the verified `chunks` for one reply, also of a partial file, or raise `NotFoundError`."""
+        if len(chunks) > MAX_RANGE_CHUNK_COUNT:
+            raise InputError(f"a request has at most {MAX_RANGE_CHUNK_COUNT} chunks, not {len(chunks)}")
+        return await self._read_verified_chunks(file, chunks)
+
+    async def read_file(self, file: PayloadFile) -> bytes:
+        return await self._read_verified_chunks(file, range(file.chunk_count))
+
+    @contextlib.contextmanager
+    def hold_files(self, files: Iterable[PayloadFile]) -> Iterator[None]:
+        """Keep `delete_files` from deleting `files` during the block."""
+        counts = collections.Counter(file.name for file in files)
+        self._hold_counts += counts
+        try:
+            yield
+        finally:
+            self._hold_counts -= counts
+
+    def list_names(self) -> list[str]:
+        """Return the `PayloadFile.name` of each complete or partial file."""
+        return sorted({name.removesuffix(PARTIAL_SUFFIX) for name in self._directory.list_names()})
+
+    async def delete_files(self, names: Iterable[str]) -> list[str]:
+        """Delete the files that no holder and no transfer names, and return their names.
+
+        They are unlinked before the first suspension, so the caller's reason to delete them still holds.
+        """
+        self._expire_transfers()
+        in_use = {*self._hold_counts, *self._transfer_times, *self._locks}
+        deleted_names = [name for name in names if name not in in_use]
+        for name in deleted_names:
+            self._missing_chunks.pop(name, None)
+            self._directory.delete_file(name)
+            self._directory.delete_file(name + PARTIAL_SUFFIX)
+        if deleted_names:
+            await self._directory.sync_names()
+        return deleted_names
+
+    def _get_lock(self, name: str) -> asyncio.Lock:
+        return self._locks.setdefault(name, asyncio.Lock())
+
+    def _record_transfer(self, name: str) -> None:
+        self._transfer_times.pop(name, None)
+        self._transfer_times[name] = asyncio.get_running_loop().time()
+        self._expire_transfers()
+
+    def _expire_transfers(self) -> None:
+        times, expiry_time = self._transfer_times, asyncio.get_running_loop().time() - TRANSFER_IDLE_SECONDS
+        while times and times[oldest_name := next(iter(times))] <= expiry_time:
+            del times[oldest_name]
+
+    async def _read_verified_chunks(self, file: PayloadFile, chunks: range) -> bytes:
+        name, offsets = file.name, file.locate_chunks(chunks)
+        size_bytes = offsets.stop - offsets.start
+        # The file may get its final name between the first two reads.
+        for stored_name in (name, name + PARTIAL_SUFFIX, name):
+            data = await self._directory.read_range(stored_name, offsets.start, size_bytes)
+            if len(data) == size_bytes:
+                with contextlib.suppress(VerificationError):
+                    await self._run_in_worker(functools.partial(file.verify_chunks, chunks.start, data))
+                    return data
+        await self.check_file(file)
+        raise NotFoundError(
+            f"this replica lacks chunks {chunks.start} to {chunks.stop} of payload {file.sha256}"
+        )
+
+    async def _scan_partial_file(self, file: PayloadFile) -> set[int]:
+        """Return the missing chunks of a file that is not durable."""
+        directory, partial_name = self._directory, file.name + PARTIAL_SUFFIX
+        if directory.get_size_bytes(file.name) is not None:  # Its size is wrong, or its name is not synced.
+            directory.rename_file(file.name, partial_name)
+        missing, size_bytes = set(range(file.chunk_count)), directory.get_size_bytes(partial_name) or 0
+        for index, offset in enumerate(range(0, min(size_bytes, file.size_bytes), CHUNK_SIZE_BYTES)):
+            data = await directory.read_range(
+                partial_name, offset, min(CHUNK_SIZE_BYTES, file.size_bytes - offset)
+            )
+            digest = await self._run_in_worker(functools.partial(compute_chunk_digests, data))
+            if digest == file.get_chunk_digests(range(index, index + 1)):
+                missing.remove(index)
+        return missing
+
+    async def _complete_file(self, file: PayloadFile) -> set[int]:
+        """Give the file its final name, or return the chunks that were damaged since their write."""
+        name, partial_name = file.name, file.name + PARTIAL_SUFFIX
+        await self._directory.sync_file(partial_name, file.size_bytes)
+        digest = await self._compute_digest(partial_name, file.size_bytes)
+        if digest != file.sha256 and (missing := await self._scan_partial_file(file)):
+            return missing
+        file.verify_digest(digest)
+        self._unsynced_names.add(name)
+        self._directory.rename_file(partial_name, name)
+        await self._directory.sync_names()
+        self._unsynced_names.remove(name)
+        return set()
+
+    async def _compute_digest(self, stored_name: str, size_bytes: int) -> str:
+        digest = hashlib.sha256()
+        for offset in range(0, size_bytes, _BLOCK_SIZE_BYTES):
+            block_size_bytes = min(_BLOCK_SIZE_BYTES, size_bytes - offset)
+            block = await self._directory.read_range(stored_name, offset, block_size_bytes)
+            await self._run_in_worker(functools.partial(digest.update, block))
+        return digest.hexdigest()

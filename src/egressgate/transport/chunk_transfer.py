@@ -1,0 +1,160 @@
+"""The one resumable transfer of bulk bytes, in either direction.
+
+The caller supplies the request for one range of chunks. This module chooses the ranges, repeats failed
+requests, and restarts the timeout whenever a chunk arrives.
+"""
+
+import asyncio
+import random
+from collections.abc import Awaitable, Callable, Iterable
+
+from egressgate.errors import NotLeaderError, UnavailableError, VerificationError
+from egressgate.ledger.payload_file import ChunkBuffer, PayloadFile, count_chunks
+from egressgate.limits import MAX_RANGE_CHUNK_COUNT
+from egressgate.transport.timing import draw_backoff_seconds
+
+# The second request keeps the link busy while the reply to the first one returns.
+CONCURRENT_REQUEST_COUNT = 2
+# A reset loses the requests in flight. With this many ranges, they are at most a quarter of the file.
+MIN_RANGE_COUNT = 4 * CONCURRENT_REQUEST_COUNT
+# Bounds a transfer to receivers that keep losing chunks: further copies do not count as progress.
+MAX_COPY_COUNT = 8
+
+SendRange = Callable[[range], Awaitable[Iterable[int]]]
+
+
+async def upload_chunks(
+    file: PayloadFile,
+    send_range: SendRange,
+    timeout_seconds: float,
+    missing: Iterable[int] | None = None,
+    *,
+    fails_fast: bool = False,
+) -> None:
+    """Send chunks until the receiver lacks none, or raise after `timeout_seconds` without progress.
+
+    `send_range` makes one request, and returns the indexes that the receiver still lacks. It gets an empty
+    range when only that answer is needed. `missing` is the initial estimate, by default every chunk.
+    An `UnavailableError` is retried, unless it is a `NotLeaderError` or `fails_fast` is set.
+    """
+    await _Transfer(file, send_range, missing, fails_fast).run(timeout_seconds)
+
+
+async def download_chunks(
+    file: PayloadFile,
+    copy_range: Callable[[range], Awaitable[object]],
+    timeout_seconds: float,
+    missing: Iterable[int] | None = None,
+    *,
+    fails_fast: bool = False,
+) -> None:
+    """Like `upload_chunks`, for a `copy_range` that fetches, verifies and stores one range."""
+    remaining = set(range(file.chunk_count) if missing is None else missing)
+
+    async def copy_and_list_missing(chunks: range) -> set[int]:
+        if chunks:
+            await copy_range(chunks)
+            remaining.difference_update(chunks)
+        return remaining
+
+    await upload_chunks(file, copy_and_list_missing, timeout_seconds, remaining, fails_fast=fails_fast)
+
+
+async def download_payload(
+    file: PayloadFile, fetch_range: Callable[[range], Awaitable[bytes]], timeout_seconds: float
+) -> bytes:
+    """Return the verified payload. `fetch_range` makes one request, and returns its chunks."""
+    buffer = ChunkBuffer(file)
+
+    async def copy_range(chunks: range) -> None:
+        buffer.write_chunks(chunks.start, require_chunk_count(chunks, await fetch_range(chunks)))
+
+    await download_chunks(file, copy_range, timeout_seconds)
+    return buffer.build_payload()
+
+
+def require_chunk_count(chunks: range, data: bytes) -> bytes:
+    """Return `data`, the reply to a request for `chunks`, unless it has another number of chunks."""
+    if (count := count_chunks(len(data))) != len(chunks):
+        raise VerificationError("payload-digest", f"a reply has {count} chunks, expected {len(chunks)}")
+    return data
+
+
+class _Transfer:
+    def __init__(
+        self, file: PayloadFile, send_range: SendRange, missing: Iterable[int] | None, fails_fast: bool
+    ) -> None:
+        self._all_chunks = range(file.chunk_count)
+        self._send_range = send_range
+        self._fails_fast = fails_fast
+        self._range_length = max(1, min(file.chunk_count // MIN_RANGE_COUNT, MAX_RANGE_CHUNK_COUNT))
+        self._unsent = set(self._all_chunks if missing is None else missing)
+        # Each request's range, and the chunks of concurrent requests, which its reply may predate.
+        self._requests: dict[asyncio.Task[Iterable[int]], tuple[range, set[int]]] = {}
+        self._random = random.Random(file.sha256)
+        self._failure_count = 0  # Since the last progress.
+        self._last_error: UnavailableError | None = None
+        self._accepted_count = 0
+
+    async def run(self, timeout_seconds: float) -> None:
+        loop = asyncio.get_running_loop()
+        deadline = loop.time() + timeout_seconds
+        try:
+            while (remaining_seconds := deadline - loop.time()) > 0:
+                self._start_requests()
+                await asyncio.wait(
+                    self._requests, timeout=remaining_seconds, return_when=asyncio.FIRST_COMPLETED
+                )
+                earlier_count = self._accepted_count
+                if any(self._finish_request(task) for task in list(self._requests) if task.done()):
+                    return
+                if earlier_count < self._accepted_count <= MAX_COPY_COUNT * len(self._all_chunks):
+                    deadline = loop.time() + timeout_seconds
+        finally:
+            for task in self._requests:
+                if not task.cancel() and not task.cancelled():
+                    task.exception()  # Otherwise the event loop logs it as unread.
+        raise UnavailableError(
+            f"no chunk was transferred within {timeout_seconds:.3g} s: {self._last_error or 'no reply'}"
+        ) from self._last_error
+
+    def _start_requests(self) -> None:
+        while self._unsent and len(self._requests) < CONCURRENT_REQUEST_COUNT:
+            start = end = min(self._unsent)
+            while end in self._unsent and end - start < self._range_length:
+                self._unsent.remove(end)
+                end += 1
+            self._start_request(range(start, end))
+        if not self._requests:
+            self._start_request(range(0))
+
+    def _start_request(self, chunks: range) -> None:
+        concurrent_chunks: set[int] = set()
+        for other_chunks, other_concurrent_chunks in self._requests.values():
+            concurrent_chunks.update(other_chunks)
+            other_concurrent_chunks.update(chunks)
+        self._requests[asyncio.create_task(self._send_request(chunks))] = chunks, concurrent_chunks
+
+    async def _send_request(self, chunks: range) -> Iterable[int]:
+        if self._failure_count and not chunks:
+            await asyncio.sleep(draw_backoff_seconds(self._failure_count, self._random))
+        return await self._send_range(chunks)
+
+    def _finish_request(self, task: asyncio.Task[Iterable[int]]) -> bool:
+        """Return whether the transfer is complete."""
+        chunks, concurrent_chunks = self._requests.pop(task)
+        try:
+            missing = set(task.result())
+            if not missing.isdisjoint(chunks) or not all(index in self._all_chunks for index in missing):
+                raise UnavailableError(f"the receiver did not accept chunks {chunks.start} to {chunks.stop}")
+        except UnavailableError as error:
+            if self._fails_fast or isinstance(error, NotLeaderError):
+                raise
+            # The chunks may have arrived, so only a later reply decides what is sent again.
+            self._failure_count, self._last_error, self._unsent = self._failure_count + 1, error, set()
+            return False
+        if chunks:
+            self._failure_count, self._last_error = 0, None
+            self._accepted_count += len(chunks)
+        self._unsent = missing - concurrent_chunks
+        return not missing
