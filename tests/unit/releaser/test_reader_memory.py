@@ -162,7 +162,7 @@ def test_producer_that_takes_every_slot_runs_alone() -> None:
 
 def test_listing_takes_its_memory_from_the_sums(tmp_path: Path) -> None:
     paths = [write_table(tmp_path / f"{index}.jsonl", {"unit": [index]}) for index in range(101)]
-    with mock.patch("egressgate.releaser.totals.Accumulator", side_effect=Accumulator) as spy:
+    with mock.patch("egressgate.releaser.sums.passes.Accumulator", side_effect=Accumulator) as spy:
         for location in (paths[0], tmp_path):
             compute_totals(COUNT_PLAN, location)
     first_limit_bytes, second_limit_bytes = (call.args[2] for call in spy.call_args_list)
