@@ -26,8 +26,9 @@ from egressgate.ledger.log_state import Leaf
 from egressgate.ledger.period import SECONDS_PER_DAY, convert_to_date
 from egressgate.ledger.roster import TreeHead
 from egressgate.ledger.statement import parse_statement
+from egressgate.lineage.algorithms import PUBLISH_ALGORITHM
 from egressgate.lineage.manifest import Manifest, VersionEntry
-from egressgate.lineage.recipe import PUBLISH_ALGORITHM, Recipe
+from egressgate.lineage.recipe import ManifestRecipe
 from egressgate.lineage.site_lineage import LineageItem
 from egressgate.lineage.usage import Exclusion, UsageRange, UsageRecord
 from egressgate.tlog.merkle import MemoryTree, build_inclusion_proof, hash_leaf
@@ -97,7 +98,7 @@ class ModelLogBuilder:
             "label": label,
             "kind": "merge",
             "parent_version": version - 1,
-            "recipe": Recipe(),
+            "recipe": ManifestRecipe(),
             "model_sha256": compute_digest(self.models[-1]),
             "statistics_sha256": compute_digest(b""),
             "usage_size": tree.size,
@@ -217,7 +218,7 @@ class FakeSite:
         span = UsageRange(start=cursor, end=cursor, root=self.log.tree.compute_root(cursor).hex())
         self.model.signer.time_seconds = self.log.time_seconds
         init_fields = {"kind": "init", "parent_version": 0, "recipe": None}
-        fields = {"recipe": Recipe(algorithm=PUBLISH_ALGORITHM)} if is_published else init_fields
+        fields = {"recipe": ManifestRecipe(algorithm=PUBLISH_ALGORITHM)} if is_published else init_fields
         self.model.append_version(self.origin, [span], "supplied", **fields)
         self.model_checkpoint = self.witnessed_model_checkpoint = self.model.signer.sign_checkpoint()
 

@@ -21,11 +21,11 @@ from egressgate.aggregator.results import (
     summarize_version,
 )
 from egressgate.aggregator.session import Session
+from egressgate.aggregator.version_attempt import count_exclusions
 from egressgate.errors import InputError, NotFoundError, UnavailableError, VerificationError
 from egressgate.lineage.manifest import compute_staleness, decode_manifest, list_inheriting_versions
-from egressgate.lineage.model_file import encode_model
+from egressgate.lineage.model_file import EMPTY_MODEL_FILES
 from egressgate.lineage.model_ledger import LoggedVersion, VersionPayload, verify_sites
-from egressgate.lineage.recipe import SEPARATE_CLIP_ALGORITHM
 from egressgate.lineage.release_table import Definitions, ReleaseStore
 from egressgate.lineage.statistics import Statistic
 from egressgate.lineage.version_builder import MergeInput, VersionHeader, build_merge, build_payload
@@ -109,8 +109,8 @@ async def _rebuild_version(
         previous = await _fetch_previous(session, history, logged)
         # 1. The ranges continue the previous version's, and the mirrors hash to their roots.
         verify_sites(logged.manifest, payload.sites, previous.sites if previous else ())
-        recipe = logged.manifest.recipe
-        includes_earlier = recipe is not None and recipe.algorithm >= SEPARATE_CLIP_ALGORITHM
+        recipe = logged.recipe
+        includes_earlier = recipe is not None and recipe.rules.checks_earlier_entries
         source = await _read_listed_ranges(
             session, payload, previous, store, locations, includes_earlier_entries=includes_earlier
         )
@@ -126,15 +126,16 @@ async def _rebuild_version(
         manifest.kind,
         manifest.parent_version,
         payload.salt_seed,
-        manifest.recipe,
+        manifest.recipe.add_optimizer(logged.optimizer) if manifest.recipe else None,
         payload.excluded_sites,
     )
-    if manifest.recipe is not None and not manifest.is_published:
-        staleness = compute_staleness(history.manifests, manifest.parent_version, manifest.recipe.algorithm)
-        output = build_merge(header, source, previous.model if previous else encode_model({}), staleness)
+    if recipe is not None:
+        staleness = compute_staleness(history.manifests, manifest.parent_version, recipe.algorithm)
+        parent = previous.files if previous else EMPTY_MODEL_FILES
+        output = build_merge(header, source, parent, staleness, count_exclusions(payload))
         rebuilt, statistics, definitions = output.payload, output.statistics, output.definitions
     else:
-        rebuilt = build_payload(header, MergeInput(source.cursors, {}, {}), payload.model)
+        rebuilt = build_payload(header, MergeInput(source.cursors, {}, {}), payload.files)
     for name, value in asdict(decode_manifest(rebuilt.manifest)).items():
         if value != getattr(manifest, name):
             raise VerificationError(

@@ -16,9 +16,10 @@ from egressgate.aggregator.session import Session
 from egressgate.aggregator.version_attempt import VersionAttempt
 from egressgate.api.merge_state import RegisteredWithdrawal
 from egressgate.errors import InputError, RefusedError, UnavailableError
+from egressgate.lineage.algorithms import MERGE_ALGORITHM
 from egressgate.lineage.manifest import compute_staleness
 from egressgate.lineage.preview import MergePin
-from egressgate.lineage.recipe import MERGE_ALGORITHM, SEPARATE_CLIP_ALGORITHM, Recipe
+from egressgate.lineage.recipe import Recipe
 from egressgate.lineage.release_table import Definitions, ReleaseStore
 from egressgate.lineage.version_builder import MergeInput
 from egressgate.privacy.plan import Plan
@@ -133,7 +134,7 @@ async def create_reads(session: Session, attempt: VersionAttempt, recipe: Recipe
             list(cursor.frontiers),
             roster_head=cursor.roster_head,
             withdrawal=positions.get(cursor.origin, RegisteredWithdrawal()),
-            includes_earlier_entries=recipe.algorithm >= SEPARATE_CLIP_ALGORITHM,
+            includes_earlier_entries=recipe.rules.checks_earlier_entries,
             error=errors.get(cursor.slot),
         )
         for cursor in attempt.cursors

@@ -102,6 +102,7 @@ class ModelLogClient:
                     decode_canonical(reply.items[usage.index].entry, VersionEntry),
                     usage.manifest,
                     count,
+                    reply.optimizers.get(usage.manifest.version),
                 )
                 for usage, count in zip(usages, reply.release_counts, strict=True)
             ],
@@ -176,7 +177,7 @@ def encode_version(payload: VersionPayload) -> vendor.EncodedVersion:
         exclusion_count = sum(len(item.exclusions) for usage in payload.sites for item in usage.ranges)
         raise InputError(
             f"the version has {len(encoded):,} bytes, and the limit is {MAX_VERSION_BYTES:,}: it holds a "
-            f"model of {len(payload.model):,} bytes, {len(payload.sites):,} sites and {exclusion_count:,} "
-            "exclusions"
+            f"model of {sum(map(len, payload.files)):,} bytes, {len(payload.sites):,} sites and "
+            f"{exclusion_count:,} exclusions"
         )
     return vendor.EncodedVersion(payload=encoded)

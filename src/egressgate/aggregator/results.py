@@ -96,5 +96,5 @@ def summarize_version(version: LoggedVersion) -> VersionSummary:
         model_sha256=manifest.model_sha256,
         manifest_sha256=version.entry.manifest_sha256,
         logged_at=datetime.datetime.fromtimestamp(version.entry.time, datetime.UTC),
-        recipe=None if manifest.is_published else manifest.recipe,
+        recipe=version.recipe,
     )

@@ -17,8 +17,8 @@ from egressgate.errors import ConflictError, InputError, UnavailableError
 from egressgate.ledger.canonical import compute_digest
 from egressgate.ledger.roster import Enrolment
 from egressgate.lineage.manifest import LABEL_PATTERN, Manifest
-from egressgate.lineage.model_file import encode_model
-from egressgate.lineage.model_ledger import SALT_SEED_SIZE_BYTES, SiteUsage, VersionPayload
+from egressgate.lineage.model_file import EMPTY_MODEL_FILES
+from egressgate.lineage.model_ledger import SALT_SEED_SIZE_BYTES, ModelFiles, SiteUsage, VersionPayload
 from egressgate.lineage.usage import ExclusionReason
 
 # Another operator can take the next version number first, or a site can withdraw. Each attempt starts anew.
@@ -30,7 +30,7 @@ class VersionAttempt:
     history: History
     enrolments: Mapping[int, Enrolment]
     cursors: list[SiteUsage]
-    previous_model: bytes
+    previous_files: ModelFiles
     salt_seed: bytes
     deferred_sites: dict[str, str] = field(default_factory=dict)
     unchecked_sites: list[str] = field(default_factory=list)
@@ -112,7 +112,7 @@ async def start_attempt(session: Session, history: History) -> VersionAttempt:
         history,
         enrolments,
         [cursors[slot] for slot in sorted(cursors)],
-        previous.model if previous else encode_model({}),
+        previous.files if previous else EMPTY_MODEL_FILES,
         session.salt_source.randbytes(SALT_SEED_SIZE_BYTES),
     )
 

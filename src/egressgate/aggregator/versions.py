@@ -3,8 +3,7 @@
 from collections import defaultdict
 from collections.abc import Collection, Iterable
 
-import msgspec
-from msgspec.structs import asdict, replace
+from msgspec.structs import replace
 
 from egressgate.aggregator.merge_source import (
     create_reads,
@@ -29,18 +28,13 @@ from egressgate.api.merge_state import MergeReport, Positions, RegisteredWithdra
 from egressgate.errors import ConflictError, InputError, UnavailableError, VerificationError
 from egressgate.ledger.canonical import compute_digest
 from egressgate.ledger.roster import TreeHead
-from egressgate.lineage.manifest import Manifest, compute_staleness, decode_manifest
+from egressgate.lineage.algorithms import ALGORITHMS, MERGE_ALGORITHM, PUBLISH_ALGORITHM
+from egressgate.lineage.manifest import Manifest, compute_staleness
 from egressgate.lineage.merge import compute_shares, resolve_recipe
 from egressgate.lineage.model_file import build_initial_model, build_published_model
-from egressgate.lineage.model_ledger import VersionPayload
+from egressgate.lineage.model_ledger import ModelFiles, VersionPayload
 from egressgate.lineage.preview import MergePin, decode_pin, encode_preview, refuse_preview
-from egressgate.lineage.recipe import (
-    DISTINCT_WINDOW_ALGORITHM,
-    MERGE_ALGORITHM,
-    POOLING_ALGORITHM,
-    PUBLISH_ALGORITHM,
-    Recipe,
-)
+from egressgate.lineage.recipe import Recipe, validate_recipe
 from egressgate.lineage.version_builder import (
     MergeInput,
     MergeOutput,
@@ -65,7 +59,7 @@ async def merge_releases(
     Without `recipe`, it has the settings of the last merge and the default algorithm. Sites whose new leaves
     do not fit in `max_input_bytes` are deferred, like those of an unreachable shard.
     """
-    recipe, excluded = recipe and _validate_recipe(recipe), tuple(sorted(set(excluded_sites)))
+    recipe, excluded = recipe and validate_recipe(recipe), tuple(sorted(set(excluded_sites)))
     seen_withdrawals: defaultdict[int, set[RegisteredWithdrawal]] = defaultdict(set)  # By slot.
 
     async def build_version(attempt: VersionAttempt) -> BuiltVersion:
@@ -83,7 +77,7 @@ async def merge_releases(
             payload = _compute_bounded_merge(attempt, label, requested_recipe, excluded, source).payload
         report = MergeReport(
             manifest_sha256=compute_digest(payload.manifest),
-            requested_recipe=requested_recipe,
+            requested_recipe=requested_recipe.manifest_recipe,
             deferred_sites=attempt.deferred_sites,
             unchecked_sites=attempt.unchecked_sites,
             checked_withdrawals=_list_checked_withdrawals(reads),
@@ -93,12 +87,21 @@ async def merge_releases(
     def is_same_request(manifest: Manifest, payload: VersionPayload, report: MergeReport | None) -> bool:
         if manifest.recipe is None or manifest.is_published or payload.excluded_sites != excluded:
             return False
+        if recipe is None:
+            return True
+        if recipe.optimizer_settings != (payload.optimizer or None):
+            return False
         if report is not None:
-            return recipe in (None, manifest.recipe, report.requested_recipe)
+            return recipe.manifest_recipe in (manifest.recipe, report.requested_recipe)
         # The first call may have preceded an upgrade, and so have had another default algorithm.
-        algorithms = [manifest.recipe.algorithm, MERGE_ALGORITHM]
-        algorithms += [POOLING_ALGORITHM] if manifest.recipe.algorithm == DISTINCT_WINDOW_ALGORITHM else []
-        return recipe in (None, *(replace(manifest.recipe, algorithm=algorithm) for algorithm in algorithms))
+        recorded = manifest.recipe.algorithm
+        replaced = [
+            number for number, rules in ALGORITHMS.items() if rules.replacement_for_repeats == recorded
+        ]
+        return (
+            recipe.algorithm in (recorded, MERGE_ALGORITHM, *replaced)
+            and replace(recipe.manifest_recipe, algorithm=recorded) == manifest.recipe
+        )
 
     return await add_version(session, label, build_version, is_same_request)
 
@@ -112,7 +115,7 @@ async def preview_merge(
 ) -> tuple[MergePreview, bytes]:
     """Return what `merge_releases` would add, and its model as a file for `merge_preview`. Change nothing."""
     check_label(label)
-    recipe, excluded = recipe and _validate_recipe(recipe), tuple(sorted(set(excluded_sites)))
+    recipe, excluded = recipe and validate_recipe(recipe), tuple(sorted(set(excluded_sites)))
     with open_release_store() as store:
         async with session.limit_duration("the dry run"):
             history = await session.model_log_client.fetch_history()
@@ -125,7 +128,7 @@ async def preview_merge(
                 session, attempt, store, reads, requested_recipe, excluded, max_input_bytes
             )
         output = _compute_bounded_merge(attempt, label, requested_recipe, excluded, source)
-        recipe = decode_manifest(output.payload.manifest).recipe or requested_recipe
+        recipe = output.recipe
         updates = _list_updates(output, recipe)
     payload = output.payload
     encode_version(payload)  # The merge would refuse a version that is too large.
@@ -170,7 +173,7 @@ async def merge_preview(
             )
         with open_release_store() as store:
             source, later_reads = await read_pinned_releases(session, attempt, store, pin, max_input_bytes)
-            output = _compute_merge(attempt, label, _validate_recipe(pin.recipe), pin.excluded_sites, source)
+            output = _compute_merge(attempt, label, validate_recipe(pin.recipe), pin.excluded_sites, source)
         refuse_later_withdrawals(output.definitions, later_reads)
         if (digest := compute_digest(output.payload.model)) != pin.model_sha256:
             raise VerificationError(
@@ -178,7 +181,7 @@ async def merge_preview(
             )
         report = MergeReport(
             manifest_sha256=compute_digest(output.payload.manifest),
-            requested_recipe=pin.requested_recipe or pin.recipe,
+            requested_recipe=(pin.requested_recipe or pin.recipe).manifest_recipe,
             deferred_sites=pin.deferred_sites,
             unchecked_sites=attempt.unchecked_sites,
             checked_withdrawals=_list_checked_withdrawals(later_reads.values()),
@@ -188,7 +191,7 @@ async def merge_preview(
     def is_same_request(manifest: Manifest, payload: VersionPayload, _: MergeReport | None) -> bool:
         return (
             (manifest.version, manifest.recipe, manifest.model_sha256)
-            == (pin.version, pin.recipe, pin.model_sha256)
+            == (pin.version, pin.recipe.manifest_recipe, pin.model_sha256)
             and payload.excluded_sites == pin.excluded_sites
             and _list_heads(payload) == pin.heads
         )
@@ -201,7 +204,8 @@ async def publish_model(
 ) -> VersionResult:
     """Add a version with weights that the vendor derived from `parent_version`, which must be the newest.
 
-    It uses no release. With `plan`, a tensor of `model` may have the name of a vector sum.
+    It uses no release. With `plan`, a tensor of `model` may have the name of a vector sum or of one of
+    its tensors. The optimizer state is the parent's.
     """
     refuse_preview(model)
     async with session.limit_duration("reading the parent version"):
@@ -217,7 +221,8 @@ async def publish_model(
             )
         recipe = Recipe(algorithm=PUBLISH_ALGORITHM)
         header = VersionHeader(attempt.version, label, "merge", parent_version, attempt.salt_seed, recipe)
-        return BuiltVersion(build_payload(header, MergeInput(attempt.cursors, {}, {}), published_model))
+        files = parent.files._replace(model=published_model)
+        return BuiltVersion(build_payload(header, MergeInput(attempt.cursors, {}, {}), files))
 
     expected = (True, parent_version, compute_digest(published_model))
     return await add_version(
@@ -240,7 +245,9 @@ async def initialize_model(
 
     async def build_version(attempt: VersionAttempt) -> BuiltVersion:
         header = VersionHeader(attempt.version, label, "init", 0, attempt.salt_seed)
-        return BuiltVersion(build_payload(header, MergeInput(attempt.cursors, {}, {}), initial_model))
+        return BuiltVersion(
+            build_payload(header, MergeInput(attempt.cursors, {}, {}), ModelFiles(initial_model))
+        )
 
     expected = ("init", compute_digest(initial_model))
     return await add_version(
@@ -254,7 +261,7 @@ async def revert_model(session: Session, label: str, version: int) -> VersionRes
     async def build_version(attempt: VersionAttempt) -> BuiltVersion:
         target = await session.model_log_client.fetch_payload(attempt.history.get_version(version))
         header = VersionHeader(attempt.version, label, "revert", version, attempt.salt_seed)
-        return BuiltVersion(build_payload(header, MergeInput(attempt.cursors, {}, {}), target.model))
+        return BuiltVersion(build_payload(header, MergeInput(attempt.cursors, {}, {}), target.files))
 
     expected = ("revert", version)
     return await add_version(
@@ -290,7 +297,7 @@ def _compute_merge(
     parent = attempt.version - 1
     header = VersionHeader(attempt.version, label, "merge", parent, attempt.salt_seed, recipe, excluded_sites)
     staleness = compute_staleness(attempt.history.manifests, parent, recipe.algorithm)
-    return build_merge(header, source, attempt.previous_model, staleness)
+    return build_merge(header, source, attempt.previous_files, staleness)
 
 
 def _list_checked_withdrawals(reads: Iterable[SiteRead]) -> Positions:
@@ -327,13 +334,5 @@ async def _inherit_recipe(session: Session, history: History) -> Recipe:
         if version.manifest.recipe is not None and not version.manifest.is_published:
             report = await session.model_log_client.fetch_merge_report(version)
             recipe = report.requested_recipe if report else version.manifest.recipe
-            return replace(recipe, algorithm=MERGE_ALGORITHM)
+            return replace(recipe.add_optimizer(version.optimizer), algorithm=MERGE_ALGORITHM)
     return Recipe()
-
-
-def _validate_recipe(recipe: Recipe) -> Recipe:
-    """Return `recipe` as a manifest's reader will decode it. Constructing a struct checks no bounds."""
-    try:
-        return msgspec.convert(asdict(recipe), Recipe)
-    except msgspec.ValidationError as error:
-        raise InputError(f"invalid recipe: {error}") from error

@@ -8,7 +8,7 @@ from egressgate.api.rosters import ChainRequest
 from egressgate.ledger.canonical import Count, Digest
 from egressgate.ledger.chain import RosterChain
 from egressgate.ledger.commands import Withdraw
-from egressgate.lineage.recipe import Recipe
+from egressgate.lineage.recipe import ManifestRecipe
 from egressgate.transport.rpc import Endpoint
 
 # By `Enrolment.origin`: the generation of the site's newest registered withdrawal, and the log size with it.
@@ -56,7 +56,7 @@ class MergeReport(Message, frozen=True, kw_only=True):
     """What the merge that built a version knew, and the version's payload does not hold."""
 
     manifest_sha256: Digest
-    requested_recipe: Recipe
+    requested_recipe: ManifestRecipe
     deferred_sites: dict[str, str] | None  # None if unknown.
     unchecked_sites: list[str]
     # The withdrawals after the version's ranges that match none of its releases.

@@ -20,6 +20,7 @@ from egressgate.ledger.canonical import Count, Digest
 from egressgate.ledger.chain import MAX_CHAIN_BYTES, RosterNotes
 from egressgate.ledger.entries import ModelVersion
 from egressgate.ledger.log_state import Leaf
+from egressgate.lineage.recipe import OptimizerSettings
 from egressgate.lineage.site_lineage import LineageItem
 from egressgate.privacy.plan import MAX_PLAN_SIZE_BYTES
 from egressgate.transport.rpc import Endpoint
@@ -126,10 +127,11 @@ class AssignedSlots(Message, frozen=True, kw_only=True):
     next_slot: Count  # The operator has an enrolment for the slot before it.
 
 
-class VersionList(Message, frozen=True, kw_only=True):
+class VersionList(Message, frozen=True, kw_only=True, omit_defaults=True):
     checkpoint: bytes
     items: list[LineageItem]  # Every entry up to `checkpoint`, without usage records.
     release_counts: list[int]  # From version 1.
+    optimizers: dict[int, OptimizerSettings] = msgspec.field(default_factory=dict)  # By version.
 
 
 class RecoveryRequest(Message, frozen=True, kw_only=True):

@@ -109,7 +109,9 @@ def init_model(
     config: ConfigOption,
     model_file: Annotated[
         Path | None,
-        typer.Option("--model", metavar="FILE", help="A safetensors file with tensors named by query."),
+        typer.Option(
+            "--model", metavar="FILE", help="A safetensors file with the plan's tensor or query names."
+        ),
     ] = None,
     label: LabelOption = "init",
     timeout_seconds: TimeoutOption = DEFAULT_TIMEOUT_SECONDS,
@@ -137,7 +139,8 @@ def publish_weights(
     label: LabelOption,
     config: ConfigOption,
     plan_file: Annotated[
-        Path | None, typer.Option("--plan", metavar="FILE", help="Lets FILE name its tensors by query.")
+        Path | None,
+        typer.Option("--plan", metavar="FILE", help="Lets FILE use this plan's tensor or query names."),
     ] = None,
     timeout_seconds: TimeoutOption = DEFAULT_TIMEOUT_SECONDS,
     is_json: JsonOption = False,
@@ -171,7 +174,11 @@ def revert_to_version(
 
 
 def format_recipe(recipe: Recipe) -> str:
-    return ", ".join(f"{name} = {value}" for name, value in msgspec.structs.asdict(recipe).items())
+    return ", ".join(
+        f"{name} = {value}"
+        for name, value in msgspec.structs.asdict(recipe).items()
+        if name not in recipe.unused_fields
+    )
 
 
 def _read_model_file(path: Path, max_size_bytes: int = MAX_MODEL_BYTES) -> bytes:

@@ -8,7 +8,7 @@ from pathlib import Path
 from egressgate.demo import task
 from egressgate.ledger.canonical import compute_digest
 from egressgate.lineage.merge import compute_model, screen_updates
-from egressgate.lineage.model_file import encode_model
+from egressgate.lineage.model_file import EMPTY_MODEL_FILES
 from egressgate.lineage.recipe import Recipe
 from egressgate.lineage.release_table import Selection, group_by_definition
 from egressgate.lineage.releases import DecodedRelease
@@ -36,9 +36,9 @@ class Training:
 def train_offline(training: Training, mechanism: Mechanism, scratch_file: Path) -> Iterator[bytes]:
     """Yield the model after each week."""
     plans = {_PLAN_SHA256: task.PLAN}
-    model = None
+    files = None
     for windows in training.weeks:
-        weights = task.read_weights(model)
+        weights = task.read_weights(files.model if files else None)
         releases: list[DecodedRelease] = []
         for slot, contract_count in enumerate(training.contract_counts):
             for window in windows:
@@ -54,8 +54,8 @@ def train_offline(training: Training, mechanism: Mechanism, scratch_file: Path) 
                         payload=payload,
                     )
                     releases.append(release)
-        parent = model or encode_model({})
+        parent = files or EMPTY_MODEL_FILES
         selection = Selection(group_by_definition(releases, plans))
-        screen_updates(selection, parent, training.recipe, {})
-        model = compute_model(selection.definitions, parent, training.recipe)
-        yield model
+        screen_updates(selection, parent.model, training.recipe, {})
+        files = compute_model(selection.definitions, parent, training.recipe)
+        yield files.model

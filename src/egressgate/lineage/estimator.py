@@ -134,8 +134,9 @@ def compute_row_norms(
         totals: Floats | float = 0.0
         for columns in list_column_ranges(matrix):
             squares = np.square(read_tile(index, columns) if read_tile else matrix[index, columns])
-            squares[:, 0] += totals
-            totals = sum_rows(squares.T)
+            # NumPy may reorder additions but not subtractions, and negation is exact.
+            squares[:, 0] = -(totals + squares[:, 0])
+            totals = -np.subtract.reduce(squares, axis=1)
         return np.asarray(np.sqrt(totals))
 
     return np.concatenate(map_parts(matrix, compute_chunk, list(iterate_row_chunks(matrix, rows))))

@@ -9,7 +9,8 @@ from egressgate.errors import FormatError, UpgradeNeededError, VerificationError
 from egressgate.ledger.canonical import Count, Digest, compute_digest, decode_canonical
 from egressgate.ledger.entries import ModelVersion
 from egressgate.ledger.log_state import Entry
-from egressgate.lineage.recipe import PUBLISH_ALGORITHM, Recipe
+from egressgate.lineage.algorithms import PUBLISH_ALGORITHM, get_algorithm
+from egressgate.lineage.recipe import ManifestRecipe
 
 Value = TypeVar("Value")
 
@@ -44,7 +45,7 @@ class Manifest(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=
     # The version whose model this one starts from: the previous one for a merge, any earlier one for a
     # revert, and 0 for an init.
     parent_version: ModelVersion
-    recipe: Recipe | None  # Only a merge has one.
+    recipe: ManifestRecipe | None  # Only a merge has one.
     model_sha256: Digest
     statistics_sha256: Digest
     usage_size: Count  # A power of two; slots that no site holds have a vacant record.
@@ -63,8 +64,8 @@ class Manifest(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=
 class FormatHeader(msgspec.Struct):
     format: int
 
-    def verify_format(self, description: str) -> None:
-        if self.format > LINEAGE_FORMAT:
+    def verify_format(self, description: str, newest_format: int = LINEAGE_FORMAT) -> None:
+        if self.format > newest_format:
             raise UpgradeNeededError(f"upgrade needed: {description} has format {self.format}")
 
 
@@ -123,14 +124,12 @@ def list_inheriting_versions(manifests: Mapping[int, Manifest], version: int) ->
 
 
 def compute_staleness(manifests: Mapping[int, Manifest], version: int, algorithm: int) -> dict[int, int]:
-    """Map `version` and each of its ancestors to the number of merges between the two.
-
-    Algorithm 1 predates published versions, and counts them as merges.
-    """
+    """Map `version` and each of its ancestors to the number of merges between the two."""
+    counts_published_versions = get_algorithm(algorithm).counts_published_versions
     staleness = {version: 0}
     while version and manifests[version].kind != "init":
         manifest = manifests[version]
-        is_merge = manifest.kind == "merge" and (algorithm == 1 or not manifest.is_published)
+        is_merge = manifest.kind == "merge" and (counts_published_versions or not manifest.is_published)
         staleness[manifest.parent_version] = staleness[version] + is_merge
         version = manifest.parent_version
     return staleness

@@ -11,19 +11,17 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
+from egressgate.ledger.canonical import compute_digest
 from egressgate.lineage import estimator, pooling
+from egressgate.lineage.algorithms import MERGE_ALGORITHM
 from egressgate.lineage.estimator import Floats, GroupSums, Updates, sum_groups
 from egressgate.lineage.manifest import Manifest, compute_staleness
 from egressgate.lineage.matrices import store_matrix
 from egressgate.lineage.model_file import convert_weights, decode_model, encode_model
-from egressgate.lineage.model_ledger import MAX_MODEL_BYTES
-from egressgate.lineage.recipe import (
-    DISTINCT_WINDOW_ALGORITHM,
-    MERGE_ALGORITHM,
-    POOLING_ALGORITHM,
-    SEPARATE_CLIP_ALGORITHM,
-    Recipe,
-)
+from egressgate.lineage.model_ledger import MAX_MODEL_BYTES, ModelFiles
+from egressgate.lineage.model_metadata import read_model_metadata
+from egressgate.lineage.optimizers import convert_to_direction, load_state
+from egressgate.lineage.recipe import Recipe
 from egressgate.lineage.release_table import NO_BASE_VERSION, Definition, Definitions, Mask, Selection
 from egressgate.privacy.plan import VALUE_SIZE_BYTES, Query, normalize_label
 
@@ -35,31 +33,35 @@ MIN_STORED_SUM_RELEASE_COUNT = 3
 
 def resolve_recipe(recipe: Recipe, definitions: Definitions, manifests: Mapping[int, Manifest]) -> Recipe:
     """Return what the next version records for `recipe`. The arithmetic of an algorithm never changes."""
-    if recipe.algorithm == 1:  # It counts published versions, so its limit has to include them.
+    if recipe.rules.counts_published_versions:  # Its limit has to include them.
         staleness = compute_staleness(manifests, len(manifests), MERGE_ALGORITHM)
         oldest_version = min(version for version, count in staleness.items() if count <= recipe.max_staleness)
-        max_staleness = compute_staleness(manifests, len(manifests), 1)[oldest_version]
+        max_staleness = compute_staleness(manifests, len(manifests), recipe.algorithm)[oldest_version]
         return msgspec.structs.replace(recipe, max_staleness=max(recipe.max_staleness, max_staleness))
-    if recipe.algorithm == POOLING_ALGORITHM:
+    if (replacement := recipe.rules.replacement_for_repeats) is not None:
         updates = _select_updates(definitions)
         count_digests = {_get_denominator_digest(item) for item in updates if item.denominator}
         counts = [definitions[digest] for digest in count_digests & definitions.keys()]
         if any(item.drop_repeated_windows() is not item for item in (*updates, *counts)):
-            return msgspec.structs.replace(recipe, algorithm=DISTINCT_WINDOW_ALGORITHM)
+            return msgspec.structs.replace(recipe, algorithm=replacement)
     return recipe
 
 
 def screen_updates(
-    selection: Selection, parent_model: bytes, recipe: Recipe, staleness: Mapping[int, int]
+    selection: Selection,
+    parent_model: bytes,
+    recipe: Recipe,
+    staleness: Mapping[int, int],
+    max_model_bytes: float | None = None,
 ) -> None:
     """Exclude the unusable vector sums. `staleness` has an item for each ancestor of the new version."""
     definitions: Definitions = dict(selection.definitions)
     fresh_versions = [version for version, count in staleness.items() if count <= recipe.max_staleness]
     tensor_names = set(decode_model(parent_model))
-    free_bytes, counts = MAX_MODEL_BYTES - len(parent_model), definitions
-    if recipe.algorithm >= SEPARATE_CLIP_ALGORITHM:
+    free_bytes = (max_model_bytes or MAX_MODEL_BYTES) - len(parent_model)
+    if recipe.rules.reserves_offset_growth:
         free_bytes -= OFFSET_GROWTH_BYTES * len(tensor_names)
-        counts = _select_inputs(definitions, recipe)
+    counts = _select_inputs(definitions, recipe) if recipe.rules.screens_with_distinct_counts else definitions
     # New tensors are added for the most widely released definitions first, so one site cannot displace them.
     for definition in sorted(_select_updates(definitions), key=lambda item: (-len(item.slots), item.digest)):
         is_stale = ~np.isin(definition.rows["base_version"], [NO_BASE_VERSION, *fresh_versions])
@@ -80,20 +82,50 @@ def screen_updates(
             selection.exclude_rows(usable, _find_absurd_rows(usable, counts, bound, recipe), "absurd")
 
 
-def compute_model(definitions: Definitions, parent_model: bytes, recipe: Recipe) -> bytes:
+def compute_model(definitions: Definitions, parent: ModelFiles, recipe: Recipe) -> ModelFiles:
     """Return the parent with one step added for each vector sum. A tensor that it lacks starts at zero."""
-    tensors, definitions = decode_model(parent_model), _select_inputs(definitions, recipe)
-    for definition in _select_updates(definitions):
-        query, denominator = definition.query, definition.denominator
-        sites = _sum_by_site(definition, _load_updates(definition, definitions))
-        if len(definition.rows) >= MIN_STORED_SUM_RELEASE_COUNT * len(sites.counts):
-            sites = replace(sites, vectors=store_matrix(sites.vectors, definition.spool))
-        mean = _compute_mean(sites, recipe, _get_mean_norm(denominator) if denominator else math.inf)
-        scale = recipe.learning_rate * query.clip_norm / (denominator.clip_norm if denominator else 1.0)
-        tensor = tensors.get(definition.digest, np.zeros(query.size))
-        weights = convert_weights(f"definition {definition.digest}", tensor, query.size)
-        tensors[definition.digest] = weights + (mean * scale).reshape(tensor.shape)
-    return encode_model(tensors)
+    steps, state = _compute_steps(_select_inputs(definitions, recipe), parent.optimizer_state, recipe)
+    tensors = decode_model(parent.model)
+    while steps:
+        digest, step = steps.popitem()
+        weights = convert_weights(f"definition {digest}", tensors.get(digest, np.zeros(len(step))), len(step))
+        weights += step.reshape(weights.shape)
+        tensors[digest] = weights
+        del step  # It is as large as the copies that `encode_model` makes.
+    metadata = msgspec.structs.replace(
+        read_model_metadata(parent.model),
+        optimizer=recipe.optimizer_settings,
+        optimizer_state_sha256=compute_digest(state) if state else None,
+    )
+    return ModelFiles(encode_model(tensors, metadata.encode_header()), state)
+
+
+def _compute_steps(
+    definitions: Definitions, parent_state: bytes, recipe: Recipe
+) -> tuple[dict[str, Floats], bytes]:
+    """Aggregate, and then apply the optimizer. Return the steps by definition digest, and its new state."""
+    steps = {
+        item.digest: _aggregate_updates(item, definitions, recipe) for item in _select_updates(definitions)
+    }
+    state = load_state(parent_state, recipe)
+    for digest, step in steps.items():
+        query, denominator = definitions[digest].query, definitions[digest].denominator
+        count_scale = denominator.clip_norm if denominator else 1.0
+        if recipe.optimizer_settings is None:
+            step *= recipe.learning_rate * query.clip_norm / count_scale
+        else:
+            step *= query.clip_norm / count_scale
+            convert_to_direction(step, state, digest, recipe)
+            step *= recipe.learning_rate
+    return steps, encode_model(state) if state else b""
+
+
+def _aggregate_updates(definition: Definition, definitions: Definitions, recipe: Recipe) -> Floats:
+    sites = _sum_by_site(definition, _load_updates(definition, definitions))
+    if len(definition.rows) >= MIN_STORED_SUM_RELEASE_COUNT * len(sites.counts):
+        sites = replace(sites, vectors=store_matrix(sites.vectors, definition.spool))
+    denominator = definition.denominator
+    return _compute_mean(sites, recipe, _get_mean_norm(denominator) if denominator else math.inf)
 
 
 def compute_shares(definitions: Definitions, recipe: Recipe) -> dict[str, dict[int, tuple[float, float]]]:
@@ -124,31 +156,30 @@ def _find_absurd_rows(
 def _compute_weights(sites: Updates, recipe: Recipe) -> Floats:
     if recipe.weighting == "plain":
         return np.ones_like(sites.counts)
-    if recipe.algorithm == 1:
-        return estimator.compute_variance_weights(sites)
-    if recipe.algorithm < SEPARATE_CLIP_ALGORITHM:
-        return pooling.compute_vector_weights(sites)
-    return pooling.compute_site_weights(sites)
+    return {
+        "variance": estimator.compute_variance_weights,
+        "combined-pooling": pooling.compute_vector_weights,
+        "separate-pooling": pooling.compute_site_weights,
+    }[recipe.rules.estimator](sites)
 
 
 def _compute_mean(sites: Updates, recipe: Recipe, prior_norm: float) -> Floats:
     weights = _compute_weights(sites, recipe)
-    if recipe.algorithm >= SEPARATE_CLIP_ALGORITHM:
-        is_plain = recipe.weighting == "plain"
-        return (
-            estimator.divide_sums(sites)
-            if is_plain
-            else pooling.compute_pooled_mean(sites, weights, prior_norm)
-        )
     if recipe.weighting == "plain":
-        return estimator.divide_weighted(sites, weights, is_clipped=False).mean
-    if recipe.algorithm == 1:
-        return estimator.divide_weighted(sites, weights, is_clipped=True).shrink_mean(prior_norm)
-    return pooling.compute_combined_mean(sites, weights, prior_norm)
+        if recipe.rules.has_plain_divisor_floor:
+            return estimator.divide_weighted(sites, weights, is_clipped=False).mean
+        return estimator.divide_sums(sites)
+    match recipe.rules.estimator:
+        case "variance":
+            return estimator.divide_weighted(sites, weights, is_clipped=True).shrink_mean(prior_norm)
+        case "combined-pooling":
+            return pooling.compute_combined_mean(sites, weights, prior_norm)
+        case "separate-pooling":
+            return pooling.compute_pooled_mean(sites, weights, prior_norm)
 
 
 def _select_inputs(definitions: Definitions, recipe: Recipe) -> Definitions:
-    if recipe.algorithm < DISTINCT_WINDOW_ALGORITHM:
+    if not recipe.rules.drops_repeated_windows:
         return definitions
     return {digest: definition.drop_repeated_windows() for digest, definition in definitions.items()}
 

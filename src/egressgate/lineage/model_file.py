@@ -1,17 +1,24 @@
 """Models as safetensors files. A merge updates the tensor that is named by a query's definition digest."""
 
-import json
+import math
 import re
 from collections.abc import Mapping
 from typing import Any
 
 import numpy as np
+from msgspec.structs import replace
 from numpy.typing import NDArray
 from safetensors import SafetensorError, TensorSpec, deserialize, serialize
 
-from egressgate.errors import InputError
+from egressgate.errors import InputError, NotFoundError
 from egressgate.lineage.estimator import Floats
-from egressgate.lineage.model_ledger import MAX_MODEL_BYTES
+from egressgate.lineage.model_ledger import MAX_MODEL_BYTES, ModelFiles
+from egressgate.lineage.model_metadata import (
+    QueryLayout,
+    list_layouts,
+    read_header_metadata,
+    read_model_metadata,
+)
 from egressgate.privacy.plan import Plan
 
 Tensors = dict[str, NDArray[Any]]
@@ -36,7 +43,7 @@ _DATA_TYPES: dict[str, np.dtype[Any]] = {
 
 
 def encode_model(tensors: Mapping[str, NDArray[Any]], metadata: dict[str, str] | None = None) -> bytes:
-    """A logged model has no `metadata`: the library keeps it in a hash map, whose order is unspecified."""
+    """The bytes are reproducible only if `metadata` has at most one key: the library uses a hash map."""
     # `arrays` keeps each buffer alive while `serialize` reads it.
     arrays = {
         name: np.asarray(tensor, tensor.dtype.newbyteorder("<"), order="C")
@@ -51,7 +58,11 @@ def encode_model(tensors: Mapping[str, NDArray[Any]], metadata: dict[str, str] |
     return bytes(serialize(specifications, metadata))
 
 
+EMPTY_MODEL_FILES = ModelFiles(encode_model({}))
+
+
 def decode_model(model: bytes) -> Tensors:
+    """Return writable copies of the tensors."""
     try:
         views = deserialize(model)  # type: ignore[no-untyped-call]
     except SafetensorError as error:
@@ -69,10 +80,8 @@ def decode_model(model: bytes) -> Tensors:
 
 
 def read_metadata(model: bytes) -> dict[str, str]:
-    """Return the metadata of a safetensors file. The library reads it only from a path."""
     decode_model(model)  # Validates the header.
-    header = json.loads(model[8 : 8 + int.from_bytes(model[:8], "little")])
-    return header.get("__metadata__") or {}
+    return read_header_metadata(model)
 
 
 def convert_weights(name: str, tensor: NDArray[Any], value_count: int) -> Floats:
@@ -85,50 +94,105 @@ def convert_weights(name: str, tensor: NDArray[Any], value_count: int) -> Floats
         )
     if tensor.size != value_count or not np.isfinite(tensor).all():
         raise InputError(f"the tensor of {name} must have {value_count} finite values")
-    return tensor.astype(np.float64)
+    return tensor.astype(np.float64, copy=False)
 
 
 def _get_type_name(tensor: NDArray[Any]) -> str:
     return tensor.dtype.names[0] if tensor.dtype.names else tensor.dtype.name
 
 
+def check_model_size(model: bytes) -> None:
+    if len(model) > MAX_MODEL_BYTES:
+        raise InputError(f"the model has {len(model)} bytes; the limit is {MAX_MODEL_BYTES}")
+
+
+def extract_query(model: bytes, query_name: str, layout: QueryLayout) -> bytes:
+    """Return one query's weights as float32, under the plan's tensor names or else under `query_name`."""
+    if (weights := decode_model(model).get(layout.definition_sha256)) is None:
+        raise NotFoundError(
+            f"this model version has no weights for query {query_name!r}, whose definition is "
+            f"{layout.definition_sha256}; the vendor adds them with `model init`, `model publish` or a merge"
+        )
+    if max(weights.max(), -weights.min()) > np.finfo(np.float32).max:
+        raise InputError(f"the weights of query {query_name!r} exceed float32; pull the whole model")
+    weights = weights.astype(np.float32)
+    return encode_model(_split_weights(weights, layout) or {query_name: weights}, {"format": "pt"})
+
+
+def _split_weights(weights: NDArray[Any], layout: QueryLayout) -> Tensors:
+    """Return a view of `weights` for each tensor of `layout`."""
+    values, end, views = weights.reshape(-1), 0, {}
+    for name, shape in layout.tensors.items():
+        start, end = end, end + math.prod(shape)
+        views[name] = values[start:end].reshape(shape)
+    return views
+
+
 def build_initial_model(plan: Plan, model: bytes | None) -> bytes:
     """Return `model` with a float64 tensor for each vector sum of `plan`.
 
-    A tensor that has the query's name or definition digest is its initial value; the default is zeros.
-    Other tensors are kept, and no merge changes them.
+    Its initial value is the query's `tensors`, or a tensor with the query's name or definition digest. The
+    default is zeros. Other tensors are kept, and no merge changes them.
     """
-    return _complete_model(plan, decode_model(model) if model is not None else {}, {})
+    return _complete_model(plan, decode_model(model) if model is not None else {}, EMPTY_MODEL_FILES.model)
 
 
 def build_published_model(plan: Plan | None, model: bytes, parent_model: bytes) -> bytes:
     """Return `model` as `build_initial_model` does, with the parent's value for each tensor that it omits."""
     if not (tensors := decode_model(model)):
         raise InputError("the model has no tensor")
-    return _complete_model(plan, tensors, decode_model(parent_model))
+    return _complete_model(plan, tensors, parent_model)
 
 
-def _complete_model(plan: Plan | None, given: Tensors, parent: Tensors) -> bytes:
-    tensors = parent | given
+def _complete_model(plan: Plan | None, given: Tensors, parent_model: bytes) -> bytes:
+    parent, metadata = decode_model(parent_model), read_model_metadata(parent_model)
     # The name in `given` and the size of each tensor that a merge updates, by definition digest.
     updates = {
         name: (name, tensor.size) for name, tensor in parent.items() if _DIGEST_PATTERN.fullmatch(name)
     }
+    layouts = metadata.queries
     if plan is not None:
-        for query in plan.queries:
-            if query.kind == "vector_sum":
-                updates[plan.definition_digests[query.name]] = (query.name, query.size)
+        layouts = {name: layout for name, layout in list_layouts(plan).items() if layout.tensors}
+        for name, layout in list_layouts(plan).items():
+            updates[layout.definition_sha256] = (name, plan.get_query(name).size)
+    given = _join_tensors(given, layouts, parent)
     if given and not any(name in given or digest in given for digest, (name, _) in updates.items()):
         raise InputError(
-            "no tensor of the model has the name of a vector_sum query of the plan"
+            "no tensor of the model has the name of a vector_sum query of the plan, or of one of its tensors"
             if plan is not None
             else "no tensor of the model has a definition digest of the parent as its name; to use the names "
-            "of queries, pass --plan"
+            "of queries or of their tensors, pass --plan"
         )
+    tensors = parent | given
     for digest, (name, size) in updates.items():
         tensor = tensors.pop(name) if name in given else tensors.get(digest, np.zeros(size))
         tensors[digest] = convert_weights(name, tensor, size)
-    encoded = encode_model(tensors)
-    if len(encoded) > MAX_MODEL_BYTES:
-        raise InputError(f"the model has {len(encoded)} bytes; the limit is {MAX_MODEL_BYTES}")
+    encoded = encode_model(tensors, replace(metadata, queries=metadata.queries | layouts).encode_header())
+    check_model_size(encoded)
     return encoded
+
+
+def _join_tensors(given: Tensors, layouts: Mapping[str, QueryLayout], parent: Tensors) -> Tensors:
+    """Return `given` with the tensors of each of `layouts` as one, under the definition digest."""
+    joined, used_names = {}, set[str]()
+    for query_name, layout in layouts.items():
+        if not (names := layout.tensors.keys() & given.keys()):
+            continue
+        digest, size = layout.definition_sha256, sum(map(math.prod, layout.tensors.values()))
+        if (missing_names := layout.tensors.keys() - names) and digest not in parent:
+            raise InputError(
+                f"the model lacks {len(missing_names)} of the {len(layout.tensors)} tensors of query "
+                f"{query_name!r}, starting with {min(missing_names)!r}"
+            )
+        joined[digest] = parent[digest].copy() if missing_names else np.empty(size)
+        for name, view in _split_weights(joined[digest], layout).items():
+            if name not in given:
+                continue
+            if given[name].shape != view.shape:
+                raise InputError(
+                    f"tensor {name!r} has the shape {list(given[name].shape)}, and query {query_name!r} "
+                    f"requires {list(view.shape)}"
+                )
+            view[...] = convert_weights(repr(name), given[name], view.size)
+        used_names |= names
+    return {name: tensor for name, tensor in given.items() if name not in used_names} | joined

@@ -3,7 +3,7 @@
 import bisect
 import hashlib
 from collections.abc import Sequence
-from typing import Annotated, Literal, TypeVar
+from typing import Annotated, Literal, NamedTuple, TypeVar
 
 import msgspec
 
@@ -18,6 +18,8 @@ from egressgate.lineage.manifest import (
     verify_manifest,
     verify_model,
 )
+from egressgate.lineage.model_metadata import verify_optimizer_state
+from egressgate.lineage.recipe import OptimizerSettings, Recipe
 from egressgate.lineage.usage import UsageRange, UsageRecord, verify_ranges
 from egressgate.tlog.merkle import Frontier, MemoryTree, build_inclusion_proof, hash_leaf
 
@@ -25,6 +27,14 @@ MAX_SLOT_COUNT = 65_536
 MIN_USAGE_SIZE = 256
 MAX_MODEL_BYTES = 32 * 2**20
 SALT_SEED_SIZE_BYTES = 32
+VERSION_PAYLOAD_FORMAT = 2
+
+
+class ModelFiles(NamedTuple):
+    """The safetensors files of a version."""
+
+    model: bytes
+    optimizer_state: bytes = b""  # Empty if there is none. No site downloads it.
 
 
 class RosterHead(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -47,12 +57,19 @@ class SiteUsage(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields
 class VersionPayload(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     """Everything in one version. It is one leaf, so its parts are committed together or not at all."""
 
-    format: Literal[1] = 1
+    format: Literal[1, 2] = 1  # 2 if the model has `ModelMetadata`, which the next merge must continue.
     manifest: bytes
     model: Annotated[bytes, msgspec.Meta(max_length=MAX_MODEL_BYTES)]
     salt_seed: Annotated[bytes, msgspec.Meta(min_length=SALT_SEED_SIZE_BYTES)]
     sites: tuple[SiteUsage, ...]  # By increasing slot.
     excluded_sites: tuple[Name, ...] = ()
+    # Format 1 lacks these. Only a merge has `optimizer`, a copy of its model's metadata for listings.
+    optimizer: OptimizerSettings | msgspec.UnsetType = msgspec.UNSET
+    optimizer_state: bytes | msgspec.UnsetType = msgspec.UNSET
+
+    @property
+    def files(self) -> ModelFiles:
+        return ModelFiles(self.model, self.optimizer_state or b"")
 
     @property
     def release_count(self) -> int:
@@ -64,6 +81,7 @@ class PublicParts(msgspec.Struct, frozen=True):
 
     manifest: bytes
     model: bytes
+    format: int
 
 
 Parts = TypeVar("Parts", VersionPayload, PublicParts)
@@ -79,7 +97,9 @@ def decode_public_parts(data: bytes) -> PublicParts:
 
 def _decode_parts(data: bytes, parts_type: type[Parts]) -> Parts:
     try:
-        msgspec.msgpack.decode(data, type=FormatHeader).verify_format("a model version")
+        msgspec.msgpack.decode(data, type=FormatHeader).verify_format(
+            "a model version", VERSION_PAYLOAD_FORMAT
+        )
         return msgspec.msgpack.decode(data, type=parts_type)
     except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
         raise FormatError(f"invalid model version: {error}") from error
@@ -123,6 +143,13 @@ class LoggedVersion(msgspec.Struct, frozen=True):
     entry: VersionEntry
     manifest: Manifest
     release_count: int
+    optimizer: OptimizerSettings | None = None
+
+    @property
+    def recipe(self) -> Recipe | None:
+        """None unless the version merged releases."""
+        recipe = self.manifest.recipe
+        return None if recipe is None or self.manifest.is_published else recipe.add_optimizer(self.optimizer)
 
 
 class ModelLedger(LogState, kw_only=True):
@@ -152,6 +179,8 @@ class ModelLedger(LogState, kw_only=True):
                 "label", f"version {earlier.entry.version} has the label {manifest.label!r}"
             )
         verify_model(manifest, version.model)
+        if version.format > 1:
+            verify_optimizer_state(*version.files)
 
         # 2. Every site keeps its slot and continues from its cursor.
         verify_sites(manifest, version.sites, self.sites)
@@ -161,7 +190,9 @@ class ModelLedger(LogState, kw_only=True):
         if (manifest.usage_size, manifest.usage_root) != (tree.size, tree.root):
             raise VerificationError("usage-root", f"version {manifest.version} has the wrong usage root")
 
-        self.versions += (LoggedVersion(self.size, entry, manifest, version.release_count),)
+        self.versions += (
+            LoggedVersion(self.size, entry, manifest, version.release_count, version.optimizer or None),
+        )
         self.sites = version.sites
 
 

@@ -1,23 +1,28 @@
 """Builds the payload of the next version. A merge and its later verification both run this code."""
 
+import math
 from collections import defaultdict
 from collections.abc import Collection, Iterable, Mapping, Sequence
 from dataclasses import dataclass
 
+import msgspec
 import numpy as np
 from msgspec.structs import replace
 
-from egressgate.errors import UpgradeNeededError
+from egressgate.errors import InputError
 from egressgate.ledger.canonical import compute_digest, encode_canonical
 from egressgate.lineage.manifest import Manifest, VersionKind
 from egressgate.lineage.merge import compute_model, screen_updates
-from egressgate.lineage.model_ledger import SiteUsage, UsageTree, VersionPayload
-from egressgate.lineage.recipe import MERGE_ALGORITHM, Recipe
+from egressgate.lineage.model_file import check_model_size
+from egressgate.lineage.model_ledger import MAX_MODEL_BYTES, ModelFiles, SiteUsage, UsageTree, VersionPayload
+from egressgate.lineage.model_metadata import read_header_metadata
+from egressgate.lineage.recipe import Recipe
 from egressgate.lineage.release_table import Definitions, Rows, Selection, sort_definitions
 from egressgate.lineage.releases import SiteReleases
 from egressgate.lineage.statistics import Statistic, compute_version_statistics
 from egressgate.lineage.usage import Exclusion, ExclusionReason, UsageRange
 
+_MODEL_FULL_BYTES = 32 * 2**20  # The limit of the logged versions that have the exclusion "model-full".
 _EMPTY_STATISTICS_SHA256 = compute_digest(b"")
 
 
@@ -54,16 +59,20 @@ class MergeInput:
 @dataclass(frozen=True, slots=True)
 class MergeOutput:
     payload: VersionPayload
+    recipe: Recipe
     statistics: list[Statistic]  # Each site's window counts once.
     definitions: Definitions  # The releases that were not excluded.
 
 
 def build_merge(
-    header: VersionHeader, source: MergeInput, parent_model: bytes, staleness: Mapping[int, int]
+    header: VersionHeader,
+    source: MergeInput,
+    parent: ModelFiles,
+    staleness: Mapping[int, int],
+    logged_reasons: Collection[ExclusionReason] | None = None,
 ) -> MergeOutput:
+    """To recompute a logged version, pass the reasons of its exclusions."""
     recipe = header.recipe or Recipe()
-    if recipe.algorithm > MERGE_ALGORITHM:
-        raise UpgradeNeededError(f"upgrade needed: the recipe names merge algorithm {recipe.algorithm}")
 
     # 1. The owner's withdrawals and the operator's exclusions.
     selection = Selection(dict(source.definitions))
@@ -76,14 +85,36 @@ def build_merge(
     _apply_earlier_entries(selection, source.sites)
 
     # 2. The recipe's exclusions.
-    screen_updates(selection, parent_model, recipe, staleness)
+    if logged_reasons is None:
+        screen_updates(selection, parent.model, recipe, staleness)
+        _refuse_full_model(selection, source)
+    else:
+        max_model_bytes = _MODEL_FULL_BYTES if "model-full" in logged_reasons else math.inf
+        screen_updates(selection, parent.model, recipe, staleness, max_model_bytes)
 
     # 3. The model and the statistics, from the remaining releases alone.
     definitions = sort_definitions(selection.definitions.values())
     statistics_sha256, statistics = compute_version_statistics(definitions)
-    model = compute_model(definitions, parent_model, recipe)
-    payload = build_payload(header, source, model, statistics_sha256, selection.exclusions)
-    return MergeOutput(payload, statistics, definitions)
+    files = compute_model(definitions, parent, recipe)
+    check_model_size(files.model)
+    payload = build_payload(header, source, files, statistics_sha256, selection.exclusions)
+    return MergeOutput(payload, recipe, statistics, definitions)
+
+
+def _refuse_full_model(selection: Selection, source: MergeInput) -> None:
+    slots = {
+        slot
+        for rows, reason in selection.exclusions
+        if reason == "model-full"
+        for slot in rows["slot"].tolist()
+    }
+    if sites := [cursor.site for cursor in source.cursors if cursor.slot in slots]:
+        names = ", ".join(sites[:5]) + (f" and {len(sites) - 5} more sites" if len(sites) > 5 else "")
+        raise InputError(
+            f"the updates of {names} need a new tensor, which would take the model past its limit of "
+            f"{MAX_MODEL_BYTES:,} bytes. No release was used. Run `model init` with only the tensors that "
+            "are still needed, or discard those sites' releases with --exclude-site"
+        )
 
 
 def _apply_earlier_entries(selection: Selection, sites: Mapping[int, SiteReleases]) -> None:
@@ -108,7 +139,7 @@ def _apply_earlier_entries(selection: Selection, sites: Mapping[int, SiteRelease
 def build_payload(
     header: VersionHeader,
     source: MergeInput,
-    model: bytes,
+    files: ModelFiles,
     statistics_sha256: str = _EMPTY_STATISTICS_SHA256,
     exclusions: Iterable[tuple[Rows, ExclusionReason]] = (),
 ) -> VersionPayload:
@@ -127,15 +158,18 @@ def build_payload(
         label=header.label,
         kind=header.kind,
         parent_version=header.parent_version,
-        recipe=header.recipe,
-        model_sha256=compute_digest(model),
+        recipe=header.recipe.manifest_recipe if header.recipe else None,
+        model_sha256=compute_digest(files.model),
         statistics_sha256=statistics_sha256,
         usage_size=tree.size,
         usage_root=tree.root,
     )
     return VersionPayload(
+        format=2 if read_header_metadata(files.model) else 1,
         manifest=encode_canonical(manifest),
-        model=model,
+        model=files.model,
+        optimizer=(header.recipe and header.recipe.optimizer_settings) or msgspec.UNSET,
+        optimizer_state=files.optimizer_state or msgspec.UNSET,
         salt_seed=header.salt_seed,
         sites=sites,
         excluded_sites=header.excluded_sites,

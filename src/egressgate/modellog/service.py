@@ -49,6 +49,8 @@ from egressgate.transport.interfaces import PeerNetwork, Request, Response
 from egressgate.transport.router import Router
 from egressgate.transport.timing import FIRST_RECHECK_SECONDS
 
+VERSION_FORMAT_FEATURE = "version-payload/2"
+
 _LINEAGE_PAGE_COUNT = 16
 _CACHED_TREE_COUNT = 32
 # A reply is built even if its client has gone, so the queue must drain well within a client's timeout.
@@ -68,7 +70,11 @@ class ModelLogService:
         interval_seconds = min(settings.recheck_interval_seconds, FIRST_RECHECK_SECONDS)
         settings = dataclasses.replace(settings, recheck_interval_seconds=interval_seconds)
         self.log = SignedLog(
-            settings, ModelLedger, environment, peers, [WITHDRAWAL_FEATURE, SITE_ROSTERS_FEATURE]
+            settings,
+            ModelLedger,
+            environment,
+            peers,
+            [WITHDRAWAL_FEATURE, SITE_ROSTERS_FEATURE, VERSION_FORMAT_FEATURE],
         )
         self._mirror = ModelMirror(self.log)
         self._proposals = ProposalEndpoints(self.log, self._mirror)
@@ -162,7 +168,11 @@ class ModelLogService:
         return _Routes(log_key if reply_key else None, router)
 
     async def _submit_version(self, request: vendor.EncodedVersion, _: Request) -> Acknowledgement:
-        manifest = decode_manifest(decode_public_parts(request.payload).manifest)
+        parts = decode_public_parts(request.payload)
+        manifest = decode_manifest(parts.manifest)
+        if parts.format > 1:
+            await self.log.confirm_leadership()
+            await self.log.features.require_feature(VERSION_FORMAT_FEATURE)
         async with contextlib.AsyncExitStack() as locks, self._mirror.open_draft() as draft:
             if (earlier := draft.state.find_label(manifest.label)) is not None:
                 index = earlier.index
@@ -199,6 +209,9 @@ class ModelLogService:
             checkpoint=checkpoint.note,
             items=[self._build_item(index, versions_by_index.get(index)) for index in range(checkpoint.size)],
             release_counts=[version.release_count for version in versions_by_index.values()],
+            optimizers={
+                item.entry.version: item.optimizer for item in versions_by_index.values() if item.optimizer
+            },
         )
 
     async def _read_committed_chain(self, request: Empty, _: Request) -> RosterView:

@@ -22,6 +22,7 @@ from egressgate.ledger.log_state import Leaf
 from egressgate.lineage import version_builder
 from egressgate.lineage.manifest import list_inheriting_versions
 from egressgate.lineage.model_file import decode_model, encode_model
+from egressgate.lineage.model_ledger import ModelFiles
 from egressgate.lineage.recipe import Recipe
 from egressgate.lineage.usage import Exclusion
 from egressgate.privacy.plan import parse_plan_toml
@@ -204,7 +205,7 @@ def test_recomputation_detects_a_model_that_the_releases_do_not_give(monkeypatch
     async def merge_dishonestly(vendor):
         await vendor.deliver_updates()
         with monkeypatch.context() as patch:
-            patch.setattr(version_builder, "compute_model", lambda *_: encode_model({}))
+            patch.setattr(version_builder, "compute_model", lambda *_: ModelFiles(encode_model({})))
             await merge_releases(vendor.session, "week")
         with pytest.raises(VerificationError, match="model_sha256"):
             await recompute_version(vendor.session)

@@ -13,6 +13,7 @@ from msgspec.structs import replace
 from egressgate.ledger.canonical import compute_digest
 from egressgate.lineage import estimator, merge
 from egressgate.lineage.model_file import decode_model, encode_model
+from egressgate.lineage.model_ledger import ModelFiles
 from egressgate.lineage.recipe import Recipe
 from egressgate.lineage.release_table import Selection, group_by_definition
 from egressgate.lineage.releases import DecodedRelease
@@ -58,7 +59,7 @@ def run_merge(pairs, recipe=None, parent=EMPTY_MODEL):
     releases, recipe = [release for pair in pairs for release in pair], recipe or Recipe()
     selection = Selection(group_by_definition(releases, PLANS))
     merge.screen_updates(selection, parent, recipe, {})
-    model = merge.compute_model(selection.definitions, parent, recipe)
+    model = merge.compute_model(selection.definitions, ModelFiles(parent), recipe).model
     return decode_model(model), [
         (slot, reason) for rows, reason in selection.exclusions for slot in rows["slot"]
     ]

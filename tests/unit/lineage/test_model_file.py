@@ -11,6 +11,7 @@ import safetensors.numpy
 from egressgate.errors import InputError
 from egressgate.lineage.merge import compute_model
 from egressgate.lineage.model_file import build_initial_model, decode_model, encode_model
+from egressgate.lineage.model_ledger import ModelFiles
 from egressgate.lineage.recipe import Recipe
 from egressgate.lineage.release_table import group_by_definition
 from tests.unit.lineage.test_merge import DIGEST, MEAN, PLANS, build_honest_pairs
@@ -52,7 +53,7 @@ def test_unrelated_tensor_of_a_type_that_numpy_lacks_survives_a_merge(
     data = bytes(range(200, 200 + size_bytes))
     parent = build_initial_model(PLAN, build_file(encoder=(data_type, [2, 2], data), update=BFLOAT16_WEIGHTS))
     releases = [release for pair in build_honest_pairs() for release in pair]
-    model = compute_model(group_by_definition(releases, PLANS), parent, Recipe())
+    model = compute_model(group_by_definition(releases, PLANS), ModelFiles(parent), Recipe()).model
     assert dict(safetensors.deserialize(model))["encoder"] == {
         "dtype": data_type,
         "shape": [2, 2],

@@ -9,6 +9,7 @@ import pytest
 from msgspec.structs import replace
 
 from egressgate.lineage import estimator, matrices, merge, spool
+from egressgate.lineage.model_ledger import ModelFiles
 from egressgate.lineage.recipe import Recipe
 from egressgate.lineage.release_table import ReleaseStore, Selection, group_by_definition
 from egressgate.lineage.releases import DecodedRelease
@@ -36,7 +37,9 @@ def build_site(slot: int, night_count: int, dimension: int) -> list[DecodedRelea
 def merge_selection(selection: Selection, algorithm: int) -> tuple[bytes, str, list[int]]:
     merge.screen_updates(selection, EMPTY_MODEL, Recipe(algorithm=algorithm), {})
     return (
-        merge.compute_model(selection.definitions, EMPTY_MODEL, Recipe(algorithm=algorithm)),
+        merge.compute_model(
+            selection.definitions, ModelFiles(EMPTY_MODEL), Recipe(algorithm=algorithm)
+        ).model,
         compute_version_statistics(selection.definitions)[0],
         [slot for rows, _ in selection.exclusions for slot in rows["slot"].tolist()],
     )

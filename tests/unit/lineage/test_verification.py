@@ -18,7 +18,7 @@ from egressgate.lineage.model_ledger import (
     build_version_leaf,
     decode_version_payload,
 )
-from egressgate.lineage.recipe import Recipe
+from egressgate.lineage.recipe import ManifestRecipe
 from egressgate.lineage.site_lineage import LineageItem, SiteLineage
 from egressgate.lineage.usage import Exclusion, UsageRange
 from egressgate.tlog.merkle import Frontier, hash_leaf
@@ -45,7 +45,7 @@ def build_version(number, sites, model=b"model", **changes) -> tuple[Leaf, Linea
         label=f"week-{number}",
         kind="merge",
         parent_version=number - 1,
-        recipe=Recipe(),
+        recipe=ManifestRecipe(),
         model_sha256=compute_digest(model),
         statistics_sha256=compute_digest(b""),
         usage_size=tree.size,

@@ -1,0 +1,45 @@
+"""What each merge algorithm does. Its arithmetic never changes, so that its versions can be recomputed."""
+
+from typing import Literal, NamedTuple
+
+from egressgate.errors import UpgradeNeededError
+
+# How sites are weighted and clipped: see `estimator` for the first, and `pooling` for the others.
+Estimator = Literal["variance", "combined-pooling", "separate-pooling"]
+
+
+class Algorithm(NamedTuple):
+    estimator: Estimator = "separate-pooling"
+    drops_repeated_windows: bool = True  # It uses one release for each site, window and definition.
+    screens_with_distinct_counts: bool = True  # So does its test for absurd vectors.
+    checks_earlier_entries: bool = True  # For withdrawals and updates that earlier versions have read.
+    reserves_offset_growth: bool = True  # When it decides whether a new tensor fits the model.
+    has_plain_divisor_floor: bool = False
+    counts_published_versions: bool = False  # Toward `max_staleness`.
+    replacement_for_repeats: int | None = None  # The algorithm that a merge with a repeated window records.
+
+
+_ALGORITHM_3 = Algorithm(
+    "combined-pooling",
+    screens_with_distinct_counts=False,
+    checks_earlier_entries=False,
+    reserves_offset_growth=False,
+    has_plain_divisor_floor=True,
+)
+ALGORITHMS = {
+    1: _ALGORITHM_3._replace(
+        estimator="variance", drops_repeated_windows=False, counts_published_versions=True
+    ),
+    2: _ALGORITHM_3._replace(drops_repeated_windows=False, replacement_for_repeats=3),
+    3: _ALGORITHM_3,
+    4: Algorithm(),
+}
+MERGE_ALGORITHM = max(ALGORITHMS)  # The default.
+# Reserved for a version whose weights the vendor supplied. In format 1 it is a merge with empty ranges.
+PUBLISH_ALGORITHM = 2**31
+
+
+def get_algorithm(number: int) -> Algorithm:
+    if number not in ALGORITHMS:
+        raise UpgradeNeededError(f"upgrade needed: the recipe names merge algorithm {number}")
+    return ALGORITHMS[number]

@@ -1,0 +1,66 @@
+"""What a logged model says about itself, as one canonical value: safetensors does not order several keys."""
+
+import json
+from typing import Literal
+
+import msgspec
+
+from egressgate.errors import FormatError, VerificationError
+from egressgate.ledger.canonical import Digest, compute_digest
+from egressgate.lineage.recipe import OptimizerSettings
+from egressgate.privacy.plan import Plan
+
+METADATA_KEY = "egressgate"
+
+
+class QueryLayout(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """Which tensor of a model a vector sum updates, and how its values divide into the plan's tensors."""
+
+    definition_sha256: Digest
+    tensors: dict[str, tuple[int, ...]]  # Shapes, by sorted name. Empty if the query has a `dimension`.
+
+
+class ModelMetadata(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    format: Literal[1] = 1
+    # Of the merge that produced the version's optimizer state.
+    optimizer: OptimizerSettings | None = None
+    optimizer_state_sha256: Digest | None = None
+    # By query name. Every site reads these, so they come from the vendor's plans and never from a site's.
+    queries: dict[str, QueryLayout] = {}
+
+    def encode_header(self) -> dict[str, str] | None:
+        if self == ModelMetadata():
+            return None
+        return {METADATA_KEY: json.dumps(msgspec.to_builtins(self), sort_keys=True, separators=(",", ":"))}
+
+
+def list_layouts(plan: Plan) -> dict[str, QueryLayout]:
+    return {
+        query.name: QueryLayout(plan.definition_digests[query.name], query.tensors or {})
+        for query in plan.queries
+        if query.kind == "vector_sum"
+    }
+
+
+class _Header(msgspec.Struct):
+    metadata: dict[str, str] | None = msgspec.field(default=None, name="__metadata__")
+
+
+def read_header_metadata(model: bytes) -> dict[str, str]:
+    """Return the metadata of a safetensors file. The library reads it only from a path."""
+    header = model[8 : 8 + int.from_bytes(model[:8], "little")]
+    return msgspec.json.decode(header, type=_Header).metadata or {}
+
+
+def read_model_metadata(logged_model: bytes) -> ModelMetadata:
+    try:
+        return msgspec.json.decode(
+            read_header_metadata(logged_model).get(METADATA_KEY, "{}"), type=ModelMetadata
+        )
+    except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
+        raise FormatError(f"the model's metadata is invalid: {error}") from error
+
+
+def verify_optimizer_state(model: bytes, state: bytes) -> None:
+    if read_model_metadata(model).optimizer_state_sha256 != (compute_digest(state) if state else None):
+        raise VerificationError("model-digest", "the optimizer state is not the one that the model names")

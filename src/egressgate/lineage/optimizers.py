@@ -1,0 +1,52 @@
+"""The step from a merged mean to new weights, as in `torch.optim.SGD` and `Adam` with their other defaults.
+
+Like `estimator`, it uses only correctly rounded IEEE 754 operations, so every machine gets the same bits.
+The state is a set of float64 tensors, each named DEFINITION_DIGEST/NAME, where NAME is PyTorch's.
+"""
+
+import math
+
+import numpy as np
+
+from egressgate.lineage.matrices import list_column_ranges
+from egressgate.lineage.model_file import Tensors, decode_model
+from egressgate.lineage.recipe import Recipe
+from egressgate.lineage.spool import Floats
+
+_STATE_NAMES = {"sgd": ("momentum_buffer",), "adam": ("exp_avg", "exp_avg_sq", "step")}
+
+
+def load_state(parent_state: bytes, recipe: Recipe) -> Tensors:
+    """Return a copy of the state that `recipe` continues. A change of optimizer starts from zeros."""
+    if not parent_state or recipe.optimizer_settings is None:
+        return {}
+    names = _STATE_NAMES[recipe.optimizer]
+    return {key: value for key, value in decode_model(parent_state).items() if key.partition("/")[2] in names}
+
+
+def convert_to_direction(gradient: Floats, state: Tensors, definition_sha256: str, recipe: Recipe) -> None:
+    """Advance `state`, and overwrite `gradient` with the step for a learning rate of 1."""
+    keys = {
+        f"{definition_sha256}/{name}": 1 if name == "step" else len(gradient)
+        for name in _STATE_NAMES[recipe.optimizer]
+    }
+    tensors = [state.setdefault(key, np.zeros(length)) for key, length in keys.items()]
+    if recipe.optimizer == "adam":
+        _apply_adam(gradient, recipe, *tensors)
+    else:
+        (momentum_buffer,) = tensors
+        momentum_buffer *= recipe.momentum
+        momentum_buffer += gradient
+        gradient[:] = momentum_buffer
+
+
+def _apply_adam(gradient: Floats, recipe: Recipe, means: Floats, mean_squares: Floats, step: Floats) -> None:
+    step += 1
+    beta_1, beta_2 = recipe.betas
+    # `pow` is not correctly rounded, so it differs between C libraries.
+    correction_1, correction_2 = (1 - math.prod([beta] * int(step[0])) for beta in recipe.betas)
+    for part in list_column_ranges(gradient[None]):
+        values = gradient[part]
+        means[part] = beta_1 * means[part] + (1 - beta_1) * values
+        mean_squares[part] = beta_2 * mean_squares[part] + (1 - beta_2) * (values * values)
+        values[:] = means[part] / correction_1 / (np.sqrt(mean_squares[part] / correction_2) + recipe.eps)
