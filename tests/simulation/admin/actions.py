@@ -49,6 +49,11 @@ def register_action(
     return add_action
 
 
+@register_action("deploy")
+def select_deployment(_: Simulation, *_options: str) -> None:
+    """`run_steps` applies the options `own-witness` and `format-1` before the first step."""
+
+
 # Releases, merges and audits.
 
 
@@ -114,6 +119,11 @@ def approve_plan(simulation: Simulation, name: str) -> None:
     simulation.run_as("owner", "policy", "approve-plan", plan_file, "--yes")
 
 
+@register_action("activate-format", message_count=20)
+def activate_format(simulation: Simulation) -> None:
+    simulation.run_as("owner", "policy", "activate-format")
+
+
 @register_action("pause", weight=2.5, related="resume resume", message_count=20)
 def pause_releases(simulation: Simulation) -> None:
     fact = simulation.oracle.add_fact("stop")
@@ -163,10 +173,11 @@ def close_site(simulation: Simulation) -> None:
 # Keys, witnesses and shards.
 
 
-def _copy_credentials(simulation: Simulation, fact: Fact) -> Path:
+def copy_credentials(simulation: Simulation) -> Path:
+    """Return a copy of the site's directory for its releaser and a new auditor."""
     site_directory = simulation.cluster.site_directory
     files = read_snapshot(site_directory, ("state", "owner", "log", "gate-0", "gate-1", "gate-2"))
-    write_files(copy_directory := site_directory.with_name(f"copy-{fact.number}"), files)
+    write_files(copy_directory := site_directory.with_name(f"copy-{len(simulation.oracle.facts)}"), files)
     return copy_directory
 
 
@@ -192,7 +203,7 @@ def _record_revocation(fact: Fact, result: CommandResult) -> CommandResult:
 @register_action("rotate-auditor", weight=1.5, related="use-revoked cancel resume-change", message_count=40)
 def rotate_auditor_key(simulation: Simulation) -> CommandResult:
     fact = _begin_key_revocation(simulation, [simulation.cluster.site_directory / "auditor/auditor.key"])
-    copy_directory = _copy_credentials(simulation, fact)
+    copy_directory = copy_credentials(simulation)
     result = _record_revocation(fact, simulation.run_as("owner", "roster", "rotate-key", "auditor"))
     if result.exit_code == 0:
         simulation.revoked_directories["auditor"] = copy_directory
@@ -228,11 +239,17 @@ def rotate_replica_keys(simulation: Simulation, member_ids: str) -> None:
 def revoke_releaser_certificate(simulation: Simulation) -> CommandResult:
     identity = read_identity(simulation.cluster.site_directory / "releaser/tls/certificate.pem")
     fact = simulation.oracle.add_fact("certificate", identity.serial)
-    copy_directory = _copy_credentials(simulation, fact)
+    copy_directory = copy_credentials(simulation)
     result = _record_revocation(fact, simulation.run_as("owner", "roster", "revoke-certificate", "releaser"))
     if result.exit_code == 0:
         simulation.revoked_directories["releaser"] = copy_directory
     return result
+
+
+@register_action("revoke-owner", weight=0.5, message_count=40)
+def revoke_owner_certificate(simulation: Simulation) -> CommandResult:
+    simulation.oracle.add_fact("owner-certificate")
+    return simulation.run_as("owner", "roster", "revoke-certificate", "owner")
 
 
 @register_action("use-revoked")
@@ -291,6 +308,7 @@ def set_witnesses(simulation: Simulation, group_index: str, mode: str = "") -> N
     if mode == "override":
         simulation.oracle.begin_override()
     simulation.run_as("owner", "roster", "set-witnesses", witness_file, *([f"--{mode}"] if mode else []))
+    restart_hosts(simulation, "witnesses-site")  # The command has changed its peers.
 
 
 @register_action("propose")
@@ -310,9 +328,14 @@ def accept_proposal(simulation: Simulation) -> None:
 # Recovery.
 
 
-@register_action("recover", ("", "", "", "skip-former-shard"), weight=0.3, message_count=90)
+@register_action(
+    "recover", ("",) * 7 + ("skip-former-shard",) * 2 + ("skip-lost-witnesses",), weight=0.3, message_count=90
+)
 def recover_gate(simulation: Simulation, option: str = "") -> CommandResult:
     oracle = simulation.oracle
+    witnesses = simulation.cluster.list_hosts("witnesses")
+    if option == "skip-lost-witnesses" and not all(host.is_running for host in witnesses):
+        oracle.begin_override()
     recovery = oracle.add_fact("recovery")
     result = simulation.run_as("owner", "gate", "recover", *([f"--{option}"] if option else []))
     if result.exit_code == 0:

@@ -7,10 +7,13 @@ import tempfile
 from pathlib import Path
 from unittest.mock import patch
 
+from msgspec.structs import replace
+
 from egressgate.cluster.provisioning import SiteDefinition, provision_cluster
 from egressgate.gate import server as gate_server
-from egressgate.ledger.commands import SetBudget
+from egressgate.ledger.commands import ActivateFormat, SetBudget
 from egressgate.modellog import server as model_log_server
+from egressgate.owner.bootstrap import sign_bootstrap
 from egressgate.privacy.plan import parse_plan_toml
 from egressgate.provision.layout import Address, NodeLayout, NodeSettings, SiteLayout, VendorLayout
 from egressgate.shard import server as shard_server
@@ -26,6 +29,7 @@ SITE_NAME = "acme"
 START_TIME_SECONDS = datetime.datetime(2027, 2, 17, 12, tzinfo=datetime.UTC).timestamp()
 FIRST_BUDGET = SetBudget(epsilon="8", delta="1e-6", period_length="quarter", runs_per_period=3)
 RECHECK_INTERVAL_SECONDS = 30.0
+_PROVISIONING_SEED = 2**64  # No run has it, so none draws the same keys again.
 # These directories of the site are on other machines than the owner's, so its backups omit them.
 _CLIENT_DIRECTORY_NAMES = ("releaser", "auditor")
 _SERVERS = {
@@ -41,7 +45,12 @@ def _list_addresses(group: str, count: int) -> tuple[Address, ...]:
 
 
 _SETTINGS = NodeSettings(recheck_interval_seconds=RECHECK_INTERVAL_SECONDS)
-_SITE = SiteLayout(name=SITE_NAME, replicas=_list_addresses("gate", 3), settings=_SETTINGS)
+_SITE = SiteLayout(
+    name=SITE_NAME,
+    replicas=_list_addresses("gate", 3),
+    witness=Address("witness-site", 1),
+    settings=_SETTINGS,
+)
 _VENDOR = VendorLayout(
     name="vendor",
     witness_groups=(_list_addresses("witness-0", 4), _list_addresses("witness-1", 4)),
@@ -52,6 +61,7 @@ _VENDOR = VendorLayout(
 NODES_BY_GROUP = {
     "witnesses-0": _VENDOR.list_witnesses(0),
     "witnesses-1": _VENDOR.list_witnesses(1),
+    "witnesses-site": [_SITE.get_witness()],
     "shard-0": _VENDOR.list_shard_replicas(0),
     "shard-1": _VENDOR.list_shard_replicas(1),
     "model-log": _VENDOR.list_replicas(),
@@ -60,23 +70,33 @@ NODES_BY_GROUP = {
 
 
 @functools.cache
-def provision_files() -> Snapshot:
-    """Every seed starts from these files. Call it outside a simulation."""
-    runner = CommandRunner(World(-1, START_TIME_SECONDS - 1))
-    runner._random.seed("provisioning")  # No seed may draw the same keys again.
-    with tempfile.TemporaryDirectory() as directory, runner.replace_environment():
-        site = SiteDefinition(_SITE, FIRST_BUDGET, parse_plan_toml(PLAN_TOML))
+def provision_files(has_own_witness: bool, is_format_1: bool) -> Snapshot:
+    """Return the files from which a run starts. Call it outside a simulation."""
+    runner = CommandRunner(World(_PROVISIONING_SEED, START_TIME_SECONDS - 1))
+    layout = _SITE if has_own_witness else replace(_SITE, witness=None)
+
+    def sign_first_commands(signer, archive, roster_notes, roster, actions):
+        """A site that joined under an earlier release has not activated the newest format."""
+        actions = [each for each in actions if not (is_format_1 and isinstance(each[0], ActivateFormat))]
+        return sign_bootstrap(signer, archive, roster_notes, roster, actions)
+
+    with (
+        tempfile.TemporaryDirectory() as directory,
+        runner.replace_environment(),
+        patch("egressgate.provision.site.sign_bootstrap", sign_first_commands),
+    ):
+        site = SiteDefinition(layout, FIRST_BUDGET, parse_plan_toml(PLAN_TOML))
         provision_cluster(Path(directory), _VENDOR, [site])
         return read_snapshot(Path(directory))
 
 
 class Cluster:
-    def __init__(self, world: World, directory: Path, unused_groups: set[str]) -> None:
+    def __init__(self, world: World, directory: Path, files: Snapshot, unused_groups: set[str]) -> None:
         """The groups in `unused_groups` get no hosts, which saves their idle traffic."""
         self._world = world
         self.directory = directory
         self.site_directory, self.vendor_directory = directory / "sites" / SITE_NAME, directory / "vendor"
-        write_files(directory, provision_files())
+        write_files(directory, files)
         self.groups = {
             group: [self._create_host(node, nodes) for node in nodes]
             for group, nodes in NODES_BY_GROUP.items()
@@ -129,7 +149,8 @@ class Cluster:
         restore_snapshot(self.site_directory, snapshot | kept_keys, _CLIENT_DIRECTORY_NAMES)
 
     def _create_host(self, node: NodeLayout, members: list[NodeLayout]) -> Host:
-        parent = self.directory if node.role == "gate" else self.vendor_directory
+        parent = self.site_directory if node == _SITE.get_witness() else self.vendor_directory
+        parent = self.directory if node.role == "gate" else parent
 
         def create_program(environment, peers):
             identity = read_identity(parent / node.directory_name / "tls/certificate.pem")

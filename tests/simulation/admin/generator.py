@@ -29,6 +29,11 @@ class _SequenceBuilder:
             *names,
             *(other for name in names for other in ACTIONS[name].related_actions),
         ]
+        if self._draw_boolean(0.15):
+            self._add_text("deploy own-witness")
+        if self._draw_boolean(0.2):
+            self._add_text("deploy format-1")
+            self._commands.append("activate-format")
         self._has_moves = "accept" in names
         self._shards = ["shard-0", "shard-1"][: 1 + self._has_moves]  # The site is probably on the first.
         self._has_proposal = False
@@ -80,7 +85,7 @@ class _SequenceBuilder:
             self._add_text(f"restore {abandoned_backup_name} gate")
 
     def add_variation(self) -> None:
-        self.steps = parse_steps(self._random.choice(REGRESSION_CASES)[1])
+        self.steps += parse_steps(self._random.choice(REGRESSION_CASES)[1])
         self._backup_names = [step.arguments[0] for step in self.steps if step.action == "backup"]
         if any(step.action == "propose" for step in self.steps):
             self._shards = ["shard-0", "shard-1"]

@@ -1,7 +1,9 @@
 """The end of every run: all faults end, the runbook's commands run, and the site must work again."""
 
 import datetime
+import functools
 import json
+import re
 from collections.abc import Callable
 
 from tests.simulation.admin import actions
@@ -24,6 +26,8 @@ def heal_and_check(simulation: Simulation) -> None:
 
     # 1. The runbook recovers both logs, and finishes or cancels a roster change.
     has_model_log = _recover_model_log(simulation)
+    if simulation.oracle.list_facts("owner-certificate") and simulation.counts["restores of owner"]:
+        _recover_owner_access(simulation)
     _repeat_command("recover", lambda: actions.recover_gate(simulation))
     actions.restart_hosts(simulation, "gate")  # A new leader asks the witnesses and the mirror again.
     _finish_roster_changes(simulation, has_model_log)
@@ -46,7 +50,7 @@ def heal_and_check(simulation: Simulation) -> None:
     # 4. Nothing is lost, a merge succeeds, and the audit is proven.
     _check_deliveries(simulation, expected_digests)
     if has_model_log:
-        _check_lineage(simulation, expected_digests)
+        _check_lineage(simulation)
 
 
 def _repeat_command(
@@ -80,6 +84,13 @@ def _recover_model_log(simulation: Simulation) -> bool:
     if simulation.counts["restores of model-log"]:
         _repeat_command("model-recover", lambda: actions.recover_model_log(simulation))
     return True
+
+
+def _recover_owner_access(simulation: Simulation) -> None:
+    """A restored directory may have a revoked certificate, which a refill can reveal too."""
+    if "revoked" in str(actions.recover_gate(simulation)):
+        actions.cancel_roster_change(simulation)
+        actions.revoke_owner_certificate(simulation)
 
 
 def _finish_roster_changes(simulation: Simulation, has_model_log: bool) -> None:
@@ -121,8 +132,9 @@ def _release_in_new_period(simulation: Simulation) -> None:
 def _check_deliveries(simulation: Simulation, expected_digests: set[str]) -> None:
     if simulation.oracle.may_fork:
         return
+    directory = actions.copy_credentials(simulation)  # No stored copy makes up for a lost entry.
     for _ in range(_ATTEMPT_COUNT):
-        releases = actions.audit_site(simulation).output.get("releases", ())
+        releases = simulation.run_as("auditor", "audit", directory=directory).output.get("releases", ())
         deliveries = {release["payload_sha256"]: release["delivery"] for release in releases}
         if all(deliveries.get(digest) == "delivered" for digest in expected_digests):
             return
@@ -135,15 +147,25 @@ def _check_deliveries(simulation: Simulation, expected_digests: set[str]) -> Non
     require(False, "release-undelivered", f"{[each for each in releases if each['delivery'] != 'delivered']}")
 
 
-def _check_lineage(simulation: Simulation, expected_digests: set[str]) -> None:
-    if simulation.oracle.may_fork or simulation.oracle.is_delivery_lost:
-        actions.merge_releases(simulation)
+def _merge_and_repeat_withdrawals(simulation: Simulation) -> CommandResult:
+    """A merge names each withdrawal that the site's log has lost, and that its owner must repeat."""
+    result = actions.merge_releases(simulation)
+    commands = re.findall(r"`egressgate (policy withdraw [^`]*)`", str(result.output))
+    for command in commands:
+        _repeat_command("withdraw", functools.partial(simulation.run_as, "owner", *command.split()))
+    return actions.merge_releases(simulation) if commands else result
+
+
+def _check_lineage(simulation: Simulation) -> None:
+    oracle = simulation.oracle
+    if oracle.may_fork:
+        _merge_and_repeat_withdrawals(simulation)
         return
-    merge = _repeat_command("merge", lambda: actions.merge_releases(simulation)).output
+    merge = _repeat_command("merge", lambda: _merge_and_repeat_withdrawals(simulation)).output
     require(not merge["deferred_sites"], "healed-merge-defers", f"{merge['deferred_sites']}")
     for version in range(1, merge["version"]):
         actions.check_version(simulation, version)
-        _repeat_command(
-            "model-verify", lambda version=version: simulation.run_as("operator", "model", "verify", version)
-        )
+        if not oracle.is_delivery_lost:
+            verify = functools.partial(simulation.run_as, "operator", "model", "verify", version)
+            _repeat_command("model-verify", verify)
     _repeat_command("audit", lambda: actions.audit_site(simulation))

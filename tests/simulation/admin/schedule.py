@@ -18,7 +18,8 @@ from tests.simulation.runtime.loop import wait_until
 from tests.simulation.system.restore_schedule import WITNESS_CONFLICT_TEXT
 from tests.simulation.system.schedule import forbid_error_logs
 
-_GROUPS_BY_ACTION = {"propose": "shard-1", "set-witnesses": "witnesses-1"}  # No other action needs them.
+# A group runs only in a sequence that has its action or option.
+_GROUPS_BY_ACTION = {"own-witness": "witnesses-site", "propose": "shard-1", "set-witnesses": "witnesses-1"}
 _DATABASE_DIRECTORY_NAMES = ("state",)  # The auditor's SQLite files, which are open during a command.
 
 
@@ -72,9 +73,10 @@ class _StepRunner:
 
 def run_steps(seed: int, steps: Sequence[Step]) -> RunSummary:
     """`seed` fixes the delays, keys and noise."""
-    provision_files()
+    options = {option for step in steps if step.action == "deploy" for option in step.arguments}
+    files = provision_files("own-witness" in options, "format-1" in options)
     runner = CommandRunner(world := World(seed, START_TIME_SECONDS))
-    used_actions = {step.action for step in steps}
+    used_actions = {step.action for step in steps} | options
     unused_groups = {group for action, group in _GROUPS_BY_ACTION.items() if action not in used_actions}
     with (
         tempfile.TemporaryDirectory() as directory,
@@ -82,7 +84,7 @@ def run_steps(seed: int, steps: Sequence[Step]) -> RunSummary:
         # A restored log may sign again a size that fewer than a quorum had cosigned.
         forbid_error_logs(lambda message: WITNESS_CONFLICT_TEXT in message),
     ):
-        simulation = Simulation(runner, cluster := Cluster(world, Path(directory), unused_groups))
+        simulation = Simulation(runner, cluster := Cluster(world, Path(directory), files, unused_groups))
         try:
             start_hosts(simulation)
             runner.run_coroutine(
