@@ -1,7 +1,7 @@
 """HTTP and peer links, as production and the simulator implement them."""
 
 import math
-from collections.abc import Callable, Mapping
+from collections.abc import Awaitable, Callable, Mapping
 from dataclasses import dataclass
 from typing import NamedTuple, Protocol, TypeVar
 
@@ -10,6 +10,7 @@ import msgspec
 from egressgate.errors import UnavailableError
 
 Result = TypeVar("Result")
+BulkHandler = Callable[[int, bytes], Awaitable[bytes]]  # Gets the sender's member ID and its request.
 
 
 class PeerReceiver(Protocol):
@@ -39,6 +40,11 @@ class PeerNetwork(Protocol):
 
     def send_frame(self, member_id: int, frame: bytes) -> None:
         """Queue `frame` without blocking. It is dropped if the link is down or its buffer is full."""
+
+    def set_bulk_handler(self, handler: BulkHandler) -> None: ...
+
+    async def call_bulk(self, member_id: int, request: bytes, timeout_seconds: float) -> bytes:
+        """Call a member's bulk handler on a separate connection, or raise `UnavailableError`."""
 
     def repair_link(self, member_id: int) -> bool:
         """Dial now if the link has unacknowledged data. Return whether a dial has just been accepted."""

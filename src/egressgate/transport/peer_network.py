@@ -27,10 +27,11 @@ from cryptography import x509
 
 from egressgate.errors import AuthorizationError, EgressGateError, FormatError, InputError, UpgradeNeededError
 from egressgate.storage.group_identity import GroupIdentity
+from egressgate.transport.bulk_calls import BulkCalls, BulkConnection
 from egressgate.transport.certificates import read_identity
 from egressgate.transport.config import ReplicaConfig, parse_address
 from egressgate.transport.frame_parser import MAX_FRAME_BYTES, FrameParser, encode_frame, encode_frame_header
-from egressgate.transport.interfaces import LinkState, PeerIdentity, PeerReceiver
+from egressgate.transport.interfaces import BulkHandler, LinkState, PeerIdentity, PeerReceiver
 from egressgate.transport.resolver import Resolver
 from egressgate.transport.retirement_code import compute_certificate_code, read_refused_codes
 from egressgate.transport.sliced_write import write_message
@@ -58,6 +59,7 @@ from egressgate.transport.tls import (
 
 # Each end's first frame. It tells the dialler that its certificate was accepted, which TLS 1.3 does not.
 HELLO_FRAME = b"egressgate-peer/v1"
+BULK_HELLO_FRAME = b"egressgate-bulk/v1"  # The dialler's first frame on a connection of `bulk_calls`.
 OTHER_GROUP_PROTOCOL = "egressgate-other-group"
 MAX_WRITE_BUFFER_BYTES = 32 << 20  # A frame of any valid size is accepted while less than this is queued.
 # The kernel sends a hung process's queued bytes, and followers count their arrival as the leader's progress.
@@ -87,7 +89,11 @@ class _Link(asyncio.Protocol):
     member_id: int
     serial: int
 
-    def __init__(self, network: "TlsPeerNetwork", dialled_member_id: int | None) -> None:
+    def __init__(
+        self, network: "TlsPeerNetwork", dialled_member_id: int | None, hello_frame: bytes = HELLO_FRAME
+    ) -> None:
+        self.bulk_connection: BulkConnection | None = None  # If set, it gets the frames, and this is no link.
+        self._hello_frame = hello_frame
         self.dialled_member_id = dialled_member_id
         self.is_established = False
         self.is_setup_finished = asyncio.Event()
@@ -158,15 +164,15 @@ class _Link(asyncio.Protocol):
         if not self._network.admit_group(self.member_id, protocol):
             self.close()
             return
-        self.transport.write(encode_frame(HELLO_FRAME))
+        self.transport.write(encode_frame(self._hello_frame))
         asyncio.get_running_loop().call_later(HANDSHAKE_TIMEOUT_SECONDS, self._close_unless_established)
 
     def data_received(self, data: bytes) -> None:
-        if not self.is_established and self.is_setup_finished.is_set():
+        if self.is_setup_finished.is_set() and not (self.is_established or self.bulk_connection):
             return
         try:
             frames = self._parser.parse_frames(data)
-            if frames and not self.is_established:
+            if frames and not self.is_setup_finished.is_set():
                 self._establish_link(frames.pop(0))
         except (FormatError, UpgradeNeededError, AuthorizationError) as error:
             self._reject_link(error)
@@ -176,6 +182,8 @@ class _Link(asyncio.Protocol):
         for frame in frames:
             if self.is_established:  # The previous frame may have revoked this link's certificate.
                 self._network.deliver_frame(self.member_id, frame)
+            elif self.bulk_connection is not None:
+                self.bulk_connection.receive_frame(frame)
 
     def eof_received(self) -> None:
         self.close()
@@ -188,6 +196,11 @@ class _Link(asyncio.Protocol):
         self._remove_link()
 
     def _establish_link(self, first_frame: bytes) -> None:
+        if BULK_HELLO_FRAME in (first_frame, self._hello_frame):
+            _limit_silence(self._socket, PEER_TIMEOUT_SECONDS)
+            self.bulk_connection = self._network.add_bulk_connection(self)
+            self.is_setup_finished.set()
+            return
         if first_frame != HELLO_FRAME:
             raise UpgradeNeededError(f"member {self.member_id} does not use {HELLO_FRAME.decode()}")
         _limit_silence(self._socket, PEER_TIMEOUT_SECONDS)
@@ -201,6 +214,8 @@ class _Link(asyncio.Protocol):
         if self.is_established:
             self.is_established = False
             self._network.remove_link(self)
+        elif self.bulk_connection is not None:
+            self._network.bulk_calls.remove_connection(self.bulk_connection)
 
     def _reject_link(self, error: EgressGateError | OSError) -> None:
         logger.warning("closed a peer link: %s", error)
@@ -239,6 +254,7 @@ class TlsPeerNetwork:
         self.client_context = ReloadableContext(
             lambda: _offer_group(create_client_context(config.tls, check_hostname=False), group)
         )
+        self.bulk_calls = BulkCalls(self._dial_bulk_connection)
         self._group = group
         self._config = config
         self._role = identity.role
@@ -260,6 +276,12 @@ class TlsPeerNetwork:
         links = self._peers[member_id].links
         if not (links and len(frame) <= MAX_FRAME_BYTES and links[-1].send_frame(frame)):
             self._dropped_frame_count += 1
+
+    def set_bulk_handler(self, handler: BulkHandler) -> None:
+        self.bulk_calls.handler = handler
+
+    async def call_bulk(self, member_id: int, request: bytes, timeout_seconds: float) -> bytes:
+        return await self.bulk_calls.call_member(member_id, request, timeout_seconds)
 
     def repair_link(self, member_id: int) -> bool:
         peer = self._peers[member_id]
@@ -286,6 +308,9 @@ class TlsPeerNetwork:
         peer.minimum_serial = max(peer.minimum_serial, serial)
         for link in [link for link in peer.links if link.serial < serial]:
             link.close()
+        for connection in list(self.bulk_calls.connections):
+            if connection.member_id == member_id and connection.serial < serial:
+                connection.close()
 
     def collect_metrics(self) -> dict[str, float]:
         return {
@@ -315,6 +340,8 @@ class TlsPeerNetwork:
     def close_links(self) -> None:
         for link in [link for peer in self._peers.values() for link in peer.links]:
             link.close()
+        for connection in list(self.bulk_calls.connections):
+            connection.close()
 
     async def wait_for_failure(self) -> None:
         """Raise the first exception of the receiver. Its state is then unknown, so the node must stop."""
@@ -351,10 +378,14 @@ class TlsPeerNetwork:
         peer.is_in_other_group = is_in_other_group
         return not is_in_other_group
 
+    def add_bulk_connection(self, link: _Link) -> BulkConnection:
+        self._admit_link(link)
+        connection = BulkConnection(link.transport, link.member_id, link.serial)
+        self.bulk_calls.add_connection(connection, is_server=link.dialled_member_id is None)
+        return connection
+
     def add_link(self, link: _Link) -> None:
-        self._check_serial(link.member_id, link.serial)
-        if not self._is_serving:
-            raise AuthorizationError("this member is stopping")
+        self._admit_link(link)
         peer = self._peers[link.member_id]
         superseded_links = [
             other for other in peer.links if other.dialled_member_id == link.dialled_member_id
@@ -415,6 +446,11 @@ class TlsPeerNetwork:
         if not self._failure.done():
             self._failure.set_exception(error)
 
+    def _admit_link(self, link: _Link) -> None:
+        self._check_serial(link.member_id, link.serial)
+        if not self._is_serving:
+            raise AuthorizationError("this member is stopping")
+
     def _check_serial(self, member_id: int, serial: int) -> None:
         minimum_serial = self._peers[member_id].minimum_serial
         if serial < minimum_serial:
@@ -443,21 +479,37 @@ class TlsPeerNetwork:
                 dial_count, last_error_text = 0, ""
 
     async def _dial_member(self, member_id: int) -> None:
-        loop = asyncio.get_running_loop()
-        host, port = parse_address(self._config.peer_addresses[member_id])
-        addresses = await self._resolver.resolve_host(host, port, wait_seconds=0)
-        async with asyncio.timeout(PEER_TIMEOUT_SECONDS // 3):
-            tcp_socket = await race_addresses(addresses)
+        tcp_socket = await self._connect_socket(member_id)
         if not self._peers[member_id].needs_link():  # The old link was only slow, or the peer has dialled.
             tcp_socket.close()
             return
-        self._peers[member_id].connect_time = loop.time()
+        self._peers[member_id].connect_time = asyncio.get_running_loop().time()
+        await self._run_handshake(member_id, tcp_socket, HELLO_FRAME)
+
+    async def _dial_bulk_connection(self, member_id: int) -> BulkConnection:
+        link = await self._run_handshake(member_id, await self._connect_socket(member_id), BULK_HELLO_FRAME)
+        if link.bulk_connection is None:
+            raise ConnectionError("the handshake was refused")
+        return link.bulk_connection
+
+    async def _connect_socket(self, member_id: int) -> socket.socket:
+        host, port = parse_address(self._config.peer_addresses[member_id])
+        addresses = await self._resolver.resolve_host(host, port, wait_seconds=0)
+        async with asyncio.timeout(PEER_TIMEOUT_SECONDS // 3):
+            return await race_addresses(addresses)
+
+    async def _run_handshake(self, member_id: int, tcp_socket: socket.socket, hello_frame: bytes) -> _Link:
         _limit_silence(tcp_socket, PEER_TIMEOUT_SECONDS // 3)
-        _, link = await loop.create_connection(
-            partial(_Link, self, member_id),
+        _, link = await asyncio.get_running_loop().create_connection(
+            partial(_Link, self, member_id, hello_frame),
             sock=tcp_socket,
             ssl=self.client_context,
             server_hostname="",
             ssl_handshake_timeout=HANDSHAKE_TIMEOUT_SECONDS,
         )
-        await link.is_setup_finished.wait()
+        try:
+            await link.is_setup_finished.wait()
+        except asyncio.CancelledError:
+            link.close()
+            raise
+        return link

@@ -14,6 +14,7 @@ from egressgate.errors import EgressGateError, InputError, UnavailableError
 from egressgate.node.environment import Service
 from egressgate.transport.error_body import encode_error
 from egressgate.transport.interfaces import (
+    BulkHandler,
     LinkState,
     PeerIdentity,
     PeerReceiver,
@@ -21,7 +22,7 @@ from egressgate.transport.interfaces import (
     RequestProgress,
     Response,
 )
-from egressgate.transport.timing import MIN_BYTES_PER_SECOND, MIN_OVERDUE_SECONDS
+from egressgate.transport.timing import MIN_BYTES_PER_SECOND, MIN_OVERDUE_SECONDS, PEER_TIMEOUT_SECONDS
 from tests.simulation.runtime.loop import Process, get_loop_seconds
 
 PACKET_SIZE_BYTES = 1400
@@ -118,12 +119,49 @@ class FakePeerNetwork:
         self._member_names = member_names
         self._member_id = member_names.index(process.name)
         self._receiver: PeerReceiver | None = None
+        self._bulk_handler: BulkHandler | None = None
         self._closed_member_id: int | None = None  # Set while its disconnect is reported.
         self.minimum_serials: dict[int, int] = {}
         network.peer_endpoints[process.name] = self
 
     def set_receiver(self, receiver: PeerReceiver) -> None:
         self._receiver = receiver
+
+    def set_bulk_handler(self, handler: BulkHandler) -> None:
+        self._bulk_handler = handler
+
+    async def call_bulk(self, member_id: int, request: bytes, timeout_seconds: float) -> bytes:
+        own_name, name = self._process.name, self._member_names[member_id]
+        try:
+            async with asyncio.timeout(timeout_seconds):
+                await self._transmit_bulk(own_name, name, len(request))
+                endpoint = self._network.peer_endpoints.get(name)
+                if endpoint is None or not endpoint._process.is_alive or endpoint._bulk_handler is None:
+                    raise UnavailableError(f"member {member_id} refused the connection")
+                task = endpoint._process.create_task(endpoint._serve_bulk(self._member_id, request))
+                await asyncio.wait([task])
+                if task.cancelled() or not endpoint._process.is_alive or (reply := task.result()) is None:
+                    raise UnavailableError(f"a call to member {member_id} failed")
+                await self._transmit_bulk(name, own_name, len(reply))
+                return reply
+        except TimeoutError as error:
+            raise UnavailableError(f"member {member_id} did not reply") from error
+
+    async def _serve_bulk(self, sender_id: int, request: bytes) -> bytes | None:
+        try:
+            return await self._bulk_handler(sender_id, request)
+        except (EgressGateError, OSError):
+            return None
+
+    async def _transmit_bulk(self, source: str, destination: str, size_bytes: int) -> None:
+        """TCP retransmits until the kernel closes the connection. No frame queues behind these bytes."""
+        network = self._network
+        async with asyncio.timeout(PEER_TIMEOUT_SECONDS):
+            while not (arrival_times := network.draw_arrival_times(source, destination)):  # noqa: ASYNC110
+                await asyncio.sleep(MIN_OVERDUE_SECONDS)
+        await asyncio.sleep(
+            arrival_times[0] - get_loop_seconds() + size_bytes / network.faults.bytes_per_second
+        )
 
     def repair_link(self, member_id: int) -> bool:
         return False

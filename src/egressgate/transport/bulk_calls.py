@@ -1,0 +1,130 @@
+"""Calls between the members of a group whose bodies are chunks. They share no connection with consensus.
+
+A connection carries one call at a time. It is opened on demand, and closed when it has been idle.
+"""
+
+import asyncio
+import collections
+import logging
+from collections.abc import Awaitable, Callable
+
+from egressgate.errors import EgressGateError, UnavailableError
+from egressgate.transport.frame_parser import encode_frame_header
+from egressgate.transport.interfaces import BulkHandler
+from egressgate.transport.sliced_write import write_message
+
+MAX_CONNECTION_COUNT = 16  # To each member. Further calls wait.
+IDLE_TIMEOUT_SECONDS = 30.0
+# A reply is two frames: the text of an error, which is empty on success, and the body.
+_REPLY_FRAME_COUNT = 2
+
+logger = logging.getLogger(__name__)
+
+
+class BulkConnection:
+    """One end of an authenticated connection."""
+
+    def __init__(self, transport: asyncio.Transport, member_id: int, serial: int) -> None:
+        self.member_id = member_id
+        self.serial = serial
+        self.is_open = True
+        self._transport = transport
+        self._frames: asyncio.Queue[bytes | None] = asyncio.Queue()
+
+    def send_frame(self, frame: bytes) -> None:
+        if self.is_open and not self._transport.is_closing():
+            write_message(self._transport, encode_frame_header(frame), frame)
+
+    def receive_frame(self, frame: bytes) -> None:
+        if self._frames.qsize() < _REPLY_FRAME_COUNT:
+            self._frames.put_nowait(frame)
+        else:
+            self.close()
+
+    async def read_frame(self) -> bytes:
+        if not self.is_open or (frame := await self._frames.get()) is None:
+            raise ConnectionError("the connection closed")
+        return frame
+
+    def close(self) -> None:
+        if self.is_open:
+            self.is_open = False
+            self._frames.put_nowait(None)
+            self._transport.abort()
+
+
+class BulkCalls:
+    """`dial_member` returns a new connection, or raises `OSError`."""
+
+    def __init__(self, dial_member: Callable[[int], Awaitable[BulkConnection]]) -> None:
+        self.handler: BulkHandler | None = None
+        self.connections: set[BulkConnection] = set()  # Of both directions.
+        self._dial_member = dial_member
+        self._idle_timers: dict[BulkConnection, asyncio.TimerHandle] = {}
+        self._semaphores: dict[int, asyncio.Semaphore] = collections.defaultdict(
+            lambda: asyncio.Semaphore(MAX_CONNECTION_COUNT)
+        )
+        self._server_tasks: dict[BulkConnection, asyncio.Task[None]] = {}
+
+    def add_connection(self, connection: BulkConnection, *, is_server: bool) -> None:
+        self.connections.add(connection)
+        if is_server:
+            self._server_tasks[connection] = asyncio.create_task(self._serve_calls(connection))
+
+    def remove_connection(self, connection: BulkConnection) -> None:
+        connection.close()
+        self.connections.discard(connection)
+        if (task := self._server_tasks.pop(connection, None)) is not None:
+            task.cancel()
+        if (timer := self._idle_timers.pop(connection, None)) is not None:
+            timer.cancel()
+
+    async def call_member(self, member_id: int, request: bytes, timeout_seconds: float) -> bytes:
+        connection = None
+        try:
+            async with asyncio.timeout(timeout_seconds), self._semaphores[member_id]:
+                connection = self._take_idle_connection(member_id) or await self._dial_member(member_id)
+                connection.send_frame(request)
+                error_text, body = await connection.read_frame(), await connection.read_frame()
+        except BaseException as error:
+            if connection is not None:
+                connection.close()
+            if isinstance(error, OSError):
+                cause = str(error) or f"no reply within {timeout_seconds:.3g} s"
+                raise UnavailableError(f"a call to member {member_id} failed: {cause}") from None
+            raise
+        if connection.is_open:
+            timer = asyncio.get_running_loop().call_later(IDLE_TIMEOUT_SECONDS, connection.close)
+            self._idle_timers[connection] = timer
+        if error_text:
+            raise UnavailableError(
+                f"member {member_id} refused a call: {error_text.decode(errors='replace')}"
+            )
+        return body
+
+    def _take_idle_connection(self, member_id: int) -> BulkConnection | None:
+        for connection in reversed(self._idle_timers):
+            if connection.member_id == member_id and connection.is_open:
+                self._idle_timers.pop(connection).cancel()
+                return connection
+        return None
+
+    async def _serve_calls(self, connection: BulkConnection) -> None:
+        while True:
+            try:
+                request = await connection.read_frame()
+            except ConnectionError:
+                return
+            error_text, body = "", b""
+            try:
+                if self.handler is None:
+                    raise UnavailableError("no handler is set")
+                body = await self.handler(connection.member_id, request)
+            except EgressGateError as error:
+                error_text = str(error) or error.code
+            except Exception:
+                logger.exception("the handler of a call from member %d failed", connection.member_id)
+                error_text = "internal error"
+            connection.send_frame(error_text.encode())
+            connection.send_frame(body)
+            del request, body  # An idle connection must not keep un-noised totals alive.

@@ -1,0 +1,121 @@
+"""`PayloadStore` on a real and on a simulated disk."""
+
+import asyncio
+import random
+from types import SimpleNamespace
+
+import msgspec
+import pytest
+
+from egressgate.errors import InputError, NotFoundError, VerificationError
+from egressgate.ledger.payload_file import describe_payload
+from egressgate.limits import CHUNK_SIZE_BYTES
+from egressgate.node.disk import open_disk
+from egressgate.node.payload_store import TRANSFER_IDLE_SECONDS, PayloadStore
+from tests.simulation.runtime.disk import Drive
+from tests.simulation.runtime.loop import run_simulation
+
+PAYLOAD = random.Random(0).randbytes(5 * CHUNK_SIZE_BYTES + 7)
+FILE = describe_payload(PAYLOAD)
+
+
+def create_store(disk):
+    async def run_in_worker(function):
+        return function()
+
+    return PayloadStore(SimpleNamespace(disk=disk, run_in_worker=run_in_worker))
+
+
+def get_chunks(start, end):
+    return PAYLOAD[FILE.locate_chunks(range(start, end))]
+
+
+def test_chunks_arrive_in_any_order_and_survive_a_restart(tmp_path, runtime_directory):
+    async def run(disk):
+        store = create_store(disk)
+        assert await store.list_missing_chunks(FILE) == [0, 1, 2, 3, 4, 5]
+        assert not (tmp_path / "payloads").exists()
+        assert await store.write_chunks(FILE, 4, get_chunks(4, 6)) == [0, 1, 2, 3]
+        store = create_store(disk)
+        assert await store.write_chunks(FILE, 0, get_chunks(0, 1)) == [1, 2, 3]
+        assert await store.read_chunks(FILE, range(4, 6)) == get_chunks(4, 6)
+        assert not store.has_file(FILE)
+        await asyncio.gather(
+            *(store.write_chunks(FILE, each, get_chunks(each, each + 1)) for each in (3, 1, 2, 1))
+        )
+        assert store.has_file(FILE)
+        assert await store.read_file(FILE) == PAYLOAD
+
+    with open_disk(tmp_path, runtime_directory) as disk:
+        asyncio.run(run(disk))
+    assert [path.read_bytes() for path in (tmp_path / "payloads").iterdir()] == [PAYLOAD]
+
+
+@pytest.mark.parametrize(
+    ("start", "data"),
+    [(1, get_chunks(0, 1)), (0, get_chunks(0, 1)[:-1]), (5, get_chunks(5, 6) + b"x"), (6, b"x"), (-1, b"x")],
+    ids=["other-index", "short", "long", "beyond-end", "negative"],
+)
+def test_invalid_chunks_are_not_stored(start, data):
+    drive = Drive(random.Random(0))
+    with pytest.raises(VerificationError, match="payload-digest"):
+        run_simulation(create_store(drive.attach_disk()).write_chunks(FILE, start, data))
+    assert not drive.files
+
+
+def test_file_with_a_false_whole_digest_never_becomes_complete():
+    store, file = (
+        create_store(Drive(random.Random(0)).attach_disk()),
+        msgspec.structs.replace(FILE, sha256="0" * 64),
+    )
+    with pytest.raises(VerificationError, match="whole payload"):
+        run_simulation(store.write_file(file, PAYLOAD))
+    assert not store.has_file(file)
+
+
+@pytest.mark.parametrize("seed", range(10))
+def test_complete_file_survives_a_power_loss(seed):
+    drive = Drive(random.Random(seed))
+    run_simulation(create_store(drive.attach_disk()).write_file(FILE, PAYLOAD))
+    drive.lose_power()
+    assert run_simulation(create_store(drive.attach_disk()).check_file(FILE))
+
+
+def test_failed_sync_does_not_complete_the_file():
+    drive = Drive(random.Random(0))
+    store, drive.is_sync_failing = create_store(drive.attach_disk()), True
+    with pytest.raises(OSError, match="sync failure"):
+        run_simulation(store.write_file(FILE, PAYLOAD))
+    assert not store.has_file(FILE)
+
+
+def test_damage_is_reported_and_only_the_damaged_chunk_is_missing():
+    async def run():
+        drive, damaged_files = Drive(random.Random(0)), []
+        store = create_store(drive.attach_disk())
+        store.on_damage = damaged_files.append
+        await store.write_file(FILE, PAYLOAD)
+        drive.flip_bit(f"payloads/{FILE.name}", 8 * 2 * CHUNK_SIZE_BYTES)
+        with pytest.raises(NotFoundError):
+            await store.read_chunks(FILE, range(1, 3))
+        assert (damaged_files, store.has_file(FILE)) == ([FILE], False)
+        assert await store.list_missing_chunks(FILE) == [2]
+        assert await store.write_chunks(FILE, 2, get_chunks(2, 3)) == []
+        with pytest.raises(InputError, match="at most 4 chunks"):
+            await store.read_chunks(FILE, range(5))
+
+    run_simulation(run())
+
+
+def test_file_is_not_deleted_while_a_transfer_or_a_holder_names_it():
+    async def run():
+        store = create_store(Drive(random.Random(0)).attach_disk())
+        await store.write_chunks(FILE, 0, get_chunks(0, 1))
+        assert await store.delete_files([FILE.name]) == []
+        with store.hold_files([FILE]):
+            await asyncio.sleep(TRANSFER_IDLE_SECONDS + 1)
+            assert await store.delete_files([FILE.name]) == []
+        assert await store.delete_files(store.list_names()) == [FILE.name]
+        assert store.list_names() == []
+
+    run_simulation(run())

@@ -1,0 +1,68 @@
+"""Calls on a group's bulk connections, and the copy of a file over them, with real sockets."""
+
+import asyncio
+import random
+
+import pytest
+import uvloop
+
+from egressgate.errors import UnavailableError
+from egressgate.limits import CHUNK_SIZE_BYTES
+from egressgate.node.peer_files import PeerFiles
+from tests.simulation.runtime.disk import Drive
+from tests.unit.node.test_payload_store import FILE, PAYLOAD, create_store
+from tests.unit.transport.support import wait_until
+from tests.unit.transport.test_peer_network import Member
+
+
+@pytest.fixture
+def configs(organisation, runtime_directory):
+    return organisation.create_group(runtime_directory)
+
+
+def test_bulk_connection_is_reused_is_no_link_and_obeys_revocation(configs):
+    async def reverse_request(sender_id, request):
+        if not request:
+            raise UnavailableError(f"member {sender_id} sent nothing")
+        return request[::-1]
+
+    async def run():
+        async with Member(configs[0]) as first, Member(configs[1]) as second:
+            await wait_until(lambda: first.count_peers() == second.count_peers() == 1)
+            second.network.set_bulk_handler(reverse_request)
+            assert await first.network.call_bulk(1, PAYLOAD, 60) == PAYLOAD[::-1]
+            with pytest.raises(UnavailableError, match="member 0 sent nothing"):
+                await first.network.call_bulk(1, b"", 60)
+            assert len(second.network.bulk_calls.connections) == 1
+            requests = [b"%03d" % index for index in range(40)]
+            replies = await asyncio.gather(*(first.network.call_bulk(1, each, 60) for each in requests))
+            assert replies == [each[::-1] for each in requests]
+            assert first.frames == second.frames == []
+            second.network.set_minimum_serial(0, 1)
+            with pytest.raises(UnavailableError, match="failed"):
+                await first.network.call_bulk(1, b"revoked", 60)
+
+    uvloop.run(run())
+
+
+def test_file_is_assembled_from_two_damaged_copies_and_is_absent_only_if_all_answer(configs):
+    def serve_store(member):
+        drive = Drive(random.Random(0))
+        store = create_store(drive.attach_disk())
+        return drive, store, PeerFiles(member.network, {store.directory_name: store}.get)
+
+    async def run():
+        async with Member(configs[0]) as first, Member(configs[1]) as second:
+            (_, store, peer_files), sources = serve_store(first), [serve_store(second)]
+            with pytest.raises(UnavailableError, match="member 2"):
+                await peer_files.fetch_file(store, FILE, [1, 2])
+            async with Member(configs[2]) as third:
+                sources.append(serve_store(third))
+                assert not await peer_files.fetch_file(store, FILE, [1, 2])
+                for index, (drive, source, _) in enumerate(sources):
+                    await source.write_file(FILE, PAYLOAD)
+                    drive.flip_bit(f"payloads/{FILE.name}", 8 * index * CHUNK_SIZE_BYTES)
+                assert await peer_files.fetch_file(store, FILE, [1, 2])
+        assert await store.read_file(FILE) == PAYLOAD
+
+    uvloop.run(run())

@@ -1,0 +1,107 @@
+"""The chunked transfer, against an in-memory receiver in virtual time."""
+
+import asyncio
+import random
+
+import pytest
+
+from egressgate.errors import UnavailableError, VerificationError
+from egressgate.ledger.payload_file import ChunkBuffer, describe_payload
+from egressgate.transport.chunk_transfer import download_payload, upload_chunks
+from tests.simulation.runtime.loop import get_loop_seconds, run_simulation
+
+PAYLOAD = random.Random(0).randbytes(4 * 2**20)
+FILE = describe_payload(PAYLOAD)
+
+
+class Receiver:
+    """Requests and replies each take a random time, so they overtake each other."""
+
+    def __init__(self, seed=0):
+        self.buffer = ChunkBuffer(FILE)
+        self.sent_bytes = 0
+        self.reset_count = 0
+        self.before_request = lambda: None
+        self._random = random.Random(seed)
+
+    async def send_range(self, chunks):
+        data, reset_count = PAYLOAD[FILE.locate_chunks(chunks)], self.reset_count
+        self.sent_bytes += len(data)
+        self.before_request()
+        await asyncio.sleep(self._random.random())
+        if reset_count != self.reset_count:
+            raise UnavailableError("connection reset")
+        self.buffer.write_chunks(chunks.start, data)
+        return await asyncio.sleep(self._random.random(), self.buffer.list_missing_chunks())
+
+
+@pytest.mark.parametrize("seed", range(10))
+def test_upload_sends_one_copy_and_its_timeout_follows_progress(seed):
+    async def run():
+        await upload_chunks(FILE, receiver.send_range, 2)
+        return get_loop_seconds()
+
+    receiver = Receiver(seed)
+    assert run_simulation(run()) > 2
+    assert (receiver.buffer.build_payload(), receiver.sent_bytes) == (PAYLOAD, len(PAYLOAD))
+
+
+@pytest.mark.parametrize("seed", range(10))
+def test_reset_at_90_percent_costs_at_most_a_quarter_of_a_copy(seed):
+    def reset_connections():
+        receiver.reset_count = int(receiver.sent_bytes / (0.9 * len(PAYLOAD)))
+
+    receiver = Receiver(seed)
+    receiver.before_request = reset_connections
+    run_simulation(upload_chunks(FILE, receiver.send_range, 10))
+    assert receiver.buffer.build_payload() == PAYLOAD
+    assert len(PAYLOAD) < receiver.sent_bytes <= 1.25 * len(PAYLOAD)
+
+
+def test_new_receiver_gets_the_chunks_that_it_lacks():
+    def replace_receiver():
+        if receiver.sent_bytes > len(PAYLOAD) / 2:
+            receiver.buffer, receiver.before_request = ChunkBuffer(FILE), lambda: None
+
+    receiver = Receiver()
+    receiver.before_request = replace_receiver
+    run_simulation(upload_chunks(FILE, receiver.send_range, 10))
+    assert receiver.buffer.build_payload() == PAYLOAD
+    assert receiver.sent_bytes <= 1.5 * len(PAYLOAD)
+
+
+def test_upload_to_a_receiver_that_keeps_losing_chunks_ends():
+    receiver = Receiver()
+    receiver.before_request = lambda: setattr(receiver, "buffer", ChunkBuffer(FILE))
+    with pytest.raises(UnavailableError, match="no chunk was transferred"):
+        run_simulation(upload_chunks(FILE, receiver.send_range, 3))
+
+
+def test_timeout_names_the_last_failure():
+    async def refuse_request(_):
+        raise UnavailableError("connection refused")
+
+    with pytest.raises(UnavailableError, match="within 3 s: connection refused"):
+        run_simulation(download_payload(FILE, refuse_request, 3))
+
+
+def test_download_repeats_only_a_failed_range():
+    requested_ranges = []
+
+    async def fetch_range(chunks):
+        requested_ranges.append(chunks)
+        if len(requested_ranges) == 3:
+            raise UnavailableError("connection reset")
+        return await asyncio.sleep(1, PAYLOAD[FILE.locate_chunks(chunks)])
+
+    assert run_simulation(download_payload(FILE, fetch_range, 3)) == PAYLOAD
+    assert len(requested_ranges) == len(set(requested_ranges)) + 1
+
+
+@pytest.mark.parametrize("alter_reply", [lambda data: b"", lambda data: data[::-1]], ids=["empty", "altered"])
+def test_download_rejects_a_false_reply(alter_reply):
+    async def fetch_range(chunks):
+        return alter_reply(PAYLOAD[FILE.locate_chunks(chunks)])
+
+    with pytest.raises(VerificationError, match="payload-digest"):
+        run_simulation(download_payload(FILE, fetch_range, 3))
