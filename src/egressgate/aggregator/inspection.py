@@ -10,6 +10,7 @@ from msgspec.structs import asdict, replace
 from egressgate.aggregator.earlier_entries import drop_excluded_updates
 from egressgate.aggregator.inventory import SiteLocations, locate_sites
 from egressgate.aggregator.mirror_heads import HeadReader, SiteRead
+from egressgate.aggregator.model_download import download_model
 from egressgate.aggregator.model_log_client import History
 from egressgate.aggregator.registry import REBUILD_ADVICE
 from egressgate.aggregator.release_reader import open_release_store, read_releases
@@ -29,6 +30,7 @@ from egressgate.lineage.model_ledger import LoggedVersion, VersionPayload, verif
 from egressgate.lineage.release_table import Definitions, ReleaseStore
 from egressgate.lineage.statistics import Statistic
 from egressgate.lineage.version_builder import MergeInput, VersionHeader, build_merge, build_payload
+from egressgate.privacy.plan import Plan
 from egressgate.transport.group_client import ShardClient
 
 
@@ -48,11 +50,17 @@ async def list_versions(session: Session) -> list[VersionSummary]:
     return [summarize_version(item) for item in (await session.model_log_client.fetch_history()).versions]
 
 
-async def fetch_model(session: Session, version: int | None = None) -> bytes:
-    """Return the safetensors file of `version`, or of the newest version."""
+async def fetch_model(
+    session: Session, version: int | None = None, *, query_name: str | None = None, plan: Plan | None = None
+) -> bytes:
+    """Return the safetensors file of `version`, or of the newest version.
+
+    With `query_name`, it has that query's float32 tensors under the plan's names. `plan` overrides the plans
+    that the vendor and the sites have logged.
+    """
     async with session.limit_duration("reading the model"):
         history = await session.model_log_client.fetch_history()
-        return (await session.model_log_client.fetch_payload(history.get_version(version))).model
+        return await download_model(session, history.get_version(version), query_name, plan)
 
 
 async def describe_version(

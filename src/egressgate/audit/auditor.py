@@ -41,6 +41,8 @@ from egressgate.errors import NotFoundError, UnavailableError, UpgradeNeededErro
 from egressgate.ledger.chain import Trust
 from egressgate.ledger.statement import Statement
 from egressgate.lineage.manifest import Manifest
+from egressgate.lineage.model_metadata import find_layout
+from egressgate.privacy.plan import Plan, decode_plan
 from egressgate.storage.files import open_output_file
 from egressgate.transport.config import load_config, load_signing_key
 from egressgate.transport.http_client import create_internal_client, create_outbound_client
@@ -205,9 +207,17 @@ class Auditor:
             )
 
     async def pull_model(
-        self, version: int | None = None, timeout_seconds: float = QUORUM_TIMEOUT_SECONDS
+        self,
+        version: int | None = None,
+        timeout_seconds: float = QUORUM_TIMEOUT_SECONDS,
+        *,
+        query_name: str | None = None,
+        plan: Plan | None = None,
     ) -> tuple[Manifest, bytes]:
-        """Return a model (default: the newest) only if the witnessed model log commits to its bytes."""
+        """Return a model (default: the newest) only if the witnessed model log commits to its bytes.
+
+        With `query_name`, return that query's float32 tensors under the names of `plan`, or the site's.
+        """
         async with self._lock:
             # 1. The site's roster names its slot and authorizes the requests.
             await self._site.poll_head(timeout_seconds)
@@ -227,7 +237,16 @@ class Auditor:
                 raise NotFoundError(f"the model log has no such version; {newest}")
             # 3. The file is the one that the version's manifest names.
             manifest = versions[version - 1].manifest
-            return manifest, await self._model.read_model(manifest, timeout_seconds)
+            model = await self._model.read_model(manifest, timeout_seconds)
+            return manifest, model if query_name is None else self._extract_query(model, query_name, plan)
+
+    def _extract_query(self, model: bytes, query_name: str, plan: Plan | None) -> bytes:
+        from egressgate.lineage.model_file import extract_query  # It imports NumPy.
+
+        if plan is None and (log := self._records.site.newest_copy) is not None and log.state.plan:
+            approved_plan = decode_plan(log.state.plan)
+            plan = approved_plan if query_name in approved_plan.queries_by_name else None
+        return extract_query(model, query_name, find_layout(model, query_name, plan))
 
     def acknowledge_gaps(
         self, reason: str, sign_statements: Callable[[Sequence[Statement], str], list[str]]

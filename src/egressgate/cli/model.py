@@ -140,6 +140,7 @@ app.command(
     "pull",
     epilog=format_example(
         "egressgate model pull --output model.safetensors --config auditor.toml",
+        "egressgate model pull --query adapter --output adapter_model.safetensors --config auditor.toml",
         "egressgate model pull --version 7 --output model.safetensors --config operator.toml",
     ),
 )(pull_model)

@@ -22,6 +22,7 @@ from egressgate.cli.fleet import warn_unchecked_sites
 from egressgate.cli.model_recovery import migrate_model_log
 from egressgate.errors import InputError
 from egressgate.lineage.model_ledger import MAX_MODEL_BYTES
+from egressgate.lineage.model_metadata import METADATA_KEY
 from egressgate.lineage.recipe import Recipe
 from egressgate.owner.plan_file import read_plan_file
 from egressgate.privacy.plan import MAX_QUERY_COUNT
@@ -191,7 +192,7 @@ def _read_model_file(path: Path, max_size_bytes: int = MAX_MODEL_BYTES) -> bytes
 def _warn_removed_metadata(model: bytes) -> None:
     from egressgate.lineage.model_file import read_metadata
 
-    if keys := sorted(read_metadata(model)):
+    if keys := sorted(read_metadata(model).keys() - {METADATA_KEY}):
         print_progress(
             f"warning: the version has only the file's tensors, and not its safetensors metadata {keys!r}"
         )

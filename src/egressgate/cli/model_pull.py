@@ -9,12 +9,16 @@ import msgspec
 import typer
 
 from egressgate.aggregator.config import OperatorConfig
+from egressgate.aggregator.model_download import download_model
 from egressgate.aggregator.session import open_session
 from egressgate.audit.reports.formatting import format_size
 from egressgate.cli.audit_options import write_output_file
 from egressgate.cli.audit_timeout import AuditTimeoutOption, limit_duration, open_limited_auditor
 from egressgate.cli.common import ConfigOption, JsonOption, print_progress, print_result
-from egressgate.lineage.manifest import Manifest, find_reverting_version, verify_model
+from egressgate.errors import InputError
+from egressgate.lineage.manifest import Manifest, find_reverting_version
+from egressgate.owner.plan_file import read_plan_file
+from egressgate.privacy.plan import MAX_QUERY_COUNT, Plan
 from egressgate.transport.config import load_config
 
 Download = tuple[Manifest, bytes, Mapping[int, Manifest]]  # A version, its model, and every version.
@@ -30,6 +34,18 @@ def pull_model(
         Path, typer.Option("--output", metavar="FILE", help="The safetensors file to write.")
     ],
     version: Annotated[int | None, typer.Option(metavar="N", min=1, help="The newest by default.")] = None,
+    query_name: Annotated[
+        str | None,
+        typer.Option(
+            "--query",
+            metavar="NAME",
+            help="Write only this query's tensors, as float32 with the plan's names.",
+        ),
+    ] = None,
+    plan_file: Annotated[
+        Path | None,
+        typer.Option("--plan", metavar="FILE", help="The plan of --query, if it is not the approved one."),
+    ] = None,
     timeout_seconds: AuditTimeoutOption = None,
     is_json: JsonOption = False,
 ) -> None:
@@ -37,9 +53,12 @@ def pull_model(
 
     Without a witnessed proof of its exact bytes, nothing is written.
     """
+    if plan_file is not None and query_name is None:
+        raise InputError("--plan needs --query")
+    plan = read_plan_file(plan_file, MAX_QUERY_COUNT) if plan_file else None
     is_operator = load_config(config, AuditorOrOperatorConfig).registry_directory is not None
     pull = _pull_as_operator if is_operator else _pull_as_auditor
-    manifest, model, manifests = asyncio.run(pull(config, version, timeout_seconds))
+    manifest, model, manifests = asyncio.run(pull(config, version, query_name, plan, timeout_seconds))
     reverted_by = find_reverting_version(manifests, manifest.version)
     if reverted_by is not None:
         print_progress(
@@ -61,17 +80,29 @@ def pull_model(
     print_result(result, text, is_json)
 
 
-async def _pull_as_auditor(config_file: Path, version: int | None, timeout_seconds: float | None) -> Download:
+async def _pull_as_auditor(
+    config_file: Path,
+    version: int | None,
+    query_name: str | None,
+    plan: Plan | None,
+    timeout_seconds: float | None,
+) -> Download:
     async with (
         open_limited_auditor(config_file, timeout_seconds) as auditor,
         limit_duration(timeout_seconds) as request_timeout_seconds,
     ):
-        manifest, model = await auditor.pull_model(version, request_timeout_seconds)
+        manifest, model = await auditor.pull_model(
+            version, request_timeout_seconds, query_name=query_name, plan=plan
+        )
         return manifest, model, auditor.list_manifests()
 
 
 async def _pull_as_operator(
-    config_file: Path, version: int | None, timeout_seconds: float | None
+    config_file: Path,
+    version: int | None,
+    query_name: str | None,
+    plan: Plan | None,
+    timeout_seconds: float | None,
 ) -> Download:
     async with (
         open_session(load_config(config_file, OperatorConfig), timeout_seconds) as session,
@@ -79,6 +110,5 @@ async def _pull_as_operator(
     ):
         history = await session.model_log_client.fetch_history()
         logged = history.get_version(version)
-        model = (await session.model_log_client.fetch_payload(logged)).model
-    verify_model(logged.manifest, model)
+        model = await download_model(session, logged, query_name, plan)
     return logged.manifest, model, history.manifests

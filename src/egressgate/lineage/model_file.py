@@ -1,7 +1,6 @@
 """Models as safetensors files. A merge updates the tensor that is named by a query's definition digest."""
 
 import math
-import re
 from collections.abc import Mapping
 from typing import Any
 
@@ -14,6 +13,7 @@ from egressgate.errors import InputError, NotFoundError
 from egressgate.lineage.estimator import Floats
 from egressgate.lineage.model_ledger import MAX_MODEL_BYTES, ModelFiles
 from egressgate.lineage.model_metadata import (
+    DIGEST_PATTERN,
     QueryLayout,
     list_layouts,
     read_header_metadata,
@@ -22,8 +22,6 @@ from egressgate.lineage.model_metadata import (
 from egressgate.privacy.plan import Plan
 
 Tensors = dict[str, NDArray[Any]]
-
-_DIGEST_PATTERN = re.compile("[0-9a-f]{64}")
 
 # A data type that NumPy lacks is a record of its raw bits, whose field has the type's name in `TensorSpec`.
 _BFLOAT16 = np.dtype([("bfloat16", "<u2")])
@@ -147,9 +145,7 @@ def build_published_model(plan: Plan | None, model: bytes, parent_model: bytes) 
 def _complete_model(plan: Plan | None, given: Tensors, parent_model: bytes) -> bytes:
     parent, metadata = decode_model(parent_model), read_model_metadata(parent_model)
     # The name in `given` and the size of each tensor that a merge updates, by definition digest.
-    updates = {
-        name: (name, tensor.size) for name, tensor in parent.items() if _DIGEST_PATTERN.fullmatch(name)
-    }
+    updates = {name: (name, tensor.size) for name, tensor in parent.items() if DIGEST_PATTERN.fullmatch(name)}
     layouts = metadata.queries
     if plan is not None:
         layouts = {name: layout for name, layout in list_layouts(plan).items() if layout.tensors}

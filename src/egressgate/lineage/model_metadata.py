@@ -1,16 +1,18 @@
 """What a logged model says about itself, as one canonical value: safetensors does not order several keys."""
 
 import json
+import re
 from typing import Literal
 
 import msgspec
 
-from egressgate.errors import FormatError, VerificationError
+from egressgate.errors import FormatError, NotFoundError, VerificationError
 from egressgate.ledger.canonical import Digest, compute_digest
 from egressgate.lineage.recipe import OptimizerSettings
 from egressgate.privacy.plan import Plan
 
 METADATA_KEY = "egressgate"
+DIGEST_PATTERN = re.compile("[0-9a-f]{64}")
 
 
 class QueryLayout(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -48,8 +50,28 @@ class _Header(msgspec.Struct):
 
 def read_header_metadata(model: bytes) -> dict[str, str]:
     """Return the metadata of a safetensors file. The library reads it only from a path."""
-    header = model[8 : 8 + int.from_bytes(model[:8], "little")]
-    return msgspec.json.decode(header, type=_Header).metadata or {}
+    return msgspec.json.decode(_read_header(model), type=_Header).metadata or {}
+
+
+def list_definition_digests(logged_model: bytes) -> set[str]:
+    return set(filter(DIGEST_PATTERN.fullmatch, msgspec.json.decode(_read_header(logged_model))))
+
+
+def _read_header(model: bytes) -> bytes:
+    return model[8 : 8 + int.from_bytes(model[:8], "little")]
+
+
+def find_layout(logged_model: bytes, query_name: str, plan: Plan | None) -> QueryLayout:
+    """Look `query_name` up in `plan`, or without one in the model's metadata."""
+    layouts = list_layouts(plan) if plan else read_model_metadata(logged_model).queries
+    if query_name in layouts:
+        return layouts[query_name]
+    if plan is not None:
+        raise NotFoundError(f"the plan has no vector_sum query named {query_name[:80]!r}")
+    raise NotFoundError(
+        f"this version has no weights that its metadata or an approved plan calls {query_name[:80]!r}; "
+        "check the name, or pass --plan"
+    )
 
 
 def read_model_metadata(logged_model: bytes) -> ModelMetadata:

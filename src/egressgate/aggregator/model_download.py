@@ -1,0 +1,79 @@
+"""The operator's download of a model, whole or as one query's tensors."""
+
+import asyncio
+import datetime
+
+from egressgate.aggregator.inventory import locate_sites
+from egressgate.aggregator.mirror_heads import batch_by_shard
+from egressgate.aggregator.session import Session
+from egressgate.api import vendor
+from egressgate.errors import InputError, VerificationError
+from egressgate.ledger.canonical import compute_digest
+from egressgate.ledger.roster import Mirror
+from egressgate.lineage.manifest import verify_model
+from egressgate.lineage.model_ledger import LoggedVersion
+from egressgate.lineage.model_metadata import (
+    QueryLayout,
+    find_layout,
+    list_definition_digests,
+    list_layouts,
+    read_model_metadata,
+)
+from egressgate.privacy.plan import Plan, decode_plan
+from egressgate.transport.group_client import ShardClient
+
+
+async def download_model(
+    session: Session, logged: LoggedVersion, query_name: str | None, plan: Plan | None
+) -> bytes:
+    model = (await session.model_log_client.fetch_payload(logged)).model
+    verify_model(logged.manifest, model)
+    if query_name is None:
+        return model
+    from egressgate.lineage.model_file import extract_query  # It imports NumPy.
+
+    return extract_query(model, query_name, await _resolve_layout(session, model, query_name, plan))
+
+
+async def _resolve_layout(session: Session, model: bytes, query_name: str, plan: Plan | None) -> QueryLayout:
+    """Without `plan`, use the model's metadata, and the sites' plans if it does not name every definition."""
+    digests, recorded = list_definition_digests(model), read_model_metadata(model).queries
+    is_complete = digests <= {layout.definition_sha256 for layout in recorded.values()}
+    if plan is not None or (is_complete and query_name in recorded):
+        return find_layout(model, query_name, plan)
+    candidates = {
+        layout.definition_sha256: layout
+        for layouts in (recorded, *map(list_layouts, await _fetch_approved_plans(session)))
+        if (layout := layouts.get(query_name)) is not None and layout.definition_sha256 in digests
+    }
+    if len(candidates) > 1:
+        raise InputError(
+            f"the model has {len(candidates)} definitions that some plan calls {query_name!r}; "
+            "select one with --plan"
+        )
+    return next(iter(candidates.values()), None) or find_layout(model, query_name, None)
+
+
+async def _fetch_approved_plans(session: Session) -> list[Plan]:
+    enrolments, errors, *_ = await locate_sites(session)
+    for error in errors.values():
+        raise error
+    today, timeout_seconds = datetime.datetime.now(datetime.UTC).date(), session.shard_timeout_seconds
+
+    async def fetch_from_shard(mirror: Mirror, batches: list[list[int]]) -> list[Plan]:
+        group, plans = ShardClient(session.http, session.get_shard_urls(mirror)), dict[str, Plan]()
+        for slots in batches:
+            request = vendor.StatusRequest(origins=[enrolments[slot].origin for slot in slots], window=today)
+            for status in (await group.call(vendor.READ_WINDOW_STATUS, request, timeout_seconds)).sites:
+                if (digest := status.plan_sha256) is None or digest in plans:
+                    continue
+                reply = await group.call(
+                    vendor.READ_PLAN, vendor.PlanRequest(plan_sha256=digest), timeout_seconds
+                )
+                if compute_digest(reply.plan) != digest:
+                    raise VerificationError("plan", f"{mirror.shard} returned another plan than {digest}")
+                plans[digest] = decode_plan(reply.plan)
+        return list(plans.values())
+
+    lists = await asyncio.gather(*(fetch_from_shard(*item) for item in batch_by_shard(enrolments).items()))
+    return [plan for plans in lists for plan in plans]
