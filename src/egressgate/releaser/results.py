@@ -26,6 +26,7 @@ class QueryDiagnostics(msgspec.Struct, frozen=True):
     skipped_rows: dict[str, int]
     unit_count: int
     clipped_unit_count: int
+    is_table_empty: bool = False  # The day has files, but only in other tables than the query's.
 
 
 class Diagnostics(msgspec.Struct, frozen=True):
@@ -58,6 +59,11 @@ class Diagnostics(msgspec.Struct, frozen=True):
             )
         if self.omitted_file_count:
             cause_warnings.append("partial_day: the totals lack some of the day's files")
+        cause_warnings += [
+            f"query {name!r} holds only noise: the day has files, but none in that query's table"
+            for name, query in self.queries.items()
+            if query.is_table_empty
+        ]
         return cause_warnings + self._list_query_warnings()
 
     def _list_query_warnings(self) -> list[str]:
@@ -68,7 +74,7 @@ class Diagnostics(msgspec.Struct, frozen=True):
         warnings = []
         for name, query in self.queries.items():
             causes = ", ".join(query.skipped_rows).replace("_", " ")
-            if query.used_row_count == 0:
+            if query.used_row_count == 0 and not query.is_table_empty:
                 cause = (
                     f"every matching row is unusable ({causes})" if causes else "no row matches its filter"
                 )

@@ -17,7 +17,7 @@ from egressgate.releaser.sources.checksums import compute_sha256_digests, verify
 from egressgate.releaser.sources.copies import find_copies_without_plan
 from egressgate.releaser.sources.day_names import list_day_names
 from egressgate.releaser.sources.file_names import is_ignored_path, list_checksum_names
-from egressgate.releaser.sources.files import FileListing, build_listing
+from egressgate.releaser.sources.files import FileListing, OutcomeFile, build_listing
 from egressgate.releaser.sources.locations import Location, is_url
 from egressgate.releaser.sources.lookups import Lookup, create_lookups, run_lookups
 from egressgate.releaser.sources.manifests import ManifestChecker, is_writer_part
@@ -67,8 +67,7 @@ def seal_outcomes(
         entries = [file.entry for file in listing]
         digests = compute_sha256_digests(lookup.store, entries)
         if files is None:
-            for cause, location, _ in find_copies_without_plan(dict(zip(listing, digests, strict=True))):
-                raise InputError(f"{location}: {cause.value}; or pass the day's files with --files-from")
+            _check_copies(dict(zip(listing, digests, strict=True)))
 
         manifest = build_manifest(lookup.path, dict(zip(entries, digests, strict=True)), base_version)
         excluded_paths = sorted(lookup.outcome_entries.keys() - manifest.list_paths())
@@ -82,6 +81,13 @@ def seal_outcomes(
         excluded_files=excluded_paths,
         warnings=_list_warnings(previous, manifest),
     )
+
+
+def _check_copies(digests: dict[OutcomeFile, str]) -> None:
+    for table in dict.fromkeys(file.table for file in digests):
+        table_digests = {file: digest for file, digest in digests.items() if file.table == table}
+        for cause, location, _ in find_copies_without_plan(table_digests):
+            raise InputError(f"{location}: {cause.value}; or pass the day's files with --files-from")
 
 
 def _select_present_files(lookup: Lookup, previous: Marker) -> FileListing:

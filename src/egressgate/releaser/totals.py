@@ -8,7 +8,9 @@ from collections.abc import Generator, Iterable, Iterator
 from contextlib import closing
 from itertools import count
 
-from egressgate.privacy.plan import Plan, encode_plan
+import msgspec
+
+from egressgate.privacy.plan import Plan, Query, decode_plan, encode_plan
 from egressgate.releaser.causes import Anomaly, Cause, CauseCounter
 from egressgate.releaser.options import (
     DEFAULT_MEMORY_LIMIT_MIB,
@@ -24,6 +26,7 @@ from egressgate.releaser.results import Diagnostics, QueryDiagnostics, RowStatus
 from egressgate.releaser.sources.checksums import verify_while_reading
 from egressgate.releaser.sources.concurrency import check_cancellation
 from egressgate.releaser.sources.copies import find_copies
+from egressgate.releaser.sources.day_tables import split_files_by_table
 from egressgate.releaser.sources.files import (
     FileListing,
     Location,
@@ -34,9 +37,17 @@ from egressgate.releaser.sources.files import (
 from egressgate.releaser.sums.batches import EncodedBatch
 from egressgate.releaser.sums.layout import Layout, compile_layout
 from egressgate.releaser.sums.passes import Sums, sum_rows
-from egressgate.releaser.sums.register import UNREGISTERED_STATUS, load_register
+from egressgate.releaser.sums.register import UNREGISTERED_STATUS, UnitRegister, load_register
 from egressgate.releaser.sums.resources import choose_thread_count, divide_memory, estimate_overhead
 from egressgate.releaser.sums.units import find_mixed_format_units
+
+_TABLE_COUNT_FIELDS = (
+    "file_count",
+    "row_count",
+    "null_unit_row_count",
+    "unregistered_unit_row_count",
+    "duplicate_row_count",
+)
 
 
 def compute_totals(
@@ -102,14 +113,75 @@ def compute_file_totals(
     *,
     options: ReadOptions = DEFAULT_READ_OPTIONS,
 ) -> Totals:
-    """Like `compute_totals`, for files that are already listed. No files is a table with no rows."""
+    """Like `compute_totals`, for files that are already listed. Each query reads its own table."""
     layout = compile_layout(encoded_plan, frozenset(query_names), options)
-    causes = CauseCounter(options.is_unattended)
+    plan, causes = decode_plan(encoded_plan), CauseCounter(options.is_unattended)
+    files_by_table = split_files_by_table(files, plan, layout.queries)
     register = (
         None
         if options.unit_register is None
         else load_register(options.unit_register, layout, causes, cancellation)
     )
+    totals_by_table = {
+        table: _compute_table_totals(
+            _encode_table_plan(encoded_plan, table),
+            table_files,
+            [query.name for query in layout.queries if query.table == table],
+            thread_count,
+            cancellation,
+            options,
+            register,
+            causes,
+        )
+        for table, table_files in files_by_table.items()
+    }
+    return _merge_totals(totals_by_table, layout.queries, files, causes)
+
+
+def _encode_table_plan(encoded_plan: bytes, table: str | None) -> bytes:
+    plan = decode_plan(encoded_plan)
+    queries = tuple(query for query in plan.queries if query.table == table)
+    if len(queries) == len(plan.queries):
+        return encoded_plan
+    return encode_plan(Plan(privacy_unit=plan.privacy_unit, queries=queries))
+
+
+def _merge_totals(
+    totals_by_table: dict[str | None, Totals],
+    queries: Iterable[Query],
+    files: FileListing,
+    causes: CauseCounter,
+) -> Totals:
+    payloads, query_diagnostics = {}, {}
+    for query in queries:
+        totals = totals_by_table[query.table]
+        payloads[query.name] = totals.payloads[query.name]
+        query_diagnostics[query.name] = msgspec.structs.replace(
+            totals.diagnostics.queries[query.name],
+            is_table_empty=bool(files) and not totals.diagnostics.file_count,
+        )
+    tables = [totals.diagnostics for totals in totals_by_table.values()]
+    diagnostics = msgspec.structs.replace(
+        tables[0],
+        queries=query_diagnostics,
+        causes=causes.get_counts(),
+        **{field: sum(getattr(each, field) for each in tables) for field in _TABLE_COUNT_FIELDS},
+    )
+    return Totals(payloads, diagnostics)
+
+
+def _compute_table_totals(
+    encoded_plan: bytes,
+    files: FileListing,
+    query_names: Iterable[str],
+    thread_count: int | None,
+    cancellation: threading.Event | None,
+    options: ReadOptions,
+    register: UnitRegister | None,
+    causes: CauseCounter,
+) -> Totals:
+    """`encoded_plan` has only the queries of one table, and `files` only its files."""
+    layout = compile_layout(encoded_plan, frozenset(query_names), options)
     segments = list_segments(files, layout)
     is_prefetching = any(segment.prefetched_ranges for segment in segments)
     if thread_count is None:

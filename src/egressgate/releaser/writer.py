@@ -4,7 +4,8 @@ import datetime
 import os
 import re
 import uuid
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping
+from functools import partial
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, BinaryIO, cast
 
@@ -22,6 +23,7 @@ from egressgate.releaser.parts.row_encoding import encode_row, encode_row_frames
 from egressgate.releaser.parts.store_day import StoreDay
 from egressgate.releaser.sources.locations import check_location, has_url_component, is_url, resolve_location
 from egressgate.releaser.sources.marker import MARKER_FILE_NAME, check_base_version
+from egressgate.releaser.sources.table_paths import TABLES_DIRECTORY_NAME, normalize_table_name
 
 if TYPE_CHECKING:
     import pyarrow as pa
@@ -46,8 +48,20 @@ class OutcomeWriter:
         self._day = _open_day(directory, f"{window:%Y-%m-%d}")
         self.directory: OutcomePath = self._day.directory
 
-    def write_rows(self, rows: Iterable[Mapping[str, Any]], name: str | None = None) -> OutcomePath:
-        """Publish `rows` as one part, read like JSON Lines. Values may be numpy arrays and scalars."""
+    def write_rows(
+        self, rows: Iterable[Mapping[str, Any]], name: str | None = None, *, table_name: str | None = None
+    ) -> OutcomePath:
+        """Publish `rows` as one part of the table `table_name`, by default of the main table.
+
+        Cells are read as in JSON Lines. A vector is a list, a NumPy array or a PyTorch tensor, or maps tensor
+        names to those. Each row is stored before the next is requested, so a generator may reuse its arrays.
+        """
+        _check_part_name(name)
+        if table_name is not None:
+            # An agent that writes only the main table need not load NumPy.
+            from egressgate.releaser.parts.tensor_cells import write_tensor_rows
+
+            return self._publish_part(name, ROW_PART_SUFFIX, partial(write_tensor_rows, rows), table_name)
         if self._has_part(name, ".jsonl"):
             lines = (encode_row(row) + b"\n" for row in rows)
             return self._publish_part(name, ".jsonl", lambda file: file.writelines(lines))
@@ -55,11 +69,23 @@ class OutcomeWriter:
             name, ROW_PART_SUFFIX, lambda file: write_frames(file, ROW_PART_MAGIC, encode_row_frames(rows))
         )
 
-    def write_table(self, table: "pa.Table", name: str | None = None) -> OutcomePath:
-        """Publish `table` as one part, which keeps its column types."""
+    def write_table(
+        self, table: "pa.Table | Mapping[str, Any]", name: str | None = None, *, table_name: str | None = None
+    ) -> OutcomePath:
+        """Like `write_rows`, for an Arrow table, which keeps its column types. A struct holds named tensors.
+
+        A pandas DataFrame, or a mapping from column names to sequences, is written as rows.
+        """
+        if hasattr(table, "items"):
+            return self.write_rows(_transpose_columns(dict(table.items())), name, table_name=table_name)
         # An agent that writes only rows need not load pyarrow.
         from egressgate.releaser.parts.table_encoding import encode_table_frames
 
+        _check_part_name(name)
+        if table_name is not None:
+            from egressgate.releaser.parts.tensor_columns import write_tensor_table
+
+            return self._publish_part(name, TABLE_PART_SUFFIX, partial(write_tensor_table, table), table_name)
         if self._has_part(name, ".parquet"):
             import pyarrow.parquet as pq
 
@@ -80,25 +106,40 @@ class OutcomeWriter:
 
     def _has_part(self, name: str | None, suffix: str) -> bool:
         """A part that exists in a standard format keeps that format, so that one step replaces it."""
-        if name is not None and not _PART_NAME_PATTERN.fullmatch(name):
-            raise InputError(f"name {name!r} must be a letter or digit, then up to 127 of those, _ and -")
         return name is not None and self._day.has_file(name + suffix)
 
     def _publish_part(
-        self, name: str | None, suffix: str, write_content: Callable[[BinaryIO], object]
+        self,
+        name: str | None,
+        suffix: str,
+        write_content: Callable[[BinaryIO], object],
+        table_name: str | None = None,
     ) -> OutcomePath:
         def check_conflicts() -> None:
             if self._day.has_file(MARKER_FILE_NAME):
                 raise build_completion_error(self.directory)
             for other_suffix in _PART_SUFFIXES - {suffix}:
-                if self._has_part(name, other_suffix):
+                if self._has_part(name and prefix + name, other_suffix):
                     raise ConflictError(
-                        f"{self.directory}/{name}{other_suffix} has the same name in another format"
+                        f"{self.directory}/{prefix}{name}{other_suffix} has the same name in another format"
                     )
 
-        file_name = (name or uuid.uuid4().hex) + suffix
+        prefix = "" if table_name is None else f"{TABLES_DIRECTORY_NAME}/{normalize_table_name(table_name)}/"
+        file_name = prefix + (name or uuid.uuid4().hex) + suffix
         self._day.publish_part(file_name, write_content, check_conflicts)
         return self.directory / file_name
+
+
+def _check_part_name(name: str | None) -> None:
+    if name is not None and not _PART_NAME_PATTERN.fullmatch(name):
+        raise InputError(f"name {name!r} must be a letter or digit, then up to 127 of those, _ and -")
+
+
+def _transpose_columns(columns: dict[str, Any]) -> Iterator[dict[str, Any]]:
+    lengths = {name: len(column) for name, column in columns.items()}
+    if len(set(lengths.values())) > 1:
+        raise InputError(f"the columns of table differ in length: {lengths}")
+    return (dict(zip(columns, cells, strict=True)) for cells in zip(*columns.values(), strict=True))
 
 
 def _open_day(location: str | os.PathLike[str], day_name: str) -> LocalDay | StoreDay:

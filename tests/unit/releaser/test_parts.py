@@ -161,9 +161,9 @@ def test_vector_reference_cannot_leave_its_frame(tmp_path: Path, reference: byte
 
 @pytest.mark.parametrize("file_format", PART_FORMATS)
 def test_later_format_asks_for_an_upgrade(tmp_path: Path, file_format: str) -> None:
-    with mock.patch.object(part_format, "PART_FORMAT", 2):
+    with mock.patch.object(part_format, "PART_FORMAT", 3):
         write_table(tmp_path / f"a.{file_format}", {"unit": ["a"], "x": [VECTOR]})
-    with pytest.raises(InputError, match="upgrade needed: the part has format 2"):
+    with pytest.raises(InputError, match="upgrade needed: the part has format 3"):
         compute_totals(VECTOR_PLAN, tmp_path)
 
 

@@ -17,7 +17,8 @@ PENDING_MARKER_FILE_NAME = "._SUCCESS.pending"
 
 def get_replacement_flag_path(directory: str, name: str) -> str:
     """Return the path of the empty object that precedes any replacement of the part `name` in a store."""
-    return f"{directory}/._{name}.replaced"
+    parent, _, file_name = f"{directory}/{name}".rpartition("/")
+    return f"{parent}/._{file_name}.replaced"
 
 
 def build_manifest(directory: str, digests: Mapping[FileEntry, str], base_version: int | None) -> Marker:

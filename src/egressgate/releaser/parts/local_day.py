@@ -42,15 +42,19 @@ class LocalDay:
     def publish_part(
         self, name: str, write_content: Callable[[BinaryIO], object], check_conflicts: Callable[[], None]
     ) -> None:
+        part_path = self.directory / name
         with self._stage_file(write_content) as path:
             if self._pending_path.exists():
                 raise build_completion_error(self.directory)
             check_conflicts()
+            if part_path.parent != self.directory:
+                part_path.parent.mkdir(parents=True, exist_ok=True)
             try:
-                path.replace(self.directory / name)
+                path.replace(part_path)
             except FileNotFoundError:
                 raise build_completion_error(self.directory) from None
-        sync_directory(self.directory)
+        for parent in Path(name).parents:
+            sync_directory(self.directory / parent)
 
     def publish_marker(self, base_version: int | None) -> Marker:
         """Return the day's marker, which may be an earlier one."""

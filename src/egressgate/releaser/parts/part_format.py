@@ -13,6 +13,7 @@ from typing import BinaryIO, NamedTuple
 ROW_PART_SUFFIX, TABLE_PART_SUFFIX = ".egrows", ".egtable"
 ROW_PART_MAGIC, TABLE_PART_MAGIC = b"EGPR", b"EGPT"
 PART_FORMAT = 1
+TENSOR_PART_FORMAT = 2  # Of the parts of a named table; see tensor_format.py.
 FRAME_SIZE_BYTES = 4 * 2**20  # A writer ends a frame at about this size.
 
 # The magic, the format, whether the frame is the last, its index, its row count and the two sizes.
@@ -32,6 +33,11 @@ class FrameContent(NamedTuple):
     row_count: int
     metadata: bytes | memoryview
     body: bytes | memoryview  # A multiple of 8 bytes.
+
+
+def is_tensor_part(head: bytes | memoryview) -> bool:
+    """`head` is at least the first 6 bytes of a part."""
+    return int.from_bytes(head[4:6], "little") == TENSOR_PART_FORMAT
 
 
 def write_frames(file: BinaryIO, magic: bytes, frames: Iterable[tuple[FrameContent, bool]]) -> None:

@@ -10,7 +10,14 @@ from typing import NamedTuple
 import pyarrow as pa
 
 from egressgate.releaser._kernel import read_files
-from egressgate.releaser.parts.part_format import CRC_RESIDUE, HEADER, PART_FORMAT, TRAILER_SIZE_BYTES
+from egressgate.releaser.parts.part_format import (
+    CRC_RESIDUE,
+    HEADER,
+    PART_FORMAT,
+    TENSOR_PART_FORMAT,
+    TRAILER_SIZE_BYTES,
+    is_tensor_part,
+)
 from egressgate.releaser.readers.arrow_messages import FileRange
 from egressgate.releaser.readers.base import DamagedFileError, NotSmallError
 from egressgate.releaser.sources.outcome_file import OutcomeFile
@@ -32,11 +39,12 @@ class Frame(NamedTuple):
 def read_frames(file: OutcomeFile, magic: bytes) -> Iterator[tuple[FileRange, Frame]]:
     """Yield each verified frame of `file`. Its range is in memory, unless the frame is unusually large."""
     with file.open_random_access() as source:
-        offset = 0
+        frames_range = _locate_frames(source)
+        offset = frames_range.start
         for index in count():
             frame = _parse_header(source.read_at(HEADER.size, offset), 0, magic, index)
             content = FileRange(source, offset, frame.body_end + TRAILER_SIZE_BYTES)
-            if (offset := offset + content.size_bytes) > source.size():
+            if (offset := offset + content.size_bytes) > frames_range.stop:
                 raise DamagedFileError(f"it ends inside frame {index}, so it is truncated or damaged")
             if content.size_bytes <= _MAX_LOADED_SIZE_BYTES:
                 content = content.load_content()
@@ -48,8 +56,18 @@ def read_frames(file: OutcomeFile, magic: bytes) -> Iterator[tuple[FileRange, Fr
             yield content, frame
             if frame.is_last:
                 break
-        if offset != source.size():
+        if offset != frames_range.stop:
             raise DamagedFileError("there is more data after its last frame")
+
+
+def _locate_frames(source: pa.NativeFile) -> range:
+    if not is_tensor_part(source.read_at(HEADER.size, 0)):
+        return range(source.size())
+    from egressgate.releaser.parts.tensor_format import read_tensor_index  # Only these parts need NumPy.
+
+    return read_tensor_index(
+        lambda start, end: source.read_at(end - start, start), source.size()
+    ).column_range
 
 
 def read_run(files: list[OutcomeFile], magic: bytes) -> tuple[pa.Buffer, list[Frame]]:
@@ -103,7 +121,7 @@ def _parse_header(data: bytes | memoryview, offset: int, expected_magic: bytes, 
     magic, version, is_last, index, row_count, metadata_size_bytes, body_size_bytes = HEADER.unpack_from(
         data, offset
     )
-    if magic == expected_magic and version > PART_FORMAT:
+    if magic == expected_magic and version > TENSOR_PART_FORMAT:
         raise DamagedFileError(f"upgrade needed: the part has format {version}")
     if (magic, version, index, body_size_bytes % 8) != (expected_magic, PART_FORMAT, expected_index, 0):
         raise DamagedFileError(f"frame {expected_index} has an invalid header")

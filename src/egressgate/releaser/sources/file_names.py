@@ -9,6 +9,7 @@ from urllib.parse import unquote
 from egressgate.errors import InputError
 from egressgate.releaser.parts.part_format import ROW_PART_SUFFIX, TABLE_PART_SUFFIX
 from egressgate.releaser.sources.marker import MARKER_FILE_NAME
+from egressgate.releaser.sources.table_paths import TABLES_DIRECTORY_NAME
 
 FileFormat = Literal["parquet", "arrow", "jsonl", "csv", "egrows", "egtable"]
 
@@ -94,7 +95,7 @@ def check_published_path(relative_path: str) -> None:
 def _check_published_directory(relative_path: str) -> None:
     for name in relative_path.split("/"):
         # The name of a Hive partition ends in a cell, and no cell may hold a day back.
-        if "=" not in name or name[0] == ".":
+        if name != TABLES_DIRECTORY_NAME and ("=" not in name or name[0] == "."):
             _check_published_name(name)
 
 

@@ -22,6 +22,7 @@ from egressgate.releaser.sources.outcome_file import MAX_SMALL_FILE_SIZE_BYTES, 
 from egressgate.releaser.sources.running_digest import RunningDigest
 from egressgate.releaser.sources.scopes import find_outer_scopes, list_inner_scopes
 from egressgate.releaser.sources.store import FileEntry, Store, convert_file_errors
+from egressgate.releaser.sources.table_paths import find_table_name
 
 __all__ = [
     "FileFormat",
@@ -48,6 +49,8 @@ class FileListing(list[OutcomeFile]):
         self.warnings: list[str] = []  # About the arguments.
         self.unlisted_file_count = 0  # Ignored, because their manifest does not know them.
         self.omitted_file_count = 0  # Listed by a manifest, but left out under `allow_partial`.
+        self.is_completed_day = False  # A marker shows that a table without files is empty.
+        self.has_only_named_files = False  # No argument is a directory.
 
     def choose_base_version(self, requested_version: int | None) -> int | None:
         """Return `requested_version`, by default that of the markers. Raise InputError if they disagree."""
@@ -72,6 +75,15 @@ class _SelectedFile(NamedTuple):
         if not self.relative_path:
             return named_path
         return f"{path if named_path == path else path + named_path}/{self.relative_path}"
+
+    def find_table(self) -> str | None:
+        """The name of a link overrides that of its target."""
+        rest = f"/{self.relative_path}" if self.relative_path else ""
+        return (
+            find_table_name(rest.rpartition("/")[0], True)
+            or find_table_name((self.lookup.named_path + rest).rpartition("/")[0], False)
+            or find_table_name((self.lookup.path + rest).rpartition("/")[0], False)
+        )
 
 
 def find_outcome_files(
@@ -125,7 +137,9 @@ def build_listing(lookups: list[Lookup], checker: ManifestChecker) -> FileListin
             if selected.entry not in checker.sealed_entries:
                 file_names.check_published_path(selected.relative_path)
             file = _describe_file(selected, magic_formats.get(selected.entry), checksums.get(selected.entry))
-            if (original := files_by_identity.setdefault(selected.entry.identity, file)) is file:
+            if (
+                original := files_by_identity.setdefault((selected.entry.identity, file.table), file)
+            ) is file:
                 listing.append(file)
             elif original.partition_values != file.partition_values:
                 raise InputError(f"it is the same file as {original.path}, but in another Hive partition")
@@ -138,6 +152,9 @@ def build_listing(lookups: list[Lookup], checker: ManifestChecker) -> FileListin
     listing.base_versions, listing.checksums = checker.base_versions, checker.checksums
     listing.unlisted_file_count = len(checker.unlisted_entries)
     listing.omitted_file_count = len(checker.omitted_paths)
+    listing.has_only_named_files = not any(selected.relative_path for selected in selected_files)
+    marked_directories = {*checker.listed_entries.values(), *(each.path for each in lookups if each.marker)}
+    listing.is_completed_day = any(find_table_name(path, False) is None for path in marked_directories)
     return listing
 
 
@@ -200,6 +217,7 @@ def _describe_file(
         codec,
         partition_values,
         digest=digest,
+        table=selected.find_table(),
     )
 
 

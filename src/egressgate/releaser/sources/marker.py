@@ -10,6 +10,7 @@ import msgspec
 from egressgate.errors import InputError, UpgradeNeededError
 from egressgate.ledger.entries import ModelVersion
 from egressgate.releaser.sources.store import FileEntry, Store
+from egressgate.releaser.sources.table_paths import TABLES_DIRECTORY_NAME
 
 MARKER_FILE_NAME = "_SUCCESS"  # The name that Hadoop and Spark write, too.
 MARKER_FORMAT = 1
@@ -21,8 +22,7 @@ _HEAD_SIZE_BYTES, _HEAD_PREFIX = 2**20, b'{"egressgate_continued"'
 class Marker(msgspec.Struct, frozen=True):
     """An empty file has the defaults. Unknown fields are ignored, because other tools write their own.
 
-    Every path is relative to the marker's directory. A releaser of 0.4.0 reads each path in `parts` and
-    `sha256_digests` as a file of the main table, so any other file needs a field of its own.
+    Every path is relative to the marker's directory. The fields have the files of all tables.
     """
 
     egressgate_format: int = MARKER_FORMAT
@@ -49,6 +49,46 @@ class Marker(msgspec.Struct, frozen=True):
         return set(map(posixpath.normpath, {*(self.parts or ()), *self.sha256_digests}))
 
 
+class _TablePart(msgspec.Struct, frozen=True, omit_defaults=True):
+    size_bytes: int
+    sha256: str
+    restored_sha256: str | None = None
+
+
+class _StoredMarker(Marker, frozen=True):
+    """A releaser of 0.4.0 reads each path in the inherited fields as a file of the main table."""
+
+    table_parts: dict[str, _TablePart] | msgspec.UnsetType = msgspec.field(
+        default=msgspec.UNSET, name="egressgate_table_parts"
+    )
+
+
+def _split_table_parts(marker: Marker) -> _StoredMarker:
+    table_parts = {
+        path: _TablePart(size_bytes, marker.sha256_digests[path], marker.restored_digests.get(path))
+        for path, size_bytes in (marker.sizes_bytes or {}).items()
+        if f"/{TABLES_DIRECTORY_NAME}/" in f"/{path}"
+    }
+    fields = msgspec.structs.asdict(marker)
+    if table_parts:
+        fields["parts"] = tuple(path for path in marker.parts or () if path not in table_parts)
+        for name in ("sizes_bytes", "sha256_digests", "restored_digests"):
+            fields[name] = {path: value for path, value in fields[name].items() if path not in table_parts}
+    return _StoredMarker(**fields, table_parts=table_parts or msgspec.UNSET)
+
+
+def _merge_table_parts(stored: _StoredMarker) -> Marker:
+    fields = msgspec.structs.asdict(stored)
+    if parts := fields.pop("table_parts"):
+        fields["parts"] = None if stored.parts is None else tuple(sorted((*stored.parts, *parts)))
+        fields["sizes_bytes"] = (stored.sizes_bytes or {}) | {path: parts[path].size_bytes for path in parts}
+        fields["sha256_digests"] |= {path: part.sha256 for path, part in parts.items()}
+        fields["restored_digests"] |= {
+            path: part.restored_sha256 for path, part in parts.items() if part.restored_sha256
+        }
+    return Marker(**fields)
+
+
 def check_base_version(base_version: object) -> None:
     try:
         msgspec.convert(base_version, ModelVersion | None)
@@ -57,7 +97,7 @@ def check_base_version(base_version: object) -> None:
 
 
 def encode_marker(marker: Marker) -> bytes:
-    if len(data := msgspec.json.encode(marker)) > MAX_LIST_SIZE_BYTES:
+    if len(data := msgspec.json.encode(_split_table_parts(marker))) > MAX_LIST_SIZE_BYTES:
         raise InputError(
             f"{MARKER_FILE_NAME} would exceed the limit of {MAX_LIST_SIZE_BYTES} bytes; write fewer files"
         )
@@ -67,9 +107,9 @@ def encode_marker(marker: Marker) -> bytes:
 def parse_marker(data: bytes, path: str = MARKER_FILE_NAME) -> Marker:
     try:
         if data.startswith(_HEAD_PREFIX):
-            marker = msgspec.json.decode(data[_HEAD_SIZE_BYTES:], type=Marker)
+            marker = msgspec.json.decode(data[_HEAD_SIZE_BYTES:], type=_StoredMarker)
         else:
-            marker = msgspec.json.decode(data.decode("utf-8-sig").strip() or "{}", type=Marker)
+            marker = msgspec.json.decode(data.decode("utf-8-sig").strip() or "{}", type=_StoredMarker)
     except (ValueError, RecursionError):
         example = '{"base_version": 3, "egressgate_parts": ["a.csv"]}'
         raise InputError(
@@ -78,7 +118,7 @@ def parse_marker(data: bytes, path: str = MARKER_FILE_NAME) -> Marker:
         ) from None
     if marker.egressgate_format > MARKER_FORMAT:
         raise UpgradeNeededError(f"upgrade needed: {path} has format {marker.egressgate_format}")
-    return marker
+    return _merge_table_parts(marker)
 
 
 def read_marker(store: Store, path: str) -> Marker | None:

@@ -35,6 +35,7 @@ class OutcomeFile:
     partition_values: Mapping[str, str | None] = field(default_factory=dict, compare=False)
     prefetched: PrefetchedFile | None = field(default=None, compare=False)
     digest: RunningDigest | None = field(default=None, compare=False)  # `read_range` adds to it.
+    table: str | None = None  # None is the main table.
 
     def __hash__(self) -> int:
         return hash(self.path)

@@ -1,0 +1,139 @@
+"""Part format 2, in which a row's vector can be read by its offset. docs/outcome-files.md has the layout.
+
+A part has a header, the vector cells, the column part, the records, the layouts and a trailer. The column
+part is a part of format 1 with every row, and with null in place of each large vector.
+"""
+
+import math
+import shutil
+import struct
+import zlib
+from collections.abc import Callable, Iterable
+from concurrent.futures import ThreadPoolExecutor
+from tempfile import SpooledTemporaryFile
+from typing import Annotated, Any, BinaryIO, Literal, NamedTuple, cast
+
+import msgspec
+import numpy as np
+from numpy.typing import NDArray
+
+from egressgate.errors import InputError
+from egressgate.privacy.plan import MAX_QUERY_VALUE_COUNT, Query
+from egressgate.releaser.parts.part_format import (
+    FRAME_SIZE_BYTES,
+    HEADER,
+    TENSOR_PART_FORMAT,
+    FrameContent,
+    write_frames,
+)
+
+CellType = Literal["float16", "bfloat16", "float32", "float64"]
+ITEM_SIZES_BYTES: dict[CellType, int] = {"float16": 2, "bfloat16": 2, "float32": 4, "float64": 8}
+CELL_ALIGNMENT_BYTES = 64
+
+# `row_index` counts the rows of the column part, and `checksum` is the CRC-32 of the cell at `offset`.
+RECORD_DTYPE = np.dtype(
+    [("row_index", "<u8"), ("offset", "<u8"), ("layout_index", "<u4"), ("checksum", "<u4")]
+)
+_RECORD = struct.Struct("<QQII")
+_OFFSETS = struct.Struct("<QQQ")  # Of the column part, the records and the layouts.
+# After the offsets: the CRC-32 of the records, the layouts and the offsets, and 8 bytes for `add_nonce`.
+_CHECKSUM = struct.Struct("<I8x")
+_TRAILER_SIZE_BYTES = _OFFSETS.size + _CHECKSUM.size
+_MIN_CONCURRENT_SIZE_BYTES = 2**18  # The checksum of a smaller cell takes less time than waking a thread.
+
+
+class CellLayout(msgspec.Struct, frozen=True):
+    """`tensors` has the sorted names with their shapes, and is None for a flat vector.
+
+    A tensor from a flat Arrow list has only its number of values in place of a shape.
+    """
+
+    column: str
+    dtype: CellType
+    value_count: Annotated[int, msgspec.Meta(ge=0, le=MAX_QUERY_VALUE_COUNT)]
+    tensors: tuple[tuple[str, tuple[int, ...] | int], ...] | None
+
+    @property
+    def size_bytes(self) -> int:
+        return self.value_count * ITEM_SIZES_BYTES[self.dtype]
+
+    def matches_query(self, query: Query) -> bool:
+        if self.value_count != query.size or self.tensors is None:
+            return self.value_count == query.size
+        shapes = query.tensors or {}
+        return [name for name, _ in self.tensors] == list(shapes) and all(
+            shape in (shapes[name], math.prod(shapes[name])) for name, shape in self.tensors
+        )
+
+
+class TensorIndex(NamedTuple):
+    column_range: range
+    records: NDArray[np.void]
+    layouts: list[CellLayout]
+
+
+class CellWriter:
+    """Appends cells to a part. It keeps only their records and distinct layouts."""
+
+    def __init__(self, file: BinaryIO, executor: ThreadPoolExecutor) -> None:
+        self._file, self._executor = file, executor
+        self.records = bytearray()
+        self.layout_indexes: dict[CellLayout, int] = {}
+
+    def write_cell(self, row_index: int, layout: CellLayout, values: NDArray[Any]) -> None:
+        """`values` is contiguous. The caller may change it once this returns."""
+        self._file.write(bytes(-self._file.tell() % CELL_ALIGNMENT_BYTES))
+        offset, data = self._file.tell(), values.data
+        future = (
+            self._executor.submit(zlib.crc32, data) if data.nbytes >= _MIN_CONCURRENT_SIZE_BYTES else None
+        )
+        self._file.write(data)
+        layout_index = self.layout_indexes.setdefault(layout, len(self.layout_indexes))
+        checksum = future.result() if future else zlib.crc32(data)
+        self.records += _RECORD.pack(row_index, offset, layout_index, checksum)
+
+
+def write_tensor_part(
+    file: BinaryIO, magic: bytes, encode_frames: Callable[[CellWriter], Iterable[tuple[FrameContent, bool]]]
+) -> None:
+    """`encode_frames` writes the vector cells while it yields the frames of the column part."""
+    file.write(HEADER.pack(magic, TENSOR_PART_FORMAT, 0, 0, 0, 0, 0).ljust(CELL_ALIGNMENT_BYTES, b"\0"))
+    with SpooledTemporaryFile(4 * FRAME_SIZE_BYTES) as column_part, ThreadPoolExecutor(1) as executor:
+        cells = CellWriter(file, executor)
+        write_frames(cast(BinaryIO, column_part), magic, encode_frames(cells))
+        file.write(bytes(-file.tell() % CELL_ALIGNMENT_BYTES))
+        column_offset = file.tell()
+        column_part.seek(0)
+        shutil.copyfileobj(column_part, file)
+    offsets = _OFFSETS.pack(column_offset, file.tell(), file.tell() + len(cells.records))
+    data = b"".join((cells.records, msgspec.json.encode(list(cells.layout_indexes)), offsets))
+    file.write(data + _CHECKSUM.pack(zlib.crc32(data)))
+
+
+def read_tensor_index(read_range: Callable[[int, int], bytes | memoryview], size_bytes: int) -> TensorIndex:
+    """`read_range` takes a start and an end. Raises InputError unless every cell is inside the part."""
+    error = InputError("the index of the part is invalid, so the file is truncated or damaged")
+    if (trailer_offset := size_bytes - _TRAILER_SIZE_BYTES) < CELL_ALIGNMENT_BYTES:
+        raise error
+    trailer = bytes(read_range(trailer_offset, size_bytes))
+    column_offset, records_offset, layouts_offset = _OFFSETS.unpack_from(trailer)
+    if not CELL_ALIGNMENT_BYTES <= column_offset < records_offset <= layouts_offset < trailer_offset:
+        raise error
+    data = memoryview(read_range(records_offset, trailer_offset))
+    if (zlib.crc32(trailer[: _OFFSETS.size], zlib.crc32(data)),) != _CHECKSUM.unpack_from(
+        trailer, _OFFSETS.size
+    ):
+        raise error
+    try:
+        records = np.frombuffer(data[: layouts_offset - records_offset], RECORD_DTYPE)
+        layouts = msgspec.json.decode(data[layouts_offset - records_offset :], type=list[CellLayout])
+        sizes_bytes = np.array([layout.size_bytes for layout in layouts], np.uint64)[records["layout_index"]]
+    except (ValueError, IndexError):
+        raise error from None
+    offsets = records["offset"]
+    if (np.maximum(offsets, offsets + sizes_bytes) > column_offset).any() or (
+        offsets % CELL_ALIGNMENT_BYTES
+    ).any():
+        raise error
+    return TensorIndex(range(column_offset, records_offset), records, layouts)
