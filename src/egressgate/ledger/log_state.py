@@ -20,7 +20,7 @@ from egressgate.ledger.canonical import (
     encode_canonical,
 )
 from egressgate.ledger.chain import RosterChain, RosterNotes, verify_chain
-from egressgate.ledger.payload_file import PayloadFile
+from egressgate.ledger.payload_file import ChunkList, PayloadFile
 from egressgate.ledger.roster import Roster
 from egressgate.tlog.checkpoint import Checkpoint
 from egressgate.tlog.merkle import Frontier
@@ -82,6 +82,7 @@ class HandoverEntry(Entry, frozen=True, kw_only=True, tag="handover"):
 class _EntryHeader(msgspec.Struct):
     format: int
     payload_sha256: str | None = None
+    file: ChunkList | None = None
 
 
 def format_roster_key(roster_note: str) -> str:
@@ -100,8 +101,9 @@ def _decode_header(data: bytes) -> _EntryHeader:
 
 
 def verify_payload_digest(leaf: Leaf) -> None:
-    """Check that `leaf.payload` is the one that its entry names, whatever the entry's type."""
-    if _decode_header(leaf.entry).payload_sha256 != compute_payload_digest(leaf.payload):
+    """Check that `leaf.payload` is the one that its entry names, or is empty if the entry names a file."""
+    header = _decode_header(leaf.entry)
+    if (None if header.file else header.payload_sha256) != compute_payload_digest(leaf.payload):
         raise VerificationError("payload-digest", "a payload does not match its entry")
 
 

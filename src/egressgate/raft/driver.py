@@ -6,19 +6,23 @@ from collections.abc import Callable, Coroutine, Sequence
 from typing import Any, TypeVarTuple
 
 from egressgate.errors import FormatError, UnavailableError, UpgradeNeededError
+from egressgate.ledger.payload_file import PayloadFile
 from egressgate.node.environment import Environment
 from egressgate.raft.branch_check import find_abandoned_index
 from egressgate.raft.calls import CallChannel
 from egressgate.raft.core import RaftCore
+from egressgate.raft.file_barrier import FileBarrier
 from egressgate.raft.follower import BranchConflictError
 from egressgate.raft.messages import (
     MAX_NUMBER,
     AppendRequest,
     CallReply,
     CallRequest,
+    Frame,
     decode_frame,
     encode_frame,
 )
+from egressgate.raft.record_files import RecordFiles
 from egressgate.raft.repair import LogRepairer
 from egressgate.raft.replica import MemberState, Write
 from egressgate.raft.requests import PendingRequests
@@ -56,6 +60,7 @@ class RaftDriver:
         derived: DerivedState,
         requests: PendingRequests,
         calls: CallChannel,
+        files: RecordFiles | None,
     ) -> None:
         self._loop = asyncio.get_running_loop()
         self._random = environment.random
@@ -85,7 +90,14 @@ class RaftDriver:
         self._replay_index = storage.exposed_index  # State behind this index is older than what was served.
         self._damaged_indexes: list[int] = []
         self._has_damage = asyncio.Event()
-        self._is_verification_suspended = False  # Only `_damaged_indexes` keep this member unverified.
+        self._has_missing_files = asyncio.Event()
+        self._is_verification_suspended = False  # Only the pending repairs keep this member unverified.
+        self._files = files
+        self._file_barrier = (
+            None
+            if files is None
+            else FileBarrier(self.core, timing, files, self.receive_frame, self._handle_task_exit)
+        )
         self._pending_write: Write | None = None
         self.write_start_seconds = 0.0  # Of the newest write.
         self._is_vote_check_due = False
@@ -109,6 +121,7 @@ class RaftDriver:
             for run in (
                 self._store_writes,
                 self._repair_log,
+                self._repair_files,
                 self._check_branch,
                 self._scrub_storage,
                 *detectors,
@@ -118,16 +131,19 @@ class RaftDriver:
             for task in tasks:
                 task.add_done_callback(self._handle_task_exit)
             self._run_step(self.repairer.check_recent_entries)
+            self.check_files()
             self._peers.set_receiver(self)
             await self._stopped
         finally:
             self._stopped.cancel()
+            if self._file_barrier is not None:
+                self._file_barrier.cancel_delay()
             for timer in filter(None, (self._timer, self._save_timer)):
                 timer.cancel()
             for task in tasks:
                 task.cancel()
 
-    def receive_frame(self, member_id: int, frame: bytes) -> None:
+    def receive_frame(self, member_id: int, frame: bytes | Frame) -> None:
         self._run_step(self._handle_frame, member_id, frame)
 
     def handle_partial_frame(self, member_id: int, size_bytes: int) -> None:
@@ -150,13 +166,13 @@ class RaftDriver:
     def schedule_repair(self, index: int) -> None:
         if index not in self._damaged_indexes:
             logger.warning("log entry %d is damaged; repairing it from another member", index)
-            self.damage_count += 1
             self._damaged_indexes.append(index)
             self._has_damage.set()
-            self.core.is_damaged = True
-            was_verified = self.storage.is_verified or self._is_verification_suspended
-            self._drop_verification()
-            self._is_verification_suspended = was_verified
+            self._suspend_verification()
+
+    def check_files(self) -> None:
+        """Start a repair if a file is missing. The marker does not cover files."""
+        self._run_step(self._schedule_file_repair)
 
     def rebuild_derived_state(self) -> None:
         def rebuild() -> None:
@@ -185,9 +201,12 @@ class RaftDriver:
     def _clear_scheduled_flush(self) -> None:
         self._is_flush_scheduled = False
 
-    def _handle_frame(self, member_id: int, encoded: bytes) -> None:
+    def _handle_frame(self, member_id: int, frame: bytes | Frame) -> None:
         try:
-            frame = decode_frame(encoded)
+            if isinstance(frame, bytes):
+                frame = decode_frame(frame)
+            if isinstance(frame, AppendRequest) and self._file_barrier is not None:
+                frame = self._file_barrier.filter_request(member_id, frame)
             if isinstance(frame, CallReply):
                 self._calls.handle_reply(member_id, frame)
             elif isinstance(frame, CallRequest):
@@ -303,6 +322,21 @@ class RaftDriver:
         self._requests.track_leadership(self.core)
         self._derived.discard_state(cause)
 
+    def _suspend_verification(self) -> None:
+        self.damage_count += 1
+        self.core.is_damaged = True
+        was_verified = self.storage.is_verified or self._is_verification_suspended
+        self._drop_verification()
+        self._is_verification_suspended = was_verified
+
+    def _resume_verification(self) -> None:
+        """After repairs in place, this member again holds every entry and file that it acknowledged."""
+        if not self._damaged_indexes and not self._has_missing_files.is_set():
+            self.core.is_damaged = False
+            self.replica.is_verified |= self._is_verification_suspended
+            self._is_verification_suspended = False
+        self.schedule_flush()
+
     def _drop_verification(self) -> None:
         self._is_verification_suspended = False
         self.storage.mark_unverified()
@@ -355,11 +389,41 @@ class RaftDriver:
                 self.schedule_repair(error.index)
             if not self._damaged_indexes:
                 self._has_damage.clear()
-                self.core.is_damaged = False
-                # After repairs in place, the log again holds every entry that this member acknowledged.
-                self.replica.is_verified |= self._is_verification_suspended
-                self._is_verification_suspended = False
-            self.schedule_flush()
+                self.check_files()  # The damage may have interrupted an earlier check.
+            self._resume_verification()
+
+    def _schedule_file_repair(self) -> None:
+        if not self._has_missing_files.is_set() and (files := self._list_missing_files()):
+            logger.warning("%d payload files are missing or damaged; repairing them", len(files))
+            self._has_missing_files.set()
+            self._suspend_verification()
+
+    def _list_missing_files(self) -> list[PayloadFile]:
+        while self._files is not None:
+            try:
+                return self._files.check_log(self.replica.log, self._derived.applied_index)
+            except DamagedEntryError:
+                raise
+            except CORRUPTION_ERRORS as error:
+                self._discard_derived_state(error)  # It raises if the corruption recurs.
+                self._open_derived_state()
+        return []
+
+    async def _repair_files(self) -> None:
+        while self._files is not None and await self._has_missing_files.wait():
+            try:
+                while files := self._list_missing_files():
+                    self._files.absent_files.update(
+                        await self._files.fetch_files(files, self.replica.list_peer_ids())
+                    )
+            except UnavailableError as error:
+                if isinstance(error, DamagedEntryError):
+                    self.schedule_repair(error.index)
+                logger.warning("cannot repair a payload file yet: %s", error)
+                await asyncio.sleep(self._timing.election_timeout_seconds)
+            else:
+                self._has_missing_files.clear()
+                self._resume_verification()
 
     def _confirm_branch(self) -> bool:
         if not self._is_branch_checked:

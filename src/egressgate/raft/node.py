@@ -3,10 +3,11 @@
 import asyncio
 import contextlib
 import functools
-from collections.abc import Callable, Coroutine
+from collections.abc import Callable, Coroutine, Iterator
 from typing import Any
 
 from egressgate.errors import CorruptStateError, NotLeaderError, UnavailableError
+from egressgate.ledger.payload_file import PayloadFile
 from egressgate.node.environment import Environment
 from egressgate.raft.calls import CallChannel, CallHandler
 from egressgate.raft.detectors import LeaderFaultDetector
@@ -14,6 +15,7 @@ from egressgate.raft.driver import RaftDriver
 from egressgate.raft.follower import Followership
 from egressgate.raft.leader import Leadership, count_named_incarnations
 from egressgate.raft.messages import MAX_NUMBER, CallKind, CommitNotice, encode_frame
+from egressgate.raft.record_files import RecordFiles
 from egressgate.raft.requests import PendingRequests
 from egressgate.raft.slow_link import SlowLinkDetector
 from egressgate.raft.storage import RaftStorage
@@ -40,12 +42,14 @@ class RaftNode:
         peers: PeerNetwork,
         state_machine: StateMachine,
         timing: RaftTiming = _DEFAULT_TIMING,
+        files: RecordFiles | None = None,
     ) -> None:
         self.member_id = member_id
         self.member_count = member_count
         self._environment = environment
         self._peers = peers
         self._timing = timing
+        self._files = files
         self._derived = DerivedState(environment.disk, state_machine, _MAX_UNSAVED_SIZE_BYTES)
         self._requests = PendingRequests()
         self._calls = CallChannel(self._send_call_frame, environment.random.randrange(1, MAX_NUMBER))
@@ -73,6 +77,7 @@ class RaftNode:
                 self._derived,
                 self._requests,
                 self._calls,
+                self._files,
             )
             link_detector = SlowLinkDetector(
                 self._driver, self._requests.changes, self._timing, self._calls, self._peers
@@ -183,6 +188,16 @@ class RaftNode:
         if (entry := self._read_entry(index)).kind != EntryKind.APPLICATION:
             raise CorruptStateError(f"log entry {index} is not an application record")
         return entry.get_data()
+
+    def iterate_records(self, first_index: int, last_index: int | None = None) -> Iterator[bytes]:
+        """Yield the application records in this range, committed or not. By default it ends with the log."""
+        entries = self._driver.replica.log.iterate_entries(first_index, last_index) if self._driver else ()
+        return (entry.get_data() for entry in entries if entry.kind == EntryKind.APPLICATION)
+
+    def report_damaged_file(self, file: PayloadFile) -> None:
+        if self._driver is not None and self._files is not None:
+            self._files.absent_files.discard(file)
+            self._driver.check_files()
 
     def has_weak_election_since(self, is_boundary: Callable[[bytes], bool]) -> bool:
         """Return whether an election lacked a verified majority, after the last record that `is_boundary`.

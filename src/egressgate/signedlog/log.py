@@ -15,7 +15,6 @@ from egressgate.errors import (
     CorruptStateError,
     FormatError,
     InputError,
-    NotFoundError,
     NotLeaderError,
     RefusedError,
     SequenceError,
@@ -23,8 +22,8 @@ from egressgate.errors import (
     UnavailableError,
     VerificationError,
 )
+from egressgate.ledger.abandoned_branches import map_final_heads
 from egressgate.ledger.chain import MAX_FORMAT_2_LINK_COUNT, RosterChain, RosterNotes, verify_chain
-from egressgate.ledger.entries import format_loss_key
 from egressgate.ledger.log_state import RosterEntry, build_genesis_leaf
 from egressgate.ledger.payload_file import PayloadFile
 from egressgate.ledger.roster import Roster, TreeHead, Witness
@@ -33,9 +32,11 @@ from egressgate.node.environment import Environment
 from egressgate.raft.node import LeaderTask
 from egressgate.signedlog.draft import Draft, State
 from egressgate.signedlog.features import FeatureNegotiator
+from egressgate.signedlog.file_repair import FileRepairer
 from egressgate.signedlog.forwarding import Forwarder
 from egressgate.signedlog.fresh_cosignatures import FreshCosignatures
 from egressgate.signedlog.mirror_link import MirrorLink
+from egressgate.signedlog.orphan_files import OrphanCollector
 from egressgate.signedlog.outbound import WitnessAttempt
 from egressgate.signedlog.publisher import PrepareWitnessing, Publisher, Round
 from egressgate.signedlog.records import StoreSetting, decode_record
@@ -73,6 +74,9 @@ class SignedLog(Generic[State]):
         self.environment = environment
         self.store: LogView[State] = replica.store
         self.payloads = replica.payloads
+        self.is_payload_lost = replica.store.is_payload_lost
+        self.file_repairer = FileRepairer(replica)
+        self._orphan_collector = OrphanCollector(replica, self._confirm_complete_log)
         self.features = FeatureNegotiator(replica, feature_names)
         self.refiller = Refiller(replica, self.features, self._get_publisher, self.get_mirror)
         self.fresh_cosignatures = FreshCosignatures(replica, self._get_publisher)
@@ -91,7 +95,13 @@ class SignedLog(Generic[State]):
         """Run until cancelled, as `replica_tasks` do. `leader_tasks` run while this replica leads."""
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._node.run())
-            for replica_task in replica_tasks:
+            repairer = self.file_repairer
+            file_tasks = (
+                repairer.copy_from_peers_forever,
+                repairer.scrub_forever,
+                self._orphan_collector.collect_forever,
+            )
+            for replica_task in (*file_tasks, *replica_tasks):
                 tasks.create_task(replica_task())
             tasks.create_task(self._replica.outbound.journal.wait_for_failure())
             tasks.create_task(
@@ -193,6 +203,15 @@ class SignedLog(Generic[State]):
                 + (self.delay_reason or "the witnesses have not answered yet")
             )
 
+    async def _confirm_complete_log(self) -> None:
+        """Raise unless this leader's log covers the present heads of the witnesses and of the mirror."""
+        is_covered = await self.request_round() is not None and await self.refiller.inspect_mirror()
+        await self.confirm_leadership()
+        heads, final_heads = self.store.heads, map_final_heads(self.store.state.chain)
+        has_gap = any(heads[generation].size < head.size for generation, head in final_heads.items())
+        if has_gap or not is_covered or not self.is_checked or self._is_halted():
+            raise UnavailableError("the log may lack entries that its witnesses or its mirror hold")
+
     async def confirm_leadership(self) -> None:
         """Return once `store` reflects everything that was committed before the call."""
         self.require_leadership()
@@ -247,19 +266,12 @@ class SignedLog(Generic[State]):
 
     async def read_chunks(self, file: PayloadFile, chunks: range) -> bytes:
         """Return verified chunks of a logged file. The caller checks that its entry is witnessed."""
-        with _report_missing_file():
+        with self.file_repairer.watch_read(file):
             return await self.payloads.read_chunks(file, chunks)
 
     async def read_file(self, file: PayloadFile) -> bytes:
-        with _report_missing_file():
+        with self.file_repairer.watch_read(file):
             return await self.payloads.read_file(file)
-
-    def is_payload_lost(self, generation: int, index: int) -> bool:
-        """Return whether a committed entry logs the loss of the file of leaf `index`."""
-        key, store = format_loss_key(generation, index), self.store
-        return any(
-            store.find_index(each, key) is not None for each in range(generation, store.generation + 1)
-        )
 
     def open_mirror_connection(self) -> None:
         self._replica.outbound.open_mirror_connection()
@@ -446,20 +458,13 @@ class SignedLog(Generic[State]):
         return self._node.collect_metrics() | {
             "log_size": self.store.head.size,
             "log_witnessed_size": self.store.head.witnessed_size,
+            "log_missing_payloads": self.file_repairer.missing_count,
             "log_generation": self.store.generation,
             "mirror_hedges_total": self._replica.outbound.count_hedges(),
             "relayed_requests_total": self._replica.relay_server.relayed_count,
             "is_halted": float(self.halt_reason is not None),
             "is_delayed": float(self.delay_reason is not None),
         }
-
-
-@contextlib.contextmanager
-def _report_missing_file() -> Iterator[None]:
-    try:
-        yield
-    except NotFoundError as error:
-        raise UnavailableError(f"{error}; the file is under repair") from error
 
 
 @contextlib.contextmanager

@@ -136,7 +136,7 @@ class MirrorCopier:
             if size > draft.base_state.size:
                 draft = Draft(store.state)
                 draft.add_leaves(leaves)
-            await replica.commit_draft(draft)
+            await replica.commit_draft(draft, is_refill=True)
         await replica.commit_record(checkpoint)
         for receipt in _select_verifiable_receipts(store.get_witnessed_chain(), receipts):
             await replica.commit_record(receipt)

@@ -32,5 +32,5 @@ async def copy_model_log(replica: LogReplica[Any], chain: RosterChain, mirror: M
             checkpoint = None
         if checkpoint != draft.state.build_checkpoint():  # The histories have diverged.
             return copied_count
-        await replica.commit_draft(draft)
+        await replica.commit_draft(draft, is_refill=True)
         copied_count += len(draft.leaves)

@@ -1,4 +1,4 @@
-"""The Raft records of a signed log. Only `AppendLeaves` and its subclass add leaves to a tree."""
+"""The Raft records of a signed log. Only `AppendLeaves` and its subclasses add leaves to a tree."""
 
 from collections.abc import Callable
 
@@ -18,6 +18,10 @@ class AppendLeaves(msgspec.Struct, frozen=True, array_like=True, tag="append/1")
     start: int
     leaves: list[Leaf]
     attempt_ids: list[bytes]  # For each leaf, the client attempt that created it. They stay in the site.
+
+
+class RefillLeaves(AppendLeaves, frozen=True, array_like=True, tag="refill/1"):
+    """Leaves from a mirror, which commit without their files."""
 
 
 class StoreCheckpoint(msgspec.Struct, frozen=True, array_like=True, tag="checkpoint/1"):
@@ -62,5 +66,13 @@ class StoreSetting(msgspec.Struct, frozen=True, array_like=True, tag="setting/1"
     value: bytes | None
 
 
-Record = AppendLeaves | ExtendEndedLog | DiscardLeaves | StoreCheckpoint | StoreReceipt | StoreSetting
+Record = (
+    AppendLeaves
+    | RefillLeaves
+    | ExtendEndedLog
+    | DiscardLeaves
+    | StoreCheckpoint
+    | StoreReceipt
+    | StoreSetting
+)
 decode_record: Callable[[bytes], Record] = create_record_decoder(Record)

@@ -12,16 +12,18 @@ from egressgate.ledger.formats import LogFeature
 from egressgate.ledger.site_ledger import SiteLedger
 from egressgate.node.environment import Environment
 from egressgate.node.payload_store import PayloadStore
+from egressgate.node.peer_files import PeerFiles
 from egressgate.node.waiting import ChangeSignal
 from egressgate.raft.node import RaftNode, RaftTiming
 from egressgate.raft.proposals import propose_record, schedule_rebuild
+from egressgate.raft.record_files import RecordFiles
 from egressgate.signedlog.config import DEFAULT_RECHECK_INTERVAL_SECONDS, SignedLogConfig
 from egressgate.signedlog.draft import Draft, State
 from egressgate.signedlog.key_check import KeyCheck
 from egressgate.signedlog.keyring import Keyring
 from egressgate.signedlog.member_calls import CallDispatcher
 from egressgate.signedlog.outbound import Outbound
-from egressgate.signedlog.records import AppendLeaves, Record
+from egressgate.signedlog.records import AppendLeaves, Record, RefillLeaves
 from egressgate.signedlog.relay import RelayClient, RelayServer
 from egressgate.signedlog.replica_signing import CosignRequest, ReplicaSigner
 from egressgate.signedlog.roster_check import ConnectionCheck
@@ -78,8 +80,10 @@ class LogReplica(Generic[State]):
         self.store = LogStore(
             state_type, lambda index: self.node.read_record(index), self._handle_change, self.schedule_rebuild
         )
+        self.peer_files = PeerFiles(peers, {self.payloads.directory_name: self.payloads}.get)
+        record_files = RecordFiles(self.payloads, self.peer_files, self.store.files)
         self.node: RaftNode = RaftNode(
-            member_id, settings.member_count, environment, peers, self.store, settings.timing
+            member_id, settings.member_count, environment, peers, self.store, settings.timing, record_files
         )
         self.keyring = keyring = Keyring(settings.load_keys)
         self.outbound = Outbound(
@@ -120,13 +124,15 @@ class LogReplica(Generic[State]):
     async def commit_record(self, record: Record) -> None:
         await propose_record(self.node, record)
 
-    async def commit_draft(self, draft: Draft[State]) -> None:
+    async def commit_draft(self, draft: Draft[State], *, is_refill: bool = False) -> None:
         """Commit the draft's leaves as one record, on condition that the log is still its base state."""
         generation = draft.state.chain.roster.generation
+        omits_files = is_refill and any(map(draft.state.list_files, draft.leaves))
+        record_type = RefillLeaves if omits_files else AppendLeaves
         self.store.proposed_draft = draft
         try:
             await self.commit_record(
-                AppendLeaves(generation, draft.base_state.size, draft.leaves, draft.attempt_ids)
+                record_type(generation, draft.base_state.size, draft.leaves, draft.attempt_ids)
             )
         finally:
             self.store.proposed_draft = None

@@ -11,8 +11,10 @@ from msgspec.structs import replace
 from egressgate.api.log import PAGE_SIZE_BYTES
 from egressgate.errors import CorruptStateError, NotFoundError, VerificationError
 from egressgate.ledger.chain import RosterChain, verify_chain
+from egressgate.ledger.entries import format_loss_key
 from egressgate.ledger.log_state import Leaf, format_roster_key
 from egressgate.signedlog.draft import Draft, State
+from egressgate.signedlog.file_index import LogFileIndex
 from egressgate.signedlog.records import (
     STOP_SETTING,
     AppendLeaves,
@@ -41,6 +43,7 @@ class Head(msgspec.Struct, frozen=True):
     unwitnessed_size_bytes: int = 0  # An upper bound: the leaves added since all were last witnessed.
     settings: dict[str, bytes] = {}  # A successor inherits them. Stored here, they cannot go missing alone.
     forked_note: bytes | None = None  # A witnessed checkpoint of discarded leaves, which audits report.
+    file_leaf_count: int = 0  # The leaves that have files, so that a missing row of their index is detected.
 
     @property
     def witnessed_size(self) -> int:
@@ -83,6 +86,7 @@ class LogStore(Generic[State]):
         # `state` is replaced, never mutated, so a task can keep one across an `await`.
         self.state = state_type()
         self.heads: list[Head] = []  # By generation.
+        self.files = LogFileIndex(state_type, self.is_payload_lost)
         self.proposed_draft: Draft[State] | None = None  # It spares the leader a second validation.
 
     @property
@@ -124,6 +128,7 @@ class LogStore(Generic[State]):
         self.heads = self._heads.find_value(0, 0) or []
         if self.state.size != self.head.size:
             raise CorruptStateError("the stored ledger snapshot does not match the stored log size")
+        self.files.load_state(database, self._schedule_rebuild, [head.file_leaf_count for head in self.heads])
         self._notify_change()
 
     def apply_record(self, index: int, data: bytes) -> VerificationError | None:
@@ -156,6 +161,7 @@ class LogStore(Generic[State]):
         self._heads.write_values(0, [(0, self.heads)])
         for table in (self._segments, self._checkpoints, self._receipts, self._indexes):
             table.flush_values()
+        self.files.save_state()
 
     def _append_leaves(self, record_index: int, record: AppendLeaves) -> None:
         starts_log = record.generation > self.generation and record.start == 0
@@ -185,7 +191,10 @@ class LogStore(Generic[State]):
         size_bytes = self.head.unwitnessed_size_bytes + sum(
             len(leaf.entry) + len(leaf.payload) for leaf in record.leaves
         )
-        self.heads[-1] = replace(self.head, size=state.size, unwitnessed_size_bytes=size_bytes)
+        file_leaf_count = self.head.file_leaf_count + self.files.add_record(record)
+        self.heads[-1] = replace(
+            self.head, size=state.size, unwitnessed_size_bytes=size_bytes, file_leaf_count=file_leaf_count
+        )
         self.state = state
 
     def _extend_ended_log(self, record_index: int, record: ExtendEndedLog) -> None:
@@ -204,6 +213,7 @@ class LogStore(Generic[State]):
             }
             self._segments.buffer_values(generation, [(segment.end, segment)])
             self._indexes.buffer_values(generation, indexes.items())
+            head = replace(head, file_leaf_count=head.file_leaf_count + self.files.add_record(record))
         if checkpoint.size > head.witnessed_size:
             self._checkpoints.buffer_values(generation, [(checkpoint.size, checkpoint)])
             head = replace(head, checkpoint=checkpoint)
@@ -245,7 +255,11 @@ class LogStore(Generic[State]):
             checkpoint, after_size = checkpoints[-1], checkpoints[-1].size
         forked_notes = (each.note for each in self.list_checkpoints(generation, size))
         self.heads[generation] = replace(
-            head, size=size, checkpoint=checkpoint, forked_note=head.forked_note or next(forked_notes, None)
+            head,
+            size=size,
+            checkpoint=checkpoint,
+            forked_note=head.forked_note or next(forked_notes, None),
+            file_leaf_count=self.files.truncate_generation(generation, size),
         )
         self._segments.delete_values_after(generation, size)
         self._checkpoints.delete_values_after(generation, size)
@@ -303,6 +317,11 @@ class LogStore(Generic[State]):
         if self._recent_indexes[0] == generation and lookup_key in self._recent_indexes[1]:
             return self._recent_indexes[1][lookup_key]
         return self._indexes.find_value(generation, lookup_key)
+
+    def is_payload_lost(self, generation: int, index: int) -> bool:
+        """Return whether a committed entry logs the loss of the file of leaf `index`."""
+        key = format_loss_key(generation, index)
+        return any(self.find_index(each, key) is not None for each in range(generation, self.generation + 1))
 
     def list_key_suffixes(self, generation: int, prefix: str) -> list[str]:
         """Return the rest of each committed lookup key that extends `prefix`."""

@@ -1,5 +1,6 @@
 """The log as the core sees it: recent entries in memory, over a read-only view of the stored ones."""
 
+from collections.abc import Iterator
 from typing import Protocol
 
 from egressgate.storage.entries import MAX_BATCH_ENTRY_COUNT, MAX_BATCH_SIZE_BYTES, EntryPosition, RaftEntry
@@ -55,6 +56,12 @@ class LogWindow:
             if count and size_bytes > MAX_BATCH_SIZE_BYTES:
                 return batch[:count]
         return batch
+
+    def iterate_entries(self, first_index: int, last_index: int | None = None) -> Iterator[RaftEntry]:
+        last_index = self.last.log_index if last_index is None else last_index
+        while first_index <= last_index:
+            yield from (batch := self.get_entries(first_index, last_index))
+            first_index += len(batch)
 
     def append_entry(self, entry: RaftEntry) -> None:
         self._entries.append(entry)

@@ -1,0 +1,63 @@
+"""The payload files that a member must hold for the records in its log.
+
+A member appends an entry only once it has the entry's files, so every acknowledgement covers them. A file
+that goes missing later is damage. As with a damaged entry, the member goes on without a file only when every
+other member has answered that it has no copy.
+"""
+
+import asyncio
+from collections.abc import Iterable, Sequence
+from typing import Protocol
+
+from egressgate.ledger.payload_file import PayloadFile
+from egressgate.node.payload_store import PayloadStore
+from egressgate.node.peer_files import PeerFiles
+from egressgate.storage.entries import EntryKind, RaftEntry
+from egressgate.storage.log_window import LogWindow
+
+CONCURRENT_FILE_COUNT = 4
+
+
+class FileIndex(Protocol):
+    """Decides which files are required."""
+
+    def list_record_files(self, data: bytes) -> list[PayloadFile]: ...
+
+    def list_applied_files(self) -> list[PayloadFile]: ...
+
+
+class RecordFiles:
+    def __init__(self, payloads: PayloadStore, peer_files: PeerFiles, index: FileIndex) -> None:
+        self.absent_files: set[PayloadFile] = set()  # No member had them when this process asked.
+        self._payloads = payloads
+        self._peer_files = peer_files
+        self._index = index
+
+    def list_missing_files(self, entries: Iterable[RaftEntry]) -> list[PayloadFile]:
+        records = (entry.get_data() for entry in entries if entry.kind == EntryKind.APPLICATION)
+        return self._select_missing(file for data in records for file in self._index.list_record_files(data))
+
+    def check_log(self, log: LogWindow, applied_index: int) -> list[PayloadFile]:
+        """Return the missing files of the whole log."""
+        unapplied_entries = log.iterate_entries(applied_index + 1)
+        return self._select_missing(self._index.list_applied_files()) + self.list_missing_files(
+            unapplied_entries
+        )
+
+    async def fetch_files(self, files: Sequence[PayloadFile], member_ids: Sequence[int]) -> list[PayloadFile]:
+        """Copy `files` from other members. Return those that none has, or raise `UnavailableError`."""
+        absent_files = []
+        for start in range(0, len(files), CONCURRENT_FILE_COUNT):
+            batch = files[start : start + CONCURRENT_FILE_COUNT]
+            fetches = (self._peer_files.fetch_file(self._payloads, file, member_ids) for file in batch)
+            for file, outcome in zip(
+                batch, await asyncio.gather(*fetches, return_exceptions=True), strict=True
+            ):
+                if isinstance(outcome, BaseException):
+                    raise outcome
+                if not outcome:
+                    absent_files.append(file)
+        return absent_files
+
+    def _select_missing(self, files: Iterable[PayloadFile]) -> list[PayloadFile]:
+        return [file for file in files if file not in self.absent_files and not self._payloads.has_file(file)]

@@ -1,0 +1,126 @@
+"""Finds the files of committed leaves that a replica lacks, and copies them from its peers."""
+
+import asyncio
+import contextlib
+import functools
+from collections.abc import Awaitable, Callable, Iterator
+from typing import Any
+
+from egressgate.errors import (
+    CorruptStateError,
+    EgressGateError,
+    NotFoundError,
+    NotLeaderError,
+    UnavailableError,
+)
+from egressgate.ledger.payload_file import PayloadFile
+from egressgate.node.backoff import Backoff
+from egressgate.signedlog.file_index import LeafFiles
+from egressgate.signedlog.replica import LogReplica
+
+SCRUB_BYTES_PER_SECOND = 100e3
+MIN_SCRUB_INTERVAL_SECONDS = 10.0
+
+
+class FileRepairer:
+    def __init__(self, replica: LogReplica[Any]) -> None:
+        self._replica = replica
+        self._store = replica.store
+        self._payloads = replica.payloads
+        self._present_files: set[PayloadFile] = set()  # As of the last look at each.
+        self._damage_count = 0
+        self.missing_count = 0  # Of the leaves whose files this replica lacks, and that are not lost.
+        self._payloads.on_damage = self._handle_damage
+
+    @contextlib.contextmanager
+    def watch_read(self, file: PayloadFile) -> Iterator[None]:
+        """If the block cannot read `file`, start its repair and raise `UnavailableError`."""
+        try:
+            yield
+        except NotFoundError as error:
+            self._report_missing_file(file)
+            raise UnavailableError(f"{error}; the file is under repair") from error
+
+    async def copy_from_peers_forever(self) -> None:
+        """A task of every replica. Raft itself copies the files on which its acknowledgements depend."""
+        await self.repair_forever(self._require_peer_copy)
+
+    async def scrub_forever(self) -> None:
+        """Hash one file at a time. The random start keeps frequent restarts from hiding any file."""
+        index, position = self._store.files, None
+        while await self._replica.changes.wait_until(lambda: bool(index.leaves)):
+            position = (
+                self._replica.environment.random.randrange(len(index.leaves))
+                if position is None
+                else position + 1
+            )
+            for file in index.leaves[position % len(index.leaves)].files:
+                await asyncio.sleep(max(MIN_SCRUB_INTERVAL_SECONDS, file.size_bytes / SCRUB_BYTES_PER_SECOND))
+                if not await self._payloads.check_file(file):
+                    self._report_missing_file(file)
+
+    def _report_missing_file(self, file: PayloadFile) -> None:
+        if file in self._present_files:
+            self._handle_damage(file)
+
+    def _handle_damage(self, file: PayloadFile) -> None:
+        self._present_files.discard(file)
+        self._damage_count += 1
+        self._replica.node.report_damaged_file(file)
+        self._replica.changes.notify_waiters()
+
+    async def repair_forever(self, repair_leaf: Callable[[LeafFiles], Awaitable[None]]) -> None:
+        backoff, repair_leaves = (
+            Backoff(self._replica.environment.random),
+            functools.partial(self._repair_leaves, repair_leaf),
+        )
+        repaired_leaves: tuple[LeafFiles, ...] = ()
+        repaired_damage_count = 0
+
+        def has_changed() -> bool:
+            is_current = (
+                self._store.files.leaves is repaired_leaves and self._damage_count == repaired_damage_count
+            )
+            return not is_current and self._replica.node.is_loaded
+
+        while await self._replica.changes.wait_until(has_changed):
+            leaves, damage_count = self._store.files.leaves, self._damage_count
+            if await backoff.run_attempt(repair_leaves, EgressGateError, "a payload file is missing: "):
+                repaired_leaves, repaired_damage_count = leaves, damage_count
+
+    async def _repair_leaves(self, repair_leaf: Callable[[LeafFiles], Awaitable[None]]) -> None:
+        """One unavailable file delays no other."""
+        errors = []
+        for leaf in self._list_incomplete_leaves():
+            try:
+                await repair_leaf(leaf)
+            except NotLeaderError:
+                raise
+            except EgressGateError as error:
+                errors.append(error)
+        if self._list_incomplete_leaves():
+            raise errors[0] if errors else UnavailableError("its copy has not started yet")
+
+    def _list_incomplete_leaves(self) -> list[LeafFiles]:
+        if not self._replica.node.is_loaded:
+            raise CorruptStateError("the derived state is being rebuilt")
+        present_files, leaves = self._present_files, []
+        for leaf in self._store.files.leaves:
+            if not present_files.issuperset(leaf.files):
+                present_files.update(filter(self._payloads.has_file, leaf.files))
+                if not (
+                    present_files.issuperset(leaf.files)
+                    or self._store.is_payload_lost(leaf.generation, leaf.leaf_index)
+                ):
+                    leaves.append(leaf)
+        self.missing_count = len(leaves)
+        return leaves
+
+    async def _require_peer_copy(self, leaf: LeafFiles) -> None:
+        if not all([await self.copy_from_peers(file) for file in leaf.files]):
+            raise UnavailableError(f"no replica has a file of entry {leaf.leaf_index}")
+
+    async def copy_from_peers(self, file: PayloadFile) -> bool:
+        node = self._replica.node
+        peer_ids = [member_id for member_id in range(node.member_count) if member_id != node.member_id]
+        return await self._replica.peer_files.fetch_file(self._payloads, file, peer_ids)
