@@ -67,7 +67,10 @@ def _encode_value(value: Any) -> bytes:
 
 def _encode_irregular_value(value: Any, ancestor_ids: set[int]) -> bytes:
     """Encode typed scalars, unpaired surrogates and long integers, at any depth. Excess nesting is null."""
+    is_float_array = getattr(value, "ndim", 0) and "float" in str(getattr(value, "dtype", ""))
     value = _convert_numpy_value(value)
+    if is_float_array and is_plain_json(value):
+        return _ENCODER.encode(value)
     if isinstance(value, str):
         return json.dumps(value).encode()
     if type(value) is int:

@@ -65,9 +65,9 @@ def write_vector_cell(writer: CellWriter, row_index: int, column: str, cell: Any
         names = sorted(tensors)
         dtype, values = _concatenate_tensors([tensors[name] for name in names])
         shapes = None if is_flat else tuple((str(name), tensors[name].shape) for name in names)
-        writer.write_cell(row_index, CellLayout(str(column), dtype, value_count, shapes), values)
+        writer.write_cell(row_index, CellLayout(str(column), dtype, value_count, shapes), values.data)
     else:
-        writer.write_cell(row_index, CellLayout(str(column), "float64", 0, ()), np.empty(0))
+        writer.write_cell(row_index, CellLayout(str(column), "float64", 0, ()), memoryview(b""))
     return value_count > MAX_INLINE_VALUE_COUNT or _has_torch_tensor(cell)
 
 

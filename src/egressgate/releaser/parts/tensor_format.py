@@ -1,7 +1,8 @@
 """Part format 2, in which a row's vector can be read by its offset. docs/outcome-files.md has the layout.
 
 A part has a header, the vector cells, the column part, the records, the layouts and a trailer. The column
-part is a part of format 1 with every row, and with null in place of each large vector.
+part is a part of format 1 with every row, and with null in place of each large vector. This module needs no
+NumPy, which the releaser's commands do not load.
 """
 
 import math
@@ -11,11 +12,9 @@ import zlib
 from collections.abc import Callable, Iterable
 from concurrent.futures import ThreadPoolExecutor
 from tempfile import SpooledTemporaryFile
-from typing import Annotated, Any, BinaryIO, Literal, NamedTuple, cast
+from typing import Annotated, BinaryIO, Literal, NamedTuple, cast
 
 import msgspec
-import numpy as np
-from numpy.typing import NDArray
 
 from egressgate.errors import InputError
 from egressgate.privacy.plan import MAX_QUERY_VALUE_COUNT, Query
@@ -31,10 +30,7 @@ CellType = Literal["float16", "bfloat16", "float32", "float64"]
 ITEM_SIZES_BYTES: dict[CellType, int] = {"float16": 2, "bfloat16": 2, "float32": 4, "float64": 8}
 CELL_ALIGNMENT_BYTES = 64
 
-# `row_index` counts the rows of the column part, and `checksum` is the CRC-32 of the cell at `offset`.
-RECORD_DTYPE = np.dtype(
-    [("row_index", "<u8"), ("offset", "<u8"), ("layout_index", "<u4"), ("checksum", "<u4")]
-)
+# The index of a row of the column part, its cell's offset, the index of its layout, and its CRC-32.
 _RECORD = struct.Struct("<QQII")
 _OFFSETS = struct.Struct("<QQQ")  # Of the column part, the records and the layouts.
 # After the offsets: the CRC-32 of the records, the layouts and the offsets, and 8 bytes for `add_nonce`.
@@ -69,7 +65,7 @@ class CellLayout(msgspec.Struct, frozen=True):
 
 class TensorIndex(NamedTuple):
     column_range: range
-    records: NDArray[np.void]
+    records: list[tuple[int, int, int, int]]
     layouts: list[CellLayout]
 
 
@@ -81,10 +77,10 @@ class CellWriter:
         self.records = bytearray()
         self.layout_indexes: dict[CellLayout, int] = {}
 
-    def write_cell(self, row_index: int, layout: CellLayout, values: NDArray[Any]) -> None:
-        """`values` is contiguous. The caller may change it once this returns."""
+    def write_cell(self, row_index: int, layout: CellLayout, data: memoryview) -> None:
+        """`data` is contiguous. The caller may change it once this returns."""
         self._file.write(bytes(-self._file.tell() % CELL_ALIGNMENT_BYTES))
-        offset, data = self._file.tell(), values.data
+        offset = self._file.tell()
         future = (
             self._executor.submit(zlib.crc32, data) if data.nbytes >= _MIN_CONCURRENT_SIZE_BYTES else None
         )
@@ -126,14 +122,14 @@ def read_tensor_index(read_range: Callable[[int, int], bytes | memoryview], size
     ):
         raise error
     try:
-        records = np.frombuffer(data[: layouts_offset - records_offset], RECORD_DTYPE)
+        records = list(_RECORD.iter_unpack(data[: layouts_offset - records_offset]))
         layouts = msgspec.json.decode(data[layouts_offset - records_offset :], type=list[CellLayout])
-        sizes_bytes = np.array([layout.size_bytes for layout in layouts], np.uint64)[records["layout_index"]]
-    except (ValueError, IndexError):
+    except (ValueError, struct.error):
         raise error from None
-    offsets = records["offset"]
-    if (np.maximum(offsets, offsets + sizes_bytes) > column_offset).any() or (
-        offsets % CELL_ALIGNMENT_BYTES
-    ).any():
+    max_offsets = {index: column_offset - layout.size_bytes for index, layout in enumerate(layouts)}
+    if any(
+        offset > max_offsets.get(index, -1) or offset % CELL_ALIGNMENT_BYTES
+        for _, offset, index, _ in records
+    ):
         raise error
     return TensorIndex(range(column_offset, records_offset), records, layouts)

@@ -18,6 +18,7 @@ from egressgate.releaser.parts.part_format import (
     TRAILER_SIZE_BYTES,
     is_tensor_part,
 )
+from egressgate.releaser.parts.tensor_format import read_tensor_index
 from egressgate.releaser.readers.arrow_messages import FileRange
 from egressgate.releaser.readers.base import DamagedFileError, NotSmallError
 from egressgate.releaser.sources.outcome_file import OutcomeFile
@@ -63,8 +64,6 @@ def read_frames(file: OutcomeFile, magic: bytes) -> Iterator[tuple[FileRange, Fr
 def _locate_frames(source: pa.NativeFile) -> range:
     if not is_tensor_part(source.read_at(HEADER.size, 0)):
         return range(source.size())
-    from egressgate.releaser.parts.tensor_format import read_tensor_index  # Only these parts need NumPy.
-
     return read_tensor_index(
         lambda start, end: source.read_at(end - start, start), source.size()
     ).column_range
