@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from egressgate.api.gate import PolicyReply
 from egressgate.api.log import Acknowledgement
-from egressgate.errors import EgressGateError, RefusedError, VerificationError
+from egressgate.errors import EgressGateError, RefusedError, UpgradeNeededError, VerificationError
 from egressgate.ledger.commands import Action, ActivateFormat, SetBudget, SetLifetimeCap
 from egressgate.ledger.entries import CommandEntry
 from egressgate.ledger.formats import FIRST_FORMATS, LOG_FORMAT, LogFeature
@@ -36,7 +36,13 @@ async def submit_activation(session: LogSession) -> Acknowledgement | None:
     ledger = await fetch_command_base(session)
     if ledger.log_format >= LOG_FORMAT:
         return None
-    return await submit_action(session, ledger, ActivateFormat(format=LOG_FORMAT))
+    try:
+        return await submit_action(session, ledger, ActivateFormat(format=LOG_FORMAT))
+    except UpgradeNeededError as error:  # The text of a 0.4.0 leader says that the format was activated.
+        raise UpgradeNeededError(
+            f"nothing was changed: format {LOG_FORMAT} needs every replica to be upgraded. "
+            f"The leader answered: {error}"
+        ) from error
 
 
 async def submit_limits(

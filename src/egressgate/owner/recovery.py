@@ -9,7 +9,7 @@ import msgspec
 from egressgate.api import gate
 from egressgate.api.log import Empty
 from egressgate.api.successor import GET_PREDECESSOR
-from egressgate.errors import ConflictError, RefusedError
+from egressgate.errors import ConflictError, NotFoundError, RefusedError, UpgradeNeededError
 from egressgate.ledger.abandoned_branches import find_fork_epoch
 from egressgate.ledger.chain import RosterChain
 from egressgate.ledger.commands import SUCCESSOR_START_SEQUENCE
@@ -127,7 +127,12 @@ async def _start_successor(session: LogSession, refill: gate.RecoveryReply) -> S
     halt_reason = (await fetch_policy(session)).halt_reason
     chain = session.archive.extend_chain(refill.roster_notes)
     roster = _build_successor_roster(chain, refill.last_witnessed)
-    predecessor = await session.call_endpoint(GET_PREDECESSOR, Empty())
+    try:
+        predecessor = await session.call_endpoint(GET_PREDECESSOR, Empty())
+    except NotFoundError as error:
+        raise UpgradeNeededError(
+            "a successor log needs every replica to be upgraded, and the leader is older than 0.5.0"
+        ) from error
     draft = draft_successor(session.archive, predecessor, roster.generation)
     bootstrap = sign_bootstrap(session.signer, session.archive, chain.notes, roster, draft.actions)
     # An interruption leaves either the halted log or the complete successor.
