@@ -35,11 +35,13 @@ def audit_earlier_rho(owner_config_file: Path, policy: Policy, timeout_seconds: 
     if policy.generation == 0:
         return stated_rho
     report, history = _audit_history(owner_config_file, timeout_seconds)
-    forfeits = [copy.state.forfeit for copy in history.copies.values()]
-    is_stated = sum(bool(each and each.receipted_period) for each in forfeits) == policy.generation
-    if report.violations and (is_stated or policy.lifetime_cap is not None):
-        return stated_rho  # A fork is reported permanently. The ledger adds what each successor stated.
-    if not report.is_site_log_current or report.violations or report.lifetime is None:
+    # No audit confirms a forked log as current, but the earlier spend ends at the newest log's first period.
+    copy = history.copies.get(policy.generation)
+    has_first_period = copy is not None and copy.state.period is not None
+    if (
+        not (report.is_site_log_current or (report.violations and has_first_period))
+        or report.lifetime is None
+    ):
         raise UnavailableError("the spend of the site's earlier logs is unknown; see `egressgate audit`")
     rho = report.lifetime.rho - sum(row.rho for row in report.releases if row.generation == report.generation)
     for generation in list_lost_generations(history):

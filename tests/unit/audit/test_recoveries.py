@@ -1,14 +1,15 @@
 """Successor logs and overrides: flagged, checked, and counted in the lifetime loss."""
 
 import asyncio
+from unittest import mock
 
 import pytest
 from msgspec.structs import replace
 
-from egressgate.admin.owner_audit import _compute_uncounted_rho
+from egressgate.admin.owner_audit import _compute_uncounted_rho, audit_earlier_rho
 from egressgate.audit import ReleaseFilter
 from egressgate.cli.audit_text import format_budget, format_report
-from egressgate.ledger.commands import ActivateFormat, Command, Receipt, SetBudget, SetLifetimeCap
+from egressgate.ledger.commands import ActivateFormat, Close, Command, Receipt, SetBudget, SetLifetimeCap
 from egressgate.ledger.period import SECONDS_PER_DAY
 from egressgate.ledger.roster import Mirror, TreeHead
 from egressgate.ledger.statement import parse_statement
@@ -137,6 +138,26 @@ def test_lifetime_cap_of_a_successor_must_count_the_earlier_spend(site, missing_
     site.publish_checkpoint()
     site.deliver_log()
     assert sorted(list_checks(site.run_audit().warnings)) == [*expected_checks, "successor-log"]
+    site.log.append_command(Close())  # No cap can be set afterwards, and none is needed.
+    site.publish_checkpoint()
+    site.deliver_log()
+    assert "lifetime-understated" not in list_checks(site.run_audit().warnings)
+
+
+def test_permanent_violation_does_not_prevent_a_first_lifetime_cap(site, tmp_path):
+    site.log.time_seconds += 91 * SECONDS_PER_DAY
+    site.start_successor(TreeHead(8, site.log.tree.compute_root(7).hex()))
+    with site.open_auditor() as auditor:
+        report = asyncio.run(auditor.run_audit(TIMEOUT_SECONDS))
+    owner = mock.Mock(archive=Archive(tmp_path / "archive", site.log.ledger.chain.anchor))
+    with (
+        mock.patch(
+            "egressgate.admin.owner_audit._audit_history", return_value=(report, auditor.records.site)
+        ),
+        mock.patch("egressgate.admin.owner_audit.Owner", return_value=owner),
+    ):
+        earlier_rho = audit_earlier_rho(tmp_path, mock.Mock(generation=1, lifetime_cap=None), TIMEOUT_SECONDS)
+    assert report.violations and earlier_rho == 2 * site.log.ledger.period.rho_cap
 
 
 def test_use_of_lost_entries_is_unknown(site):

@@ -223,7 +223,12 @@ def assess_forfeits(history: SiteHistory, receipts: ReceiptIndex) -> Assessment:
             assessment.warnings.append(Finding("forfeit-understated", detail))
         earlier_end = max([earlier_end, *(period.end for period in periods)])
     ledger = history.newest_copy.state if history.newest_copy else None
-    if ledger and (cap := ledger.lifetime_cap) and ledger.chain.roster.generation > 0:
+    if (
+        ledger
+        and (cap := ledger.lifetime_cap)
+        and ledger.chain.roster.generation > 0
+        and not ledger.is_closed
+    ):
         rho, stated_rho = (
             sum(row.rho_spent for row in list_periods(history, receipts)),
             cap.earlier_rho + ledger.lifetime_rho,
