@@ -221,6 +221,10 @@ def test_withdrawal_is_unfinished_until_the_model_log_holds_it(cluster, tmp_path
     result = cluster.run_as("owner", "policy", "withdraw", "--to", "2030-02-15")
     assert (result["matched_count"], len(result["merged_releases"])) == (2, 2)
 
+    (cluster.get_config("auditor").parent / "auditor" / "auditor.key").unlink()  # The audit now fails.
+    text = run_cli("policy", "withdraw", "--all", "--config", cluster.get_config("owner")).stdout
+    assert "already merged is unknown" in text and "None of them" not in text
+
 
 def test_close_is_unfinished_and_writes_no_bundle_while_a_receipt_is_outstanding(cluster, tmp_path):
     cluster.kill_nodes(*cluster.list_members("shard-0"))

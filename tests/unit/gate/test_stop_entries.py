@@ -106,6 +106,21 @@ async def test_releaser_repeats_a_stop_that_was_lost_before_its_entry(site: Simu
     assert await release_window(site, releaser) == DELIVERED
 
 
+@simulate_site(log_format=3)
+async def test_unwitnessed_stop_survives_on_one_intact_replica(site: SimulatedSite) -> None:
+    backups = take_backups(site.gates)
+    await stop_without_witnesses(site)
+    intact_host = site.find_leader()
+    for host, backup in zip(site.gates, backups, strict=True):
+        host.kill_process()
+        if host is not intact_host:
+            host.restore_backup(backup)
+    for host in (*site.gates, *site.witnesses):
+        host.start_process()
+    assert await release_window(site, create_releaser(site)) == REFUSED
+    assert (await wait_for_stop_entry(site)).requester == "owner"
+
+
 @pytest.mark.parametrize(("is_stopped_again", "expected"), [(False, DELIVERED), (True, REFUSED)])
 def test_refilled_resume_ends_only_the_stop_in_the_backup(
     is_stopped_again: bool, expected: list[str]
