@@ -18,6 +18,7 @@ class Predecessor(Message, frozen=True, kw_only=True):
     # The state at the last receipt that covers a period entry. Lost entries can branch off anywhere after it.
     receipted_ledger: SiteLedger | None
     later_actions: list[Action]  # Of every branch's commands after that receipt.
+    forked_rho: int = 0  # The spend that left on other branches than one that continues `receipted_ledger`.
 
 
 # Role owner. Leader only.

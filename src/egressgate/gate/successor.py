@@ -10,14 +10,16 @@ from egressgate.gate.commands import FORMAT_FEATURES
 from egressgate.gate.periods import GateLog
 from egressgate.gate.recovery import prepare_successor
 from egressgate.gate.withdrawals import read_withdrawals
+from egressgate.ledger.canonical import MAX_COUNT
 from egressgate.ledger.chain import verify_chain
 from egressgate.ledger.commands import Action, Forfeit, Withdraw
-from egressgate.ledger.entries import CommandEntry
+from egressgate.ledger.entries import CommandEntry, ReleaseEntry
 from egressgate.ledger.log_state import MAX_RUN_LENGTH, Entry, Leaf, build_genesis_leaf
 from egressgate.ledger.period import convert_to_date
 from egressgate.ledger.site_ledger import SiteLedger
 from egressgate.signedlog.draft import Draft
 from egressgate.signedlog.log import refuse_invalid_entry
+from egressgate.signedlog.mirror_copy import Branch
 from egressgate.transport.timing import CALL_TIMEOUT_SECONDS
 
 
@@ -34,10 +36,24 @@ async def read_predecessor(log: GateLog) -> Predecessor:
         entry for branch in branches for entry in branch.command_entries if entry.time >= min_time
     )
     return Predecessor(
-        branches=[own_branch, *(_summarize_branch(*branch) for branch in branches)],
+        branches=[own_branch, *(_summarize_branch(each.state, each.command_entries) for each in branches)],
         receipted_ledger=receipted,
         later_actions=later_actions + _list_actions(later_entries),
+        forked_rho=_compute_forked_rho(receipted, branches) if receipted else 0,
     )
+
+
+def _compute_forked_rho(receipted: SiteLedger, branches: Iterable[Branch]) -> int:
+    """Sum the releases of `branches`, except those of one continuation of `receipted`, which is forfeited."""
+    releases: set[tuple[int, ReleaseEntry]] = set()
+    forfeited_rho, receipted_generation = 0, receipted.chain.roster.generation
+    for branch in branches:
+        generation = branch.state.chain.roster.generation
+        if generation >= receipted_generation:  # An earlier successor has counted the others.
+            releases |= branch.releases
+        if (generation, branch.fork_index) >= (receipted_generation, receipted.size):
+            forfeited_rho = max(forfeited_rho, sum(entry.rho for _, entry in branch.releases))
+    return min(sum(entry.rho for _, entry in releases) - forfeited_rho, MAX_COUNT)
 
 
 def _summarize_branch(ledger: SiteLedger, entries: Iterable[CommandEntry]) -> BranchState:

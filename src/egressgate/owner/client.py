@@ -196,7 +196,8 @@ class Owner(LogClient):
             # The pending stop is read first, because the gate may log it at any time.
             is_stopped = is_stopped or (await session.call_endpoint(GET_STOP, Empty())).stop is not None
             ledger = (await fetch_policy(session)).ledger
-            is_stopped = is_stopped or ledger.stop_id is not None
+            is_paused_successor = ledger.forfeit is not None and ledger.is_paused and not recovery.successor
+            is_stopped = is_stopped or ledger.stop_id is not None or is_paused_successor
             return msgspec.structs.replace(recovery, is_stopped=is_stopped and not ledger.is_closed)
 
         return self.run_operation(recover_stop_and_log)

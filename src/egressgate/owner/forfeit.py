@@ -19,12 +19,15 @@ from egressgate.privacy.accounting import compute_rho_cap
 
 
 def build_forfeit(
-    ledgers: Sequence[SiteLedger], receipted: SiteLedger | None, later_actions: Sequence[Action]
+    ledgers: Sequence[SiteLedger],
+    receipted: SiteLedger | None,
+    later_actions: Sequence[Action],
+    omitted_rho: int = 0,
 ) -> Forfeit:
     """Return the forfeit for a log whose entries may have branched off anywhere after `receipted`.
 
     `ledgers` are the newest states that survive. `later_actions` were logged or signed after `receipted`.
-    At least one of them has a budget.
+    At least one of them has a budget. `omitted_rho` is known spend that `receipted` does not count.
     """
     ledgers = [*ledgers, *([receipted] if receipted else [])]
     starts = [each for each in later_actions if isinstance(each, StartSuccessor)]
@@ -48,7 +51,7 @@ def build_forfeit(
         )
     )
     caps = [each for each in limits if isinstance(each, SetLifetimeCap)]
-    receipted_period = _build_receipted_period(receipted, highest_rho_cap)
+    receipted_period = _build_receipted_period(receipted, highest_rho_cap, omitted_rho)
     known_rhos = [
         receipted_period.total_rho if receipted_period else 0,
         *map(_compute_total_rho, ledgers),
@@ -77,16 +80,27 @@ def build_forfeit(
     )
 
 
+def compute_earlier_rho_increase(ledger: SiteLedger, actions: Iterable[Action]) -> int:
+    """Return how much a cap in `actions`, of the same generation, raises the `earlier_rho` of `ledger`."""
+    rhos = (each.earlier_rho for each in actions if isinstance(each, SetLifetimeCap))
+    return max(0, max(rhos, default=0) - _get_earlier_rho(ledger))
+
+
+def _get_earlier_rho(ledger: SiteLedger) -> int:
+    return ledger.lifetime_cap.earlier_rho if ledger.lifetime_cap else ledger.earlier_rho
+
+
 def _compute_total_rho(ledger: SiteLedger) -> int:
-    earlier_rho = ledger.lifetime_cap.earlier_rho if ledger.lifetime_cap else ledger.earlier_rho
-    return earlier_rho + ledger.lifetime_rho
+    return _get_earlier_rho(ledger) + ledger.lifetime_rho
 
 
-def _build_receipted_period(ledger: SiteLedger | None, highest_rho_cap: int) -> ReceiptedPeriod | None:
+def _build_receipted_period(
+    ledger: SiteLedger | None, highest_rho_cap: int, omitted_rho: int
+) -> ReceiptedPeriod | None:
     if ledger is None or (period := ledger.period) is None:
         return None
     unspent_rho = max(highest_rho_cap, period.highest_rho_cap) - period.rho_spent
-    total_rho = min(_compute_total_rho(ledger) + unspent_rho, MAX_COUNT)
+    total_rho = min(_compute_total_rho(ledger) + unspent_rho + omitted_rho, MAX_COUNT)
     return ReceiptedPeriod(start=period.start, end=period.end, total_rho=total_rho)
 
 

@@ -118,7 +118,7 @@ def _read_copy_policy(generation: int, copy: CommandCopy, gate_position: tuple[i
         case commands.StartSuccessor():
             return dataclasses.replace(
                 policy,
-                budget=action.budget,
+                budget=action.next_budget or action.budget,
                 lifetime_cap=action.lifetime_cap,
                 plan=copy.payload or None,
                 is_closed=action.is_closed,

@@ -10,7 +10,7 @@ from egressgate.ledger.commands import Action, ActivateFormat, StartSuccessor
 from egressgate.ledger.formats import LOG_FORMAT
 from egressgate.ledger.log_state import compute_payload_digest
 from egressgate.owner.archive import Archive, CommandCopy
-from egressgate.owner.forfeit import build_forfeit
+from egressgate.owner.forfeit import build_forfeit, compute_earlier_rho_increase
 from egressgate.owner.policy_sources import (
     combine_policies,
     iterate_archived_policies,
@@ -56,6 +56,7 @@ def draft_successor(archive: Archive, predecessor: Predecessor, generation: int)
     ledgers, receipted = [branch.ledger for branch in predecessor.branches], predecessor.receipted_ledger
     signed_copies = list_copies(receipted.command_position if receipted else (0, 0))
     signed_actions = [each.command.action for copy in signed_copies for each in copy.list_candidates()]
+    omitted_rho = _compute_omitted_rho(archive, predecessor)
     budget, next_budget = split_pending_budget(ledgers, policy.budget)
     start = StartSuccessor(
         budget=budget,
@@ -63,7 +64,7 @@ def draft_successor(archive: Archive, predecessor: Predecessor, generation: int)
         lifetime_cap=policy.lifetime_cap,
         plan_sha256=compute_payload_digest(policy.plan or b""),
         is_closed=policy.is_closed or bool(archive.list_lost_closure_files(ledgers[0])),
-        forfeit=build_forfeit(ledgers, receipted, predecessor.later_actions + signed_actions),
+        forfeit=build_forfeit(ledgers, receipted, predecessor.later_actions + signed_actions, omitted_rho),
     )
     # A merge sees only ordinary withdrawals, so the statement does not hold them itself.
     withdrawals = sorted(policy.withdrawals, key=encode_canonical)
@@ -73,3 +74,18 @@ def draft_successor(archive: Archive, predecessor: Predecessor, generation: int)
         *((withdrawal, b"") for withdrawal in withdrawals),
     ]
     return SuccessorDraft(actions, list_copies(gate_position), list_differing_settings(policies))
+
+
+def _compute_omitted_rho(archive: Archive, predecessor: Predecessor) -> int:
+    """Return the known spend that neither the receipted state nor the periods after it count."""
+    if (receipted := predecessor.receipted_ledger) is None:
+        return 0
+    actions = [
+        each.command.action
+        for copy in archive.list_commands(*receipted.command_position)
+        for each in copy.list_candidates()
+    ]
+    for ledger in (branch.ledger for branch in predecessor.branches):
+        if ledger.lifetime_cap and ledger.chain.roster.origin == receipted.chain.roster.origin:
+            actions.append(ledger.lifetime_cap)
+    return predecessor.forked_rho + compute_earlier_rho_increase(receipted, actions)

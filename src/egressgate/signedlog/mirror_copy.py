@@ -12,7 +12,7 @@ from egressgate.errors import SignatureError, VerificationError
 from egressgate.ledger.abandoned_branches import find_fork_epoch
 from egressgate.ledger.chain import RosterChain
 from egressgate.ledger.commands import Receipt
-from egressgate.ledger.entries import CommandEntry
+from egressgate.ledger.entries import CommandEntry, ReleaseEntry
 from egressgate.ledger.log_state import Leaf
 from egressgate.ledger.roster import Mirror
 from egressgate.ledger.site_ledger import SiteLedger
@@ -30,6 +30,8 @@ logger = logging.getLogger(__name__)
 class Branch(NamedTuple):
     state: SiteLedger
     command_entries: list[CommandEntry]
+    fork_index: int  # Of its first entry that the log lacks.
+    releases: frozenset[tuple[int, ReleaseEntry]]  # Those from `fork_index` on, each with its index.
 
 
 @dataclass(slots=True)
@@ -73,11 +75,30 @@ class MirrorCopier:
                     result.copied_count += await self._commit_page(draft, checkpoint, receipts)
                     result.shared_size = state.size
                 else:
-                    shared_leaves = (self._store.read_leaf(generation, index)[0] for index in range(start))
-                    entries = branch.command_entries if branch else _list_commands(shared_leaves)
-                    result.conflicting_branch = Branch(state, entries + _list_commands(page.leaves))
+                    result.conflicting_branch = self._extend_branch(branch, generation, draft)
             start = state.size
         return result
+
+    def _extend_branch(self, branch: Branch | None, generation: int, draft: Draft[Any]) -> Branch:
+        """Add the leaves of `draft` to `branch`, which is None at the first page that conflicts."""
+        store, start = self._store, draft.base_state.size
+        if branch is None:
+            size, fork_index = store.heads[generation].size if generation <= store.generation else 0, start
+            for index, leaf in zip(range(start, size), draft.leaves, strict=False):
+                if leaf.entry != store.read_leaf(generation, index)[0].entry:
+                    break
+                fork_index = index + 1
+            shared_leaves = (store.read_leaf(generation, index)[0] for index in range(start))
+            branch = Branch(draft.base_state, _list_commands(shared_leaves), fork_index, frozenset())
+        releases = branch.releases.union(
+            (index, entry)
+            for index, leaf in enumerate(draft.leaves, start)
+            if index >= branch.fork_index
+            and isinstance(entry := SiteLedger.decode_entry(leaf.entry), ReleaseEntry)
+        )
+        return Branch(
+            draft.state, branch.command_entries + _list_commands(draft.leaves), branch.fork_index, releases
+        )
 
     async def discard_leaves(self, generation: int, size: int) -> None:
         """Remove the leaves of `generation` from index `size`, which must have no receipt."""

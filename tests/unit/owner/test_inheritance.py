@@ -1,0 +1,89 @@
+"""The limits and the spend that a successor inherits from several branches or generations."""
+
+import asyncio
+from unittest import mock
+
+from msgspec.structs import replace
+
+from egressgate.ledger.commands import ActivateFormat, SetBudget, SetLifetimeCap
+from egressgate.owner.client import Owner
+from egressgate.owner.recovery import recover_log
+from egressgate.owner.session import submit_action
+from egressgate.owner.stop import submit_resume
+from tests.unit.gate.test_mirror_check import take_backups
+from tests.unit.gate.test_move_recovery import release_payloads
+from tests.unit.gate.test_owner_recovery import QUARTER_SECONDS, restore_hosts, simulate_owner
+from tests.unit.owner.test_successor import BUDGET, commit_successor_of_format_1, lose_release
+
+
+@simulate_owner
+async def test_pending_budget_of_a_lost_successor_is_inherited(site, session) -> None:
+    await site.release_window()
+    hosts, budget = site.gates + site.shards, SetBudget(epsilon="1", delta="1e-7")
+    backups = take_backups(hosts)
+    await submit_action(session, await site.fetch_ledger(), budget)
+    for _ in range(2):
+        restore_hosts(hosts, backups)
+        assert (await recover_log(session)).successor is not None
+        assert (await site.fetch_ledger()).next_budget == budget
+
+
+@simulate_owner
+async def test_stricter_archived_budget_counts_although_the_last_commands_are_equal(site, session) -> None:
+    await lose_release(site)
+    copy, budget = session.archive.list_commands(0)[0], replace(BUDGET, epsilon="2")
+    note = replace(copy.command, action=budget).sign_note(site.keys.owner_key)
+    session.archive.store_command(0, replace(copy, note=note))
+    assert (await recover_log(session)).successor.differing_settings == ("budget",)
+    assert (await site.fetch_ledger()).budget == budget
+
+
+@simulate_owner
+async def test_spend_of_two_receipted_branches_adds_up(site, session) -> None:
+    await release_payloads(site, 3)
+    hosts = site.gates + site.witnesses + site.shards
+    common_backups, run_rho = take_backups(hosts), (await site.fetch_ledger()).lifetime_rho
+    await release_payloads(site, 2)
+    branch_backups = take_backups(site.gates)
+    restore_hosts(hosts, common_backups)
+    await asyncio.sleep(10)
+    for age_days in (0, 1):
+        await release_payloads(site, age_days)
+    restore_hosts(site.gates, branch_backups)
+    await recover_log(session)
+    ledger = await site.fetch_ledger()
+    assert ledger.earlier_rho == ledger.period.rho_cap + 2 * run_rho
+
+    # The next successor reads the same conflicting branch, and must not add its spend again.
+    await asyncio.sleep(30)
+    backups = take_backups(site.gates + site.shards)
+    await submit_resume(session, None)
+    restore_hosts(site.gates + site.shards, backups)
+    assert (await recover_log(session)).successor is not None
+    assert (await site.fetch_ledger()).earlier_rho == ledger.earlier_rho
+
+
+@simulate_owner
+async def test_earlier_rho_of_a_lost_cap_adds_to_the_spend_of_its_generation(site, session) -> None:
+    await lose_release(site)
+    await commit_successor_of_format_1(site, session)
+    await asyncio.sleep(5)
+    site.world.time_offset_seconds += QUARTER_SECONDS
+    await submit_action(session, await site.fetch_ledger(), ActivateFormat(format=2))
+    await asyncio.sleep(5)
+    backups, ledger = take_backups(site.gates + site.shards), await site.fetch_ledger()
+    cap = SetLifetimeCap(epsilon="100", delta="1e-6", earlier_rho=3 * ledger.period.rho_cap)
+    await submit_action(session, ledger, cap)
+    restore_hosts(site.gates + site.shards, backups)
+    await recover_log(session)
+    assert (await site.fetch_ledger()).lifetime_cap.earlier_rho == 4 * ledger.period.rho_cap
+
+
+@simulate_owner
+async def test_repeated_recovery_reports_that_the_successor_is_still_paused(site, session) -> None:
+    await lose_release(site)
+    client = mock.Mock(run_operation=lambda run: run(session))
+    await Owner.recover_gate(client)
+    assert (await Owner.recover_gate(client)).is_stopped
+    await submit_resume(session, None)
+    assert not (await Owner.recover_gate(client)).is_stopped
