@@ -148,6 +148,11 @@ def test_successor_of_a_log_that_diverged_across_periods_counts_each_of_them(
     assert run_policy(cluster, "show")["lifetime_cap"] == policy["lifetime_cap"] | {"epsilon": "90"}
     assert "lifetime-understated" not in [finding["check"] for finding in report["warnings"]]
 
+    # The auditor holds only one branch, so no count of releases is exact.
+    assert run_policy(cluster, "withdraw", "--all")["matched_count"] is None
+    options = ("--confirm", SITE, "--export", tmp_path / "final", "--config", cluster.get_config("owner"))
+    assert "closed after at least" in run_cli("site", "close", *options, expected_exit_code=1).stdout
+
 
 def test_weaker_policy_needs_confirmation(create_cluster: CreateCluster, tmp_path: Path) -> None:
     cluster = create_cluster(epsilon="8")

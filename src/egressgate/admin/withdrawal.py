@@ -71,8 +71,9 @@ def audit_withdrawal(
         for row in report.releases
         if (row.generation, row.index) < position and selection.matches_release(row.window, row.query)
     ]
+    is_complete = (report.generation, report.tree_size) > position and not report.violations
     return WithdrawalEffect(
-        matched_count=len(matches) if (report.generation, report.tree_size) > position else None,
+        matched_count=len(matches) if is_complete else None,
         merged_releases=[row for row in matches if row.model_version is not None],
         unknown_reason=None if report.state == "ok" else f"the audit's state is {report.state}",
     )

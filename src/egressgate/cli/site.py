@@ -161,8 +161,10 @@ def close_site(
     warnings = "".join(
         escape_text(f"warning [{item.check}] {item.detail}") + "\n" for item in report.warnings
     )
+    is_lower_bound = report.violations or (report.lifetime and report.lifetime.is_lower_bound)
+    count_text = f"{'at least ' if is_lower_bound else ''}{len(report.releases)}"
     text = (
-        f"{site_name} is closed after {len(report.releases)} releases. The final audit {verdict}.\n"
+        f"{site_name} is closed after {count_text} releases. The final audit {verdict}.\n"
         f"{warnings}Keep {bundle_file} and {config.parent / site.TRUST_FILE_NAME}."
     )
     print_result(report, text, is_json)
