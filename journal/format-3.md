@@ -38,3 +38,6 @@ their stops. A log in format 3 never uses `gate/held_pause.py`. The stop count a
 read the stop's ID afterwards.
 
 **Tests.** `unit/ledger/test_format_3.py`, `unit/gate/test_stop_entries.py`, `unit/owner/test_detached_commands.py`, `faults/test_stop.py`, and the simulator `format-3`.
+
+An independent reviewer (a model) [tested these commands](successor-statement.md#review) on real processes, and compared the replaced tests. One assertion was lost and is restored:
+a withdrawal whose audit fails says that its merged releases are unknown.

@@ -55,4 +55,24 @@ on loopback. The versions alternated on a machine with a load above its 32 cores
 | 16 small releases | 1.03, 1.20, 0.67 | 1.59, 1.61, 0.77 |
 | 160 releases, 80 MiB | 3.05, 1.36, 2.81 | 2.64, 2.57, 2.15 |
 
-If two branches both have receipts, the earlier spend covers each of them, but not their sum. Audits report that fork as a violation.
+## Review
+
+An independent reviewer (a model) ran 13 sequences of commands on real processes, six of them starting on 0.4.0. These held:
+
+- The runbook, `site close` and `policy withdraw` with an offline key and a killed leader between the signing steps; a stopped shard; `--skip-lost-witnesses`.
+- An archive of generation 0, restored in generations 1 and 2, alone and with the gate and the shard.
+- An auditor of 0.4.0 with state says "upgrade needed" after a successor, and accuses nobody. An upgraded site that stays in format 1 or 2 stops, withdraws and refills.
+- Activating format 3 during an unwitnessed pause or an unsigned stop. With a shard of 0.4.0 it succeeds, and releases stay `logged` until that shard is upgraded.
+
+| What failed | Fix |
+| --- | --- |
+| With the first successor lost, the second dropped its pending budget, and released at epsilon 8 instead of 1 | An archived statement's `next_budget` counts |
+| With receipts on two branches, the earlier spend covered each, but not their sum | The gate reports the other branch's releases as `forked_rho` |
+| A lost first cap's `earlier_rho` was compared with its own generation's spend: 2 periods counted instead of 3 | They are added |
+| After a fork and a successor of 0.4.0, a first cap exited with 75 permanently | It needs only an audit that reaches the newest log's first period |
+| After a fork, a withdrawal and a closure counted 0 releases of 2 | "Unknown", and "at least" |
+| A repeated recovery omitted that the successor was paused; a leader of 0.4.0 gave misleading errors; a closed site was told to set its cap again | The output says what holds |
+
+`forked_rho` counts what the shards show during the recovery. A branch that a skipped shard returns later is not added.
+
+The replaced tests are as strict as before, with one exception: none ran a recovery whose archive differs only in an early command. `unit/owner/test_inheritance.py` now does.

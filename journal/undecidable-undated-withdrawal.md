@@ -13,3 +13,6 @@ replica's unconfirmed clock, and no refill restores it.
 The gate refuses in both cases, because a release cannot be recalled. No supported gate writes such an entry, and a stored one stops mattering once the outage is older than `lookback_days`.
 
 **Test.** `test_undated_withdrawal_covers_every_day_on_which_it_may_have_been_logged` in `unit/gate/test_withdrawals.py` runs both cases and compares their logs.
+
+An independent reviewer (a model) agreed that no recorded fact separates the cases; the test compares the leaves and the checkpoints. The owner could declare the date afterwards,
+but that would be a command that narrows a withdrawal, and a withdrawal's range never changes.

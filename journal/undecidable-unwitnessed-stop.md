@@ -12,3 +12,6 @@ So a stop is as durable as the replicas' disks until its entry is witnessed. `ga
 
 **Tests.** `test_stop_that_no_releaser_has_seen_survives_a_restore` and `test_releaser_repeats_a_stop_that_was_lost_before_its_entry` in `unit/gate/test_stop_entries.py`;
 `test_policy_shows_a_stop_that_a_restore_undid_unnoticed` in `faults/test_stop.py`.
+
+An independent reviewer (a model) agreed: a stop must succeed with nothing outside the replicas reachable, and the one declarable fact, that a restore happened, is `gate recover`.
+The neighbouring cases are decidable, and hold on real processes. One intact replica keeps the stop (`test_unwitnessed_stop_survives_on_one_intact_replica`), and two witnesses of four that saw it halt the gate.
