@@ -19,6 +19,11 @@ setup(
     ext_modules=[
         # Without fused multiply-add, every processor computes the same totals.
         create_extension("releaser", "_kernel", "-ffp-contract=off", "-fno-math-errno"),
+        Extension(
+            "egressgate.lineage._payload_sums",
+            ["src/egressgate/lineage/_payload_sums.c"],
+            extra_compile_args=["-O3", "-Wextra", "-ffp-contract=off"],
+        ),
         create_extension("privacy", "_sampler"),
         Extension("egressgate.privacy._payload", ["src/egressgate/privacy/_payload.c"]),
         Extension(

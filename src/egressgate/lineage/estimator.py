@@ -60,34 +60,6 @@ class Updates:
         return self.vectors[rows, columns] / self.counts[rows, None]
 
 
-@dataclass(frozen=True, slots=True)
-class GroupSums:
-    """A matrix whose row i is the sum of the rows of `source` from `starts[i]` up to `ends[i]`."""
-
-    source: Matrix
-    starts: NDArray[np.intp]
-    ends: NDArray[np.intp]
-
-    @property
-    def shape(self) -> tuple[int, int]:
-        return len(self.starts), self.source.shape[1]
-
-    def __getitem__(self, key: tuple[RowIndex, slice], /) -> Floats:
-        starts, lengths = self.starts[key[0]], self.ends[key[0]] - self.starts[key[0]]
-        if lengths.max() == 1:
-            return self.source[starts, key[1]]
-        groups = np.repeat(np.arange(len(starts)), lengths)
-        rows = np.arange(len(groups)) + (starts - (np.cumsum(lengths) - lengths))[groups]
-        sums, end = np.empty((len(starts), len(range(self.shape[1])[key[1]]))), 0
-        for index in iterate_row_chunks(self.source, rows):
-            tile, start, end = self.source[index, key[1]], end, end + len(index)
-            if start and groups[start] == groups[start - 1]:
-                tile[0] += sums[groups[start]]
-            run_starts = np.flatnonzero(np.diff(groups[start:end], prepend=-1))
-            sums[groups[start] : groups[end - 1] + 1] = sum_groups(tile, run_starts)
-        return sums
-
-
 def sum_rows(values: Floats, total: Floats | None = None) -> Floats:
     """Sum over the first axis, in index order. `total` is the sum of the rows before these."""
     if values[0].size < _MIN_LOOP_COLUMN_COUNT:

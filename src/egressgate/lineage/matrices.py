@@ -12,10 +12,9 @@ from typing import Any, Protocol, TypeVar
 import numpy as np
 from numpy.typing import NDArray
 
+from egressgate.lineage._payload_sums import add_payloads, sum_squares
 from egressgate.lineage.spool import Floats, Integers, Spool
-from egressgate.privacy.accounting import GRID_BOUND
 from egressgate.privacy.encodings import BLOCK_VALUE_COUNT
-from egressgate.privacy.plan import VALUE_SIZE_BYTES
 
 Item = TypeVar("Item")
 Result = TypeVar("Result")
@@ -35,60 +34,66 @@ class Matrix(Protocol):
     def __getitem__(self, key: tuple[RowIndex, slice], /) -> Floats: ...
 
 
-@dataclass(frozen=True, slots=True)
-class SpooledMatrix:
-    """Rows of float64."""
+class PayloadMatrix:
+    """Each row is a spooled payload in its own encoding. The elements are in units of the clip norm."""
 
-    spool: Spool
-    addresses: Integers  # Of each row.
-    column_count: int
+    def __init__(
+        self, spool: Spool, addresses: Integers, column_count: int, integer_sizes_bytes: NDArray[np.uint8]
+    ) -> None:
+        self.shape = (len(addresses), column_count)
+        self._memory, descriptors, offsets = spool.locate_records(addresses)
+        self._locations = np.column_stack([descriptors, offsets, integer_sizes_bytes])
+
+    def __getitem__(self, key: tuple[RowIndex, slice], /) -> Floats:
+        return self.sum_groups(key[0], np.arange(len(self._locations[key[0]])), key[1])
+
+    def sum_groups(self, rows: RowIndex, groups: Integers, columns: slice) -> Floats:
+        """Add each of `rows` to the row of the result that `groups`, which is sorted, gives for it."""
+        start, end, _ = columns.indices(self.shape[1])
+        sums, unused = np.zeros((groups[-1] + 1, end - start)), np.empty(0)
+        add_payloads(self._memory, self._locations[rows], start, end, groups, sums, unused, unused)
+        return sums
+
+    def sum_rows(self, divisors: Floats) -> tuple[Floats, Floats]:
+        """Return the sum of the rows, and the sum of each row divided by its item of `divisors`."""
+        (sums, quotient_sums), groups = np.zeros((2, self.shape[1])), np.zeros(self.shape[0], np.int64)
+
+        def add_columns(columns: slice) -> None:
+            start, end, _ = columns.indices(self.shape[1])
+            outputs = (sums[columns], divisors, quotient_sums[columns])
+            add_payloads(self._memory, self._locations, start, end, groups, *outputs)
+
+        map_parts(self, add_columns, list_column_ranges(self))
+        return sums, quotient_sums
+
+    def compute_norms(self) -> Floats:
+        """Return the L2 norm of each row."""
+        sums, step = np.empty(self.shape[0]), -(-self.shape[0] // MAX_THREAD_COUNT)
+        map_parts(
+            self,
+            lambda rows: sum_squares(self._memory, self._locations[rows], self.shape[1], sums[rows]),
+            [slice(start, start + step) for start in range(0, len(sums), step)],
+        )
+        return np.sqrt(sums)
+
+
+@dataclass(frozen=True, slots=True)
+class GroupSums:
+    """A matrix whose row i is the sum of the rows of `source` from `starts[i]` up to `ends[i]`."""
+
+    source: PayloadMatrix
+    starts: NDArray[np.intp]
+    ends: NDArray[np.intp]
 
     @property
     def shape(self) -> tuple[int, int]:
-        return len(self.addresses), self.column_count
+        return len(self.starts), self.source.shape[1]
 
     def __getitem__(self, key: tuple[RowIndex, slice], /) -> Floats:
-        start, end, _ = key[1].indices(self.column_count)
-        return self._read_words(self.addresses[key[0]], start, end).view(np.float64)
-
-    def _read_words(self, addresses: Integers, start: int, end: int) -> NDArray[np.uint8]:
-        return self.spool.read_records(addresses + start * VALUE_SIZE_BYTES, (end - start) * VALUE_SIZE_BYTES)
-
-
-@dataclass(frozen=True, slots=True)
-class PayloadMatrix(SpooledMatrix):
-    """Each row is a payload in its own encoding. The elements are in units of the clip norm."""
-
-    integer_sizes_bytes: NDArray[np.uint8]  # Of each row's encoding.
-
-    def __getitem__(self, key: tuple[RowIndex, slice], /) -> Floats:
-        start, end, _ = key[1].indices(self.column_count)
-        addresses, sizes = self.addresses[key[0]], self.integer_sizes_bytes[key[0]]
-        if (sizes == sizes[0]).all():
-            return self._decode_rows(addresses, start, end, int(sizes[0]))
-        values = np.empty((len(addresses), end - start))
-        for size in np.unique(sizes).tolist():
-            values[sizes == size] = self._decode_rows(addresses[sizes == size], start, end, size)
-        return values
-
-    def _decode_rows(self, addresses: Integers, start: int, end: int, integer_size_bytes: int) -> Floats:
-        if integer_size_bytes == VALUE_SIZE_BYTES:
-            values: Floats = self._read_words(addresses, start, end).view("<i8") / GRID_BOUND
-            return values
-        first_block, remainder = divmod(start, BLOCK_VALUE_COUNT)
-        if remainder:
-            raise ValueError(f"column {start} does not start a block")
-        block_count = -(-(end - start) // BLOCK_VALUE_COUNT)
-        block_size_bytes = 1 + BLOCK_VALUE_COUNT * integer_size_bytes
-        size_bytes = block_count + (end - start) * integer_size_bytes
-        records = self.spool.read_records(addresses + first_block * block_size_bytes, size_bytes)
-        if padding_bytes := block_count * block_size_bytes - size_bytes:
-            records = np.concatenate([records, np.zeros((len(records), padding_bytes), np.uint8)], axis=1)
-        blocks = records.reshape(-1, block_size_bytes)
-        exponents = np.minimum(blocks[:, :1], 64 - 8 * integer_size_bytes)
-        values = blocks[:, 1:].view(f"<i{integer_size_bytes}")[:, : end - start].astype(np.float64)
-        values *= (np.int64(1) << exponents) / GRID_BOUND
-        return values.reshape(len(addresses), -1)[:, : end - start]
+        starts, lengths = self.starts[key[0]], self.ends[key[0]] - self.starts[key[0]]
+        groups = np.repeat(np.arange(len(starts)), lengths)
+        rows = np.arange(len(groups)) + (starts - (np.cumsum(lengths) - lengths))[groups]
+        return self.source.sum_groups(rows, groups, key[1])
 
 
 def iterate_row_chunks(matrix: Matrix, rows: NDArray[np.intp] | None = None) -> Iterator[Any]:
@@ -120,17 +125,3 @@ def build_row(
     ranges = list_column_ranges(matrix, max_length)
     map_parts(matrix, lambda columns: np.copyto(row[columns], compute_columns(columns)), ranges)
     return row
-
-
-def store_matrix(matrix: Matrix, spool: Spool) -> SpooledMatrix:
-    """Return a copy of `matrix` in `spool`."""
-    addresses, (row_count, column_count) = [], matrix.shape
-    if column_count > TILE_VALUE_COUNT:
-        for index in range(row_count):
-            row = build_row(matrix, lambda columns: matrix[index : index + 1, columns][0])  # noqa: B023
-            addresses.append(np.array([spool.append_bytes(row.data)]))
-    else:
-        for rows in iterate_row_chunks(matrix):
-            address = spool.append_bytes((tile := matrix[rows, :]).tobytes())
-            addresses.append(address + column_count * VALUE_SIZE_BYTES * np.arange(len(tile)))
-    return SpooledMatrix(spool, np.concatenate(addresses), column_count)

@@ -5,7 +5,6 @@
 
 import math
 from collections.abc import Mapping
-from dataclasses import replace
 
 import msgspec
 import numpy as np
@@ -14,9 +13,9 @@ from numpy.typing import NDArray
 from egressgate.ledger.canonical import compute_digest
 from egressgate.lineage import estimator, pooling
 from egressgate.lineage.algorithms import MERGE_ALGORITHM
-from egressgate.lineage.estimator import Floats, GroupSums, Updates, sum_groups
+from egressgate.lineage.estimator import Floats, Updates, sum_groups
 from egressgate.lineage.manifest import Manifest, compute_staleness
-from egressgate.lineage.matrices import store_matrix
+from egressgate.lineage.matrices import GroupSums
 from egressgate.lineage.model_file import convert_weights, decode_model, encode_model
 from egressgate.lineage.model_ledger import MAX_MODEL_BYTES, ModelFiles
 from egressgate.lineage.model_metadata import read_model_metadata
@@ -27,8 +26,6 @@ from egressgate.privacy.plan import VALUE_SIZE_BYTES, Query, normalize_label
 
 TENSOR_HEADER_BYTES = 256  # Bounds one tensor's entry in a safetensors header.
 OFFSET_GROWTH_BYTES = 16  # Bounds how much longer a tensor's two offsets in that header can become.
-# From this many releases a site, reading stored sums four times is faster than adding the releases again.
-MIN_STORED_SUM_RELEASE_COUNT = 3
 
 
 def resolve_recipe(recipe: Recipe, definitions: Definitions, manifests: Mapping[int, Manifest]) -> Recipe:
@@ -122,8 +119,6 @@ def _compute_steps(
 
 def _aggregate_updates(definition: Definition, definitions: Definitions, recipe: Recipe) -> Floats:
     sites = _sum_by_site(definition, _load_updates(definition, definitions))
-    if len(definition.rows) >= MIN_STORED_SUM_RELEASE_COUNT * len(sites.counts):
-        sites = replace(sites, vectors=store_matrix(sites.vectors, definition.spool))
     denominator = definition.denominator
     return _compute_mean(sites, recipe, _get_mean_norm(denominator) if denominator else math.inf)
 
@@ -148,7 +143,7 @@ def _find_absurd_rows(
     releases = _load_updates(definition, definitions)
     # The encodings may have rounded a vector up and its count down.
     rounding_factors = definition.rounding_factors * _select_counts(definition, definitions).rounding_factors
-    norms = estimator.compute_row_norms(releases.vectors) / rounding_factors
+    norms = definition.values.compute_norms() / rounding_factors
     sites = _sum_by_site(definition, releases)
     return estimator.find_absurd_rows(releases, norms, sites, mean_bound, recipe.outlier_factor)
 
@@ -214,7 +209,7 @@ def _select_counts(definition: Definition, definitions: Definitions) -> Definiti
 
 def _sum_by_site(definition: Definition, releases: Updates) -> Updates:
     starts = definition.site_starts
-    vectors = GroupSums(releases.vectors, starts, np.append(starts[1:], len(definition.rows)))
+    vectors = GroupSums(definition.values, starts, np.append(starts[1:], len(definition.rows)))
     columns = (releases.vector_variances, releases.counts, releases.count_variances)
     return Updates(vectors, *(sum_groups(column, starts) for column in columns))
 

@@ -1,8 +1,6 @@
-"""The temporary storage of a merge's payloads and sums."""
+"""The temporary storage of a merge's payloads."""
 
 import io
-import os
-import threading
 from typing import IO, Any
 
 import numpy as np
@@ -11,7 +9,6 @@ from numpy.typing import NDArray
 Floats = NDArray[np.float64]
 Integers = NDArray[np.int64]
 
-_MIN_CONCURRENT_READ_BYTES = 2**16  # A shorter read gains more from the file's buffer.
 _OFFSET_BIT_COUNT = 48  # An address is a file's index, and then an offset in that file.
 
 
@@ -21,11 +18,11 @@ class Spool:
     def __init__(self, file: IO[bytes], file_index: int = 0) -> None:
         self.files = {file_index: file}
         self._own_index = file_index
-        self._read_lock = threading.Lock()  # Threads may read concurrently, while none appends.
+        self._memory: bytes | None = None  # A copy of the own file, if that has no descriptor yet.
 
     def append_bytes(self, data: bytes | memoryview) -> int:
         """Return the address of `data`."""
-        file = self.files[self._own_index]
+        file, self._memory = self.files[self._own_index], None
         offset = file.seek(0, io.SEEK_END)
         file.write(data)
         return self._own_index << _OFFSET_BIT_COUNT | offset
@@ -39,7 +36,9 @@ class Spool:
         for start, end in zip(starts, [*starts[1:], len(addresses)], strict=False):
             file_index, offset = divmod(int(ordered[start]), 1 << _OFFSET_BIT_COUNT)
             buffer = records[start:end].reshape(-1).data
-            if self._read_into(self.files[file_index], offset, buffer) != len(buffer):
+            file: Any = self.files[file_index]
+            file.seek(offset)
+            if file.readinto(buffer) != len(buffer):
                 raise EOFError(f"spool file {file_index} ends within the records at offset {offset}")
         if np.array_equal(addresses, ordered):
             return records
@@ -47,11 +46,15 @@ class Spool:
         result[order] = records
         return result
 
-    def _read_into(self, file: Any, offset: int, buffer: memoryview) -> int:
-        with self._read_lock:
-            # A file that is still in memory has no name, and no descriptor.
-            if len(buffer) < _MIN_CONCURRENT_READ_BYTES or getattr(file, "name", None) is None:
-                file.seek(offset)
-                return int(file.readinto(buffer))
-            file.flush()
-        return os.preadv(file.fileno(), [buffer], offset)
+    def locate_records(self, addresses: Integers) -> tuple[bytes, Integers, Integers]:
+        """Return the bytes that are in memory, and each address's descriptor (-1 for those) and offset."""
+        descriptors = np.full(max(self.files) + 1, -1)
+        for index, file in self.files.items():
+            if getattr(file, "name", None) is not None:  # A file that is still in memory has no name.
+                file.flush()
+                descriptors[index] = file.fileno()
+            elif self._memory is None:
+                file.seek(0)
+                self._memory = file.read()
+        file_indexes, offsets = np.divmod(addresses, 1 << _OFFSET_BIT_COUNT)
+        return self._memory or b"", descriptors[file_indexes], offsets

@@ -10,7 +10,6 @@ from dataclasses import dataclass
 import numpy as np
 
 from egressgate.lineage.estimator import Floats, sum_rows
-from egressgate.lineage.matrices import iterate_row_chunks, list_column_ranges, map_parts
 from egressgate.lineage.model_ledger import MAX_SLOT_COUNT
 from egressgate.lineage.release_table import NO_BASE_VERSION, Definition, Definitions
 from egressgate.privacy.plan import MAX_LABEL_COUNT, Cadence, Query
@@ -92,7 +91,9 @@ class RunningStatistic:
             cadence=self._query.cadence,
             site_count=len(self._slots),
             release_count=self._release_count,
-            first_window=datetime.date.fromordinal(min(self._windows)),
+            first_window=datetime.date.fromordinal(
+                min(self._windows) - (6 if self._query.cadence == "week" else 0)
+            ),
             last_window=datetime.date.fromordinal(max(self._windows)),
             totals=totals,
             total_standard_error=standard_error,
@@ -173,15 +174,6 @@ def compute_version_statistics(definitions: Definitions) -> tuple[str, list[Stat
 
 def _compute_sums(definition: Definition, *, has_values: bool) -> list[Floats]:
     """Sum the values, their variances, the values divided by their variances, and the inverse variances."""
-    matrix, variances = definition.values, definition.compute_variances()
-    total, weighted_total = np.zeros((2, definition.query.size if has_values else 0))
-
-    def add_columns(columns: slice) -> None:
-        for index in iterate_row_chunks(matrix):
-            values = matrix[index, columns]
-            total[columns] = sum_rows(values, total[columns])
-            weighted_total[columns] = sum_rows(values / variances[index, None], weighted_total[columns])
-
-    if has_values:
-        map_parts(matrix, add_columns, list_column_ranges(matrix))
+    variances = definition.compute_variances()
+    total, weighted_total = definition.values.sum_rows(variances) if has_values else np.zeros((2, 0))
     return [total, sum_rows(variances), weighted_total, sum_rows(1 / variances)]
