@@ -44,13 +44,13 @@ def list_layouts(plan: Plan) -> dict[str, QueryLayout]:
     }
 
 
-class _Header(msgspec.Struct):
+class _SafetensorsHeader(msgspec.Struct):
     metadata: dict[str, str] | None = msgspec.field(default=None, name="__metadata__")
 
 
 def read_header_metadata(model: bytes) -> dict[str, str]:
     """Return the metadata of a safetensors file. The library reads it only from a path."""
-    return msgspec.json.decode(_read_header(model), type=_Header).metadata or {}
+    return msgspec.json.decode(_read_header(model), type=_SafetensorsHeader).metadata or {}
 
 
 def list_definition_digests(logged_model: bytes) -> set[str]:

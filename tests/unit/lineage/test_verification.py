@@ -155,4 +155,4 @@ def test_newer_formats_ask_for_an_upgrade():
     with pytest.raises(UpgradeNeededError):
         decode_manifest(b'{"format":2}')
     with pytest.raises(UpgradeNeededError):
-        decode_version_payload(msgspec.msgpack.encode({"format": 2}))
+        decode_version_payload(msgspec.msgpack.encode({"format": 99}))
