@@ -6,6 +6,33 @@ from tests.simulation.admin.schedule import run_steps
 from tests.simulation.admin.steps import parse_steps
 
 SEQUENCES = {
+    "two-witnesses-hold-the-lost-roster": (
+        100438,
+        "rotate-replicas 1; backup b1; interrupt@17; rotate-replicas 1; restore b1 gate",
+    ),
+    "witnesses-followed-a-branch-without-the-roster": (
+        100367,
+        "rotate-auditor; backup b0; restore empty gate witnesses shard-0; release 6; restore b0 gate",
+    ),
+    "abandoned-roster-of-one-witness-halts-no-successor": (
+        3243,
+        "backup a; down witnesses 123; rotate-auditor; down witnesses; restore a gate; up witnesses 123; "
+        "cancel; rotate-log; restore a gate",
+    ),
+    "restored-witnesses-prefer-the-roster-of-the-shard": (
+        100359,
+        "backup a; down witnesses 123; rotate-auditor; down witnesses; restore a gate; up witnesses 123; "
+        "backup b1; rotate-auditor; restore b1 witnesses",
+    ),
+    "command-before-the-recovery-accuses-nobody": (
+        2191,
+        "backup a; down witnesses; rotate-auditor; backup b; restore a gate; up; rotate-auditor; "
+        "restore b gate; resume",
+    ),
+    "log-grew-after-it-lost-an-override": (
+        2094,
+        "backup b5; set-witnesses 1 override; restore b5 gate; release 4",
+    ),
     "emptied-gate-ignores-the-abandoned-roster-of-one-witness": (
         0,
         "release 6; backup a; down witnesses 012; rotate-replicas 01; down witnesses; restore a gate owner; "
@@ -34,4 +61,4 @@ SEQUENCES = {
 @pytest.mark.parametrize("name", SEQUENCES)
 def test_site_recovers_and_its_audit_accuses_nobody(name: str) -> None:
     seed, steps = SEQUENCES[name]
-    assert run_steps(seed, parse_steps(steps)).counts["restores of gate"]  # The oracle raises any violation.
+    assert run_steps(seed, parse_steps(steps)).counts["merges"]  # The oracle raises any violation.

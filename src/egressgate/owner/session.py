@@ -16,6 +16,7 @@ from egressgate.errors import (
     UnavailableError,
     VerificationError,
 )
+from egressgate.ledger.abandoned_branches import find_fork_epoch
 from egressgate.ledger.canonical import compute_digest
 from egressgate.ledger.commands import Action, Close, Command, Pause, PlanProposal, Resume
 from egressgate.ledger.period import SECONDS_PER_DAY
@@ -58,6 +59,12 @@ class LogSession:
 
 async def fetch_policy(session: LogSession) -> gate.PolicyReply:
     reply = await session.call_endpoint(gate.GET_POLICY, Empty())
+    archived_chain = session.archive.find_chain()
+    if archived_chain and (epoch := find_fork_epoch(archived_chain.notes, reply.ledger.roster_notes)):
+        raise UnavailableError(
+            f"the gate and the owner's archive have different rosters of epoch {epoch}, so one of them was "
+            "restored from a backup; run `egressgate gate recover`"
+        )
     session.archive.extend_chain(reply.ledger.roster_notes)
     if reply.ledger.is_closed:
         session.archive.confirm_closure(reply.ledger.chain.roster.generation)

@@ -432,7 +432,17 @@ class SignedLog(Generic[State]):
                 f"the mirror has entries that this log lacks; {describe_recovery(chain)} first"
             )
         await self.confirm_leadership()
-        if last_witnessed not in (None, self.get_last_witnessed()):
+        expected = self.get_last_witnessed()
+        if (
+            last_witnessed
+            and last_witnessed.size < expected.size
+            and roster_note in self.refiller.archived_notes
+        ):
+            # The log has lost this override, and has grown since.
+            expected = TreeHead(
+                last_witnessed.size, self.store.build_checkpoint(last_witnessed.size).root.hex()
+            )
+        if last_witnessed not in (None, expected):
             raise ConflictError("the override does not name the last witnessed checkpoint")
         draft = Draft(self.store.state)
         with refuse_invalid_entry():

@@ -11,7 +11,11 @@ from dataclasses import dataclass
 from typing import Any
 
 from egressgate.errors import UnavailableError, VerificationError
-from egressgate.ledger.abandoned_branches import intersects_every_quorum, is_abandoned
+from egressgate.ledger.abandoned_branches import (
+    find_fork_epoch,
+    intersects_every_quorum,
+    is_abandoned,
+)
 from egressgate.ledger.chain import RosterChain, verify_chain
 from egressgate.ledger.roster import Roster, Witness
 from egressgate.node.waiting import Spawn
@@ -129,6 +133,15 @@ async def collect_chain_reports(
         operation="report",
         straggler_seconds=ROLLBACK_STRAGGLER_SECONDS,
     )
+    # One faulty witness with revoked keys must not cause a successor.
+    revoked_keys = {
+        report.witness_key
+        for report in reports
+        if report.note is not None and find_own_checkpoint(store, report.chain, report.note) is None
+    }
+    if not intersects_every_quorum(chain.roster, revoked_keys):
+        reports = [report for report in reports if report.witness_key not in revoked_keys]
+        keys.difference_update(revoked_keys)
     return reports, None if has_quorum() else answers.describe_errors()
 
 
@@ -198,22 +211,27 @@ def find_forked_mirror(rollback: Rollback, store: LogView[Any]) -> Checkpoint | 
 
 def drop_stale_reports(store: LogStore[Any], reports: list[Report]) -> list[Report]:
     """Return `reports` without those of a minority of witnesses that holds an abandoned branch."""
-    if (witnessed := store.head.checkpoint) is None:
-        return reports
     differing = [report for report in reports if describe_difference(report, store) is not None]
     if not differing:
         return reports
-    chain, note = store.get_witnessed_chain(), parse_note(witnessed.note)
-    if intersects_every_quorum(chain.roster, [report.witness_key for report in differing]):
+    chain, witnessed = store.get_witnessed_chain(), store.head.checkpoint
+    # A lost override can name other witnesses.
+    later_chains = [each.chain for each in differing if each.chain.notes[: len(chain.notes)] == chain.notes]
+    keys = [report.witness_key for report in differing]
+    if any(intersects_every_quorum(each.roster, keys) for each in (chain, *later_chains)):
         return reports
-    return [
-        report
-        for report in reports
-        if report not in differing
-        or report.witness_key is None
-        or (report.checkpoint is not None and report.generation != store.generation)
-        or not is_abandoned(chain, note, store.has_prefix, report.witness_key, report.chain, report.note)
-    ]
+
+    def is_stale(report: Report) -> bool:
+        if report.witness_key is None or report not in differing:
+            return False
+        if witnessed is None or (report.checkpoint is not None and report.generation != store.generation):
+            # No checkpoint is comparable, but a successor has fixed every roster before it.
+            has_fork = find_fork_epoch(store.state.roster_notes, report.chain.notes) is not None
+            return has_fork and store.generation > 0
+        note = parse_note(witnessed.note)
+        return is_abandoned(chain, note, store.has_prefix, report.witness_key, report.chain, report.note)
+
+    return [report for report in reports if not is_stale(report)]
 
 
 def is_overtaken(report: Report, reports: list[Report]) -> bool:
@@ -221,7 +239,8 @@ def is_overtaken(report: Report, reports: list[Report]) -> bool:
 
     An emptied log has no checkpoint of its own by which to recognise an abandoned roster.
     """
-    if report.witness_key is None:
+    holder_keys = [each.witness_key for each in reports if report.chain.notes[-1] in each.chain.notes]
+    if report.witness_key is None or intersects_every_quorum(report.chain.roster, holder_keys):
         return False
     position = (report.generation, report.checkpoint.size if report.checkpoint else 0)
     others = [
@@ -269,7 +288,10 @@ async def _fetch_report(
         return Report(source, chain, None, witness_key=key)
     note = parse_note(reply.checkpoint)
     if (checkpoint := find_own_checkpoint(store, chain, note)) is None:
-        raise UnavailableError("it reported a checkpoint that no replica majority signed")
+        # Only a recovery names `roster`. Restored witnesses may have followed a branch with revoked keys.
+        if roster is None:
+            raise UnavailableError("it reported a checkpoint that no replica majority signed")
+        checkpoint = chain.roster.verify_replica_signatures(note)
     time_seconds = verify_signatures(note, [key]).get(key)
     return Report(source, chain, checkpoint, time_seconds=time_seconds, witness_key=key, note=note)
 

@@ -228,7 +228,22 @@ class LogRegistry:
             origin, peer_urls, shard_urls, includes_silent=includes_silent
         )
         known_notes = self.sites[origin].chain.notes if origin in self.sites else ()
-        for reply in (each for each in replies.values() if each.roster_notes != known_notes):
-            with contextlib.suppress(EgressGateError):
-                self.add_chain(reply.roster_notes)
+        cosigned = self.get_record(origin).cosigned
+        own_reply = KnownCheckpoints(
+            roster_notes=known_notes, checkpoints=[cosigned.encode()] if cosigned else []
+        )
+        witness_replies = [own_reply, *(replies[url] for url in peer_urls if url in replies)]
+        # A shard holds only witnessed rosters, so its chain precedes those of the peers.
+        for url in sorted(replies, key=lambda url: url not in shard_urls):
+            reply = replies[url]
+            if reply.roster_notes != known_notes:
+                with contextlib.suppress(EgressGateError):
+                    # A successor's entries have another origin, so no checkpoint here can overtake them.
+                    is_successor = self.verify_admitted_chain(reply.roster_notes).roster.origin != origin
+                    if (
+                        url in shard_urls
+                        or is_successor
+                        or not rules.has_abandoned_roster(reply, witness_replies)
+                    ):
+                        self.add_chain(reply.roster_notes)
         return replies

@@ -5,7 +5,7 @@ from collections.abc import Callable, Collection, Iterable
 
 from msgspec.structs import replace
 
-from egressgate.api.witness import CosignedTree
+from egressgate.api.witness import CosignedTree, KnownCheckpoints
 from egressgate.errors import VerificationError
 from egressgate.ledger.chain import RosterChain
 from egressgate.ledger.roster import Roster
@@ -152,6 +152,18 @@ def merge_peer_notes(record: LogRecord, peer_notes: Iterable[bytes], chain: Rost
     for note in merged.values():
         record = record_if_witnessed(record, note, chain)
     return record
+
+
+def has_abandoned_roster(reply: KnownCheckpoints, witness_replies: Iterable[KnownCheckpoints]) -> bool:
+    """Return whether two witnesses hold as large a tree without its last roster. One alone may be faulty."""
+
+    def read_size(each: KnownCheckpoints) -> int:
+        with contextlib.suppress(VerificationError):
+            return max((parse_checkpoint(parse_note(note).text).size for note in each.checkpoints), default=0)
+        return 0
+
+    others = [each for each in witness_replies if reply.roster_notes[-1] not in each.roster_notes]
+    return sum(read_size(each) >= max(1, read_size(reply)) for each in others) >= 2
 
 
 def _is_valid_line(text: bytes, line: NoteSignature, key: VerifierKey) -> bool:

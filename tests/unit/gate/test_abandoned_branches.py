@@ -286,3 +286,12 @@ def test_stored_discard_record_of_version_1_is_applied() -> None:
         keys = [format_release_key(START_DATE - datetime.timedelta(days), "tasks") for days in (4, 5)]
         assert [store.find_index(0, key) for key in keys] == [4, None]
     assert store.state.verify_checkpoint(store.head.checkpoint.note).size == store.head.delivered_size == 6
+
+
+@simulate_owner
+async def test_rebooted_witnesses_do_not_adopt_the_abandoned_roster_of_a_peer(site, session) -> None:
+    await abandon_tail_at_one_witness(site, session, "replica-keys")
+    assert list_statuses(await site.release_window(3)) == ["delivered"] * 2
+    restore_hosts(site.witnesses, take_backups(site.witnesses))
+    await restart_gates(site)
+    assert list_statuses(await site.release_window(2)) == ["delivered"] * 2
