@@ -215,7 +215,11 @@ class ScriptedSite:
     async def _cross_check(self) -> None:
         """Send an auditor's requests about its site's log. Those about the model log are left out."""
         history = SimpleNamespace(
-            chain=self._chain, anchor=self._chain.anchor, copies={}, add_chain=lambda _: None
+            chain=self._chain,
+            anchor=self._chain.anchor,
+            copies={},
+            newest_copy=None,
+            add_chain=lambda _: None,
         )
         await read_witnesses(self._auditor, SimpleNamespace(history=history), QUORUM_TIMEOUT_SECONDS)
         client = self._auditor.get_shard_client(self._chain.enrolment.mirror)

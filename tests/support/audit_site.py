@@ -363,7 +363,7 @@ class FakeSite:
             return model_log.ModelHead(checkpoint=self.model_checkpoint, roster_notes=notes)
 
         async def read_lineage(message, _):
-            if len(message.roster_notes) < self.merged_epoch_count:
+            if message.epoch + 1 < self.merged_epoch_count:
                 raise AuthorizationError("the roster chain is outdated")
             return model_log.LineagePage(items=self.model.items[message.start : message.end])
 
