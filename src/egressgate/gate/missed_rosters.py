@@ -22,6 +22,7 @@ class MissedRosters:
         self._changes = ChangeSignal()
         self._is_check_pending = False
         self._has_check_succeeded: bool | None = None  # Of this process's last check.
+        self._check_start_time = 0.0  # All readers share one timeout for each check.
         self._next_check_time = 0.0
 
     def get_roster_notes(self) -> RosterNotes:
@@ -35,14 +36,16 @@ class MissedRosters:
         is_current = log.is_checked or (self._has_check_succeeded and not self._is_isolated())
         if is_current or not log.is_loaded or log.store.state.size == 0:
             return
-        if asyncio.get_running_loop().time() >= self._next_check_time:
-            self._is_check_pending = True
-            self._changes.notify_waiters()
+        if (now := asyncio.get_running_loop().time()) >= self._next_check_time:
+            if not self._is_check_pending:
+                self._is_check_pending, self._check_start_time = True, now
+                self._changes.notify_waiters()
             # An outage delays only its first readers.
             if self._has_check_succeeded is not False:
                 # An audit skips a late journal, which no other replica can serve.
                 timeout_seconds = STRAGGLER_SECONDS / 2 if is_journal_read else _CHECK_TIMEOUT_SECONDS
-                await self._changes.wait_until(lambda: not self._is_check_pending, timeout_seconds)
+                if (remaining_seconds := self._check_start_time + timeout_seconds - now) > 0:
+                    await self._changes.wait_until(lambda: not self._is_check_pending, remaining_seconds)
 
     async def check_forever(self) -> None:
         while True:
