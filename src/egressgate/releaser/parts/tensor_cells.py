@@ -68,7 +68,7 @@ def write_vector_cell(writer: CellWriter, row_index: int, column: str, cell: Any
         writer.write_cell(row_index, CellLayout(str(column), dtype, value_count, shapes), values.data)
     else:
         writer.write_cell(row_index, CellLayout(str(column), "float64", 0, ()), memoryview(b""))
-    return value_count > MAX_INLINE_VALUE_COUNT or _has_torch_tensor(cell)
+    return value_count > MAX_INLINE_VALUE_COUNT or not _has_json_form(cell, is_flat)
 
 
 def convert_tensor(value: Any) -> TensorValues | None:
@@ -98,9 +98,11 @@ def convert_tensor(value: Any) -> TensorValues | None:
     return TensorValues(array, _CELL_TYPES.get(array.dtype.char, "float64"), array.shape)
 
 
-def _has_torch_tensor(cell: Any) -> bool:
-    values = cell.values() if isinstance(cell, Mapping) else [cell]
-    return "torch" in sys.modules and any(isinstance(value, sys.modules["torch"].Tensor) for value in values)
+def _has_json_form(cell: Any, is_flat: bool) -> bool:
+    """`encode_row_frames` accepts no sparse tensor, and a matrix only in a mapping."""
+    if isinstance(cell, Mapping):
+        return all(_has_json_form(value, is_flat=True) for value in cell.values())
+    return is_flat and not str(getattr(cell, "layout", "")).startswith("torch.sparse")
 
 
 def _is_valid_name(name: object) -> bool:
