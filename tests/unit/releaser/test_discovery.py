@@ -14,6 +14,7 @@ import pytest
 
 from egressgate.errors import InputError
 from egressgate.privacy.plan import Query
+from egressgate.releaser.sealing import seal_outcomes
 from egressgate.releaser.sources.files import find_outcome_files, list_outcome_files
 from egressgate.releaser.sources.local_store import LOCAL_STORE
 from egressgate.releaser.totals import compute_totals
@@ -339,3 +340,16 @@ def test_correct_day_whose_parts_all_have_an_equal_part_is_read(tmp_path: Path, 
     assert (diagnostics.row_count, diagnostics.causes) == (204, {"equal_files": 34})
     with pytest.raises(InputError, match="same content"):
         compute_totals(PLAN, tmp_path)
+
+
+def test_export_of_small_parts_that_is_repeated_in_a_run_partition_is_a_copy(tmp_path: Path) -> None:
+    for index in range(34):
+        names = (f"attempt={attempt}/{index}.csv" for attempt in "ab")
+        write_files(tmp_path, *names, text=f"unit\na{index}\nb{index}\nc{index}\n")
+    assert compute_totals(PLAN, tmp_path, is_unattended=True).diagnostics.causes == {"equal_files": 34}
+    with pytest.raises(InputError, match="same content"):
+        compute_totals(PLAN, tmp_path)
+    with pytest.raises(InputError, match="same content"):
+        seal_outcomes(tmp_path)
+    write_files(tmp_path, "c.csv")
+    assert compute_totals(PLAN, tmp_path).diagnostics.file_count == seal_outcomes(tmp_path).file_count == 69

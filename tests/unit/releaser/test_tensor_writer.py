@@ -35,7 +35,8 @@ def read_cells(path: Path) -> dict[int, tuple[CellLayout, list[float]]]:
     index = read_tensor_index(lambda start, end: data[start:end], len(data))
     for row_index, offset, layout_index, checksum in index.records:
         layout = index.layouts[layout_index]
-        assert zlib.crc32(cell := data[offset : offset + layout.size_bytes]) == checksum
+        cell = data[offset : offset + layout.size_bytes]
+        assert zlib.crc32(cell) == checksum
         if layout.dtype == "bfloat16":
             values = (np.frombuffer(cell, np.uint16).astype(np.uint32) << 16).view(np.float32)
         else:

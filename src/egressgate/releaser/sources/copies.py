@@ -34,7 +34,7 @@ _RUN_NAME = (
 )
 _RUN_PARTITION_PATTERN = re.compile(rf"(.*[ _-])?{_RUN_NAME}", re.IGNORECASE)
 _MAX_COINCIDENT_ROW_COUNT = 9
-# Smaller files are not compared across runs, nor in another order of their lines.
+# Fewer rows may be equal across runs, or in another order of their lines, by coincidence.
 _MIN_REPEATED_EXPORT_ROW_COUNT = 100
 
 
@@ -54,10 +54,8 @@ def find_copies(
 
     def get_key(file: OutcomeFile) -> Hashable:
         name, row_count = posixpath.basename(file.path), row_counts[file]
-        if row_count >= _MIN_REPEATED_EXPORT_ROW_COUNT:
-            return row_count, _select_partitions(file, column_names)
         is_own_part = row_count <= _MAX_COINCIDENT_ROW_COUNT and _GENERATED_NAME_PATTERN.fullmatch(name)
-        return row_count, frozenset(file.partition_values.items()), name if is_own_part else None
+        return row_count, _select_partitions(file, column_names), name if is_own_part else None
 
     def group_candidates(keys: Mapping[OutcomeFile, Hashable]) -> list[list[OutcomeFile]]:
         return _group_files(_group_files([list(keys)], lambda file: (file.size_bytes, keys[file])), get_key)
@@ -70,7 +68,26 @@ def find_copies(
     for hash_files in (_hash_samples, partial(_hash_contents, hash_stream=_hash_bytes)):
         groups = _group_by_hashes(groups, hash_files)
     groups += _group_by_hashes(group_candidates(line_keys), partial(_hash_contents, hash_stream=_hash_lines))
+    groups = _split_coincident_runs(groups, files, row_counts)
     yield from (Anomaly(Cause.EQUAL_FILES, _join_paths(group), len(group) - 1) for group in groups)
+
+
+def _split_coincident_runs(
+    groups: list[list[OutcomeFile]], files: Sequence[OutcomeFile], row_counts: Mapping[OutcomeFile, int]
+) -> list[list[OutcomeFile]]:
+    """Small equal files of different runs are copies only if the whole export is repeated."""
+    has_unique_file = sum(map(len, groups)) < sum(row_counts.get(file) != 0 for file in files)
+    if (
+        not has_unique_file
+        and sum(row_counts[group[0]] for group in groups) >= _MIN_REPEATED_EXPORT_ROW_COUNT
+    ):
+        return groups
+    return _group_files(
+        groups,
+        lambda file: (
+            row_counts[file] >= _MIN_REPEATED_EXPORT_ROW_COUNT or frozenset(file.partition_values.items())
+        ),
+    )
 
 
 def find_copies_without_plan(digests: Mapping[OutcomeFile, str]) -> Iterator[Anomaly]:
