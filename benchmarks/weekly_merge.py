@@ -1,6 +1,6 @@
 """The weekly merge, to a witnessed manifest, beside the time to read and hash the same payloads.
 
-    python -m benchmarks.weekly_merge [--sites 340] [--shards 1] [--values 100000] [--operator-python FILE]
+    python -m benchmarks.weekly_merge [--sites 340] [--shards 1] [--values 100000] [--encoding int8]
 
 Scripted sites deliver to real shards and witnesses. They have 4 to 28 nights each, and 7 on average. A night
 is the reference plan's 40 releases or, with --values, a count and two updates that share them. Two new
@@ -33,7 +33,14 @@ from numpy.typing import NDArray
 
 from benchmarks import workload
 from benchmarks.scripted_site import Vendor
-from egressgate.aggregator import Session, describe_version, fetch_model, recompute_version, run_operation
+from egressgate.aggregator import (
+    Session,
+    describe_version,
+    export_statistics,
+    fetch_model,
+    recompute_version,
+    run_operation,
+)
 from egressgate.aggregator.mirror_heads import batch_by_shard
 from egressgate.aggregator.registry import get_enrolment_path
 from egressgate.api import shard, witness
@@ -43,6 +50,7 @@ from egressgate.ledger.entries import ReleaseEntry
 from egressgate.ledger.roster import Mirror
 from egressgate.lineage.model_file import decode_model
 from egressgate.privacy.accounting import GRID_BOUND
+from egressgate.privacy.block_encoding import decode_blocks, encode_blocks
 from egressgate.privacy.plan import Query, parse_plan_toml
 from egressgate.tlog.keys import parse_verifier_key
 from egressgate.tlog.witness_protocol import AddCheckpoint
@@ -55,7 +63,7 @@ from tests.support.site_log import START_DATE, SiteLogBuilder
 from tests.unit.aggregator.vendor import change_enrolment
 
 NIGHT_COUNTS = (28, 10, *[7] * 10, *[4] * 8)  # By slot, repeated.
-FIRST_RELEASE_INDEX = 4  # After the genesis entry, the budget, the plan and the period.
+FIRST_RELEASE_INDEX = 5  # After the genesis entry, the format, the budget, the plan and the period.
 UNIT_COUNT = 1000  # In each release.
 EPSILON = "100"
 TIMEOUT_SECONDS = 900
@@ -85,9 +93,11 @@ Sums = dict[tuple[str, int], NDArray[np.int64]]  # In grid units, by query and b
 parse_plan = functools.cache(parse_plan_toml)
 
 
-def build_wide_plan(value_count: int) -> bytes:
+def build_wide_plan(value_count: int, encoding: str = "int64") -> bytes:
     update = {"kind": "vector_sum", "dimension": value_count // 2, "denominator": "tasks", "clip_norm": 1.0}
-    updates = [{"name": name, "column": name, **update} for name in ("encoder", "decoder")]
+    updates = [
+        {"name": name, "column": name, "encoding": encoding, **update} for name in ("encoder", "decoder")
+    ]
     count = {"name": "tasks", "kind": "count", "clip_norm": 1.0}
     return tomli_w.dumps({"privacy_unit": "contract_id", "query": [count, *updates]}).encode()
 
@@ -102,6 +112,7 @@ def build_site_log(vendor: Vendor, slot: int, plan_toml: bytes) -> SiteLogBuilde
     roster = replace(log.ledger.chain.roster, witnesses=vendor.witness_groups[0])
     log.witness_keys = vendor.witness_keys[0]
     log.start_log((roster.sign_note(log.owner_key),))
+    log.activate_format(2 if parse_plan(plan_toml).format_version == 1 else 3)
     return log.enable_releases(EPSILON, plan_toml=plan_toml)
 
 
@@ -111,14 +122,17 @@ async def deliver_site(vendor: Vendor, http: HttpClient, slot: int, plan_toml: b
     get_enrolment_path(vendor.config.registry_directory, chain.enrolment.site).write_text(
         chain.roster.enrolment
     )
-    night_count, values = get_night_count(slot), {}
+    night_count, payloads = get_night_count(slot), {}
     for query in parse_plan(plan_toml).queries:
         highest = int(UNIT_COUNT * GRID_BOUND / query.size**0.5)
         lowest = highest if query.kind == "count" else highest // 2
-        values[query.name] = generator.integers(lowest, highest, (night_count, query.size), endpoint=True)
-        sums[query.name, night_count] = sums.get((query.name, night_count), 0) + values[query.name].sum(
-            axis=0
-        )
+        values = generator.integers(lowest, highest, (night_count, query.size), endpoint=True)
+        encoding = query.payload_encoding
+        payloads[query.name] = [
+            row.tobytes() if encoding == "int64" else encode_blocks(row, encoding) for row in values
+        ]
+        total = sum(decode_blocks(payload, query.size, encoding) for payload in payloads[query.name])
+        sums[query.name, night_count] = sums.get((query.name, night_count), 0) + total
     credentials = Credentials(
         log.replica_keys[0], mirror.shard, parse_verifier_key(mirror.key), random.Random()
     )
@@ -133,7 +147,7 @@ async def deliver_site(vendor: Vendor, http: HttpClient, slot: int, plan_toml: b
                 rho=charge.rho,
                 grid_sigma=charge.grid_sigma,
                 base_version=None,
-            ).build_leaf(values[name][night].tobytes())
+            ).build_leaf(payloads[name][night])
             for name, charge in schedule.charges.items()
         ]
         log.ledger.apply_leaves(releases)
@@ -234,9 +248,16 @@ def check_version(config_file: Path, plan_toml: bytes, sums: Sums, slots: range)
     start_seconds = time.perf_counter()
     recomputation = run_operation(config_file, recompute_version, TIMEOUT_SECONDS)
     verify_seconds = time.perf_counter() - start_seconds
-    totals = {item.query.name: item.totals for item in recomputation.statistics}
+    export = functools.partial(export_statistics, include_updates=True, include_wide_values=True)
+    totals = {item.query.name: item.totals for item in run_operation(config_file, export).statistics}
     tensors = decode_model(run_operation(config_file, fetch_model))
-    charges = SiteLogBuilder().enable_releases(EPSILON, plan_toml=plan_toml).ledger.get_schedule().charges
+    charges = (
+        SiteLogBuilder()
+        .activate_format()
+        .enable_releases(EPSILON, plan_toml=plan_toml)
+        .ledger.get_schedule()
+        .charges
+    )
     sigmas = {name: charge.grid_sigma / GRID_BOUND for name, charge in charges.items()}
     for query in plan.queries:
         expected = sum(sums[query.name, count] for count in site_counts) / GRID_BOUND * query.clip_norm
@@ -252,7 +273,11 @@ def check_version(config_file: Path, plan_toml: bytes, sums: Sums, slots: range)
 
 
 def measure_week(directory: Path, arguments: argparse.Namespace) -> dict[str, float]:
-    plan_toml = build_wide_plan(arguments.values) if arguments.values else workload.build_plan_toml()
+    plan_toml = (
+        build_wide_plan(arguments.values, arguments.encoding)
+        if arguments.values
+        else workload.build_plan_toml()
+    )
     config_file, slots = directory / "operator.toml", range(1, arguments.sites + 1)  # Slot 0 is a real site.
     context, sums = multiprocessing.get_context("spawn"), Counter()
     with ProcessPoolExecutor(arguments.clients, context) as pool:
@@ -281,6 +306,7 @@ def main() -> None:
     parser.add_argument("--sites", type=int, default=340)
     parser.add_argument("--shards", type=int, default=1)
     parser.add_argument("--values", type=int)
+    parser.add_argument("--encoding", choices=("int8", "int16", "int64"), default="int64")
     parser.add_argument(
         "--clients", type=int, default=len(os.sched_getaffinity(0)) // 2 or 1, help="processes"
     )
