@@ -57,7 +57,7 @@ on loopback. The versions alternated on a machine with a load above its 32 cores
 
 ## Review
 
-An independent reviewer (a model) ran 13 sequences of commands on real processes, six of them starting on 0.4.0. These held:
+An independent reviewer (a model) ran 13 sequences of commands on real processes, seven of them starting on 0.4.0. These held:
 
 - The runbook, `site close` and `policy withdraw` with an offline key and a killed leader between the signing steps; a stopped shard; `--skip-lost-witnesses`.
 - An archive of generation 0, restored in generations 1 and 2, alone and with the gate and the shard.

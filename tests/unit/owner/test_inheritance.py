@@ -3,6 +3,7 @@
 import asyncio
 from unittest import mock
 
+import pytest
 from msgspec.structs import replace
 
 from egressgate.ledger.commands import ActivateFormat, SetBudget, SetLifetimeCap
@@ -87,3 +88,21 @@ async def test_repeated_recovery_reports_that_the_successor_is_still_paused(site
     assert (await Owner.recover_gate(client)).is_stopped
     await submit_resume(session, None)
     assert not (await Owner.recover_gate(client)).is_stopped
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/successor-statement.md")
+@simulate_owner
+async def test_spend_of_a_branch_that_returns_after_the_recovery_is_added(site, session) -> None:
+    await release_payloads(site, 3)
+    hosts = site.gates + site.witnesses + site.shards
+    common_backups, run_rho = take_backups(hosts), (await site.fetch_ledger()).lifetime_rho
+    await release_payloads(site, 2)
+    branch_backups = take_backups(site.shards)
+    restore_hosts(hosts, common_backups)
+    await asyncio.sleep(10)
+    await lose_release(site)
+    await recover_log(session)
+    restore_hosts(site.shards, branch_backups)
+    await recover_log(session)
+    ledger = await site.fetch_ledger()
+    assert ledger.earlier_rho == ledger.period.rho_cap + run_rho
