@@ -29,8 +29,7 @@ from egressgate.gate.stop import (
 from egressgate.gate.withdrawals import WithdrawalIndex
 from egressgate.ledger.entries import ReleaseEntry
 from egressgate.ledger.formats import LogFeature
-from egressgate.ledger.log_state import Leaf
-from egressgate.ledger.payload_file import describe_payload
+from egressgate.ledger.payload_file import PayloadFile, describe_payload
 from egressgate.ledger.period import convert_to_date
 from egressgate.ledger.schedule import Charge
 from egressgate.ledger.site_ledger import SiteLedger
@@ -51,6 +50,8 @@ class _Submission:
     version: PolicyVersion
     requires_new_window: bool
     refusals: dict[str, str] = field(default_factory=dict)  # The reason, by query.
+    # By query: the noised values, and the charge for which they were drawn.
+    payloads: dict[str, tuple[Charge, bytes | PayloadFile]] = field(default_factory=dict)
     error: EgressGateError | None = None
     is_finished: bool = False
 
@@ -68,6 +69,7 @@ class Sequencer:
         self._withdrawals = WithdrawalIndex(log)
         self._queue: collections.deque[_Submission] = collections.deque()
         self._file_holds = contextlib.ExitStack()  # Of the files of the batch that is being committed.
+        self._unreplicated_files: list[PayloadFile] = []
         self.is_waiting_for_noise = False
 
     @property
@@ -132,11 +134,15 @@ class Sequencer:
                 await update_time(self._log, draft, is_forced=True)
             batch = list(self._queue)
             for submission in batch:
-                submission.refusals, submission.error = {}, None
-                try:
-                    await self._add_releases(draft, submission)
-                except (InputError, OutdatedRequestError) as error:
-                    submission.error = error
+                submission.payloads.clear()
+            await self._add_batch(draft, batch)
+        # Files are copied outside the append lock, so that an owner's command passes them. The batch is then
+        # admitted again. Only a new period that changes a charge causes a further pass.
+        while self._unreplicated_files:
+            await self._log.replicate_files(self._unreplicated_files)
+            async with self._log.open_draft() as draft:
+                await update_time(self._log, draft)
+                await self._add_batch(draft, batch)
         if not draft.leaves:
             await self._log.confirm_leadership()  # A deposed leader must not refuse from a stale ledger.
         for submission in batch:
@@ -144,6 +150,18 @@ class Sequencer:
             if submission in self._queue:
                 self._queue.remove(submission)
         self._log.notify_waiters()
+
+    async def _add_batch(self, draft: Draft[SiteLedger], batch: list[_Submission]) -> None:
+        """Add the releases of `batch` to `draft`, unless that creates files, which must be copied first."""
+        self._unreplicated_files, has_period_entry = [], bool(draft.leaves)
+        for submission in batch:
+            submission.refusals, submission.error = {}, None
+            try:
+                await self._add_releases(draft, submission)
+            except (InputError, OutdatedRequestError) as error:
+                submission.error = error
+        if self._unreplicated_files:
+            draft.truncate_leaves(int(has_period_entry))
 
     async def _add_releases(self, draft: Draft[SiteLedger], submission: _Submission) -> None:
         request, time_seconds = submission.request, draft.time_seconds
@@ -160,32 +178,52 @@ class Sequencer:
         if submission.requires_new_window and request.window.toordinal() in draft.state.released_queries:
             charges, refusals = {}, refusals | dict.fromkeys(charges, _PARTIAL_WINDOW_REFUSAL)
         submission.refusals = withdrawn | refusals
-        self.is_waiting_for_noise = True
-        try:
-            draws = await self._noise_supply.take_noise(draft.state, charges)
-        finally:
-            self.is_waiting_for_noise = False
-        leaves, has_files = (
-            [],
-            limits.STORES_PAYLOAD_FILES and draft.state.supports_feature(LogFeature.PAYLOAD_FILES),
-        )
+        await self._add_noise(draft.state, submission, charges)
+        leaves = []
         for query, charge in charges.items():
-            entry = _build_entry(request, query, charge, time_seconds)
-            build_payload = functools.partial(add_noise, request.totals[query], draws[query], charge.encoding)
-            if has_files and charge.payload_size_bytes > limits.MAX_INLINE_PAYLOAD_BYTES:
-                leaves.append(await self._store_file(entry, build_payload))
-            else:
-                leaves.append(entry.build_leaf(build_payload()))
+            entry, (_, payload) = (
+                _build_entry(request, query, charge, time_seconds),
+                submission.payloads[query],
+            )
+            leaves.append(
+                entry.build_file_leaf(payload)
+                if isinstance(payload, PayloadFile)
+                else entry.build_leaf(payload)
+            )
         draft.add_leaves(leaves, request.attempt_id)
 
-    async def _store_file(self, entry: ReleaseEntry, build_payload: Callable[[], bytes]) -> Leaf:
+    async def _add_noise(
+        self, ledger: SiteLedger, submission: _Submission, charges: dict[str, Charge]
+    ) -> None:
+        """Give `submission` a payload for each of `charges` that an earlier pass has not noised."""
+        payloads = submission.payloads
+        charges = {
+            query: charge
+            for query, charge in charges.items()
+            if query not in payloads or payloads[query][0] != charge
+        }
+        self.is_waiting_for_noise = True
+        try:
+            draws = await self._noise_supply.take_noise(ledger, charges)
+        finally:
+            self.is_waiting_for_noise = False
+        has_files = limits.STORES_PAYLOAD_FILES and ledger.supports_feature(LogFeature.PAYLOAD_FILES)
+        for query, charge in charges.items():
+            build_payload = functools.partial(
+                add_noise, submission.request.totals[query], draws.pop(query), charge.encoding
+            )
+            is_file = has_files and charge.payload_size_bytes > limits.MAX_INLINE_PAYLOAD_BYTES
+            payloads[query] = charge, (await self._store_file(build_payload) if is_file else build_payload())
+
+    async def _store_file(self, build_payload: Callable[[], bytes]) -> PayloadFile:
         """A crash before the commit leaves a file that no entry names. It is never sent, and is deleted."""
         run_in_worker = self._log.environment.run_in_worker
         payload = await run_in_worker(build_payload)
         file = await run_in_worker(functools.partial(describe_payload, payload))
         self._file_holds.enter_context(self._log.payloads.hold_files([file]))
         await self._log.payloads.write_file(file, payload)
-        return entry.build_file_leaf(file)
+        self._unreplicated_files.append(file)
+        return file
 
 
 def _depends_on_time(draft: Draft[SiteLedger], submission: _Submission) -> bool:

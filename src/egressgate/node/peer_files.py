@@ -2,6 +2,7 @@
 
 import asyncio
 import functools
+import weakref
 from collections.abc import Callable, Sequence
 
 import msgspec
@@ -31,6 +32,10 @@ class PeerFiles:
         self._peers = peers
         self._find_store = find_store
         self._latency_seconds = 0.0  # Of the last range that arrived.
+        # By directory name and file, so that concurrent callers cause one transfer.
+        self._locks: weakref.WeakValueDictionary[tuple[str, PayloadFile], asyncio.Lock] = (
+            weakref.WeakValueDictionary()
+        )
         peers.set_bulk_handler(self.serve_chunks)
 
     async def fetch_file(self, store: PayloadStore, file: PayloadFile, member_ids: Sequence[int]) -> bool:
@@ -39,6 +44,12 @@ class PeerFiles:
         Return True once `file` is durable, and False if every member has answered that it lacks some chunk.
         Raise `UnavailableError` if a member that may have that chunk has not answered.
         """
+        async with self._locks.setdefault((store.directory_name, file), asyncio.Lock()):
+            return await self._fetch_missing_chunks(store, file, member_ids)
+
+    async def _fetch_missing_chunks(
+        self, store: PayloadStore, file: PayloadFile, member_ids: Sequence[int]
+    ) -> bool:
         if missing := await store.list_missing_chunks(file):
             copy_range = functools.partial(self._copy_range, store, file, list(member_ids))
             try:

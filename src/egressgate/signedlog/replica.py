@@ -19,6 +19,7 @@ from egressgate.raft.proposals import propose_record, schedule_rebuild
 from egressgate.raft.record_files import RecordFiles
 from egressgate.signedlog.config import DEFAULT_RECHECK_INTERVAL_SECONDS, SignedLogConfig
 from egressgate.signedlog.draft import Draft, State
+from egressgate.signedlog.file_prefetch import FilePrefetcher
 from egressgate.signedlog.key_check import KeyCheck
 from egressgate.signedlog.keyring import Keyring
 from egressgate.signedlog.member_calls import CallDispatcher
@@ -92,6 +93,7 @@ class LogReplica(Generic[State]):
         self.signer = ReplicaSigner(member_id, self.node, self.store, keyring, environment)
         self.calls = CallDispatcher()
         self.calls.add_handler(CosignRequest, self.signer.handle_cosign_request)
+        self.prefetcher = FilePrefetcher(self.node, record_files, self.calls)
         self.key_check = KeyCheck(self.node, self.store, keyring, self.calls)
         self.connection_check = ConnectionCheck(self.node, self.store, environment, self.outbound, self.calls)
         self.outbound.count_omitted_links = lambda: self.count_witnessed_links() * self.has_roster_digests()

@@ -6,7 +6,8 @@ import math
 import pytest
 
 from egressgate import limits
-from egressgate.gate.policy_version import build_reply_version
+from egressgate.gate.policy_version import OutdatedRequestError, build_reply_version
+from egressgate.ledger.commands import Pause
 from egressgate.ledger.payload_file import describe_payload
 from egressgate.privacy.noise import SAMPLERS
 from egressgate.signedlog.orphan_files import SWEEP_INTERVAL_SECONDS
@@ -95,6 +96,19 @@ async def test_slow_copy_delays_the_commit_but_no_read_and_causes_no_election(si
     [leaf] = leader.program.log.store.files.leaves
     assert sum(has_durable_file(host, leaf.files[0]) for host in site.gates) >= 2
     assert [get_node(host).term for host in site.gates] == [term] * 3
+
+
+@simulate_wide_site
+async def test_pause_passes_a_slow_copy_and_refuses_its_release(site):
+    site.world.network.faults.bytes_per_second = 187_500
+    release = start_release(site)
+    await asyncio.sleep(3)
+    start_seconds = get_loop_seconds()
+    await site.submit_action(Pause())
+    assert get_loop_seconds() - start_seconds < 1
+    with pytest.raises(OutdatedRequestError):
+        await release
+    assert (await site.fetch_ledger()).period.rho_spent == 0
 
 
 @simulate_wide_site
