@@ -1,6 +1,7 @@
 """The native accumulator; its source is in native/. Invalid arguments raise ValueError or TypeError."""
 
 from collections.abc import Callable
+from typing import Any
 
 import pyarrow as pa
 
@@ -12,6 +13,28 @@ _Query = tuple[str, int, int, float, tuple[int, ...]]
 
 # Delimiter, quoting, whether a lone carriage return ends a row, field count.
 _Dialect = tuple[bytes, int, bool, int]
+
+_Buffer = bytes | bytearray | memoryview
+
+def add_vector(sums: bytearray | memoryview[Any], data: _Buffer, element_type: str, /) -> bool:
+    """Add `data` to the float64 `sums`, or return False if an element is not finite.
+
+    `element_type` is an ElementType of clip.h.
+    """
+
+def add_clipped_vector(
+    totals: bytearray | memoryview, data: _Buffer, element_type: str, clip_norm: float, is_sum: bool, /
+) -> bool | None:
+    """Clip one unit's vector to the grid, add it to the int64 `totals`, and return whether it was clipped.
+
+    If its squared norm is not finite, a row is not added and gives None, whereas a sum is scaled in place.
+    """
+
+def add_totals(totals: bytearray | memoryview, other_totals: _Buffer, /) -> None:
+    """Add int64 values in place."""
+
+def hash_vector(key: bytes, data: _Buffer, element_type: str, /) -> bytes:
+    """Return a keyed 128-bit hash of the elements as float64, or no bytes if one is not finite."""
 
 def build_hash_set(hashes: bytes, /) -> bytes:
     """Return a set of the hashes of `read_units`, in 16 bytes for each."""

@@ -1,6 +1,7 @@
 """What the releaser reports. `egressgate release --json` prints these structs."""
 
 import datetime
+import reprlib
 from typing import Literal
 
 import msgspec
@@ -25,6 +26,14 @@ class Release(msgspec.Struct, frozen=True, kw_only=True):
     sigma: float | None = None  # In the query's own units, like `values`.
     values: list[float] | None = None  # Also None for a query with `tensors`.
     reason: str | None = None
+
+    def __repr__(self) -> str:
+        """Abbreviate `values`: `asyncio.run` formats its result, and a million floats take seconds."""
+        fields = (
+            f"{name}={reprlib.repr(value) if name == 'values' else repr(value)}"
+            for name, value in msgspec.structs.asdict(self).items()
+        )
+        return f"Release({', '.join(fields)})"
 
 
 class ReleaseReport(msgspec.Struct, frozen=True, kw_only=True):

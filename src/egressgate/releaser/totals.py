@@ -4,7 +4,7 @@ import asyncio
 import threading
 import zlib
 from collections import Counter
-from collections.abc import Generator, Iterable, Iterator
+from collections.abc import Generator, Iterable, Iterator, Sequence
 from contextlib import closing
 from itertools import count
 
@@ -21,7 +21,7 @@ from egressgate.releaser.options import (
     UnitMatching,
     UnitType,
 )
-from egressgate.releaser.readers.segments import list_segments, read_segments
+from egressgate.releaser.readers.segments import FileSegment, list_segments, read_segments
 from egressgate.releaser.results import Diagnostics, QueryDiagnostics, RowStatus, Totals
 from egressgate.releaser.sources.checksums import verify_while_reading
 from egressgate.releaser.sources.concurrency import check_cancellation
@@ -35,11 +35,12 @@ from egressgate.releaser.sources.files import (
     find_outcome_files,
 )
 from egressgate.releaser.sums.batches import EncodedBatch
-from egressgate.releaser.sums.layout import Layout, compile_layout
+from egressgate.releaser.sums.layout import Layout, compile_layout, compile_unit_layout
 from egressgate.releaser.sums.passes import Sums, sum_rows
 from egressgate.releaser.sums.register import UNREGISTERED_STATUS, UnitRegister, load_register
 from egressgate.releaser.sums.resources import choose_thread_count, divide_memory, estimate_overhead
 from egressgate.releaser.sums.units import find_mixed_format_units
+from egressgate.releaser.sums.wide_passes import UnitIndex, WideTable, index_units, sum_wide_rows
 
 _TABLE_COUNT_FIELDS = (
     "file_count",
@@ -207,9 +208,30 @@ def _compute_table_totals(
                     counts.add_batch(batch, sources)
                 yield batch
 
+    def read_units() -> UnitIndex:
+        unit_segments = list_segments(files, compile_unit_layout(layout.unit_column, options))
+        with closing(read_plain_batches(unit_segments)) as batches:
+            return index_units(batches)
+
+    def read_segments_again(indexes: Sequence[int]) -> Generator[EncodedBatch, None, None]:
+        with closing(read_plain_batches([segments[index] for index in indexes])) as batches:
+            yield from (batch._replace(segment_index=indexes[batch.segment_index]) for batch in batches)
+
+    def read_plain_batches(selected_segments: list[FileSegment]) -> Generator[EncodedBatch, None, None]:
+        with closing(read_segments(selected_segments, thread_count, budget)) as batches:
+            for batch, _ in batches:
+                check_cancellation(cancellation)
+                yield batch
+
     counts, pass_indexes, formats = _RowCounts(), count(), {file.format for file in files}
     with verify_while_reading(files.checksums, cancellation):
-        sums = sum_rows(read_batches, layout, max(1, thread_count), budget.sums_bytes)
+        if any(column.is_wide for column in layout.value_columns):
+            # Hadoop's checksum file may be in a format that states nothing.
+            verified_paths = {each.entry.path for each in files.checksums if each.algorithm != "crc"}
+            table = WideTable(read_units(), read_batches, read_segments_again, verified_paths, cancellation)
+            sums = sum_wide_rows(table, layout, max(1, thread_count), budget.sums_bytes)
+        else:
+            sums = sum_rows(read_batches, layout, max(1, thread_count), budget.sums_bytes)
     if options.row_id_column is None:  # Otherwise the rows of a copy count once.
         column_names = compile_layout(encoded_plan, frozenset(), options).column_names
         keys = counts.boundary_unit_hashes, counts.unit_checksums

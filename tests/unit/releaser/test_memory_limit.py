@@ -29,7 +29,7 @@ import re, sys
 from pathlib import Path
 from egressgate.privacy.plan import Plan, Query
 from egressgate.releaser.totals import compute_totals
-query = Query(name="q", kind="vector_sum", column="x", dimension=4096, clip_norm=1)
+query = Query(name="q", kind="vector_sum", column="x", dimension=4095, clip_norm=1)
 totals = compute_totals(Plan(privacy_unit="unit", queries=(query,)), sys.argv[1], memory_limit_mib=512)
 peak_kib = re.search(r"VmHWM:\\s+(\\d+)", Path("/proc/self/status").read_text())[1]
 print(totals.diagnostics.queries["q"].unit_count, peak_kib)

@@ -1,62 +1,7 @@
-/* Clips each cell and adds it to the totals. The privacy guarantee rests on `clip_to_grid`. */
-#include <float.h>
-#include <math.h>
-#include <stdlib.h>
-#include <string.h>
+/* Clips each cell and adds it to the totals. */
+#include "clip.h"
 
-#include "kernel.h"
-
-enum { LANE_COUNT = 8 };
-
-/* The order of additions is fixed by this source, not by the compiler or the processor. */
-static double compute_squared_norm(const double *values, size_t size) {
-    double lanes[LANE_COUNT] = {0}, sum = 0;
-    size_t index = 0;
-    for (; index + LANE_COUNT <= size; index += LANE_COUNT) {
-        for (size_t lane = 0; lane < LANE_COUNT; lane++)
-            lanes[lane] += values[index + lane] * values[index + lane];
-    }
-    for (; index < size; index++) sum += values[index] * values[index];
-    for (size_t lane = 0; lane < LANE_COUNT; lane++) sum += lanes[lane];
-    return sum;
-}
-
-/* Exact: elements are below 2^31, and the floating-point scaling has already brought the sum near 2^60. */
-static uint64_t compute_grid_squared_norm(const int32_t *grid, size_t size) {
-    uint64_t sum = 0;
-    for (size_t index = 0; index < size; index++) {
-        uint32_t magnitude = (uint32_t)abs(grid[index]);
-        sum += (uint64_t)magnitude * magnitude;
-    }
-    return sum;
-}
-
-/* Write `sums` to `grid` as integers of L2 norm at most GRID_BOUND, and return whether they were clipped.
- * This holds for any bits in `sums`, infinities and NaN included. `scratch` may equal `sums`. */
-static bool clip_to_grid(const double *sums, size_t size, double clip_norm, double *scratch, int32_t *grid) {
-    /* 1. Find the norm. If its square overflows, shrink the vector exactly: only its direction matters. */
-    double norm = sqrt(compute_squared_norm(sums, size));
-    bool is_clipped = !(norm <= clip_norm);
-    if (!isfinite(norm)) {
-        for (size_t index = 0; index < size; index++) {
-            scratch[index] = fmax(-DBL_MAX, fmin(sums[index], DBL_MAX)) * 0x1p-540;
-        }
-        sums = scratch;
-        norm = sqrt(compute_squared_norm(sums, size));
-    }
-
-    /* 2. Scale, and truncate toward zero. */
-    double scale = (double)GRID_BOUND / (is_clipped ? norm : clip_norm);
-    for (size_t index = 0; index < size; index++) grid[index] = (int32_t)(sums[index] * scale);
-
-    /* 3. Check the bound in integers. Rounding can leave the vector just outside; each pass shrinks it. */
-    while (compute_grid_squared_norm(grid, size) > (uint64_t)(GRID_BOUND * GRID_BOUND)) {
-        for (size_t index = 0; index < size; index++) grid[index] -= (grid[index] > 0) - (grid[index] < 0);
-    }
-    return is_clipped;
-}
-
-static void add_unit(const Query *query, const void *state, double *scratch, int32_t *grid, int64_t *totals) {
+static void add_unit(const Query *query, const void *state, double *scratch, int64_t *grid, int64_t *totals) {
     size_t size = query->size;
     const double *sums = scratch;
     if (query->kind == KIND_DENSE_HISTOGRAM) {
@@ -72,15 +17,14 @@ static void add_unit(const Query *query, const void *state, double *scratch, int
 
     int64_t *counters = totals + query->size;
     counters[UNIT_COUNTER]++;
-    counters[CLIPPED_UNIT_COUNTER] += clip_to_grid(sums, size, query->clip_norm, scratch, grid);
-
-    if (query->kind == KIND_SPARSE_HISTOGRAM) {
-        for (const SparseBin *entry = *(SparseBin *const *)state; entry != NULL; entry = entry->next) {
-            totals[entry->bin] += *grid++;
-        }
-    } else {
-        for (size_t index = 0; index < size; index++) totals[index] += grid[index];
+    if (query->kind != KIND_SPARSE_HISTOGRAM) {
+        counters[CLIPPED_UNIT_COUNTER] += add_clipped_sums(totals, sums, size, query->clip_norm, scratch);
+        return;
     }
+    memset(grid, 0, size * sizeof *grid);
+    counters[CLIPPED_UNIT_COUNTER] += add_clipped_sums(grid, sums, size, query->clip_norm, scratch);
+    for (const SparseBin *entry = *(SparseBin *const *)state; entry != NULL; entry = entry->next)
+        totals[entry->bin] += *grid++;
 }
 
 /* Zero the sums of a unit, and take it out of the unit counts. */
@@ -103,9 +47,9 @@ static void exclude_ambiguous_units(const Kernel *kernel, int64_t *results) {
 }
 
 MULTIVERSIONED bool kernel_clip_and_sum(const Kernel *kernel, int64_t *results) {
-    double *scratch = malloc(kernel->result_count * (sizeof(double) + sizeof(int32_t)));
+    double *scratch = malloc(kernel->result_count * (sizeof(double) + sizeof(int64_t)));
     if (scratch == NULL) return false;
-    int32_t *grid = (int32_t *)(scratch + kernel->result_count);
+    int64_t *grid = (int64_t *)(scratch + kernel->result_count);
     exclude_unit(kernel, kernel->evicted_unit, results);
     if (kernel->ambiguous_unit_count > 0) exclude_ambiguous_units(kernel, results);
     for (const ArenaChunk *chunk = kernel->cells.newest; chunk != NULL; chunk = chunk->previous) {

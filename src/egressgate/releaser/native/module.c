@@ -6,6 +6,7 @@
 #include "text_functions.h"
 #include "unit_keys.h"
 #include "number_text.h"
+#include "vectors.h"
 
 enum { MAX_DENSE_BIN_COUNT = 64, MAX_QUERY_SIZE = 65536, MAX_CODE_COUNT = 1 << 24 };
 
@@ -242,6 +243,10 @@ static PyTypeObject kernel_type = {
 };
 
 static PyMethodDef module_functions[] = {
+    {"add_vector", add_vector, METH_VARARGS, NULL},
+    {"add_clipped_vector", add_clipped_vector, METH_VARARGS, NULL},
+    {"add_totals", add_totals, METH_VARARGS, NULL},
+    {"hash_vector", hash_vector, METH_VARARGS, NULL},
     {"build_hash_set", build_hash_set, METH_VARARGS, NULL},
     {"mark_absent_rows", mark_absent_rows, METH_VARARGS, NULL},
     {"hash_rows", hash_rows, METH_VARARGS, NULL},

@@ -131,7 +131,8 @@ def read_batches(content: FileRange, file: OutcomeFile, layout: Layout) -> Itera
     names = [normalize_label(name) for name in schema.names]
     used_fields = [field for name, field in zip(names, fields, strict=True) if name in layout.column_names]
     has_shared_values = any(field.has_views or any(field.list_dictionary_fields()) for field in used_fields)
-    first_row = 0
+    wide_lengths = {column.name: column.max_length for column in layout.value_columns if column.is_wide}
+    first_row, limit_bytes = 0, MAX_ARROW_ROW_SIZE_BYTES + 8 * sum(wide_lengths.values())
     for message, dictionaries in _attach_dictionaries(messages, used_fields, layout):
         row_count, columns = open_columns(
             message.header, message.body, fields, partial(_get_dictionary, dictionaries), layout
@@ -144,7 +145,7 @@ def read_batches(content: FileRange, file: OutcomeFile, layout: Layout) -> Itera
         start = 0
         while start < row_count:
             end = _find_slice_end(
-                readers.values(), start, min(start + get_batch_row_count(layout), row_count)
+                readers.values(), start, min(start + get_batch_row_count(layout), row_count), limit_bytes
             )
             if end == start:
                 yield Anomaly(Cause.OVERSIZED_ROW, f"row {first_row + start + 1}")
@@ -157,7 +158,7 @@ def read_batches(content: FileRange, file: OutcomeFile, layout: Layout) -> Itera
                 row_number = first_row + start
                 for rows, size_bytes in split_batch(batch, layout) if has_shared_values else [(batch, 0)]:
                     row_number += len(rows)
-                    is_oversized = size_bytes > MAX_ARROW_ROW_SIZE_BYTES
+                    is_oversized = size_bytes > limit_bytes
                     yield Anomaly(Cause.OVERSIZED_ROW, f"row {row_number}") if is_oversized else rows
             start = max(end, start + 1)
         first_row += row_count
@@ -176,15 +177,15 @@ def _validate_rows(rows: pa.Array) -> pa.Array:
     return rows if isinstance(rows, pa.DictionaryArray) else validate_structure(rows)
 
 
-def _find_slice_end(columns: Iterable[ColumnReader], start: int, max_end: int) -> int:
-    """Return the end of the most rows that fit MAX_ARROW_ROW_SIZE_BYTES. It is `start` if none does."""
+def _find_slice_end(columns: Iterable[ColumnReader], start: int, max_end: int, limit_bytes: int) -> int:
+    """Return the end of the most rows that fit `limit_bytes`. It is `start` if none does."""
 
     def measure_rows(end: int) -> int:
-        return sum(column.measure_rows(start, end, MAX_ARROW_ROW_SIZE_BYTES) for column in columns)
+        return sum(column.measure_rows(start, end, limit_bytes) for column in columns)
 
-    if measure_rows(max_end) <= MAX_ARROW_ROW_SIZE_BYTES:
+    if measure_rows(max_end) <= limit_bytes:
         return max_end
-    return start + bisect_right(range(start + 1, max_end), MAX_ARROW_ROW_SIZE_BYTES, key=measure_rows)
+    return start + bisect_right(range(start + 1, max_end), limit_bytes, key=measure_rows)
 
 
 def _attach_dictionaries(

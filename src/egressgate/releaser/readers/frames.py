@@ -18,10 +18,13 @@ from egressgate.releaser.parts.part_format import (
     TRAILER_SIZE_BYTES,
     is_tensor_part,
 )
-from egressgate.releaser.parts.tensor_format import read_tensor_index
+from egressgate.releaser.parts.tensor_format import TensorIndex, read_tensor_index
 from egressgate.releaser.readers.arrow_messages import FileRange
 from egressgate.releaser.readers.base import DamagedFileError, NotSmallError
+from egressgate.releaser.readers.parquet_metadata import get_footer_range
 from egressgate.releaser.sources.outcome_file import OutcomeFile
+from egressgate.releaser.sources.prefetch import SegmentRanges
+from egressgate.releaser.sums.layout import Layout
 
 _MAX_LOADED_SIZE_BYTES = 32 * 2**20
 
@@ -37,10 +40,25 @@ class Frame(NamedTuple):
     is_last: bool
 
 
-def read_frames(file: OutcomeFile, magic: bytes) -> Iterator[tuple[FileRange, Frame]]:
+def read_part_index(file: OutcomeFile) -> TensorIndex:
+    """A part of format 1 has only frames."""
+    with file.open_random_access() as source:
+        if not is_tensor_part(source.read_at(HEADER.size, 0)):
+            return TensorIndex(range(file.size_bytes), [], [])
+        return read_tensor_index(lambda start, end: source.read_at(end - start, start), file.size_bytes)
+
+
+def forecast_part_ranges(file: OutcomeFile, layout: Layout) -> SegmentRanges:
+    """The parts of a named table are tensor parts, whose columns and index follow the cells."""
+    has_narrow_vectors = any(column.max_length and not column.is_wide for column in layout.value_columns)
+    if file.table is None or file.is_small or has_narrow_vectors:
+        return file.forecast_ranges()
+    return file.forecast_ranges([range(HEADER.size), get_footer_range(file)])
+
+
+def read_frames(file: OutcomeFile, magic: bytes, frames_range: range) -> Iterator[tuple[FileRange, Frame]]:
     """Yield each verified frame of `file`. Its range is in memory, unless the frame is unusually large."""
     with file.open_random_access() as source:
-        frames_range = _locate_frames(source)
         offset = frames_range.start
         for index in count():
             frame = _parse_header(source.read_at(HEADER.size, offset), 0, magic, index)
@@ -59,14 +77,6 @@ def read_frames(file: OutcomeFile, magic: bytes) -> Iterator[tuple[FileRange, Fr
                 break
         if offset != frames_range.stop:
             raise DamagedFileError("there is more data after its last frame")
-
-
-def _locate_frames(source: pa.NativeFile) -> range:
-    if not is_tensor_part(source.read_at(HEADER.size, 0)):
-        return range(source.size())
-    return read_tensor_index(
-        lambda start, end: source.read_at(end - start, start), source.size()
-    ).column_range
 
 
 def read_run(files: list[OutcomeFile], magic: bytes) -> tuple[pa.Buffer, list[Frame]]:

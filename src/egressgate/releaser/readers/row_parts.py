@@ -24,12 +24,13 @@ from egressgate.releaser.readers.base import (
     Segment,
     get_columns,
 )
-from egressgate.releaser.readers.frames import Frame, join_ranges, read_frames, read_run
+from egressgate.releaser.readers.frames import Frame, join_ranges, read_frames, read_part_index, read_run
 from egressgate.releaser.readers.json_lines import LINE_ROW, FileScanner, convert_column
+from egressgate.releaser.readers.tensor_parts import CellLocator
 from egressgate.releaser.readers.text import divide_lines
 from egressgate.releaser.readers.workers import Workers
 from egressgate.releaser.sources.outcome_file import OutcomeFile
-from egressgate.releaser.sums.batches import EncodedBatch, encode_anomalies, encode_batch
+from egressgate.releaser.sums.batches import EncodedBatch, StoredCells, encode_anomalies, encode_batch
 from egressgate.releaser.sums.layout import LabelColumn, Layout
 from egressgate.releaser.sums.numbers import NumberTexts
 from egressgate.releaser.sums.rows import view_values
@@ -62,18 +63,22 @@ def encode_run(files: list[OutcomeFile], layout: Layout) -> list[FileBatch]:
 def _read_batches(file: OutcomeFile, layout: Layout, workers: Workers) -> Batches:
     def number_blocks() -> Iterator[tuple[tuple[bytes, int], pa.Buffer, Frame]]:
         line_number = 1
-        for content, frame in read_frames(file, ROW_PART_MAGIC):
+        for content, frame in read_frames(file, ROW_PART_MAGIC, index.column_range):
             _check_line_count(buffer := content.read_buffer(), frame)
-            blocks = divide_lines(_copy_text(buffer, frame), line_number, len(layout.column_names))
+            blocks = divide_lines(_copy_text(buffer, frame), line_number, values_per_line)
             yield from ((block, buffer, frame) for block in blocks)
             line_number += frame.row_count
 
     def encode_block(item: tuple[tuple[bytes, int], pa.Buffer, Frame]) -> EncodedBatch:
         (block, buffer, frame), anomalies = item, list[Anomaly]()
-        table = scanner.scan_lines(*block, anomalies)[0]
-        return _encode_cells(table, buffer, [frame], [len(table)], layout, anomalies)
+        table, statuses = scanner.scan_lines(*block, anomalies)
+        lines = enumerate(statuses if index.records else b"", block[1] - 1)
+        stored_cells = locator.locate_cells([row_index for row_index, status in lines if status == LINE_ROW])
+        return _encode_cells(table, buffer, [frame], [len(table)], layout, anomalies, stored_cells)
 
-    scanner = FileScanner(file, layout)
+    scanner, index = FileScanner(file, layout), read_part_index(file)
+    locator = CellLocator(file, index, layout)
+    values_per_line = layout.narrow_values_per_row if index.records else len(layout.column_names)
     yield from workers.map_items(encode_block, number_blocks())
     if anomalies := scanner.list_file_anomalies():
         yield encode_anomalies(anomalies, layout)
@@ -108,6 +113,7 @@ def _encode_cells(
     row_counts: list[int],
     layout: Layout,
     anomalies: list[Anomaly],
+    stored_cells: StoredCells | None = None,
 ) -> EncodedBatch:
     """`table` has cells of JSON text: `row_counts[i]` rows from `frames[i]`."""
     import pyarrow.compute as pc  # It takes 30 ms to import, and typed files do not need it.
@@ -124,7 +130,7 @@ def _encode_cells(
                 continue
             cells = pc.replace_with_mask(cells, is_reference, _format_vectors(vectors.filter(is_reference)))
         columns[name] = convert_column(cells, name, layout)
-    return encode_batch(columns, layout, anomalies)
+    return encode_batch(columns, layout, anomalies, stored_cells=stored_cells)
 
 
 def _resolve_references(

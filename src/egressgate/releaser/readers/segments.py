@@ -22,6 +22,7 @@ from egressgate.releaser.readers.base import (
     Reader,
     Segment,
 )
+from egressgate.releaser.readers.frames import forecast_part_ranges
 from egressgate.releaser.readers.parquet_metadata import get_footer_range
 from egressgate.releaser.readers.read_ahead import read_ahead
 from egressgate.releaser.readers.workers import Workers
@@ -78,8 +79,8 @@ def read_segments(
 ) -> Generator[FileBatch, None, None]:
     def read_segment(index: int, workers: Workers) -> Iterator[FileBatch]:
         has_large_pages = count_thread_shares(segments[index].page_memory_bytes) > 1
-        for item in segments[index].read_batches(workers):
-            yield item
+        for batch, sources in segments[index].read_batches(workers):
+            yield batch._replace(segment_index=index), sources
             if has_large_pages:
                 pa.default_memory_pool().release_unused()  # It would keep earlier pages for a second.
         if has_large_pages:
@@ -199,7 +200,9 @@ def _list_file_segments(file: OutcomeFile, layout: Layout) -> list[FileSegment]:
     def describe_segment(segment: Segment) -> FileSegment:
         if not isinstance(segment, parquet.RowGroupSegment):
             memory_bytes = segment.memory_bytes if isinstance(segment, arrow.ArrowSegment) else 0
-            return FileSegment(partial(read_segment, segment), file.forecast_ranges(), memory_bytes)
+            is_part = file.format in _PART_READERS
+            ranges = forecast_part_ranges(file, layout) if is_part else file.forecast_ranges()
+            return FileSegment(partial(read_segment, segment), ranges, memory_bytes)
         # A digest needs the other columns too, so one request for the whole file saves a second download.
         is_whole = file.digest and len(segments) == 1 and fits_one_request(file.size_bytes)
         ranges = file.forecast_ranges(None if is_whole else segment.stored_ranges)

@@ -1,10 +1,13 @@
 """The parts of `OutcomeWriter.write_table`. Each frame is an Arrow stream."""
 
+from collections.abc import Iterator
+from dataclasses import replace
 from functools import partial
 from itertools import groupby
 
 import pyarrow as pa
 
+from egressgate.releaser.causes import Anomaly
 from egressgate.releaser.parts.part_format import TABLE_PART_MAGIC
 from egressgate.releaser.readers import arrow
 from egressgate.releaser.readers.base import (
@@ -17,8 +20,9 @@ from egressgate.releaser.readers.base import (
     find_column_indexes,
     get_columns,
 )
-from egressgate.releaser.readers.frames import Frame, join_ranges, read_frames, read_run
+from egressgate.releaser.readers.frames import Frame, join_ranges, read_frames, read_part_index, read_run
 from egressgate.releaser.readers.shared_values import check_expanded_size
+from egressgate.releaser.readers.tensor_parts import CellLocator
 from egressgate.releaser.readers.validation import validate_structure
 from egressgate.releaser.readers.workers import Workers
 from egressgate.releaser.sources.outcome_file import OutcomeFile
@@ -77,10 +81,24 @@ def _validate_column(column: pa.ChunkedArray) -> None:
 
 
 def _read_batches(file: OutcomeFile, layout: Layout, workers: Workers) -> Batches:
-    frames = read_frames(file, TABLE_PART_MAGIC)
-    streams = (
-        content.select_range(frame.metadata_start, frame.body_end - frame.metadata_start)
-        for content, frame in frames
-    )
-    batches = (batch for stream in streams for batch in arrow.read_batches(stream, file, layout))
-    return workers.map_items(partial(arrow.encode_record_batch, layout), batches)
+    def number_batches() -> Iterator[tuple[int, pa.RecordBatch | Anomaly]]:
+        first_row = 0
+        for content, frame in read_frames(file, TABLE_PART_MAGIC, index.column_range):
+            stream = content.select_range(frame.metadata_start, frame.body_end - frame.metadata_start)
+            for batch in arrow.read_batches(stream, file, batch_layout):
+                yield first_row, batch
+                first_row += 1 if isinstance(batch, Anomaly) else len(batch)
+
+    def encode_rows(item: tuple[int, pa.RecordBatch | Anomaly]) -> EncodedBatch:
+        first_row, batch = item
+        if isinstance(batch, Anomaly):
+            return encode_anomalies([batch], layout)
+        columns = dict(zip(batch.schema.names, batch.columns, strict=True))
+        stored_cells = locator.locate_cells(range(first_row, first_row + len(batch)))
+        return encode_batch(columns, layout, stored_cells=stored_cells)
+
+    index = read_part_index(file)
+    locator = CellLocator(file, index, layout)
+    # Wide cells stay in a tensor part, so they do not limit the number of rows in a batch.
+    batch_layout = replace(layout, values_per_row=layout.narrow_values_per_row) if index.records else layout
+    yield from workers.map_items(encode_rows, number_batches())

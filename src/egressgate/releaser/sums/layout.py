@@ -6,17 +6,27 @@ import struct
 import unicodedata
 from collections import defaultdict
 from collections.abc import Hashable, Iterable
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from decimal import Decimal
 from functools import lru_cache
 from itertools import chain
 from typing import NamedTuple
 
-from egressgate.privacy.plan import MAX_UNSORTED_TEXT_LENGTH, Label, Query, decode_plan, normalize_label
+from egressgate.privacy.plan import (
+    MAX_UNSORTED_TEXT_LENGTH,
+    Label,
+    Plan,
+    Query,
+    decode_plan,
+    encode_plan,
+    normalize_label,
+)
 from egressgate.releaser.options import DEFAULT_READ_OPTIONS, ReadOptions
 
 # Every cell of a label column maps to one code. The plan's labels take the codes from FIRST_LABEL_CODE.
 NULL_CODE, UNLISTED_CODE, FIRST_LABEL_CODE = 0, 1, 2
+# From this length, vectors are summed one unit at a time (journal/wide-vectors.md).
+MIN_WIDE_LENGTH = 4096
 
 # Spreadsheets and data frames write an integer column that has empty cells as 1.0, 2.0, ...
 _INTEGER_PATTERN = re.compile(r"(-?[0-9]+)(?:\.0+)?")
@@ -107,6 +117,11 @@ class ValueColumn:
 
     name: str
     max_length: int  # The largest dimension of its vector sums, or 0. A longer cell is not parsed.
+    tensor_query: Query | None = field(default=None, hash=False)  # A query with `tensors` has its own column.
+
+    @property
+    def is_wide(self) -> bool:
+        return self.max_length >= MIN_WIDE_LENGTH
 
 
 class CompiledQuery(NamedTuple):
@@ -141,6 +156,11 @@ class Layout:
     column_names: tuple[str, ...]
     vector_only_names: frozenset[str]  # Of the columns that only vector sums read.
     values_per_row: int
+    narrow_values_per_row: int  # Without those of the wide columns.
+
+    def is_wide(self, compiled_query: CompiledQuery) -> bool:
+        query, column_index, _ = compiled_query
+        return query.kind == "vector_sum" and self.value_columns[column_index].is_wide
 
 
 @lru_cache(maxsize=64)
@@ -175,7 +195,9 @@ def compile_layout(
             for other in read_queries
             if normalize_label(other.column or "") == name
         )
-        column = ValueColumn(name, max(dimensions) if query.kind == "vector_sum" else 0)
+        column = ValueColumn(
+            name, max(dimensions) if query.kind == "vector_sum" else 0, query if query.tensors else None
+        )
         value_widths[column] = max(query.size, value_widths.get(column, 0))
         return CompiledQuery(query, list(value_widths).index(column), ())
 
@@ -202,7 +224,16 @@ def compile_layout(
         column_names=tuple(dict.fromkeys([*key_names, *label_names, *(c.name for c in value_widths)])),
         vector_only_names=frozenset(column.name for column in value_widths) - scalar_names,
         values_per_row=len(key_names) + len(label_columns) + sum(value_widths.values()),
+        narrow_values_per_row=len(key_names)
+        + len(label_columns)
+        + sum(1 if column.is_wide else width for column, width in value_widths.items()),
     )
+
+
+def compile_unit_layout(unit_column: str, options: ReadOptions) -> Layout:
+    """Return a layout that reads only the unit, and any row ID."""
+    plan = Plan(privacy_unit=unit_column, queries=(Query(name="units", kind="count", clip_norm=1),))
+    return compile_layout(encode_plan(plan), frozenset(), options)
 
 
 def _collect_label_columns(queries: Iterable[Query]) -> dict[tuple[str, tuple[str, ...]], LabelColumn]:

@@ -20,6 +20,7 @@ from egressgate.releaser.sums.rows import (
     view_texts,
     view_values,
 )
+from egressgate.releaser.sums.tensor_text import flatten_tensor_texts
 
 _TEXT_TYPES = frozenset((pa.string(), pa.large_string(), pa.string_view()))
 
@@ -69,6 +70,8 @@ def encode_numbers(array: pa.Array | NumberTexts, column: ValueColumn, anomalies
 
 def _parse_texts(texts: NumberTexts, column: ValueColumn, anomalies: list[Anomaly]) -> Rows:
     cells = texts.cells.cast(pa.large_string()) if texts.cells.type == pa.string_view() else texts.cells
+    if column.tensor_query is not None:
+        cells = flatten_tensor_texts(cells, column.tensor_query)
     # In a vector, a comma separates elements. Writers that have a decimal comma use a point there too.
     marks = "." if column.max_length else texts.decimal_marks
     values, offsets, statuses, unreadable = parse_numbers(

@@ -10,7 +10,6 @@ from pathlib import Path
 from typing import NamedTuple
 
 from egressgate.errors import FileChangedError, InputError
-from egressgate.privacy.plan import Plan, Query, encode_plan
 from egressgate.releaser._kernel import build_hash_set, mark_absent_rows
 from egressgate.releaser.causes import CauseCounter
 from egressgate.releaser.readers.segments import list_segments, read_segments
@@ -21,7 +20,7 @@ from egressgate.releaser.sources.files import FileListing, Location, find_outcom
 from egressgate.releaser.sources.local_store import LOCAL_STORE
 from egressgate.releaser.sources.store import FileEntry, convert_file_errors
 from egressgate.releaser.sums.batches import EncodedBatch
-from egressgate.releaser.sums.layout import Layout, compile_layout
+from egressgate.releaser.sums.layout import Layout, compile_unit_layout
 from egressgate.releaser.sums.resources import choose_thread_count, divide_memory
 from egressgate.releaser.sums.units import Units
 
@@ -80,13 +79,10 @@ def _read_register(
 ) -> UnitRegister:
     """Read the unit column of `location` as that of outcome files, which gives the same canonical form."""
     options = replace(outcome_layout.options, row_id_column=None)
-    plan = Plan(
-        privacy_unit=outcome_layout.unit_column, queries=(Query(name="units", kind="count", clip_norm=1),)
-    )
     hashes, anomalies = [], []
     files = _find_register_files(location)
     verify_checksums(files.checksums, cancellation)
-    segments = list_segments(files, compile_layout(encode_plan(plan), frozenset(), options))
+    segments = list_segments(files, compile_unit_layout(outcome_layout.unit_column, options))
     thread_count = choose_thread_count(files, len(segments), options.memory_limit_mib)
     budget = divide_memory(options.memory_limit_mib, thread_count, overhead_bytes=0)
     with closing(read_segments(segments, thread_count, budget)) as batches:

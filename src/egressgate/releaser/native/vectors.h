@@ -1,0 +1,9 @@
+/* Sums and clips the wide vectors of one unit at a time. sums/wide_sums.py knows which rows belong together. */
+#pragma once
+
+#include "batch.h"
+
+PyObject *add_vector(PyObject *module, PyObject *arguments);
+PyObject *add_clipped_vector(PyObject *module, PyObject *arguments);
+PyObject *add_totals(PyObject *module, PyObject *arguments);
+PyObject *hash_vector(PyObject *module, PyObject *arguments);

@@ -1,0 +1,187 @@
+"""Collects each unit's wide vectors, and hands the unit to the clipper at its last row."""
+
+from collections import Counter, defaultdict, deque
+from collections.abc import Callable, Generator, Iterator, Sequence
+from contextlib import closing
+from dataclasses import dataclass, field
+from typing import NamedTuple, cast
+
+from egressgate.releaser.results import RowStatus
+from egressgate.releaser.sums.batches import EncodedBatch
+from egressgate.releaser.sums.layout import CompiledQuery, Layout
+from egressgate.releaser.sums.unit_sums import UnitClipper, UnitSum, WideTotals
+from egressgate.releaser.sums.vectors import LoadedVector, StoredVector
+
+# Yields the batches of the segments with the given ascending indexes.
+ReadSegments = Callable[[Sequence[int]], Generator[EncodedBatch, None, None]]
+
+
+class _CellPosition(NamedTuple):
+    segment_index: int
+    row_index: int  # In the segment.
+    column_index: int
+
+
+@dataclass(slots=True)
+class _OpenUnit:
+    spelling_hash: int
+    is_ambiguous: bool = False  # As in native/kernel.h.
+    sums: dict[str, UnitSum] = field(default_factory=dict)
+
+
+class WideAccumulator:
+    """A unit is open from its first row to its last, and `row_counts` has its number of rows by key hash.
+
+    A stored vector waits in its file. A decoded one cannot, so its open unit needs float64 sums. A unit for
+    which `open_sums_limit_bytes` has no room is deferred: the segments with its rows are decoded again later.
+    """
+
+    def __init__(
+        self, layout: Layout, row_counts: dict[int, int], clipper: UnitClipper, open_sums_limit_bytes: int
+    ) -> None:
+        self._remaining_row_counts, self._clipper = row_counts, clipper
+        self._free_bytes = self._limit_bytes = open_sums_limit_bytes
+        self._all_groups_mask = (1 << len(layout.groups)) - 1
+        self._masks_by_column = _build_group_masks(layout)
+        self._queries = [
+            (1 << group_index, query)
+            for group_index, group in enumerate(layout.groups)
+            for query in group.queries
+            if layout.is_wide(query)
+        ]
+        self._skipped_counts = {each.query.name: Counter[RowStatus]() for _, each in self._queries}
+        self._segment_row_counts = Counter[int]()
+        self._open_units: dict[int, _OpenUnit] = {}
+        self._deferred_rows: dict[UnitSum, deque[_CellPosition | StoredVector]] = {}
+
+    def add_batch(self, batch: EncodedBatch) -> None:
+        key_hashes, spelling_hashes = (memoryview(each).cast("q") for each in batch.units[1:])
+        rows = zip(key_hashes, spelling_hashes, self._match_rows(batch), strict=True)
+        finished_sums: list[UnitSum] = []
+        for row, (key_hash, spelling_hash, mask) in enumerate(rows):
+            # A row beyond its unit's count is dropped, so that no unit can be clipped twice.
+            remaining_count = self._remaining_row_counts.pop(key_hash, 0)
+            if mask and remaining_count:
+                if (unit := self._open_units.get(key_hash)) is None:
+                    unit = self._open_units[key_hash] = _OpenUnit(spelling_hash)
+                unit.is_ambiguous |= spelling_hash != unit.spelling_hash
+                for group_mask, query in self._queries:
+                    if mask & group_mask:
+                        self._add_cell(unit, query, batch, row, is_last_row=remaining_count == 1)
+            if remaining_count > 1:
+                self._remaining_row_counts[key_hash] = remaining_count - 1
+            elif key_hash in self._open_units:
+                finished_sums += self._close_unit(key_hash)
+        self._segment_row_counts[batch.segment_index] += batch.units.keys.row_count
+        self._clipper.add_units(finished_sums)
+
+    def finish(self, read_segments: ReadSegments) -> dict[str, WideTotals]:
+        """Return the totals by query name. A unit is still open if a reader dropped one of its rows."""
+        self._clipper.add_units(
+            each for key_hash in list(self._open_units) for each in self._close_unit(key_hash)
+        )
+        for units in self._group_deferred_units():
+            self._clipper.wait_for_tasks()
+            self._sum_deferred_units(units, read_segments)
+        results = {each.query.name: self._clipper.take_totals(each.query) for _, each in self._queries}
+        for name, totals in results.items():
+            totals.skipped_counts.update(self._skipped_counts[name])
+        return results
+
+    def _match_rows(self, batch: EncodedBatch) -> list[int]:
+        """Return a mask for each row, in which bit g is set if group g accepts it."""
+        masks = [0 if status else self._all_groups_mask for status in batch.units.get_statuses()]
+        for column_index, masks_by_code in self._masks_by_column.items():
+            indexes, codes = batch.labels[column_index]
+            masks = [mask & masks_by_code[codes[index]] for mask, index in zip(masks, indexes, strict=True)]
+        return masks
+
+    def _add_cell(
+        self, unit: _OpenUnit, compiled_query: CompiledQuery, batch: EncodedBatch, row: int, is_last_row: bool
+    ) -> None:
+        query, column_index, _ = compiled_query
+        cell = batch.vectors[column_index][row]
+        if isinstance(cell, RowStatus) or cell.length != query.size:
+            self._skipped_counts[query.name][
+                cell if isinstance(cell, RowStatus) else RowStatus.WRONG_LENGTH
+            ] += 1
+            return
+        if (unit_sum := unit.sums.get(query.name)) is None:
+            unit_sum = unit.sums[query.name] = UnitSum(query)
+        needs_sums = isinstance(cell, LoadedVector) and not is_last_row
+        if needs_sums and unit_sum.sums is None and unit_sum not in self._deferred_rows:
+            if self._free_bytes < 8 * query.size:
+                self._deferred_rows[unit_sum] = deque()
+            else:
+                self._free_bytes -= 8 * query.size
+        if unit_sum in self._deferred_rows:
+            row_index = self._segment_row_counts[batch.segment_index] + row
+            position = _CellPosition(batch.segment_index, row_index, column_index)
+            self._deferred_rows[unit_sum].append(cell if isinstance(cell, StoredVector) else position)
+            return
+        unit_sum.vectors.append(cell)
+        if needs_sums:
+            self._clipper.sum_pending_rows(unit_sum)
+
+    def _close_unit(self, key_hash: int) -> Iterator[UnitSum]:
+        unit = self._open_units.pop(key_hash)
+        for unit_sum in unit.sums.values():
+            unit_sum.is_excluded = unit.is_ambiguous
+            self._free_bytes += len(unit_sum.sums or b"")
+            if unit_sum not in self._deferred_rows:
+                yield unit_sum
+
+    def _group_deferred_units(self) -> Iterator[list[UnitSum]]:
+        """Units are in the order of their first rows, so those of one group share segments."""
+        units: list[UnitSum] = []
+        size_bytes = 0
+        for unit in self._deferred_rows:
+            if units and size_bytes + 8 * unit.query.size > self._limit_bytes:
+                yield units
+                units, size_bytes = [], 0
+            units.append(unit)
+            size_bytes += 8 * unit.query.size
+        if units:
+            yield units
+
+    def _sum_deferred_units(self, units: list[UnitSum], read_segments: ReadSegments) -> None:
+        units_by_row = defaultdict[tuple[int, int], list[UnitSum]](list)
+        for unit in units:
+            for cell in self._deferred_rows[unit]:
+                if isinstance(cell, _CellPosition):
+                    units_by_row[cell.segment_index, cell.row_index].append(unit)
+        row_counts = Counter[int]()
+        with closing(read_segments(sorted({index for index, _ in units_by_row}))) as batches:
+            for batch in batches:
+                first_row, row_count = row_counts[batch.segment_index], batch.units.keys.row_count
+                row_counts[batch.segment_index] += row_count
+                self._clipper.add_units(
+                    unit
+                    for row in range(row_count)
+                    for unit in units_by_row.pop((batch.segment_index, first_row + row), ())
+                    if self._add_deferred_row(unit, batch, row)
+                )
+
+    def _add_deferred_row(self, unit: UnitSum, batch: EncodedBatch, row: int) -> bool:
+        """Add the row and the stored vectors that follow it. Return whether the unit has no further row."""
+        cells = self._deferred_rows[unit]
+        column_index = cast(_CellPosition, cells.popleft()).column_index
+        unit.vectors.append(cast(LoadedVector, batch.vectors[column_index][row]))
+        while cells and isinstance(cells[0], StoredVector):
+            unit.vectors.append(cast(StoredVector, cells.popleft()))
+        if cells:
+            self._clipper.sum_pending_rows(unit)
+        return not cells
+
+
+def _build_group_masks(layout: Layout) -> dict[int, list[int]]:
+    """For each label column that a filter reads, return the mask of the groups that accept each code."""
+    masks_by_column: dict[int, list[int]] = {}
+    for group_index, group in enumerate(layout.groups):
+        for column_index, codes in group.conditions:
+            masks = masks_by_column.setdefault(
+                column_index, [-1] * layout.label_columns[column_index].code_count
+            )
+            for code in set(range(len(masks))) - set(codes):
+                masks[code] &= ~(1 << group_index)
+    return masks_by_column
