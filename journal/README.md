@@ -104,6 +104,7 @@ Each bug that was found in or after 0.3.0 has its own `bug-NAME.md`: how it show
 - [repeated-windows](repeated-windows.md): One window under two query names
 - [past-nights](past-nights.md): Judging a past night
 - [merge-speed](merge-speed.md): The speed of the weekly merge
+- [adapter-merges](adapter-merges.md): Merging adapters: wide updates, optimizers and tensor names
 - [merge-streaming](merge-streaming.md): A merge whose memory does not grow with its payloads
 
 ## Checks

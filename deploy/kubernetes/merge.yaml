@@ -60,4 +60,4 @@ spec:
             - {name: tls, secret: {secretName: operator-tls, defaultMode: 288}}
             - {name: archive, persistentVolumeClaim: {claimName: registry, readOnly: true}}  # registry.yaml
             - {name: registry, emptyDir: {sizeLimit: 1Gi}}
-            - {name: spool, emptyDir: {}}  # About 1.3 times the week's payloads.
+            - {name: spool, emptyDir: {}}  # The week's payloads.

@@ -15,7 +15,7 @@ _METADATA_KEY = "egressgate-dry-run"
 
 
 class MergePin(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
-    format: Literal[1, 2] = 2
+    format: Literal[1, 2, 3] = 3  # Format 3 adds the optimizer to the recipes.
     model_log_origin: str
     version: ModelVersion
     recipe: Recipe
