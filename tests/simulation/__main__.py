@@ -17,6 +17,7 @@ import traceback
 from collections import Counter
 from concurrent.futures import ProcessPoolExecutor
 
+from tests.simulation.admin import mutations as admin_mutations
 from tests.simulation.admin.generator import draw_steps
 from tests.simulation.admin.schedule import run_admin_seed, run_steps
 from tests.simulation.admin.shrinking import find_failure, shrink_failure
@@ -50,6 +51,7 @@ MUTATIONS = (
     raft_mutations.MUTATIONS
     | shard_mutations.MUTATIONS
     | system_mutations.MUTATIONS
+    | admin_mutations.MUTATIONS
     | mirror_mutations.MUTATIONS
 )
 

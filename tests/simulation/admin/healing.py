@@ -121,6 +121,12 @@ def _exhaust_budget(simulation: Simulation) -> None:
 def _release_in_new_period(simulation: Simulation) -> None:
     oracle = simulation.oracle
     actions.skip_days(simulation, str((oracle.compute_latest_period_end() - oracle.get_today()).days + 4))
+    # A releaser that has seen a pause makes a restored gate repeat it.
+    if (
+        simulation.counts["restores of gate"]
+        and simulation.run_as("owner", "policy", "show").output["is_paused"]
+    ):
+        _repeat_command("resume", lambda: actions.resume_releases(simulation))
     if oracle.list_facts("lifetime-cap"):
         for age_days in range(1, _MAX_RUNS_PER_PERIOD - 1):
             actions.release_window(simulation, str(age_days))

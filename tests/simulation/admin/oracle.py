@@ -94,7 +94,12 @@ class Oracle(FactTable):
         return self.add_fact("release", Submission(window.isoformat(), prohibitions, withdrawals, charge))
 
     def begin_merge(self, label: str) -> None:
-        self._withdrawals_by_label[label] = self.list_held_facts("withdrawal", "model-log", *SHARDS)
+        self._withdrawals_by_label[label] = [
+            fact
+            for fact in self.list_facts("withdrawal")
+            # The witnesses show a merge that it must wait for the gate's copy.
+            if fact.is_held_by("model-log", *SHARDS) or all(map(fact.is_held_by, ("gate", "witnesses")))
+        ]
 
     def begin_override(self) -> None:
         """An override discards what the former witnesses hold, and they never learn of later checkpoints."""

@@ -1,0 +1,58 @@
+"""Sequences of administrative commands under faults: drawn ones, former failures, and planted defects."""
+
+import pytest
+
+from tests.simulation.admin.mutations import MUTATIONS
+from tests.simulation.admin.regression_cases import REGRESSION_CASES
+from tests.simulation.admin.schedule import run_steps
+from tests.simulation.admin.shrinking import find_failure, get_check_name, shrink_steps
+from tests.simulation.admin.steps import format_steps, parse_steps
+from tests.simulation.test_system import JOB_COUNT, run_simulator_command
+
+SEED_COUNT = 32
+CASES_BY_MUTATION = {
+    "successor-forfeits-one-day": (
+        "over-budget",
+        "release 6; backup a; down shard-0; release 0; restore a gate",
+    ),
+    "successor-drops-withdrawals": (
+        "merged-after-withdrawal",
+        "release 0; backup a; withdraw 2 0; restore a gate shard-0 model-log",
+    ),
+    "recovery-drops-stop": ("stop-lost", "backup a; down witnesses; pause; restore a gate"),
+    "revocation-is-not-confirmed": ("revoked-key-served", "down shard-0; rotate-auditor; use-revoked"),
+}
+
+
+def test_promises_hold_under_random_command_sequences():
+    output = run_simulator_command("run", 0, SEED_COUNT, "--simulator", "admin", "--jobs", JOB_COUNT)
+    assert f"{SEED_COUNT} seeds, 0 failed" in output
+    assert "successors" in output and "killed commands" in output
+
+
+@pytest.mark.parametrize(("seed", "steps"), REGRESSION_CASES, ids=range(len(REGRESSION_CASES)))
+def test_former_failure_passes(seed, steps):
+    assert run_steps(seed, parse_steps(steps)).counts["commands with exit code 0"] > 0
+
+
+@pytest.mark.parametrize("mutation", MUTATIONS)
+def test_planted_defect_is_caught(mutation):
+    check, steps = CASES_BY_MUTATION[mutation]
+    assert find_failure(0, parse_steps(steps)) is None
+    with MUTATIONS[mutation]():
+        assert get_check_name(find_failure(0, parse_steps(steps))) == check
+
+
+def test_replay_is_the_same_in_another_process():
+    steps = "release 6; backup a; down shard-0; rotate-log; restore a gate; up; interrupt@30; recover"
+    output = run_simulator_command("replay", 7, "--steps", steps, PYTHONHASHSEED="1")
+    assert f"digest='{run_steps(7, parse_steps(steps)).digest}'" in output
+
+
+def test_shrinking_removes_steps_offsets_and_restored_groups():
+    def is_failing(steps):
+        text = format_steps(steps)
+        return "pause" in text and "restore a" in text and "gate" in text
+
+    steps = parse_steps("release 0; pause@3; merge; audit; restore a owner gate shard-0; recover; resume")
+    assert format_steps(shrink_steps(steps, is_failing)) == "pause; restore a gate"
