@@ -20,7 +20,10 @@ CASES_BY_MUTATION = {
         "release 0; backup a; withdraw 2 0; restore a gate shard-0 model-log",
     ),
     "recovery-drops-stop": ("stop-lost", "backup a; down witnesses; pause; restore a gate"),
-    "revocation-is-not-confirmed": ("revoked-key-served", "down shard-0; rotate-auditor; use-revoked"),
+    "revocation-is-not-confirmed": (
+        "revoked-key-served",
+        "down model-log; rotate-auditor; down gate; down shard; up model-log; wait 1; use-revoked",
+    ),
 }
 
 

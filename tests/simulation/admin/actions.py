@@ -19,6 +19,7 @@ from tests.simulation.admin.command_runner import CommandKilled, CommandResult
 from tests.simulation.admin.directories import read_snapshot, write_files
 from tests.simulation.admin.facts import HOLDERS, SHARDS, Fact, Selection
 from tests.simulation.admin.simulation import ClusterBackup, Simulation
+from tests.simulation.admin.stale_reader import StaleReader
 from tests.simulation.runtime.disk import EMPTY_BACKUP
 from tests.simulation.system.checks import require
 from tests.support.site_log import PLAN_TOML
@@ -203,10 +204,10 @@ def _record_revocation(fact: Fact, result: CommandResult) -> CommandResult:
 @register_action("rotate-auditor", weight=1.5, related="use-revoked cancel resume-change", message_count=40)
 def rotate_auditor_key(simulation: Simulation) -> CommandResult:
     fact = _begin_key_revocation(simulation, [simulation.cluster.site_directory / "auditor/auditor.key"])
-    copy_directory = copy_credentials(simulation)
+    reader = StaleReader(simulation.cluster)
     result = _record_revocation(fact, simulation.run_as("owner", "roster", "rotate-key", "auditor"))
     if result.exit_code == 0:
-        simulation.revoked_directories["auditor"] = copy_directory
+        simulation.revoked_readers.append(reader)
     return result
 
 
@@ -242,7 +243,7 @@ def revoke_releaser_certificate(simulation: Simulation) -> CommandResult:
     copy_directory = copy_credentials(simulation)
     result = _record_revocation(fact, simulation.run_as("owner", "roster", "revoke-certificate", "releaser"))
     if result.exit_code == 0:
-        simulation.revoked_directories["releaser"] = copy_directory
+        simulation.revoked_releaser_directory = copy_directory
     return result
 
 
@@ -255,10 +256,10 @@ def revoke_owner_certificate(simulation: Simulation) -> CommandResult:
 @register_action("use-revoked")
 def use_revoked_credentials(simulation: Simulation) -> None:
     """Run the clients that missed a revocation. The oracle judges the replies that they get."""
-    if directory := simulation.revoked_directories.get("releaser"):
+    if directory := simulation.revoked_releaser_directory:
         simulation.release_window(simulation.oracle.get_today(), directory)
-    if directory := simulation.revoked_directories.get("auditor"):
-        simulation.run_as("auditor", "audit", directory=directory)
+    for reader in simulation.revoked_readers:
+        simulation.runner.run_coroutine(reader.send_requests(simulation.world))
 
 
 @register_action("replace", _MEMBER_IDS, weight=1, message_count=40)

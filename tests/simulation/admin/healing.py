@@ -10,6 +10,8 @@ from tests.simulation.admin import actions
 from tests.simulation.admin.cluster import RECHECK_INTERVAL_SECONDS
 from tests.simulation.admin.command_runner import CommandResult
 from tests.simulation.admin.simulation import Simulation
+from tests.simulation.runtime.disk import EMPTY_BACKUP
+from tests.simulation.runtime.host import Host
 from tests.simulation.system.checks import require
 
 HEALED_TIMEOUT_SECONDS = 30.0
@@ -22,13 +24,14 @@ def heal_and_check(simulation: Simulation) -> None:
     simulation.timeout_seconds = HEALED_TIMEOUT_SECONDS
     actions.set_wrong_clock(simulation)
     actions.start_hosts(simulation)
+    simulation.cluster.copy_gate_keys()  # If every party lost a replacement, the former key applies again.
     expected_digests = _list_surviving_digests(simulation)
 
     # 1. The runbook recovers both logs, and finishes or cancels a roster change.
     has_model_log = _recover_model_log(simulation)
     if simulation.oracle.list_facts("owner-certificate") and simulation.counts["restores of owner"]:
         _recover_owner_access(simulation)
-    _repeat_command("recover", lambda: actions.recover_gate(simulation))
+    _repeat_command("recover", lambda: _recover_gate(simulation))
     actions.restart_hosts(simulation, "gate")  # A new leader asks the witnesses and the mirror again.
     _finish_roster_changes(simulation, has_model_log)
 
@@ -66,11 +69,10 @@ def _repeat_command(
 
 def _list_surviving_digests(simulation: Simulation) -> set[str]:
     """Return the digest of each payload on a shard's disk, and of each logged one that the gate kept."""
-    files = [file for host in simulation.cluster.list_hosts("shard") for file in host.drive.files.values()]
     digests = set()
     for fact in simulation.oracle.list_facts("release"):
         for entry in fact.value.sent_entries.values():
-            if any(entry in file.content for file in files):
+            if _has_entry(simulation.cluster.list_hosts("shard"), entry):
                 digests.add(json.loads(entry)["payload_sha256"])
         if fact.is_held_by("gate") and "gate" not in fact.former_holders:
             digests |= fact.value.logged_digests
@@ -84,6 +86,27 @@ def _recover_model_log(simulation: Simulation) -> bool:
     if simulation.counts["restores of model-log"]:
         _repeat_command("model-recover", lambda: actions.recover_model_log(simulation))
     return True
+
+
+def _recover_gate(simulation: Simulation) -> CommandResult:
+    """If no shard majority holds either branch of a fork, the vendor empties a replica with the other one."""
+    result, cluster = actions.recover_gate(simulation), simulation.cluster
+    if simulation.oracle.may_site_fork and "replicas hold conflicting branches" in str(result):
+        entries = [
+            each
+            for each in simulation.oracle.sent_site_entries
+            if not _has_entry(cluster.list_hosts("gate"), each)
+        ]
+        for host in cluster.list_hosts("shard"):
+            if any(_has_entry([host], entry) for entry in entries):
+                host.restore_backup(EMPTY_BACKUP)
+                host.start_process()
+                break
+    return result
+
+
+def _has_entry(hosts: list[Host], entry: bytes) -> bool:
+    return any(entry in file.content for host in hosts for file in host.drive.files.values())
 
 
 def _recover_owner_access(simulation: Simulation) -> None:

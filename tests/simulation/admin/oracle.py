@@ -51,6 +51,7 @@ class Oracle(FactTable):
         self._releases_by_position: dict[tuple[str, str, int], Fact] = {}  # By shard, origin and index.
         self._withdrawals_by_label: dict[str, list[Fact]] = {}
         self._revoked_requests: set[str] = set()  # The nonces of requests that must be refused.
+        self.sent_site_entries: set[bytes] = set()
         self.current_shard = SHARDS[0]  # The last that received a withdrawal.
         # A checkpoint is lost everywhere, or another was signed while the gate and the witnesses lacked one.
         self.may_site_fork = False
@@ -158,6 +159,8 @@ class Oracle(FactTable):
             for fact in self._list_checkpoints(origin, int(size)):
                 fact.value.is_sent = True
             for index, (entry, payload) in enumerate(delivery["leaves"], delivery["start"]):
+                if "/model-log/" not in origin:
+                    self.sent_site_entries.add(entry)
                 if json.loads(entry)["type"] == "release":
                     self._releases_by_position[group, origin, index] = self._check_sent_release(
                         entry, payload

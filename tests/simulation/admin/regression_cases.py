@@ -49,4 +49,42 @@ REGRESSION_CASES = [
     (37, "interrupt@10; revoke-releaser; revoke-releaser"),
     (419, "propose shard-1; backup a; down witnesses 123; accept; restore a gate"),
     (304, "propose shard-1; accept; propose shard-0; down witnesses 123; accept; restore empty gate shard-1"),
+    (
+        2421,
+        "backup b0; down witnesses 123; plan tasks; restore b0 gate; up witnesses; down witnesses 0; "
+        "down@59 shard-0; plan tasks; release 1",
+    ),
+    (
+        3657,
+        "propose shard-1; backup b0; down shard-0 123; release 0; backup b2; restore b0 gate; up shard-0; "
+        "down shard-0 0; recover; accept; restore b2 gate",
+    ),
+    (
+        4649,
+        "release 6; propose shard-1; down witnesses; accept; down shard-1; up witnesses; wait 1; "
+        "restore empty gate; up shard-1; recover skip-former-shard",
+    ),
+    (
+        3501,
+        "backup b1; down witnesses 123; withdraw 2 2 all; restore b1 gate; up witnesses; down witnesses 0; "
+        "merge; up; withdraw 5 1 all",
+    ),
+    (
+        1209,
+        "backup b1; down witnesses; set-witnesses 1 override; backup b2; restore b1 gate; up witnesses; "
+        "set-witnesses 0 override; restore b2 gate",
+    ),
+    (
+        3569,
+        "down witnesses 123; rotate-replicas 1; restore empty gate; up witnesses; down witnesses 0; "
+        "recover; rotate-replicas 1",
+    ),
+    (5917, "backup b1; pause@6; resume; restore b1 gate"),
+    (
+        4276,
+        "backup a; down shard-0 12; release 6; restore a gate witnesses; up shard-0; down shard-0 0; "
+        "release 1; backup b; restore b shard-0",
+    ),
+    (0, "release 0; backup a; withdraw 2 0; restore a gate witnesses shard-0 owner"),
+    (992, "backup a; lifetime-cap 10; down shard-0; restore a gate witnesses owner; resume"),
 ]

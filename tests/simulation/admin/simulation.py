@@ -16,6 +16,7 @@ from tests.simulation.admin.command_runner import CommandResult, CommandRunner
 from tests.simulation.admin.directories import Snapshot
 from tests.simulation.admin.facts import Fact
 from tests.simulation.admin.oracle import TOTAL_STEP, Oracle
+from tests.simulation.admin.stale_reader import StaleReader
 from tests.simulation.runtime.disk import Backup
 from tests.simulation.system.checks import require
 
@@ -40,8 +41,8 @@ class Simulation:
         self.timeout_seconds = FAULT_TIMEOUT_SECONDS
         self.counts: Counter[str] = Counter()
         self.message_count = 0  # Of the requests of commands, gates and the model log, and their replies.
-        # By role, a copy of the site's directory from before the newest revocation of its credentials.
-        self.revoked_directories: dict[str, Path] = {}
+        self.revoked_releaser_directory: Path | None = None  # A copy from before the newest revocation.
+        self.revoked_readers: list[StaleReader] = []
         self.unfinished_replacement: str | None = None  # A member ID.
         self.last_roster_change: tuple[object, ...] = ()  # The arguments of a command that can be resumed.
         self.proposal_sha256: str | None = None
