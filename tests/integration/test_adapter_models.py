@@ -1,5 +1,6 @@
 """An adapter's versions, through the CLI on a running cluster."""
 
+import csv
 import json
 from pathlib import Path
 
@@ -63,3 +64,24 @@ def test_adapter_is_initialized_stepped_by_adam_and_pulled_by_name(create_cluste
             expected_exit_code=2,
         )
     assert not (tmp_path / "absent").exists()
+
+
+def test_wide_adapter_needs_no_init_and_exports_values_only_on_request(
+    create_cluster, tmp_path: Path
+) -> None:
+    cluster = create_cluster(plan=parse_plan_toml(PLAN_TOML.replace("[2, 1]", "[256, 256]").encode()))
+    (rows_file := tmp_path / "rows.jsonl").write_text(
+        json.dumps({"contract_id": 1, "gradient": [0] * 65_538})
+    )
+    cluster.run_as("releaser", "release", rows_file, "--window", TODAY)
+    assert cluster.run_as("operator", "model", "merge", "--label", "week")["release_count"] == 2
+    for role in ("operator", "auditor"):
+        cluster.run_as(role, "model", "pull", "--query", "adapter", "--output", tmp_path / role)
+        assert safetensors.numpy.load_file(tmp_path / role)["layer.lora_B.weight"].shape == (256, 256)
+    for options, value_count in (((), 0), (("--updates",), 65_538)):
+        export = cluster.run_as(
+            "operator", "stats", "export", "--csv", csv_file := tmp_path / "csv", *options
+        )
+        assert [len(item["totals"]) for item in export["statistics"]] == [1, value_count]
+        rows = list(csv.DictReader(csv_file.read_text().splitlines()))
+        assert [row["cadence"] for row in rows] == ["day"] * (1 + max(1, value_count))

@@ -173,12 +173,17 @@ def _list_csv_rows(result: "StatisticsExport", is_by_base_version: bool) -> Iter
             "base_versions": base_versions,
             "query": f"{ratio.numerator}/{ratio.denominator}",
             "definition_sha256": f"{ratio.numerator_sha256}/{ratio.denominator_sha256}",
+            "cadence": ratio.cadence,
             "site_count": ratio.site_count,
             "release_count": ratio.window_count,
         }
         for label, value, interval in zip(ratio.labels, ratio.values, ratio.intervals, strict=True):
             bounds = dict(zip(("interval_low", "interval_high"), interval or (), strict=False))
             yield shared | bounds | {"label": label, "ratio": value}
+
+
+def _format_name(name: str, cadence: str) -> str:
+    return f"{name} (weekly)" if cadence == "week" else name
 
 
 def _format_export(result: "StatisticsExport") -> str:
@@ -200,7 +205,7 @@ def _format_export(result: "StatisticsExport") -> str:
     if result.ratios:
         rows = [
             (
-                f"{ratio.numerator}/{ratio.denominator}",
+                _format_name(f"{ratio.numerator}/{ratio.denominator}", ratio.cadence),
                 label if len(ratio.labels) > 1 else None,
                 None if value is None else f"{value:.4g}",
                 "{:.4g} to {:.4g}".format(*interval) if interval else "the denominator may be 0",
@@ -219,11 +224,12 @@ def _format_export(result: "StatisticsExport") -> str:
 def _list_text_rows(result: "StatisticsExport") -> Iterator[tuple[object, ...]]:
     for item, base_version in _list_statistics(result, is_by_base_version=True):
         error = f"{item.total_standard_error:.4g}"
+        name = _format_name(item.query.name, item.cadence)
         coverage = (f"{item.site_count}/{result.enrolled_site_count}", item.release_count, base_version)
         if item.query.kind == "vector_sum":
-            yield item.query.name, None, f"{item.query.size} values", error, None, *coverage
+            yield name, None, f"{item.query.size} values", error, None, *coverage
             continue
         for label, total, (low, high) in zip(
             item.query.categories or [None], item.totals, item.total_intervals, strict=True
         ):
-            yield item.query.name, label, f"{total:.6g}", error, f"{low:.6g} to {high:.6g}", *coverage
+            yield name, label, f"{total:.6g}", error, f"{low:.6g} to {high:.6g}", *coverage

@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from egressgate.ledger.canonical import compute_digest
 from egressgate.lineage import matrices
+from egressgate.lineage.ratios import pair_releases
 from egressgate.lineage.release_table import ReleaseStore, Selection, group_by_definition
 from egressgate.lineage.spool import Spool
 from egressgate.lineage.statistics import DistinctStatistic, compute_version_statistics
@@ -97,3 +98,13 @@ def test_statistics_keep_cadences_apart() -> None:
         ("day", [10], "2030-01-06"),
         ("week", [70], "2029-12-31"),
     ]
+
+
+def test_ratio_pairs_only_releases_of_one_cadence() -> None:
+    weekly_queries = tuple(replace(query, cadence="week") for query in (COUNT, UPDATE))
+    plans = build_plans(3) | {"weekly": Plan(privacy_unit="id", queries=weekly_queries)}
+    daily = build_pair(0, 10, MEAN, day=6)
+    weekly = [replace(release, plan_sha256="weekly", index=1) for release in daily]
+    count_digest, update_digest = definitions = group_by_definition(daily + weekly, plans)
+    pairs = pair_releases(definitions, [update_digest], [count_digest])
+    assert [[item.query.cadence for item in pair] for pair in pairs] == [["day", "day"], ["week", "week"]]
