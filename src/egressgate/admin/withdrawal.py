@@ -69,7 +69,8 @@ def audit_withdrawal(
     matches = [
         row
         for row in report.releases
-        if (row.generation, row.index) < position and selection.matches_release(row.window, row.query)
+        if (row.generation, row.index) < position
+        and selection.matches_release(row.first_window, row.window, row.query)
     ]
     is_complete = (report.generation, report.tree_size) > position and not report.violations
     return WithdrawalEffect(

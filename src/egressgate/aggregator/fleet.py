@@ -22,10 +22,11 @@ from egressgate.aggregator.model_log_client import History
 from egressgate.aggregator.proposal_archive import ProposalArchive
 from egressgate.aggregator.session import Session
 from egressgate.api import vendor
-from egressgate.errors import InputError, UnavailableError
+from egressgate.errors import InputError, RefusedError, UnavailableError
 from egressgate.ledger.canonical import compute_digest
 from egressgate.ledger.commands import PlanProposal
 from egressgate.ledger.entries import ReleaseEntry
+from egressgate.ledger.formats import find_plan_format_error
 from egressgate.ledger.roster import Mirror
 from egressgate.ledger.site_ledger import SiteLedger
 from egressgate.privacy.plan import Plan, encode_plan
@@ -52,6 +53,7 @@ class FleetSite(msgspec.Struct, frozen=True, kw_only=True):
     arrival_time: int | None = None  # When the shard stored the window's last release.
     missing_queries: list[str] = msgspec.field(default_factory=list)  # Neither released nor withdrawn.
     last_window: datetime.date | None = None  # The newest that has a release.
+    log_format: int | None = None
     undelivered_count: int = 0  # The witnessed entries of the newest generation that the mirror lacks.
     unavailable_reason: str | None = None  # Why the shard refuses the site's deliveries, or cannot show it.
 
@@ -190,6 +192,24 @@ async def _fetch_releases(
         entries = (SiteLedger.decode_entry(leaf.entry) for leaf in leaves)
         releases += [entry for entry in entries if isinstance(entry, ReleaseEntry)]
     return releases
+
+
+async def check_log_formats(session: Session, plan: Plan, today: datetime.date) -> list[str]:
+    """Return a warning that names the sites which cannot approve `plan`. Raise if no open site can."""
+    if plan.format_version == 1:
+        return []
+    sites = [site for site in await fetch_fleet_status(session, today) if site.state != "closed"]
+    reasons = {
+        site.site: reason
+        for site in sites
+        if site.log_format and (reason := find_plan_format_error(plan.format_version, site.log_format))
+    }
+    if not (names := list(reasons)):
+        return []
+    if len(names) == len(sites):
+        raise RefusedError(f"nothing was proposed, because no site can approve it: {reasons[names[0]]}")
+    more = f" and {len(names) - 5} more sites" if len(names) > 5 else ""
+    return [f"{', '.join(names[:5])}{more} cannot approve it yet: {reasons[names[0]]}."]
 
 
 async def propose_plan(

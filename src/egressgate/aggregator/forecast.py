@@ -7,10 +7,12 @@ from typing import Annotated
 import msgspec
 import numpy as np
 
+from egressgate.ledger.cadence import RunCounts
 from egressgate.ledger.schedule import Charge, compute_schedule
 from egressgate.lineage.estimator import Floats
 from egressgate.lineage.pooling import compute_pooling_weights
 from egressgate.privacy.accounting import GRID_BOUND, compute_rho_cap, get_grid_step
+from egressgate.privacy.encodings import BLOCK_VALUE_COUNT, INTEGER_SIZES_BYTES
 from egressgate.privacy.plan import Plan, Query, encode_plan
 from egressgate.transport.config import Config
 
@@ -32,7 +34,7 @@ class QueryForecast(msgspec.Struct, frozen=True, kw_only=True):
 
     name: str
     site_count: int = 0
-    lowest_sigma: float | None = None  # Of one release.
+    lowest_sigma: float | None = None  # Of one release. The standard errors add the encoding's rounding.
     highest_sigma: float | None = None
     total_standard_error: float | None = None  # Of each value of `Statistic.totals`.
     weighted_mean_standard_error: float | None = None  # Of each value of `Statistic.weighted_means`.
@@ -43,7 +45,11 @@ class QueryForecast(msgspec.Struct, frozen=True, kw_only=True):
 
 
 def forecast_noise(
-    plan: Plan, groups: Sequence[SiteGroup], delta: str, runs_per_period: int, runs_per_version: int
+    plan: Plan,
+    groups: Sequence[SiteGroup],
+    delta: str,
+    runs_per_period: RunCounts,
+    runs_per_version: RunCounts,
 ) -> list[QueryForecast]:
     plan_bytes = encode_plan(plan)
     schedules = [
@@ -51,7 +57,20 @@ def forecast_noise(
         for group in groups
     ]
     charges = [(group, schedule.charges) for group, schedule in zip(groups, schedules, strict=True)]
-    return [_forecast_query(query, charges, runs_per_version) for query in plan.queries]
+    return [
+        _forecast_query(query, charges, runs_per_version.get_count(query.cadence)) for query in plan.queries
+    ]
+
+
+def estimate_rounding_variance(query: Query, sigma: float, unit_count: int) -> float:
+    """Return the encoding's variance for one value, if the total has the maximal norm and equal values."""
+    if query.payload_encoding == "int64":
+        return 0.0
+    largest_noise = sigma * math.sqrt(2 * math.log(min(query.size, BLOCK_VALUE_COUNT) + 1))
+    largest_value = unit_count * query.clip_norm / math.sqrt(query.size) + largest_noise
+    largest_integer = (1 << 8 * INTEGER_SIZES_BYTES[query.payload_encoding] - 1) - 1
+    exponent = max(0, math.ceil(math.log2(largest_value / get_grid_step(query) / largest_integer)))
+    return math.ldexp(get_grid_step(query), exponent) ** 2 / 12
 
 
 def _forecast_query(
@@ -65,7 +84,9 @@ def _forecast_query(
         return QueryForecast(name=query.name)
     release_counts = run_count * np.array([group.sites for group, _ in sigmas], np.float64)
     unit_counts = np.array([group.units for group, _ in sigmas], np.float64)
-    variances = np.array([sigma**2 for _, sigma in sigmas])
+    variances = np.array(
+        [sigma**2 + estimate_rounding_variance(query, sigma, group.units) for group, sigma in sigmas]
+    )
 
     def compute_mean_error(weights: Floats, counts: Floats = unit_counts) -> float:
         total_error = math.sqrt(np.sum(release_counts * weights**2 * variances))

@@ -101,6 +101,7 @@ class WindowStatus(Message, frozen=True, kw_only=True):
     arrival_time: int | None = None  # Of the receipt for the window's last release.
     missing_queries: list[str] = msgspec.field(default_factory=list)  # Neither released nor withdrawn.
     last_window: datetime.date | None = None  # The newest that has a release.
+    log_format: int | None = None
 
 
 class WindowStatuses(Message, frozen=True, kw_only=True):

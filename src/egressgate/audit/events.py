@@ -220,7 +220,7 @@ def _list_entry_events(
         if isinstance(entry, ReleaseEntry):
             fields = ("window", "query", "payload_sha256", "plan_sha256", "rho", "base_version")
             event_type, details = "release", {name: getattr(entry, name) for name in fields}
-            details["size_bytes"] = size_bytes
+            details |= {"size_bytes": size_bytes, "first_window": entry.get_first_window()}
         elif (change := changes.get(index)) is not None:
             event_type = "policy-change" if isinstance(entry, CommandEntry) else "roster-change"
             details = {

@@ -69,7 +69,7 @@ def format_report(report: AuditReport, selection: ReleaseFilter, has_all_rows: b
                     row.index
                     if row.generation == report.generation
                     else f"{row.index} (generation {row.generation})",
-                    row.window,
+                    formatting.format_windows(row),
                     row.query,
                     row.size_bytes,
                     format_time(row.logged_at),
@@ -120,7 +120,7 @@ def format_release(detail: ReleaseDetail, has_all_values: bool) -> str:
     source += f" in table {query.table}" if query.table else ""
     condition = "".join(f", {column} in {list(accepted)}" for column, accepted in query.where.items())
     fields = [
-        ("Release", f"index {row.index}, query {row.query}, window {row.window}"),
+        ("Release", f"index {row.index}, query {row.query}, window {formatting.format_windows(row)}"),
         (
             "Query",
             f"{query.kind}{source}{condition}; each {detail.privacy_unit} clipped to {query.clip_norm:g}",

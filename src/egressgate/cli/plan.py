@@ -23,7 +23,7 @@ from egressgate.errors import InputError
 from egressgate.ledger import plan_text
 from egressgate.owner.client import Owner
 from egressgate.owner.plan_file import read_plan_file, read_tensor_shapes
-from egressgate.owner.policy import DEFAULT_BUDGET, Policy, count_period_days, explain_site_plan
+from egressgate.owner.policy import DEFAULT_BUDGET, Policy, explain_site_plan, find_period_days
 from egressgate.privacy.plan import DEFAULT_MAX_QUERY_COUNT, Plan
 from egressgate.transport.site_config import read_time_seconds
 from egressgate.transport.timing import DEFAULT_TIMEOUT_SECONDS
@@ -90,8 +90,8 @@ def compare_plans(
     policy, time_seconds = _fetch_policy(config, timeout_seconds)
     old_plan = plans[0] if len(plans) == 2 else _get_approved_plan(policy, time_seconds)
     budget = budget_options.build_budget(policy.get_budget(time_seconds) if policy else DEFAULT_BUDGET)
-    day_count = count_period_days(budget, time_seconds, policy)
-    changes = plan_text.list_plan_changes(old_plan, plans[-1], budget, day_count)
+    period_days = find_period_days(budget, time_seconds, policy)
+    changes = plan_text.list_plan_changes(old_plan, plans[-1], budget, period_days)
     print_result({"changes": changes}, "\n".join(changes) or "The plans are the same.", is_json)
 
 

@@ -6,8 +6,8 @@ from typing import TYPE_CHECKING, Annotated
 import typer
 
 from egressgate.aggregator.config import OperatorConfig
-from egressgate.aggregator.fleet import propose_plan
-from egressgate.aggregator.session import run_operation
+from egressgate.aggregator.fleet import check_log_formats, propose_plan
+from egressgate.aggregator.session import Session, run_operation
 from egressgate.cli.budget_options import (
     BudgetOptions,
     MaxQueryCountOption,
@@ -21,9 +21,11 @@ from egressgate.cli.common import (
 )
 from egressgate.cli.option_groups import expand_option_groups
 from egressgate.errors import InputError
+from egressgate.ledger.cadence import WEEK_DAY_COUNT, RunCounts, count_period_runs
+from egressgate.ledger.period import convert_to_date
 from egressgate.ledger.plan_text import compute_budget_shares, list_plan_warnings
 from egressgate.owner.plan_file import read_plan_file
-from egressgate.owner.policy import count_period_days
+from egressgate.owner.policy import find_period_days
 from egressgate.owner.token_key import load_message_signer
 from egressgate.privacy.plan import DEFAULT_MAX_QUERY_COUNT
 from egressgate.transport.config import load_config
@@ -56,7 +58,7 @@ def simulate_plan(
         typer.Option("--fleet", metavar="FILE", help="TOML: [[group]] tables with sites, units and epsilon."),
     ] = None,
     runs_per_version: Annotated[
-        int, typer.Option(min=1, max=10**9, help="The runs that one merge covers.")
+        int, typer.Option(min=1, max=10**9, help="The daily runs that one merge covers.")
     ] = 7,
     *,
     budget_options: BudgetOptions,
@@ -75,9 +77,12 @@ def simulate_plan(
         fleet = load_config(fleet_file, Fleet)
     else:
         raise InputError("--fleet replaces --sites, --units and --epsilon")
-    run_count = budget.runs_per_period or count_period_days(budget, read_time_seconds(None))
-    version_run_count = min(runs_per_version, run_count)
-    forecasts = forecast_noise(plan, fleet.group, budget.delta, run_count, version_run_count)
+    run_counts = count_period_runs(find_period_days(budget, read_time_seconds(None)), budget.runs_per_period)
+    version_counts = RunCounts(
+        min(runs_per_version, run_counts.daily),
+        min(max(1, runs_per_version // WEEK_DAY_COUNT), run_counts.weekly),
+    )
+    forecasts = forecast_noise(plan, fleet.group, budget.delta, run_counts, version_counts)
     header = (
         "QUERY",
         "BUDGET",
@@ -88,14 +93,19 @@ def simulate_plan(
         "NOISE / CLIP NORM",
         "IN A MERGE",
     )
-    text = f"One version merges {version_run_count} of each site's {run_count} runs in a period.\n\n"
+    text = f"One version merges {version_counts.daily} of each site's {run_counts.daily} runs in a period"
+    if any(query.cadence == "week" for query in plan.queries):
+        text += f", and {version_counts.weekly} of its {run_counts.weekly} releases of a weekly query"
+    text += ".\n\n"
     shares, warnings = compute_budget_shares(plan), list_plan_warnings(plan)
     text += format_table(
         header, [(item.name, f"{shares[item.name]:.1%}", *_format_forecast(item)) for item in forecasts]
     )
     result = {
-        "runs_per_period": run_count,
-        "runs_per_version": version_run_count,
+        "runs_per_period": run_counts.daily,
+        "runs_per_version": version_counts.daily,
+        "weekly_runs_per_period": run_counts.weekly,
+        "weekly_runs_per_version": version_counts.weekly,
         "queries": forecasts,
         "budget_shares": shares,
         "warnings": warnings,
@@ -126,11 +136,13 @@ def publish_proposal(
         load_message_signer(operator.vendor_key_file),
         int(read_time_seconds(operator.clock_file)),
     )
-    proposal = run_operation(
-        config,
-        lambda session: propose_plan(session, operator.shards, plan, key, time_seconds),
-        timeout_seconds,
-    )
+
+    async def check_and_propose(session: Session) -> tuple[str, list[str]]:
+        warnings = await check_log_formats(session, plan, convert_to_date(time_seconds))
+        return (await propose_plan(session, operator.shards, plan, key, time_seconds)).plan_sha256, warnings
+
+    plan_sha256, warnings = run_operation(config, check_and_propose, timeout_seconds)
     shards = [shard.shard for shard in operator.shards]
-    text = f"Plan {proposal.plan_sha256} is proposed on {', '.join(shards)}, and waits for each site's owner."
-    print_result({"plan_sha256": proposal.plan_sha256, "shards": shards}, text, is_json)
+    text = f"Plan {plan_sha256} is proposed on {', '.join(shards)}, and waits for each site's owner."
+    result = {"plan_sha256": plan_sha256, "shards": shards, "warnings": warnings}
+    print_result(result, "\nWarning: ".join([text, *warnings]), is_json)

@@ -26,7 +26,7 @@ from egressgate.cli.option_groups import expand_option_groups
 from egressgate.cli.policy_text import EXAMPLE_CONFIG, describe_change, format_policy, print_change
 from egressgate.errors import ConflictError, EgressGateError, InputError
 from egressgate.ledger import plan_text
-from egressgate.ledger.formats import LOG_FORMAT
+from egressgate.ledger.formats import LOG_FORMAT, find_plan_format_error
 from egressgate.ledger.weakening import list_weakenings
 from egressgate.owner.client import Owner
 from egressgate.owner.limits import BuildChange, LimitChange
@@ -37,8 +37,8 @@ from egressgate.owner.policy import (
     build_approval,
     build_budget,
     build_lifetime_cap,
-    count_period_days,
     explain_site_plan,
+    find_period_days,
 )
 from egressgate.privacy.plan import DEFAULT_MAX_QUERY_COUNT
 from egressgate.transport.site_config import read_time_seconds
@@ -148,15 +148,17 @@ def review_proposal(
     plan, policy = owner.get_proposal(), owner.get_policy()
     time_seconds = read_time_seconds(owner.config.clock_file)
     budget = policy.get_budget(time_seconds)
-    day_count = count_period_days(budget, time_seconds, policy)
+    period_days = find_period_days(budget, time_seconds, policy)
     explanation = explain_site_plan(plan, budget, time_seconds, policy)
     limits = policy.get_limits(time_seconds)
-    changes = plan_text.list_plan_changes(limits.plan, plan, budget, day_count) if limits.plan else []
+    changes = plan_text.list_plan_changes(limits.plan, plan, budget, period_days) if limits.plan else []
     weakenings = list_weakenings(limits, time_seconds, plan=plan)
     lines = [plan_text.format_explanation(explanation), ""]
     if explanation.plan_sha256 in (policy.plan_sha256, policy.next_plan_sha256):
         lines.append("This plan is already approved.")
     else:
+        if reason := find_plan_format_error(plan.format_version, policy.log_format):
+            lines.append(f"It cannot be approved yet: {reason}.")
         lines += [
             *changes,
             *(f"Needs confirmation: {sentence}" for sentence in weakenings),

@@ -7,6 +7,8 @@ import functools
 from collections.abc import Callable
 from dataclasses import dataclass, field
 
+from msgspec import UNSET
+
 from egressgate import limits
 from egressgate.api.gate import ReleaseRequest
 from egressgate.api.policy_version import PolicyVersion
@@ -27,6 +29,7 @@ from egressgate.gate.stop import (
     repeat_lost_stop,
 )
 from egressgate.gate.withdrawals import WithdrawalIndex
+from egressgate.ledger.cadence import compute_first_window
 from egressgate.ledger.entries import ReleaseEntry
 from egressgate.ledger.formats import LogFeature
 from egressgate.ledger.payload_file import PayloadFile, describe_payload
@@ -171,7 +174,7 @@ class Sequencer:
         if get_pending_stop(self._log) is not None:
             submission.refusals = dict.fromkeys(queries, STOP_REFUSAL)
             return
-        withdrawn = self._withdrawals.find_refusals(request.window, queries, time_seconds)
+        withdrawn = self._withdrawals.find_refusals(draft.state.plan, request.window, queries, time_seconds)
         charges, refusals = _admit_queries(
             draft, request, [each for each in queries if each not in withdrawn]
         )
@@ -286,4 +289,5 @@ def _build_entry(request: ReleaseRequest, query: str, charge: Charge, time_secon
         rho=charge.rho,
         grid_sigma=charge.grid_sigma,
         base_version=request.base_version,
+        first_window=compute_first_window(charge.cadence, request.window) or UNSET,
     )

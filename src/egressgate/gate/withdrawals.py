@@ -10,6 +10,7 @@ from collections.abc import Mapping
 from egressgate.api.withdrawals import WithdrawnReply, WithdrawnRequest
 from egressgate.errors import InputError, UnavailableError
 from egressgate.gate.periods import GateLog, estimate_time
+from egressgate.ledger.cadence import compute_first_window
 from egressgate.ledger.commands import Receipt, Withdraw
 from egressgate.ledger.entries import CommandEntry, format_command_key
 from egressgate.ledger.log_state import Entry
@@ -17,12 +18,13 @@ from egressgate.ledger.period import SECONDS_PER_DAY, convert_to_date
 from egressgate.ledger.roster import CLOCK_TOLERANCE_SECONDS
 from egressgate.ledger.site_ledger import SiteLedger
 from egressgate.ledger.statement import parse_statement
+from egressgate.privacy.plan import decode_plan
 from egressgate.signedlog.draft import Draft
 from egressgate.tlog.note import parse_note
 
 
 class WithdrawalIndex:
-    """Caches the newest generation's withdrawals. A successor log closes every earlier window anyway."""
+    """Caches the newest generation's withdrawals. A successor log refuses any release of an earlier day."""
 
     def __init__(self, log: GateLog) -> None:
         self._log = log
@@ -30,14 +32,20 @@ class WithdrawalIndex:
         self._next_sequence = 0
         self._withdrawals: dict[int, Withdraw] = {}  # By entry index, each ending by its command's date.
 
-    def find_refusals(self, window: datetime.date, queries: list[str], now_seconds: int) -> dict[str, str]:
+    def find_refusals(
+        self, plan: bytes | None, window: datetime.date, queries: list[str], now_seconds: int
+    ) -> dict[str, str]:
         """Return the reason for each of `queries` that is withdrawn. `now_seconds` is the agreed time."""
-        return {
-            query: f"withdrawn: the owner withdrew window {window} in entry {index}"
-            for index, withdrawal in self.read_withdrawals(now_seconds).items()
-            for query in queries
-            if withdrawal.matches_release(window, query)
-        }
+        if not (withdrawals := self.read_withdrawals(now_seconds)):
+            return {}
+        planned, refusals = decode_plan(plan).queries_by_name if plan else {}, {}
+        for query in queries:
+            first_window = compute_first_window(planned[query].cadence, window) if query in planned else None
+            days = f"a day of the week {first_window} to {window}" if first_window else f"window {window}"
+            for index, withdrawal in withdrawals.items():
+                if withdrawal.matches_release(first_window, window, query):
+                    refusals[query] = f"withdrawn: the owner withdrew {days} in entry {index}"
+        return refusals
 
     def read_withdrawals(self, now_seconds: int) -> Mapping[int, Withdraw]:
         """Return every committed withdrawal by its entry's index."""
@@ -133,7 +141,9 @@ def _find_last_midnight(log: GateLog) -> int:
 async def predict_refusals(log: GateLog, request: WithdrawnRequest) -> WithdrawnReply:
     """Use a new index: without an agreed time, the leader's clock must not reach the one that admits."""
     await log.confirm_leadership()
-    refusals = WithdrawalIndex(log).find_refusals(request.window, request.queries, estimate_time(log))
+    ledger, now_seconds = log.store.state, estimate_time(log)
+    plan = ledger.next_plan if ledger.next_plan and ledger.needs_period(now_seconds) else ledger.plan
+    refusals = WithdrawalIndex(log).find_refusals(plan, request.window, request.queries, now_seconds)
     return WithdrawnReply(refusals=refusals)
 
 

@@ -36,7 +36,7 @@ class SetBudget(_Action, frozen=True, kw_only=True, tag="set-budget"):
         None  # Default: days in the period.
     )
     lookback_days: Annotated[int, msgspec.Meta(ge=0, le=MAX_LOOKBACK_DAYS)] = 35
-    payload_cap_bytes: Count | None = None  # Default: twice the plan's size times `runs_per_period`.
+    payload_cap_bytes: Count | None = None  # Default: twice the payloads of the period's runs.
 
 
 class ApprovePlan(_Action, frozen=True, kw_only=True, tag="approve-plan"):
@@ -62,8 +62,10 @@ class Withdraw(_Action, frozen=True, kw_only=True, tag="withdraw"):
     last_window: datetime.date | None = None
     queries: tuple[Name, ...] = ()  # Empty means every query.
 
-    def matches_release(self, window: datetime.date, query: str) -> bool:
-        is_in_range = (self.first_window or window) <= window <= (self.last_window or window)
+    def matches_release(self, first_window: datetime.date | None, window: datetime.date, query: str) -> bool:
+        """Return whether the range overlaps the release's days. Only a weekly one has a `first_window`."""
+        start = max(first_window or window, self.first_window or datetime.date.min)
+        is_in_range = start <= min(window, self.last_window or window)
         return is_in_range and (not self.queries or query in self.queries)
 
     def covers_range(self, other: "Withdraw") -> bool:

@@ -51,7 +51,11 @@ class ReleaseEntry(Entry, frozen=True, kw_only=True, tag="release"):
     rho: Count  # In units of 1e-12.
     grid_sigma: Count  # The discrete Gaussian's scale, in grid units.
     base_version: ModelVersion | None
+    first_window: datetime.date | msgspec.UnsetType = msgspec.UNSET  # The Monday of a weekly release.
     file: ChunkList | msgspec.UnsetType = msgspec.UNSET
+
+    def get_first_window(self) -> datetime.date | None:
+        return None if self.first_window is msgspec.UNSET else self.first_window
 
     @property
     def payload_file(self) -> PayloadFile | None:

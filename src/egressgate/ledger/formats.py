@@ -30,3 +30,14 @@ FIRST_FORMATS = {
     LogFeature.PAYLOAD_FILES: 3,
     LogFeature.SUCCESSOR_START: 3,
 }
+
+
+def find_plan_format_error(plan_version: int, log_format: int) -> str | None:
+    """Return why a log in `log_format` cannot approve such a plan, and the remedy. None if it can."""
+    required_format = FIRST_FORMATS[LogFeature.PLAN_VERSION_2]
+    if plan_version == 1 or log_format >= required_format:
+        return None
+    return (
+        f"{LogFeature.PLAN_VERSION_2.value} needs log format {required_format}; the site must upgrade its "
+        "gate, releaser and auditors, and then its owner runs `egressgate policy activate-format`"
+    )

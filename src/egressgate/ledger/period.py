@@ -33,6 +33,11 @@ def convert_to_date(time_seconds: int) -> datetime.date:
     return _EPOCH_DATE + datetime.timedelta(days=time_seconds // SECONDS_PER_DAY)
 
 
+def convert_to_days(start_seconds: int, end_seconds: int) -> range:
+    """Return the days of a period, in days since 1970."""
+    return range(start_seconds // SECONDS_PER_DAY, end_seconds // SECONDS_PER_DAY)
+
+
 def compute_period_bounds(time_seconds: int, length: PeriodLength) -> tuple[int, int]:
     """Return the start and end of the UTC calendar period that contains `time_seconds`."""
     date = convert_to_date(time_seconds)

@@ -5,11 +5,13 @@ import math
 
 import msgspec
 
+from egressgate.ledger.cadence import WEEK_DAY_COUNT, RunCounts, count_period_runs
 from egressgate.ledger.commands import PeriodLength, SetBudget, SetLifetimeCap
+from egressgate.ledger.run_sequence import RunSequence
 from egressgate.ledger.schedule import compute_schedule
 from egressgate.privacy.accounting import compute_epsilon, compute_rho_cap, get_grid_step
 from egressgate.privacy.encodings import BLOCK_VALUE_COUNT, INTEGER_SIZES_BYTES, Encoding
-from egressgate.privacy.plan import Plan, Query, encode_plan
+from egressgate.privacy.plan import Cadence, Plan, Query, encode_plan
 
 # The most periods that overlap a calendar year.
 YEARLY_PERIOD_COUNTS: dict[PeriodLength, int] = {"week": 54, "month": 12, "quarter": 4, "year": 1}
@@ -28,6 +30,7 @@ class QueryExplanation(msgspec.Struct, frozen=True, kw_only=True):
     budget_share: float
     sigma: float | None  # In the query's own units. None if its share is too small to be released.
     encoding: Encoding = "int64"
+    cadence: Cadence = "day"
 
 
 class PlanExplanation(msgspec.Struct, frozen=True, kw_only=True):
@@ -37,7 +40,8 @@ class PlanExplanation(msgspec.Struct, frozen=True, kw_only=True):
     queries: list[QueryExplanation]
     budget: SetBudget
     runs_per_period: int
-    run_size_bytes: int
+    weekly_runs_per_period: int  # The runs among which a weekly query divides its share.
+    run_size_bytes: int  # Of every query, the weekly ones included.
     payload_cap_bytes: int
     signal_size_bytes: int  # What a period's runs send, which bounds what any choice of rows can signal.
     yearly_period_count: int
@@ -50,14 +54,14 @@ class PlanExplanation(msgspec.Struct, frozen=True, kw_only=True):
 def explain_plan(
     plan: Plan,
     budget: SetBudget,
-    period_day_count: int,
+    period_days: range,
     lifetime_cap: SetLifetimeCap | None = None,
     lifetime_rho_remaining: int = 0,
 ) -> PlanExplanation:
-    """Return what `plan` reads, sends and costs in a period of `period_day_count` days."""
-    run_count = budget.runs_per_period or period_day_count
+    """Return what `plan` reads, sends and costs in a period. `period_days` count from 1970."""
+    run_counts = count_period_runs(period_days, budget.runs_per_period)
     rho_cap = compute_rho_cap(budget.epsilon, budget.delta)
-    schedule = compute_schedule(encode_plan(plan), rho_cap, run_count, budget.payload_cap_bytes)
+    schedule = compute_schedule(encode_plan(plan), rho_cap, run_counts, budget.payload_cap_bytes)
     plan_shares = compute_budget_shares(plan)
     queries = [
         QueryExplanation(
@@ -70,6 +74,7 @@ def explain_plan(
             budget_share=plan_shares[query.name],
             sigma=charge.grid_sigma * get_grid_step(query) if charge.rho else None,
             encoding=query.payload_encoding,
+            cadence=query.cadence,
         )
         for query, charge in zip(plan.queries, schedule.charges.values(), strict=True)
     ]
@@ -77,18 +82,19 @@ def explain_plan(
     yearly_rho, lifetime_run_count = period_count * rho_cap, None
     if lifetime_cap is not None:
         yearly_rho = min(yearly_rho, compute_rho_cap(lifetime_cap.epsilon, lifetime_cap.delta))
-        rho_per_run = sum(query.rho for query in queries)
-        lifetime_run_count = lifetime_rho_remaining // rho_per_run if rho_per_run else 0
+        runs = RunSequence(schedule, period_days.start, period_days.start)
+        lifetime_run_count = runs.count_admitted_runs("rho", lifetime_rho_remaining)
     return PlanExplanation(
         plan_sha256=schedule.plan_sha256,
         privacy_unit=plan.privacy_unit,
         columns=list_columns(plan),
         queries=queries,
         budget=budget,
-        runs_per_period=run_count,
+        runs_per_period=run_counts.daily,
+        weekly_runs_per_period=run_counts.weekly,
         run_size_bytes=plan.payload_size_bytes,
         payload_cap_bytes=schedule.payload_cap_bytes,
-        signal_size_bytes=min(schedule.payload_cap_bytes, run_count * plan.payload_size_bytes),
+        signal_size_bytes=min(schedule.payload_cap_bytes, schedule.planned_size_bytes),
         yearly_period_count=period_count,
         yearly_epsilon=compute_epsilon(yearly_rho, budget.delta),
         warnings=list_plan_warnings(plan),
@@ -141,8 +147,7 @@ def format_explanation(explanation: PlanExplanation) -> str:
         [
             *lines,
             "",
-            f"One run sends {explanation.run_size_bytes:,} payload bytes. This {budget.period_length} allows "
-            f"{explanation.runs_per_period} runs and at most {explanation.payload_cap_bytes:,} bytes.",
+            _describe_runs(explanation),
             "The noise is that of these runs: it grows with the square root of a period's number of runs.",
             f"Each {budget.period_length} is limited to epsilon {budget.epsilon} at delta {budget.delta}.",
             f"For a {unit} that is present all year, the {explanation.yearly_period_count} periods add up to "
@@ -154,6 +159,19 @@ def format_explanation(explanation: PlanExplanation) -> str:
             "The vendor sees this site's releases separately, not only a total over all sites.",
             *(f"Warning: {warning}" for warning in explanation.warnings),
         ]
+    )
+
+
+def _describe_runs(explanation: PlanExplanation) -> str:
+    size_bytes, weekly_count = explanation.run_size_bytes, explanation.weekly_runs_per_period
+    daily_bytes = sum(query.payload_size_bytes for query in explanation.queries if query.cadence == "day")
+    sizes, runs = f"One run sends {size_bytes:,} payload bytes", f"{explanation.runs_per_period} runs"
+    if daily_bytes < size_bytes:
+        sizes = f"A Sunday's run sends {size_bytes:,} payload bytes, and other days send {daily_bytes:,}"
+        runs = f"{runs} ({weekly_count} for Sundays)" if daily_bytes else f"{weekly_count} runs"
+    return (
+        f"{sizes}. This {explanation.budget.period_length} allows {runs} "
+        f"and at most {explanation.payload_cap_bytes:,} bytes."
     )
 
 
@@ -173,7 +191,7 @@ def _describe_lifetime_cap(explanation: PlanExplanation) -> list[str]:
     ]
 
 
-def list_plan_changes(old: Plan, new: Plan, budget: SetBudget, period_day_count: int) -> list[str]:
+def list_plan_changes(old: Plan, new: Plan, budget: SetBudget, period_days: range) -> list[str]:
     """Return one sentence for each difference; none exactly when the plans are equal."""
     changes = []
     if old.privacy_unit != new.privacy_unit:
@@ -189,7 +207,7 @@ def list_plan_changes(old: Plan, new: Plan, budget: SetBudget, period_day_count:
         f"Column {_quote_value(name)} is no longer read." for name in old_columns if name not in new_columns
     ]
     old_queries, new_queries = (
-        {query.name: query for query in explain_plan(plan, budget, period_day_count).queries}
+        {query.name: query for query in explain_plan(plan, budget, period_days).queries}
         for plan in (old, new)
     )
     changes += [f"{name} is removed." for name in old_queries if name not in new_queries]
@@ -206,11 +224,18 @@ def list_plan_changes(old: Plan, new: Plan, budget: SetBudget, period_day_count:
         name for name in new_queries if name in old_queries
     ]:
         changes.append("The queries change order, which decides the ones refused when the budget runs out.")
-    if old.payload_size_bytes != new.payload_size_bytes:
-        changes.append(
-            f"One run sends {new.payload_size_bytes:,} bytes instead of {old.payload_size_bytes:,}."
-        )
+    if any(query.cadence == "week" for query in (*old.queries, *new.queries)):
+        subject, old_bytes, new_bytes = "week", _compute_week_bytes(old), _compute_week_bytes(new)
+    else:
+        subject, old_bytes, new_bytes = "run", old.payload_size_bytes, new.payload_size_bytes
+    if old_bytes != new_bytes:
+        changes.append(f"One {subject} sends {new_bytes:,} bytes instead of {old_bytes:,}.")
     return changes
+
+
+def _compute_week_bytes(plan: Plan) -> int:
+    run_counts = RunCounts(daily=WEEK_DAY_COUNT, weekly=1)
+    return sum(run_counts.get_count(query.cadence) * query.payload_size_bytes for query in plan.queries)
 
 
 def _list_field_changes(old: Query, new: Query) -> list[str]:
@@ -257,6 +282,7 @@ def describe_query(query: Query) -> str:
         for name, labels in query.where.items()
     ]
     text += f", where {' and '.join(conditions)}" if conditions else ""
+    text += ", once a week" if query.cadence == "week" else ""
     return text + (f"; a merge divides it by {query.denominator}" if query.denominator else "")
 
 

@@ -6,10 +6,11 @@ from collections.abc import Mapping
 from dataclasses import dataclass
 
 from egressgate.caching import cache_by_size
+from egressgate.ledger.cadence import RunCounts
 from egressgate.ledger.canonical import compute_digest
 from egressgate.privacy.accounting import allocate_charges, compute_grid_sigma
 from egressgate.privacy.encodings import Encoding
-from egressgate.privacy.plan import PLAN_CACHE_BYTES, Plan, decode_plan
+from egressgate.privacy.plan import PLAN_CACHE_BYTES, Cadence, Plan, decode_plan
 
 
 @dataclass(frozen=True, slots=True)
@@ -20,6 +21,7 @@ class Charge:
     plan_sha256: str
     value_count: int
     encoding: Encoding
+    cadence: Cadence
 
 
 @dataclass(frozen=True, slots=True)
@@ -27,7 +29,7 @@ class Schedule:
     plan_bytes: bytes
     plan_sha256: str
     charges: Mapping[str, Charge]  # By query name, in plan order.
-    runs_per_period: int
+    planned_size_bytes: int  # Of the payloads of all the period's runs.
     payload_cap_bytes: int
 
     @property
@@ -38,10 +40,13 @@ class Schedule:
 
 @cache_by_size(PLAN_CACHE_BYTES, len)
 def compute_schedule(
-    plan_bytes: bytes, rho_cap: int, runs_per_period: int, payload_cap_bytes: int | None
+    plan_bytes: bytes, rho_cap: int, run_counts: RunCounts, payload_cap_bytes: int | None
 ) -> Schedule:
     plan, plan_sha256 = decode_plan(plan_bytes), compute_digest(plan_bytes)
-    shares = allocate_charges(plan, rho_cap, runs_per_period)
+    shares = {
+        cadence: allocate_charges(plan, rho_cap, run_counts.get_count(cadence))
+        for cadence in {query.cadence for query in plan.queries}
+    }
     create_charge = functools.cache(Charge)  # Most of a plan's charges are equal.
     charges = {
         sys.intern(query.name): create_charge(
@@ -51,12 +56,14 @@ def compute_schedule(
             plan_sha256,
             query.size,
             query.payload_encoding,
+            query.cadence,
         )
         for query in plan.queries
-        for rho in [shares[query.name]]
+        for rho in [shares[query.cadence][query.name]]
     }
+    size_bytes = sum(
+        run_counts.get_count(charge.cadence) * charge.payload_size_bytes for charge in charges.values()
+    )
     if payload_cap_bytes is None:
-        payload_cap_bytes = (
-            2 * runs_per_period * sum(charge.payload_size_bytes for charge in charges.values())
-        )
-    return Schedule(plan_bytes, plan_sha256, charges, runs_per_period, payload_cap_bytes)
+        payload_cap_bytes = 2 * size_bytes
+    return Schedule(plan_bytes, plan_sha256, charges, size_bytes, payload_cap_bytes)

@@ -20,6 +20,7 @@ from egressgate.errors import (
     VerificationError,
 )
 from egressgate.ledger import commands
+from egressgate.ledger.cadence import compute_first_window, count_period_runs, describe_cadence_error, is_due
 from egressgate.ledger.commands import MAX_LOOKBACK_DAYS, Command, SetBudget, SetLifetimeCap
 from egressgate.ledger.entries import CommandEntry, PayloadLostEntry, PeriodEntry, ReleaseEntry, StopEntry
 from egressgate.ledger.forfeit import build_forfeited_period, compute_earlier_rho
@@ -31,7 +32,7 @@ from egressgate.ledger.log_state import (
     VerifyRelease,
 )
 from egressgate.ledger.payload_file import PayloadFile
-from egressgate.ledger.period import SECONDS_PER_DAY, Period, compute_period_bounds, convert_to_date
+from egressgate.ledger.period import Period, compute_period_bounds, convert_to_date, convert_to_days
 from egressgate.ledger.schedule import Charge, Schedule, compute_schedule
 from egressgate.ledger.statement import parse_statement
 from egressgate.limits import MAX_INLINE_PAYLOAD_BYTES
@@ -110,12 +111,14 @@ class SiteLedger(LogState, kw_only=True, dict=True):
         """Return the charges now in force, or None until there is a plan and an open period."""
         if self.plan is None or self.budget is None or self.period is None:
             return None
-        run_count = self.budget.runs_per_period or (self.period.end - self.period.start) // SECONDS_PER_DAY
-        arguments = (self.plan, self.period.rho_cap, run_count, self.budget.payload_cap_bytes)
+        budget, period = self.budget, self.period
+        arguments = (self.plan, budget, period.rho_cap, period.start, period.end)
         # Each ledger keeps its last result outside its fields, because a shard has more than any cache holds.
         last_arguments, schedule = vars(self).get("schedule", (None, None))
         if arguments != last_arguments:
-            vars(self)["schedule"] = arguments, (schedule := compute_schedule(*arguments))
+            run_counts = count_period_runs(convert_to_days(period.start, period.end), budget.runs_per_period)
+            schedule = compute_schedule(self.plan, period.rho_cap, run_counts, budget.payload_cap_bytes)
+            vars(self)["schedule"] = arguments, schedule
         return cast(Schedule, schedule)
 
     def compute_remaining_lifetime_rho(self) -> int | None:
@@ -169,13 +172,20 @@ class SiteLedger(LogState, kw_only=True, dict=True):
             detail = f"the approved plan has no query {error.args[0]}"
             raise VerificationError("unknown-query", detail) from None
 
-        # 2. The window is open, and each key is new.
+        # 2. Each query is due, every day that it covers is open, and each key is new.
         today = convert_to_date(time_seconds)
         if window > today:
             raise FutureWindowError("future-window", f"window {window} is after today, {today} (UTC)")
         if (today - window).days > budget.lookback_days:
             raise VerificationError("old-window", f"window {window} is over {budget.lookback_days} days old")
-        if self.closed_through is not None and window <= self.closed_through:
+        first_window = window
+        for name, charge in zip(queries, charges, strict=True):
+            if charge.cadence != "day":
+                if not is_due(charge.cadence, window):
+                    raise VerificationError("cadence", describe_cadence_error(name, window))
+                first_window = compute_first_window(charge.cadence, window) or window
+        # A predecessor log can also have a withdrawal of a closed day that this log lacks.
+        if self.closed_through is not None and first_window <= self.closed_through:
             raise VerificationError("closed-window", f"a recovery closed windows up to {self.closed_through}")
         if (query := self._find_duplicate(window, queries)) is not None:
             raise VerificationError("duplicate-key", f"window {window} already has a release of {query}")
@@ -291,6 +301,8 @@ class SiteLedger(LogState, kw_only=True, dict=True):
                 raise VerificationError("plan", f"entry {self.size} does not name the approved plan")
             if entry.rho != charge.rho or entry.grid_sigma != charge.grid_sigma:
                 raise VerificationError("charge", f"entry {self.size} has the wrong rho or sigma")
+            if entry.get_first_window() != compute_first_window(charge.cadence, window):
+                raise VerificationError("cadence", f"entry {self.size} has the wrong first_window")
             if entry.file is not UNSET and (file := entry.payload_file):
                 self._verify_file(file, charge)
             if verify_release is not None:

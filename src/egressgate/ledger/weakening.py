@@ -5,7 +5,7 @@ from dataclasses import dataclass
 from decimal import Decimal
 
 from egressgate.ledger.commands import SetBudget, SetLifetimeCap
-from egressgate.ledger.period import SECONDS_PER_DAY, compute_period_bounds
+from egressgate.ledger.period import compute_period_bounds, convert_to_days
 from egressgate.ledger.plan_text import YEARLY_PERIOD_COUNTS, explain_plan
 from egressgate.privacy.accounting import compute_epsilon, compute_rho_cap
 from egressgate.privacy.plan import Plan
@@ -103,7 +103,7 @@ def _compute_yearly_rho(budget: SetBudget) -> int:
 def _compute_yearly_bytes(plan: Plan, budget: SetBudget, time_seconds: float) -> dict[str, int]:
     """Return both limits, because a plan can grow far under a byte cap that is set and generous."""
     start, end = compute_period_bounds(int(time_seconds), budget.period_length)
-    explanation = explain_plan(plan, budget, (end - start) // SECONDS_PER_DAY)
+    explanation = explain_plan(plan, budget, convert_to_days(start, end))
     return {
         "byte cap rises": explanation.yearly_period_count * explanation.payload_cap_bytes,
         "planned runs grow": explanation.yearly_period_count * explanation.signal_size_bytes,

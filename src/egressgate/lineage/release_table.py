@@ -11,6 +11,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from egressgate.errors import VerificationError
+from egressgate.ledger.cadence import compute_first_window
 from egressgate.ledger.canonical import compute_digest
 from egressgate.lineage.matrices import PayloadMatrix
 from egressgate.lineage.releases import DecodedRelease, LoggedWithdrawal
@@ -138,10 +139,13 @@ class Definition:
         is_withdrawn[indexes] = [
             any(
                 (generation, index) < (item.generation, item.log_index)
-                and item.command.matches_release(datetime.date.fromordinal(day), self.sources[source][1].name)
+                and item.command.matches_release(
+                    compute_first_window(query.cadence, window), window, query.name
+                )
                 for item in withdrawals[slot]
             )
             for slot, generation, day, index, source in columns
+            for window, query in [(datetime.date.fromordinal(day), self.sources[source][1])]
         ]
         return is_withdrawn
 

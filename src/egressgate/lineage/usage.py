@@ -100,11 +100,11 @@ def select_withdrawn(entries: Iterable[tuple[Key, Entry]]) -> set[Key]:
 
     `entries` are those of one usage record, by generation and then by index.
     """
-    releases: list[tuple[Key, datetime.date, str]] = []
+    releases: list[tuple[Key, tuple[datetime.date | None, datetime.date, str]]] = []
     withdrawn: set[Key] = set()
     for key, entry in entries:
         if isinstance(entry, ReleaseEntry):
-            releases.append((key, entry.window, entry.query))
+            releases.append((key, (entry.get_first_window(), entry.window, entry.query)))
         elif (action := find_withdrawal(entry)) is not None:
-            withdrawn.update(key for key, window, query in releases if action.matches_release(window, query))
+            withdrawn.update(key for key, fields in releases if action.matches_release(*fields))
     return withdrawn

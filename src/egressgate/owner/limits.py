@@ -11,7 +11,7 @@ from egressgate.api.log import Acknowledgement
 from egressgate.errors import EgressGateError, RefusedError, UpgradeNeededError, VerificationError
 from egressgate.ledger.commands import Action, ActivateFormat, SetBudget, SetLifetimeCap
 from egressgate.ledger.entries import CommandEntry
-from egressgate.ledger.formats import FIRST_FORMATS, LOG_FORMAT, LogFeature
+from egressgate.ledger.formats import FIRST_FORMATS, LOG_FORMAT, LogFeature, find_plan_format_error
 from egressgate.ledger.site_ledger import SiteLedger
 from egressgate.ledger.weakening import Limits, list_weakenings
 from egressgate.owner.policy import Policy, build_approval, summarize_policy
@@ -69,6 +69,8 @@ async def submit_limits(
 
 def _list_actions(ledger: SiteLedger, change: LimitChange, time_seconds: int) -> list[tuple[Action, bytes]]:
     budget, cap, plan = change
+    if plan and (reason := find_plan_format_error(plan.format_version, ledger.log_format)):
+        raise RefusedError(f"nothing was changed, because the log has format {ledger.log_format}: {reason}")
     actions: list[Action] = [budget] if budget else []
     if cap is not None:
         try:  # No command is logged if a later one would be refused.

@@ -11,7 +11,7 @@ from egressgate.api.stop import Stop
 from egressgate.errors import InputError
 from egressgate.ledger.canonical import MAX_COUNT, compute_digest
 from egressgate.ledger.commands import ApprovePlan, SetBudget, SetLifetimeCap
-from egressgate.ledger.period import SECONDS_PER_DAY, compute_period_bounds
+from egressgate.ledger.period import compute_period_bounds, convert_to_days
 from egressgate.ledger.plan_text import PlanExplanation, explain_plan
 from egressgate.ledger.remaining_runs import Cap
 from egressgate.ledger.weakening import Limits
@@ -74,22 +74,22 @@ def explain_site_plan(
     plan: Plan, budget: SetBudget, time_seconds: float, policy: Policy | None
 ) -> PlanExplanation:
     """Explain `plan` for the period of `time_seconds`, under any lifetime cap of `policy`."""
-    day_count = count_period_days(budget, time_seconds, policy)
+    period_days = find_period_days(budget, time_seconds, policy)
     if policy is None:
-        return explain_plan(plan, budget, day_count)
-    return explain_plan(plan, budget, day_count, policy.lifetime_cap, policy.lifetime_rho_remaining or 0)
+        return explain_plan(plan, budget, period_days)
+    return explain_plan(plan, budget, period_days, policy.lifetime_cap, policy.lifetime_rho_remaining or 0)
 
 
-def count_period_days(budget: SetBudget, time_seconds: float, policy: Policy | None = None) -> int:
-    """Return the length of the period that the ledger charges a release at `time_seconds` to."""
+def find_period_days(budget: SetBudget, time_seconds: float, policy: Policy | None = None) -> range:
+    """Return the days of the period that the ledger charges a release at `time_seconds` to."""
     start, end = compute_period_bounds(int(time_seconds), budget.period_length)
     if policy is not None and policy.period is not None and policy.budget is not None:
         previous_end = int(policy.period.end.timestamp())
         if time_seconds >= previous_end:
             start = max(start, previous_end)
         elif policy.budget.period_length == budget.period_length:
-            return (policy.period.end - policy.period.start).days
-    return (end - start) // SECONDS_PER_DAY
+            start, end = int(policy.period.start.timestamp()), previous_end
+    return convert_to_days(start, end)
 
 
 def build_budget(base: SetBudget = DEFAULT_BUDGET, **changes: Any) -> SetBudget:

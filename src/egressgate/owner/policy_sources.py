@@ -156,7 +156,7 @@ def _combine_budgets(budgets: Sequence[SetBudget], plan: bytes | None) -> SetBud
         runs_per_period=_select_lowest([each.runs_per_period for each in budgets], day_count),
     )
     default_bytes = (
-        explain_plan(decode_plan(plan), budget, day_count).payload_cap_bytes if plan else MAX_COUNT
+        explain_plan(decode_plan(plan), budget, range(day_count)).payload_cap_bytes if plan else MAX_COUNT
     )
     sizes_bytes = [each.payload_cap_bytes for each in budgets]
     return replace(budget, payload_cap_bytes=_select_lowest(sizes_bytes, default_bytes))

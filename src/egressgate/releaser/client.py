@@ -37,6 +37,7 @@ from egressgate.errors import (
     RefusedError,
     UnavailableError,
 )
+from egressgate.ledger.cadence import is_due, list_due_names
 from egressgate.ledger.canonical import compute_digest
 from egressgate.ledger.chain import Trust
 from egressgate.ledger.period import convert_to_date
@@ -44,6 +45,8 @@ from egressgate.ledger.site_ledger import SiteLedger
 from egressgate.privacy.plan import decode_plan
 from egressgate.releaser.config import ReleaserConfig
 from egressgate.releaser.reports import DryRunReport, Release, ReleaseReport
+from egressgate.releaser.results import Diagnostics, Totals
+from egressgate.releaser.sending.due_queries import encode_due_plan
 from egressgate.releaser.sending.estimates import advance_ledger, estimate_charges
 from egressgate.releaser.sending.manual_days import (
     ManualAttempt,
@@ -227,11 +230,13 @@ class ReleaseClient:
         only leaves the draw to the release, and raises nothing.
         """
         query_names = tuple(query_names)
+        _check_window(window)
         queries = [
-            each for each in decode_plan(encoded_plan).queries if not query_names or each.name in query_names
+            each
+            for each in decode_plan(encoded_plan).queries
+            if is_due(each.cadence, window) and (not query_names or each.name in query_names)
         ]
-        if sum(query.size for query in queries) >= min_value_count:
-            _check_window(window)
+        if sum(query.size for query in queries) >= max(1, min_value_count):
             announcement = Announcement(
                 window=window,
                 plan_sha256=compute_digest(encoded_plan),
@@ -259,7 +264,7 @@ class ReleaseClient:
         wait_for: WaitFor = "delivered",
         timeout_seconds: float = DEFAULT_TIMEOUT_SECONDS,
     ) -> ReleaseReport:
-        """Release the named queries (default: all) over outcome files or directories.
+        """Release the named queries (default: all that are due) over outcome files or directories.
 
         `base_version` defaults to that of the files' completion marker. `allow_partial` permits a subset of
         the files that it lists. A directory of days stands for that of `window`.
@@ -279,12 +284,14 @@ class ReleaseClient:
             try:
                 ledger = await self.fetch_ledger(timeout_seconds)
                 encoded_plan = _require_plan(ledger.plan)
-                names = query_names or decode_plan(encoded_plan).queries_by_name
+                names = query_names or list_due_names(decode_plan(encoded_plan), window)
                 released_names = set(names) & await self.fetch_released_queries(
                     ledger, window, timeout_seconds
                 )
             except EgressGateError:
                 raise error from None
+            if not names:
+                return ReleaseReport(site=self.config.site, window=window, releases=[])
             if not released_names.issuperset(names):
                 raise
             warning = f"these are the original releases, and the files are now refused: {error}"
@@ -316,6 +323,8 @@ class ReleaseClient:
             if dropped and not planned_names:
                 request = _build_request(encoded_plan, dropped, window, base_version, wait_for, attempt_id)
                 return await self._submit_request(request, encoded_plan, deadline)
+            if (due_plan := encode_due_plan(encoded_plan, window, planned_names)) is None:
+                return ReleaseReport(site=self.config.site, window=window, releases=[])
             policy_scope: contextlib.AbstractContextManager[None] = contextlib.nullcontext()
             ledger = None
             if self._read_options.unit_register or self.config.schedule:
@@ -328,7 +337,7 @@ class ReleaseClient:
             )
             remaining_seconds = deadline - loop.time()
             totals = await calls.close_if_cancelled(
-                compute_totals_in_thread(encoded_plan, files, planned_names, options=self._read_options)
+                compute_totals_in_thread(due_plan, files, planned_names, options=self._read_options)
             )
             request = _build_request(
                 encoded_plan, {**totals.payloads, **dropped}, window, base_version, wait_for, attempt_id
@@ -410,9 +419,11 @@ class ReleaseClient:
         time_seconds = max(ledger.time, int(read_time_seconds(self.config.clock_file)))
         ledger = advance_ledger(ledger, time_seconds)
         encoded_plan = _require_plan(ledger.plan)
-        totals = await calls.close_if_cancelled(
-            compute_totals_in_thread(encoded_plan, files, query_names, options=self._read_options)
-        )
+        query_names, totals = tuple(query_names), Totals({}, Diagnostics(0, 0, 0, {}))
+        if (due_plan := encode_due_plan(encoded_plan, window, query_names)) is not None:
+            totals = await calls.close_if_cancelled(
+                compute_totals_in_thread(due_plan, files, query_names, options=self._read_options)
+            )
         queries = map(decode_plan(encoded_plan).get_query, totals.payloads)
         refusals = await self.fetch_withdrawn_queries(window, totals.payloads, timeout_seconds)
         released_names = await self.fetch_released_queries(ledger, window, timeout_seconds)
@@ -430,11 +441,10 @@ class ReleaseClient:
     async def _fetch_dropped_queries(
         self, encoded_plan: bytes, window: datetime.date, query_names: Collection[str], deadline: float
     ) -> dict[str, bytes]:
-        """Return an empty total for each of `query_names` that is released, and that the plan lacks."""
-        names = [name for name in query_names if name not in decode_plan(encoded_plan).queries_by_name]
-        if not names:
+        """Return an empty total for each of `query_names` that is released, but not due under this plan."""
+        due_names = list_due_names(decode_plan(encoded_plan), window)
+        if not (names := [name for name in query_names if name not in due_names]):
             return {}
-        _check_window(window)
         loop = asyncio.get_running_loop()
         ledger = await self.fetch_ledger(deadline - loop.time())
         released_names = await self.fetch_released_queries(ledger, window, deadline - loop.time())

@@ -13,6 +13,7 @@ from typing import NamedTuple
 
 from egressgate.api import vendor
 from egressgate.errors import UnavailableError, VerificationError
+from egressgate.ledger.cadence import compute_first_window, list_due_names
 from egressgate.ledger.canonical import compute_digest
 from egressgate.ledger.commands import Withdraw
 from egressgate.ledger.entries import ReleaseEntry
@@ -20,7 +21,7 @@ from egressgate.ledger.log_state import Leaf
 from egressgate.ledger.period import SECONDS_PER_DAY, convert_to_date
 from egressgate.ledger.site_ledger import SiteLedger
 from egressgate.lineage.usage import find_withdrawal
-from egressgate.privacy.plan import decode_plan
+from egressgate.privacy.plan import Query, decode_plan
 from egressgate.shard.records import MirrorLeaves
 from egressgate.shard.replica import ShardReplica
 from egressgate.shard.segments import Segment
@@ -53,7 +54,7 @@ async def build_window_status(
     arrivals = await history.find_arrivals()
 
     def list_missing(plan: bytes | None) -> list[str]:
-        return [query for query in _list_queries(plan) if query not in arrivals]
+        return [query for query in _list_queries(plan, window) if query not in arrivals]
 
     # 1. The plan is that of the releases, or else that of the night.
     if arrivals:
@@ -65,34 +66,36 @@ async def build_window_status(
     # 2. The reason for each query that has no release.
     state: vendor.WindowState = "delivered"
     if (missing := list_missing(plan)) or not arrivals:
-        withdrawals = await history.list_withdrawals() if missing else []
-        missing = [
-            name for name in missing if not any(each.matches_release(window, name) for each in withdrawals)
-        ]
-        if withdrawals and not missing:
+        queries = decode_plan(plan).queries_by_name if plan else {}
+        withdrawn = await history.find_withdrawn([queries[name] for name in missing])
+        missing = [name for name in missing if name not in withdrawn]
+        if withdrawn and not missing:
             state = "withdrawn"
-        elif refusal := await history.find_refusal(missing):
+        elif refusal := await history.find_refusal(missing or list(queries)):
             state = refusal
         elif arrivals:
             state = "partial"
-        else:
-            state = "missing" if await history.has_joined() else "not-joined"
+        elif not await history.has_joined():
+            state = "not-joined"
+        elif missing or plan is None:  # Otherwise no query is due.
+            state = "missing"
     ordinals = [max(mirror.ledger.released_queries) for mirror in mirrors if mirror.ledger.released_queries]
     return vendor.WindowStatus(
         state=state,
-        delivered_count=len(arrivals.keys() & _list_queries(plan)),
-        query_count=len(_list_queries(plan)),
+        delivered_count=len(arrivals.keys() & _list_queries(plan, window)),
+        query_count=len(_list_queries(plan, window)),
         plan_sha256=compute_digest(ledger.plan) if ledger.plan else None,
         rho_remaining=ledger.period.rho_cap - ledger.period.rho_spent if ledger.period else None,
         last_delivery_time=max(mirror.receipt_time for mirror in mirrors),
         arrival_time=max((arrival.time for arrival in arrivals.values()), default=None),
         missing_queries=[] if state == "not-joined" else missing,
         last_window=datetime.date.fromordinal(max(ordinals)) if ordinals else None,
+        log_format=ledger.log_format,
     )
 
 
-def _list_queries(plan: bytes | None) -> list[str]:
-    return list(decode_plan(plan).queries_by_name) if plan else []
+def _list_queries(plan: bytes | None, window: datetime.date) -> list[str]:
+    return list_due_names(decode_plan(plan), window) if plan else []
 
 
 class _Policy(NamedTuple):
@@ -131,16 +134,32 @@ class _SiteHistory:
                 index = record.start + len(record.leaves)
         return arrivals
 
-    async def list_withdrawals(self) -> list[Withdraw]:
-        """Return those since the window began. An earlier withdrawal does not cover it."""
-        withdrawals = []
+    async def find_withdrawn(self, queries: Sequence[Query]) -> set[str]:
+        """Return the names of those `queries` of whose days the owner has withdrawn any."""
+        if not queries:
+            return set()
+        window = self._window
+        first_windows = {query.name: compute_first_window(query.cadence, window) for query in queries}
+        withdrawals = await self._list_withdrawals(min(each or window for each in first_windows.values()))
+        return {
+            name
+            for name, first_window in first_windows.items()
+            if any(each.matches_release(first_window, window, name) for each in withdrawals)
+        }
+
+    async def _list_withdrawals(self, first_window: datetime.date) -> list[Withdraw]:
+        """Return those since `first_window` began, each ending by its date. No earlier one covers it."""
+        withdrawals, start_seconds = [], (first_window - convert_to_date(0)).days * SECONDS_PER_DAY
         for mirror in self._mirrors:
             # The commands that a successor repeats have no time, and cover only the windows that it closed.
-            is_closed = self._window <= (mirror.ledger.closed_through or datetime.date.min)
-            start = 0 if is_closed else await self._find_index(mirror, self._start_seconds)
+            is_closed = first_window <= (mirror.ledger.closed_through or datetime.date.min)
+            start = 0 if is_closed else await self._find_index(mirror, start_seconds)
             async for leaves in self._iterate_leaves(mirror, start, mirror.ledger.size):
-                entries = [SiteLedger.decode_entry(leaf.entry) for leaf in leaves if not leaf.payload]
-                withdrawals += [each for each in map(find_withdrawal, entries) if each is not None]
+                withdrawals += [
+                    action.limit_range(convert_to_date(entry.time)) if entry.time else action
+                    for entry in (SiteLedger.decode_entry(leaf.entry) for leaf in leaves if not leaf.payload)
+                    if (action := find_withdrawal(entry)) is not None
+                ]
         return withdrawals
 
     async def has_joined(self) -> bool:

@@ -31,7 +31,7 @@ from egressgate.errors import UnavailableError, UpgradeNeededError, Verification
 from egressgate.ledger.entries import ReleaseEntry
 from egressgate.ledger.log_state import GenesisEntry, RosterEntry
 from egressgate.ledger.period import SECONDS_PER_DAY, convert_to_date
-from egressgate.ledger.remaining_runs import count_lifetime_runs, count_remaining_runs
+from egressgate.ledger.remaining_runs import count_lifetime_runs, count_remaining_runs, predict_runs
 from egressgate.ledger.site_ledger import SiteLedger
 from egressgate.lineage.manifest import list_inheriting_versions
 from egressgate.privacy.accounting import compute_epsilon
@@ -202,6 +202,7 @@ def _create_rows(log: SiteCopy, generation: int) -> list[ReleaseRow | None]:
             entry.rho,
             convert_time(entry.time),
             entry.plan_sha256,
+            first_window=entry.get_first_window(),
         )
         if isinstance(entry, ReleaseEntry)
         else None
@@ -242,11 +243,12 @@ def describe_budget(log: SiteCopy) -> Budget | None:
     if (schedule := ledger.get_schedule()) is None or (period := ledger.period) is None:
         return None
     rho_limits = (period.rho_cap - period.rho_spent, ledger.compute_remaining_lifetime_rho())
-    run_counts = count_remaining_runs(ledger)
+    next_run_seconds = _find_next_run_day(log) * SECONDS_PER_DAY
+    runs = predict_runs(ledger, schedule, next_run_seconds)
+    run_counts = count_remaining_runs(ledger, next_run_seconds)
     cap = min(run_counts, key=run_counts.__getitem__)
-    next_run_day = _find_next_run_day(log)
-    is_covered = next_run_day + run_counts[cap] >= period.end // SECONDS_PER_DAY
-    if (lifetime_run_count := count_lifetime_runs(ledger, next_run_day * SECONDS_PER_DAY)) == 0:
+    is_covered = runs.compute_run_day(run_counts[cap]) >= period.end // SECONDS_PER_DAY
+    if (lifetime_run_count := count_lifetime_runs(ledger, next_run_seconds)) == 0:
         cap, run_counts["lifetime"], is_covered = "lifetime", 0, False
     has_no_date = is_covered or (run_counts[cap] > 0 and (ledger.is_paused or ledger.is_closed))
     return Budget(
@@ -259,9 +261,10 @@ def describe_budget(log: SiteCopy) -> Budget | None:
         privacy_unit=schedule.plan.privacy_unit,
         exhausted_on=None
         if has_no_date
-        else convert_to_date((next_run_day + run_counts[cap]) * SECONDS_PER_DAY),
+        else convert_to_date(runs.compute_run_day(run_counts[cap]) * SECONDS_PER_DAY),
         exhausted_cap=None if is_covered else cap,
         lifetime_run_count=lifetime_run_count,
+        run_cadence=runs.cadence,
     )
 
 

@@ -102,6 +102,10 @@ def describe_cap(period: PeriodRow) -> str:
     return f"{text} (lowered from {format_epsilon(period.epsilon)})" if is_lowered else text
 
 
+def format_windows(row: ReleaseRow) -> str:
+    return f"{row.first_window} to {row.window}" if row.first_window else str(row.window)
+
+
 def describe_forecast(report: AuditReport) -> str | None:
     """Return when the budget runs out and when it renews, or None if nothing can be released."""
     if (budget := report.budget) is None or report.cosigned_at is None or not report.periods:
@@ -123,7 +127,7 @@ def describe_forecast(report: AuditReport) -> str | None:
     elif budget.exhausted_on is None:
         text = runs
     elif budget.remaining_run_count:
-        text = f"{runs}; at one a day, {CAP_NAMES[cap]} runs out on {budget.exhausted_on}"
+        text = f"{runs}; at one a {budget.run_cadence}, {CAP_NAMES[cap]} runs out on {budget.exhausted_on}"
     else:
         text = f"{CAP_NAMES[cap]} has run out"
     # A new period adds no run if the lifetime cap is the smallest.

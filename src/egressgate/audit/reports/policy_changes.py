@@ -11,7 +11,7 @@ from egressgate.ledger.canonical import compute_digest
 from egressgate.ledger.chain import RosterChain
 from egressgate.ledger.entries import CommandEntry, StopEntry
 from egressgate.ledger.log_state import GenesisEntry, RosterEntry
-from egressgate.ledger.period import SECONDS_PER_DAY, compute_period_bounds
+from egressgate.ledger.period import compute_period_bounds, convert_to_days
 from egressgate.ledger.plan_text import describe_query, list_columns, list_plan_changes
 from egressgate.ledger.revocation import compute_minimum_serials, list_auditor_keys
 from egressgate.ledger.roster import Roster
@@ -137,7 +137,7 @@ def _compare_action(old: Limits, action: commands.Action, state: SiteLedger) -> 
             # Without a budget, no earlier plan has released anything.
             if old.plan is not None and old.budget is not None:
                 start, end = compute_period_bounds(state.time, old.budget.period_length)
-                differences = list_plan_changes(old.plan, plan, old.budget, (end - start) // SECONDS_PER_DAY)
+                differences = list_plan_changes(old.plan, plan, old.budget, convert_to_days(start, end))
             if old.next_plan and (digest := compute_digest(encode_plan(old.next_plan))) != action.plan_sha256:
                 differences.append(cancellation.format("plan", digest[:12]))
             weakenings = list_weakenings(old, state.time, plan=plan)

@@ -49,7 +49,7 @@ def build_release_table(
         rows.append(
             (
                 f"{row.generation}/{row.index}" if report.generation else str(row.index),
-                str(row.window),
+                formatting.format_windows(row),
                 charges.setdefault((row.plan_sha256, row.query, row.rho), len(charges)),
                 format_time(row.logged_at),
                 format_time(row.delivered_at)

@@ -11,7 +11,7 @@ from egressgate.audit.findings import AuditState, Finding, PendingProposal, Verd
 from egressgate.ledger.remaining_runs import Cap
 from egressgate.ledger.roster import CLOCK_TOLERANCE_SECONDS
 from egressgate.lineage.usage import ExclusionReason
-from egressgate.privacy.plan import Plan
+from egressgate.privacy.plan import Cadence, Plan
 
 _MAX_TIME_SECONDS = 253_402_300_799  # The end of the year 9999.
 # The gate's clock may be ahead of the witnesses' by the tolerance, and the model log's as far behind.
@@ -41,6 +41,7 @@ class ReleaseRow(msgspec.Struct, gc=False):
     excluded_from_version: int | None = None
     exclusion_reason: ExclusionReason | None = None
     usage: Usage = "unknown"
+    first_window: datetime.date | None = None  # The Monday of a weekly release.
 
     def discard_late_delivery_time(self, read_at: datetime.datetime) -> None:
         """A version read the release at `read_at`, so a later receipt is that of a repeated delivery."""
@@ -104,15 +105,16 @@ class Budget(msgspec.Struct, frozen=True, kw_only=True):
     is_paused: bool
     is_closed: bool
     rho_remaining: int
-    rho_per_run: int  # The charge for one release of every query.
+    rho_per_run: int  # The charge for one release of every query, the weekly ones included.
     remaining_run_count: int
     payload_cap_bytes: int
     privacy_unit: str
-    # At one run a day, the first day whose run is refused, and the cap that refuses it. None if every day
+    # At one window a day, the first day whose run is refused, and the cap that refuses it. None if every day
     # of the period is covered. A paused or closed site has no such day while runs remain.
     exhausted_on: datetime.date | None = None
     exhausted_cap: Cap | None = None
     lifetime_run_count: int | None = None  # The runs that the lifetime cap admits, in all periods.
+    run_cadence: Cadence = "day"  # "week" if the plan has no daily query.
 
 
 class Lifetime(msgspec.Struct, frozen=True, kw_only=True):

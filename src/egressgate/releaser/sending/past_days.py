@@ -5,8 +5,10 @@ import datetime
 import logging
 from pathlib import Path
 
+from egressgate.ledger.cadence import list_due_names
 from egressgate.ledger.roster import CLOCK_TOLERANCE_SECONDS
 from egressgate.ledger.site_ledger import SiteLedger
+from egressgate.privacy.plan import decode_plan
 from egressgate.releaser.client import ReleaseClient
 from egressgate.releaser.sending.manual_days import ManualAttempt, read_manual_attempts
 from egressgate.releaser.sending.schedule_metrics import ScheduleMetrics
@@ -29,14 +31,19 @@ async def has_release(client: ReleaseClient, ledger: SiteLedger, window: datetim
 
 
 async def is_withdrawn(client: ReleaseClient, ledger: SiteLedger, window: datetime.date) -> bool:
-    """Return whether the owner withdrew every query of the plan in `window`."""
-    names = _get_query_names(ledger)
+    """Return whether the owner withdrew every query that is due for `window`."""
+    names = _get_query_names(ledger, window)
     return bool(names) and (await client.fetch_withdrawn_queries(window, names)).keys() == names
 
 
-def _get_query_names(ledger: SiteLedger) -> frozenset[str]:
+def has_no_due_query(ledger: SiteLedger, window: datetime.date) -> bool:
+    """Return whether the plan has only weekly queries, and `window` is not a Sunday."""
+    return ledger.plan is not None and not list_due_names(decode_plan(ledger.plan), window)
+
+
+def _get_query_names(ledger: SiteLedger, window: datetime.date) -> frozenset[str]:
     schedule = ledger.get_schedule()
-    return frozenset(schedule.charges if schedule else ())
+    return frozenset(list_due_names(schedule.plan, window) if schedule else ())
 
 
 def _list_earlier_windows(ledger: SiteLedger, due_windows: list[datetime.date]) -> list[datetime.date]:
@@ -126,9 +133,10 @@ class PastDayMonitor:
         The rest is not sent: the files may differ from those of the release, and a sum would then be divided
         by the count of other rows.
         """
-        plan_names, recorded_names = _get_query_names(ledger), self._sent_days.get_unreleased_queries()
+        recorded_names = self._sent_days.get_unreleased_queries()
         unreleased_names, partial_windows = {}, set()
         for window in due_windows + _list_earlier_windows(ledger, due_windows):
+            plan_names = _get_query_names(ledger, window)
             released_names = {name for name in ledger.query_bits if ledger.is_released(window, name)}
             is_inherited = not released_names
             if is_inherited and window in due_windows:
@@ -165,7 +173,9 @@ class PastDayMonitor:
         windows = [
             window
             for window in _list_earlier_windows(ledger, due_windows)
-            if ledger.remembers_window(window) and not is_settled(ledger, window)
+            if ledger.remembers_window(window)
+            and not is_settled(ledger, window)
+            and not has_no_due_query(ledger, window)
         ]
         for window in await asyncio.to_thread(lambda: list(filter(self._directories.has_day, windows))):
             if not await is_withdrawn(client, ledger, window):

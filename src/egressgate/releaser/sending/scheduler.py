@@ -20,14 +20,22 @@ from egressgate.api.announcement import ANNOUNCEMENT_LIFETIME_SECONDS, PATH_CHEC
 from egressgate.api.policy_version import pin_policy
 from egressgate.api.vouching import VOUCHER_LIFETIME_SECONDS
 from egressgate.errors import ConflictError, EgressGateError, InputError
+from egressgate.ledger.cadence import is_due
 from egressgate.ledger.period import SECONDS_PER_DAY, convert_to_date
 from egressgate.ledger.site_ledger import SiteLedger
 from egressgate.releaser.client import ReleaseClient
 from egressgate.releaser.config import ScheduleConfig
 from egressgate.releaser.options import DEFAULT_READ_OPTIONS, ReadOptions
 from egressgate.releaser.results import Diagnostics, Totals
+from egressgate.releaser.sending.due_queries import encode_due_plan
 from egressgate.releaser.sending.estimates import advance_ledger, estimate_charges
-from egressgate.releaser.sending.past_days import PastDayMonitor, has_release, is_settled, is_withdrawn
+from egressgate.releaser.sending.past_days import (
+    PastDayMonitor,
+    has_no_due_query,
+    has_release,
+    is_settled,
+    is_withdrawn,
+)
 from egressgate.releaser.sending.schedule_metrics import DayState, ScheduleMetrics, count_skips
 from egressgate.releaser.sending.sent_days import SentDays
 from egressgate.releaser.sources.day_directories import DayDirectories, DayVersions
@@ -330,7 +338,7 @@ class Scheduler:
         days = []
         day_counts: Counter[DayState] = Counter()
         for window in sorted(set(windows) - self._withdrawn_windows):
-            if await has_release(client, ledger, window):
+            if has_no_due_query(ledger, window) or await has_release(client, ledger, window):
                 continue
             if await self._record_withdrawal(client, ledger, window):
                 continue
@@ -365,7 +373,8 @@ class Scheduler:
                 "in [schedule] if the marker always follows the last file"
             )
         schedule = ledger.get_schedule()
-        estimates = estimate_charges(ledger, schedule.plan.queries if schedule else (), window, time_seconds)
+        queries = [each for each in schedule.plan.queries if is_due(each.cadence, window)] if schedule else []
+        estimates = estimate_charges(ledger, queries, window, time_seconds)
         if ledger.plan is None or all(estimate.status == "refused" for estimate in estimates):
             reason = estimates[0].reason if estimates else "the owner has not set both a budget and a plan"
             logger.warning("window %s waits: %s", window, reason)
@@ -378,7 +387,8 @@ class Scheduler:
         files, versions = await asyncio.to_thread(self._directories.list_files, window)
         listing_seconds = asyncio.get_running_loop().time() - start_seconds
         register_entries = await asyncio.to_thread(list_register_entries, self._read_options.unit_register)
-        totals = await compute_totals_in_thread(encoded_plan, files, options=self._read_options)
+        due_plan = encode_due_plan(encoded_plan, window) or encoded_plan
+        totals = await compute_totals_in_thread(due_plan, files, options=self._read_options)
         read_seconds = asyncio.get_running_loop().time() - start_seconds
         self._report_diagnostics(window, totals.diagnostics)
         # The record precedes the request, which can take effect without a reply.

@@ -8,6 +8,12 @@ const COLLAPSED_ROW_COUNT = 12;
 const getElement = (id) => document.getElementById(id);
 const formatCount = (count) => count.toLocaleString("en");
 const table = JSON.parse(getElement("release-data").textContent);
+// `days` is one date, or "FIRST to LAST" for a weekly release.
+function coversDate(days, prefix) {
+  const first = days.slice(0, 10), last = days.slice(-10);
+  return first.startsWith(prefix) || last.startsWith(prefix) || (first < prefix && prefix < last);
+}
+
 const releases = table.rows.map(([index, day, charge, logged, delivered, usage, firstSupplied, statuses, digest, values]) => ({
   index, day, charge: table.charges[charge], logged, delivered, usage, firstSupplied, statuses: table.statuses[statuses], digest, values,
 }));
@@ -78,7 +84,7 @@ function parseTerm([, field, text]) {
   const isNumber = /^\d{1,7}$/.test(text);
   if (field === "version" && isNumber) return parseVersionTerm(Number(text));
   if (field === "logged" || field === "delivered") return createTerm(`${field} ${text}`, (each) => each[field].startsWith(text));
-  if (field === "window" || /^\d{4}-[\d-]*$/.test(text)) return createTerm(`window ${text}`, (each) => each.day.startsWith(text));
+  if (field === "window" || /^\d{4}-[\d-]*$/.test(text)) return createTerm(`window ${text}`, (each) => coversDate(each.day, text));
   if (!field && table.charges.some((charge) => charge.query === text)) return createQueryTerm(text);
   if (field === "index" || isNumber || /^\d+\/\d+$/.test(text)) {
     return createTerm(`index ${text}`, (each) => each.index === text || each.index.endsWith(`/${text}`));

@@ -1,0 +1,53 @@
+"""The calendar of a query: the windows for which it is due, and the days that one release covers."""
+
+import datetime
+from typing import NamedTuple
+
+from egressgate.privacy.plan import Cadence, Plan
+
+WEEK_DAY_COUNT = 7
+_FIRST_SUNDAY = 3  # In days since 1970.
+
+
+class RunCounts(NamedTuple):
+    """The number of releases among which a query of each cadence divides its share of a period."""
+
+    daily: int
+    weekly: int
+
+    def get_count(self, cadence: Cadence) -> int:
+        return self.weekly if cadence == "week" else self.daily
+
+
+def is_due(cadence: Cadence, window: datetime.date) -> bool:
+    return cadence == "day" or window.isoweekday() == WEEK_DAY_COUNT
+
+
+def list_due_names(plan: Plan, window: datetime.date) -> list[str]:
+    return [query.name for query in plan.queries if is_due(query.cadence, window)]
+
+
+def describe_cadence_error(query: str, window: datetime.date) -> str:
+    return f"query {query} is weekly, so its window must be a Sunday, and {window} is not"
+
+
+def compute_first_window(cadence: Cadence, window: datetime.date) -> datetime.date | None:
+    """Return the Monday of a weekly release. None means that the release covers `window` alone."""
+    return window - datetime.timedelta(days=window.weekday()) if cadence == "week" else None
+
+
+def select_sundays(days: range) -> range:
+    """Both ranges are in days since 1970."""
+    return days[(_FIRST_SUNDAY - days.start) % WEEK_DAY_COUNT :: WEEK_DAY_COUNT]
+
+
+def count_period_runs(period_days: range, runs_per_period: int | None) -> RunCounts:
+    """Return the run counts of a period. journal/weekly-queries.md has the reasons for the weekly one."""
+    run_count = runs_per_period or len(period_days)
+    window_count = max(run_count, len(period_days))  # Any further runs are those of earlier windows.
+    # A window is charged to the period in which it is sent, which is on its own day or on the next.
+    sunday_count = max(
+        len(select_sundays(range(end - window_count, end)))
+        for end in (period_days.stop, period_days.stop - 1)
+    )
+    return RunCounts(run_count, max(1, min(run_count, sunday_count)))

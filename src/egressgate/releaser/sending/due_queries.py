@@ -1,0 +1,26 @@
+"""Restricts a run to the queries that are due for its window."""
+
+import datetime
+from collections.abc import Iterable
+
+from egressgate.errors import InputError
+from egressgate.ledger.cadence import describe_cadence_error, is_due
+from egressgate.privacy.plan import Plan, decode_plan, encode_plan
+
+
+def encode_due_plan(
+    encoded_plan: bytes, window: datetime.date, query_names: Iterable[str] = ()
+) -> bytes | None:
+    """Return the plan by which to read `window`, or None if no query is due.
+
+    It has only the due queries, so a day needs no table or column of the others. Raises InputError if one of
+    `query_names` is not due.
+    """
+    plan = decode_plan(encoded_plan)
+    for name in query_names:
+        if not is_due(plan.get_query(name).cadence, window):
+            raise InputError(describe_cadence_error(name, window))
+    queries = tuple(query for query in plan.queries if is_due(query.cadence, window))
+    if len(queries) == len(plan.queries):
+        return encoded_plan
+    return encode_plan(Plan(privacy_unit=plan.privacy_unit, queries=queries)) if queries else None
