@@ -108,10 +108,9 @@ def _verify_record(
 
 
 def _is_withdrawn(release: LoggedRelease, position: tuple[int, int], action: schema.Withdraw) -> bool:
-    window = release.entry.window
     return (
         (release.generation, release.index) < position
-        and (action.first_window or window) <= window <= (action.last_window or window)
+        and release.entry.overlaps_range(action.first_window, action.last_window)
         and (not action.queries or release.entry.query in action.queries)
     )
 
@@ -151,7 +150,7 @@ def check_withdrawals(history: SiteHistory, lineage: SiteLineage | None, merges:
             if not history.is_before(event.acknowledged_at, merge.invoked_at)
         }
         for key, release in history.releases.items():
-            if not event.first_window <= release.entry.window <= event.last_window:
+            if not release.entry.overlaps_range(event.first_window, event.last_window):
                 continue
             if (release.generation, release.index) > min(positions):
                 history.violations.add(Kind.UNAUTHORISED, f"{key} was logged after {event}")

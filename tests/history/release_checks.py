@@ -1,7 +1,6 @@
 """Checks what releasers were told, against each other and against the final log."""
 
 import math
-import struct
 from collections import defaultdict
 
 from tests.history.events import ReleaseCall, ReleaseRow, ScheduledDay
@@ -35,7 +34,7 @@ def check_release_calls(history: SiteHistory) -> None:
 
 
 def _check_count(history: SiteHistory, release: LoggedRelease, expected_count: int) -> None:
-    (grid_value,), step = struct.unpack("<q", release.payload), release.clip_norm / GRID_BOUND
+    (grid_value,), step = release.query.decode_payload(release.payload), release.query.clip_norm / GRID_BOUND
     if abs(grid_value - expected_count / step) > MAX_NOISE_SIGMAS * release.entry.grid_sigma:
         detail = f"{release.entry.key} has the count {grid_value * step:.0f}, expected {expected_count}"
         history.violations.add(Kind.WRONG_REPORT, detail)
@@ -58,15 +57,16 @@ def _check_acknowledged_row(history: SiteHistory, key: Key, row: ReleaseRow) -> 
 
 
 def _has_logged_values(row: ReleaseRow, release: LoggedRelease) -> bool:
-    values = row.values or []
-    return len(values) * 8 == len(release.payload) and all(
-        _is_scaled(value, grid_value, release)
-        for value, (grid_value,) in zip(values, struct.iter_unpack("<q", release.payload), strict=True)
+    if release.query.tensors:
+        return row.values is None
+    values, grid_values = row.values or [], release.query.decode_payload(release.payload)
+    return len(values) == len(grid_values) and all(
+        _is_scaled(value, grid_value, release) for value, grid_value in zip(values, grid_values, strict=True)
     )
 
 
 def _is_scaled(value: float, grid_value: int, release: LoggedRelease) -> bool:
-    return math.isclose(value, grid_value * release.clip_norm / GRID_BOUND, rel_tol=VALUE_TOLERANCE)
+    return math.isclose(value, grid_value * release.query.clip_norm / GRID_BOUND, rel_tol=VALUE_TOLERANCE)
 
 
 def _check_retries(history: SiteHistory, key: Key, results: list[tuple[ReleaseCall, ReleaseRow]]) -> None:

@@ -210,17 +210,22 @@ class PeriodEntry(Entry, tag="period"):
     checkpoint: str
 
 
-class ReleaseEntry(Entry, tag="release"):
+class ReleaseEntry(Entry, tag="release", omit_defaults=True):
     window: datetime.date
     query: str
     plan_sha256: Digest
     rho: int
     grid_sigma: int
     base_version: Count | None
+    first_window: datetime.date | None = None
 
     @property
     def key(self) -> tuple[str, str]:
         return self.window.isoformat(), self.query
+
+    def overlaps_range(self, first: datetime.date | None, last: datetime.date | None) -> bool:
+        days = (self.window - datetime.timedelta(days=age) for age in range(7 if self.first_window else 1))
+        return any((first or day) <= day <= (last or day) for day in days)
 
 
 SiteEntry = GenesisEntry | RosterEntry | HandoverEntry | CommandEntry | StopEntry | PeriodEntry | ReleaseEntry

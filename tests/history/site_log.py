@@ -6,8 +6,6 @@ import functools
 import math
 from dataclasses import dataclass
 
-import msgspec
-
 from tests.history import schema
 from tests.history.events import Anchor
 from tests.history.formats import (
@@ -17,12 +15,12 @@ from tests.history.formats import (
     parse_note,
     parse_statement,
 )
+from tests.history.plans import PlanQuery, decode_plan
 from tests.history.signed_log import SignedLog
 from tests.history.violations import Kind, ViolationList
 
 RHO_UNITS = 10**12
 GRID_BOUND = 2**30
-VALUE_SIZE_BYTES = 8
 MONTHS_BY_PERIOD_LENGTH = {"month": 1, "quarter": 3, "year": 12}
 
 # The relative error allowed for evaluating the cap in float64.
@@ -65,17 +63,6 @@ def compute_period_bounds(time: int, period_length: str) -> tuple[int, int]:
     return start, end
 
 
-class PlanQuery(msgspec.Struct):
-    name: str
-    clip_norm: float
-    categories: list[str] | None = None
-    dimension: int | None = None
-
-
-class Plan(msgspec.Struct):
-    queries: list[PlanQuery]
-
-
 @dataclass
 class Period:
     index: int
@@ -91,7 +78,7 @@ class LoggedRelease:
     index: int
     entry: schema.ReleaseEntry
     payload: bytes
-    clip_norm: float
+    query: PlanQuery
 
 
 class SiteLog(SignedLog):
@@ -195,7 +182,7 @@ class SiteLog(SignedLog):
             self._lifetime_cap = action
 
     def _approve_plan(self, payload: bytes) -> None:
-        for query in msgspec.json.decode(payload, type=Plan).queries:
+        for query in decode_plan(payload, self._format).queries:
             self._queries[compute_digest(payload), query.name] = query
 
     def _apply_forfeit(self, forfeit: schema.Forfeit, time: int) -> tuple[int, int]:
@@ -245,11 +232,10 @@ class SiteLog(SignedLog):
         if query is None or not self.periods:
             raise ValueError(f"release {entry.key} has no approved query or no period")
         generation, period = self.rosters[-1].generation, self.periods[-1]
-        self.releases.append(LoggedRelease(generation, index, entry, payload, query.clip_norm))
+        self.releases.append(LoggedRelease(generation, index, entry, payload, query))
         period.rho_spent += entry.rho
         subject = f"release {entry.key} at index {index}"
-        value_count = query.dimension or len(query.categories or [None])
-        if len(payload) != value_count * VALUE_SIZE_BYTES:
+        if len(payload) != query.payload_size_bytes:
             self._violations.add(Kind.OPEN_SCHEMA, f"{subject} has {len(payload)} bytes, not the plan's size")
         if 2 * entry.grid_sigma**2 * entry.rho < GRID_BOUND**2 * RHO_UNITS:
             self._violations.add(
@@ -264,6 +250,7 @@ class SiteLog(SignedLog):
             self._violations.add(Kind.OVER_CAP, f"{subject} exceeds the lifetime epsilon {limit.epsilon}")
         if entry.time >= period.end:
             self._violations.add(Kind.OVER_CAP, f"{subject} is charged to a period that had ended")
+        query.check_windows(entry.first_window, entry.window)
         age_days = (convert_to_date(entry.time) - entry.window).days
         if self._is_paused or self._is_closed or not 0 <= age_days <= period.budget.lookback_days:
             raise ValueError(f"the site was paused or closed, or window age {age_days} days is not allowed")
