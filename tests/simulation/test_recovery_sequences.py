@@ -6,6 +6,10 @@ from tests.simulation.admin.schedule import run_steps
 from tests.simulation.admin.steps import parse_steps
 
 SEQUENCES = {
+    "lost-override-names-a-lost-checkpoint": (
+        101126,
+        "set-witnesses 0 override; restore empty gate witnesses shard-0",
+    ),
     "two-witnesses-hold-the-lost-roster": (
         100438,
         "rotate-replicas 1; backup b1; interrupt@17; rotate-replicas 1; restore b1 gate",

@@ -56,7 +56,7 @@ async def recover_from_chain(log: GateLog, request: ChainRecoveryRequest) -> Cha
             + refill.shard_errors[needed_shards[0].key]
         )
     reports, failure = await refiller.survey_witnesses(archived)  # The mirror may have shown a longer chain.
-    await refiller.halt_if_keys_are_retired(archived)
+    await refiller.check_lost_rosters(archived)
     rollback = await refiller.recheck_log()
     if rollback is not None and failure is not None and not request.skips_lost_witnesses:
         raise UnavailableError(

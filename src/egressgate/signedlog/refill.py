@@ -167,11 +167,15 @@ class Refiller:
             await self.copier.discard_leaves(roster.generation, 0)
             raise UnavailableError(f"the witnesses have abandoned generation {roster.generation}")
 
-    async def halt_if_keys_are_retired(self, archived: RosterChain) -> None:
-        """Logging a lost roster again needs a handover. Without its keys, only a successor can hold it."""
-        rosters = archived.rosters[self._replica.store.state.chain.roster.epoch :]
-        for roster, next_roster in itertools.pairwise(rosters):
-            if next_roster.last_witnessed is None and await self._replica.key_check.lacks_keys(roster):
+    async def check_lost_rosters(self, archived: RosterChain) -> None:
+        """Halt the log if it cannot log a roster of `archived` again, so that a successor holds it."""
+        store = self._replica.store
+        for roster, next_roster in itertools.pairwise(archived.rosters[store.state.chain.roster.epoch :]):
+            if (head := next_roster.last_witnessed) is None:  # Its handover needs the earlier keys.
+                is_loggable = not await self._replica.key_check.lacks_keys(roster)
+            else:
+                is_loggable = store.has_prefix(Checkpoint(roster.origin, head.size, bytes.fromhex(head.root)))
+            if not is_loggable:
                 self.add_archive("the owner's archive", archived)
                 return
 
