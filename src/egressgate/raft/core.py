@@ -65,6 +65,8 @@ class RaftCore:
         self.is_damaged = False
         # Asked before an unverified member starts an election. If it says no, the pre-vote is repeated.
         self.confirm_branch: Callable[[], bool] = lambda: True
+        # By member ID. It includes the time in the link's queues, which bulk transfers fill.
+        self.read_round_trip_seconds: Callable[[int], float] = lambda _: 0.0
         self.slow_link_term: int | None = None  # In this term, a partial frame does not count as a heartbeat.
         self.election_count = 0
         self._leaderless_term_count = 0  # The terms that this member has entered since it last knew a leader.
@@ -177,6 +179,7 @@ class RaftCore:
             # A late timer means that this machine is saturated, and the leader's may be too. The grace
             # period starts now and grows with the delay, so that pending frames are read first.
             lateness_seconds = min(now_seconds - self.deadline_seconds, timing.election_timeout_seconds)
+            lateness_seconds += self._get_round_trip_seconds([role.leader_id])
             self._suspect_leader(role, now_seconds + timing.grace_seconds + lateness_seconds)
         else:
             self._start_pre_vote(now_seconds)
@@ -219,6 +222,19 @@ class RaftCore:
         self._outbox.clear()
         self._wait_for_leader(now_seconds)
 
+    def _get_round_trip_seconds(self, member_ids: list[int]) -> float:
+        return min(
+            max(map(self.read_round_trip_seconds, member_ids), default=0.0),
+            self._timing.max_round_trip_seconds,
+        )
+
+    def _get_stagger_seconds(self, candidate_ids: list[int]) -> float:
+        """Return the time from the pre-vote of one of `candidate_ids` to this member's vote for it."""
+        timing = self._timing
+        return timing.stagger_seconds + timing.stagger_round_trip_count * self._get_round_trip_seconds(
+            candidate_ids
+        )
+
     def _is_own_reply(self, reply: VoteReply | AppendReply) -> bool:
         return reply.requester_incarnation == self.replica.incarnation
 
@@ -245,8 +261,10 @@ class RaftCore:
         # Of three members, an election needs both followers. Of five, it should not rely on a slow disk.
         self._is_disk_probe_due |= self.replica.member_count > 3 and not role.is_leader_suspected
         role.is_leader_suspected = True
-        rank = self.replica.member_id - (role.leader_id < self.replica.member_id)
-        pre_vote_seconds = first_pre_vote_seconds + rank * self._timing.stagger_seconds
+        earlier_ids = [
+            member_id for member_id in range(self.replica.member_id) if member_id != role.leader_id
+        ]
+        pre_vote_seconds = first_pre_vote_seconds + len(earlier_ids) * self._get_stagger_seconds(earlier_ids)
         self.deadline_seconds = max(pre_vote_seconds, self._deferral_end_seconds)
 
     def _handle_append_request(self, leader_id: int, request: AppendRequest, now_seconds: float) -> None:
@@ -350,7 +368,7 @@ class RaftCore:
             return
         if has_priority and isinstance(role, Candidacy) and role.is_pre_vote:
             self.role = None
-        end_seconds = now_seconds + self._timing.stagger_seconds
+        end_seconds = now_seconds + self._get_stagger_seconds([sender_id])
         if is_new_grantee:  # The retries of a member that cannot win must not block the others.
             self._pre_vote_grantee_ids.add(sender_id)
             self._next_grant_seconds = end_seconds

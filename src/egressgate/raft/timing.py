@@ -21,6 +21,10 @@ class RaftTiming:
     grace_seconds: float = 0.15
     # The delay between the pre-votes of successive members, which keeps votes from splitting.
     stagger_seconds: float = 0.05
+    # That delay grows by this many round trips: a pre-vote, and then the request for the vote.
+    stagger_round_trip_count: float = 2.0
+    # A longer round trip counts as this long, which bounds the time to replace a leader.
+    max_round_trip_seconds: float = 2.0
     # A leader's sync is slow if it ends later than a quorum's by this multiple of the quorum's time.
     max_sync_lag_ratio: float = 3.0
     # A leader steps down if its sync is still running this long after a follower's has ended.

@@ -320,6 +320,23 @@ async def test_slow_tls_record_causes_no_election_while_a_client_waits(transfer_
     assert leader.is_leader and leader.term == 1
 
 
+@pytest.mark.parametrize("member_count", [3, 5])
+@pytest.mark.parametrize("round_trip_seconds", [0.08, 0.3])
+@pytest.mark.parametrize("skew_seconds", [0, 0.15, 0.6])
+async def test_leader_is_replaced_in_one_term_on_long_links(
+    member_count: int, round_trip_seconds: float, skew_seconds: float
+) -> None:
+    group = RaftGroup(member_count)
+    await group.start_members()
+    group.network.faults.base_latency_seconds = round_trip_seconds / 2
+    await asyncio.sleep(2)
+    group.network.block_links(group.names[:1], group.names[1:2])
+    await asyncio.sleep(skew_seconds)
+    group.hosts[0].cut_power()
+    await asyncio.sleep(4)
+    assert [node.term for node in group.nodes[1:] if node.is_leader] == [2]
+
+
 async def send_slow_frame(group: RaftGroup, duration_seconds: int) -> None:
     """Occupy the leader's outbound links with one frame at `SLOW_BYTES_PER_SECOND`."""
     leader = group.find_leader()
@@ -426,9 +443,6 @@ async def test_slow_leader_is_replaced_after_an_earlier_slow_start(idle_seconds:
     assert [node.term for node in group.nodes[1:]] == [2, 2]
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-long_round_trips_keep_slow_leader.md"
-)
 async def test_slow_leader_is_replaced_in_one_term_on_long_links() -> None:
     group = RaftGroup()
     await group.start_members()
