@@ -102,6 +102,8 @@ class FaultyCluster(RunningCluster):
                 tail = data_file.read_bytes()[len(synced) :] if data_file.exists() else b""
                 tail = tail[: self._random.choice([0, self._random.randint(0, len(tail))])]
                 data_file.write_bytes(synced + tail)
+            for marker in (get_fault_directory(self.directory, node.name) / "unsynced").glob("*/*"):
+                (data_directory / marker.parent.name / marker.name).unlink(missing_ok=True)
             # SQLite syncs its write-ahead log only at a checkpoint.
             for path in data_directory.glob("*.sqlite-*"):
                 path.unlink()
@@ -155,4 +157,5 @@ class FaultyCluster(RunningCluster):
                     )
 
     def _forget_synced_contents(self, name: str) -> None:
-        shutil.rmtree(get_fault_directory(self.directory, name) / "synced", ignore_errors=True)
+        for directory_name in ("synced", "unsynced"):
+            shutil.rmtree(get_fault_directory(self.directory, name) / directory_name, ignore_errors=True)

@@ -5,6 +5,7 @@ The test controls the wrappers through files in the node's fault directory:
     settings.json   the current `Faults`, read before every step
     triggered       written by the node: the step at which `Faults.step_count` ran out
     synced/         each file's contents at its last completed sync, which is what survives a power loss
+    unsynced/       for each subdirectory, an empty file for each name that a power loss removes
 
 A step is a write, a sync or an outbound request; the last two count once before and once after.
 """
@@ -16,6 +17,7 @@ import functools
 import os
 import signal
 import time
+from collections.abc import Awaitable, Callable
 from pathlib import Path
 from typing import Any, Literal
 
@@ -29,9 +31,10 @@ from egressgate.errors import UnavailableError
 from egressgate.gate import server as gate_server
 from egressgate.modellog import server as model_log_server
 from egressgate.node.environment import Environment, Service
+from egressgate.node.payload_store import PARTIAL_SUFFIX
 from egressgate.node.runner import CreateService, run_node
 from egressgate.shard import server as shard_server
-from egressgate.storage.interfaces import Disk, File
+from egressgate.storage.interfaces import Directory, Disk, File
 from egressgate.transport.interfaces import HttpClient, PeerNetwork, Response
 from egressgate.witness import server as witness_server
 
@@ -87,6 +90,13 @@ class _Injector:
                 os.kill(os.getpid(), signal.SIGKILL)
             raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
 
+    async def start_sync(self, name: str) -> None:
+        self.take_step(f"before sync of {name}", can_fail=True)
+        if self.faults.is_sync_failing:
+            raise OSError(errno.EIO, os.strerror(errno.EIO))
+        if self.faults.sync_delay_seconds:
+            await asyncio.sleep(self.faults.sync_delay_seconds)
+
 
 class _FaultyFile:
     def __init__(self, file: File, name: str, injector: _Injector) -> None:
@@ -112,11 +122,7 @@ class _FaultyFile:
     async def sync(self) -> None:
         contents = self._read_contents()
         async with self._sync_lock:
-            self._injector.take_step(f"before sync of {self.name}", can_fail=True)
-            if self._injector.faults.is_sync_failing:
-                raise OSError(errno.EIO, os.strerror(errno.EIO))
-            if self._injector.faults.sync_delay_seconds:
-                await asyncio.sleep(self._injector.faults.sync_delay_seconds)
+            await self._injector.start_sync(self.name)
             await self._file.sync()
             self._store_synced_contents(contents)
             self._injector.take_step(f"after sync of {self.name}")
@@ -128,11 +134,65 @@ class _FaultyFile:
         replace_contents(self._injector.directory / "synced" / self.name, contents)
 
 
+class _FaultyDirectory:
+    def __init__(self, directory: Directory, name: str, injector: _Injector) -> None:
+        self.list_names, self.read_range = directory.list_names, directory.read_range
+        self._directory = directory
+        self._injector = injector
+        self._unsynced_directory = injector.directory / "unsynced" / name
+        self._inherited_markers = list(self._unsynced_directory.glob("*"))
+
+    def get_size_bytes(self, name: str) -> int | None:
+        if (size_bytes := self._directory.get_size_bytes(name)) is not None:
+            self._confirm_names(self._inherited_markers)
+            self._inherited_markers = []
+        return size_bytes
+
+    async def write_range(self, name: str, offset: int, data: bytes) -> None:
+        """A fault leaves the first half of `data` in the file."""
+        self._mark_unsynced(name)
+        await self._directory.write_range(name, offset, data[: len(data) // 2])
+        self._injector.take_step("write to a payload file", can_fail=True)
+        await self._directory.write_range(name, offset, data)
+
+    async def sync_file(self, name: str, size_bytes: int) -> None:
+        await self._run_sync("a payload file", functools.partial(self._directory.sync_file, name, size_bytes))
+
+    def rename_file(self, source_name: str, target_name: str) -> None:
+        self._mark_unsynced(target_name)
+        self._directory.rename_file(source_name, target_name)
+
+    def delete_file(self, name: str) -> None:
+        self._injector.take_step("delete a payload file")
+        self._directory.delete_file(name)
+
+    async def sync_names(self) -> None:
+        async def sync_and_confirm() -> None:
+            markers = list(self._unsynced_directory.glob("*"))
+            await self._directory.sync_names()
+            self._confirm_names(markers)
+
+        await self._run_sync("a payload directory", sync_and_confirm)
+
+    async def _run_sync(self, description: str, sync: Callable[[], Awaitable[None]]) -> None:
+        await self._injector.start_sync(description)
+        await sync()
+        self._injector.take_step(f"after sync of {description}")
+
+    def _mark_unsynced(self, name: str) -> None:
+        self._unsynced_directory.mkdir(parents=True, exist_ok=True)
+        (self._unsynced_directory / name).touch()
+
+    def _confirm_names(self, markers: list[Path]) -> None:
+        for marker in markers:
+            if marker.suffix != PARTIAL_SUFFIX:  # The content of a partial file is not synced.
+                marker.unlink(missing_ok=True)
+
+
 class _FaultyDisk:
     def __init__(self, disk: Disk, injector: _Injector) -> None:
         self.open_database, self.delete_database = disk.open_database, disk.delete_database
         self.has_file, self.get_free_bytes = disk.has_file, disk.get_free_bytes
-        self.open_directory = disk.open_directory
         self.read_marker, self.delete_marker = disk.read_marker, disk.delete_marker
         self._disk = disk
         self._injector = injector
@@ -141,6 +201,9 @@ class _FaultyDisk:
     def open_file(self, name: str) -> _FaultyFile:
         self._files[name] = _FaultyFile(self._disk.open_file(name), name, self._injector)
         return self._files[name]
+
+    def open_directory(self, name: str) -> _FaultyDirectory:
+        return _FaultyDirectory(self._disk.open_directory(name), name, self._injector)
 
     def replace_file(self, source_name: str, target_name: str) -> None:
         self._disk.replace_file(source_name, target_name)

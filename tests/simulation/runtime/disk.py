@@ -172,6 +172,8 @@ class FakeDirectory:
         self._link_file(source_name, None)
 
     def delete_file(self, name: str) -> None:
+        if self._prefix + name in self._drive.files:
+            self._drive.observe_deletion(self._prefix + name)
         self._link_file(name, None)
 
     async def sync_names(self) -> None:
@@ -304,6 +306,7 @@ class Drive:
         self.wait_for_sync: Callable[[], Awaitable[None]] = self._sleep_for_sync
         self.observe_append: Callable[[str, bytes], None] = lambda name, data: None
         self.observe_sync: Callable[[str], None] = lambda name: None
+        self.observe_deletion: Callable[[str], None] = lambda path: None
         self.capacity_bytes = 2**40  # It is only reported. `is_full` makes appends fail.
         self.is_full = False
         self.is_sync_failing = False
