@@ -4,7 +4,7 @@ import asyncio
 import threading
 import zlib
 from collections import Counter
-from collections.abc import Generator, Iterable, Iterator, Sequence
+from collections.abc import Generator, Iterable, Iterator
 from contextlib import closing
 from itertools import count
 
@@ -21,7 +21,8 @@ from egressgate.releaser.options import (
     UnitMatching,
     UnitType,
 )
-from egressgate.releaser.readers.segments import FileSegment, list_segments, read_segments
+from egressgate.releaser.readers.cell_reader import CellReader
+from egressgate.releaser.readers.segments import list_segments, read_segments
 from egressgate.releaser.results import Diagnostics, QueryDiagnostics, RowStatus, Totals
 from egressgate.releaser.sources.checksums import verify_while_reading
 from egressgate.releaser.sources.concurrency import check_cancellation
@@ -38,9 +39,14 @@ from egressgate.releaser.sums.batches import EncodedBatch
 from egressgate.releaser.sums.layout import Layout, compile_layout, compile_unit_layout
 from egressgate.releaser.sums.passes import Sums, sum_rows
 from egressgate.releaser.sums.register import UNREGISTERED_STATUS, UnitRegister, load_register
-from egressgate.releaser.sums.resources import choose_thread_count, divide_memory, estimate_overhead
+from egressgate.releaser.sums.resources import (
+    choose_thread_count,
+    divide_memory,
+    estimate_overhead,
+    estimate_row_memory,
+)
 from egressgate.releaser.sums.units import find_mixed_format_units
-from egressgate.releaser.sums.wide_passes import UnitIndex, WideTable, index_units, sum_wide_rows
+from egressgate.releaser.sums.wide_passes import WideTable, index_units, sum_wide_rows
 
 _TABLE_COUNT_FIELDS = (
     "file_count",
@@ -185,14 +191,18 @@ def _compute_table_totals(
     layout = compile_layout(encoded_plan, frozenset(query_names), options)
     segments = list_segments(files, layout)
     is_prefetching = any(segment.prefetched_ranges for segment in segments)
+    row_memory_bytes = estimate_row_memory(files, layout.values_per_row - layout.narrow_values_per_row)
     if thread_count is None:
-        thread_count = choose_thread_count(files, len(segments), options.memory_limit_mib, is_prefetching)
+        thread_count = choose_thread_count(
+            files, len(segments), options.memory_limit_mib, is_prefetching, row_memory_bytes
+        )
     overhead_bytes = (len(register.hash_set) if register else 0) + estimate_overhead(
         len(files),
         [segment.metadata_size_bytes for segment in segments],
         max((segment.page_memory_bytes for segment in segments), default=0),
         thread_count,
     )
+    overhead_bytes += thread_count * row_memory_bytes
     budget = divide_memory(options.memory_limit_mib, thread_count, overhead_bytes, is_prefetching)
 
     def read_batches() -> Generator[EncodedBatch, None, None]:
@@ -208,17 +218,9 @@ def _compute_table_totals(
                     counts.add_batch(batch, sources)
                 yield batch
 
-    def read_units() -> UnitIndex:
+    def read_units() -> Iterator[EncodedBatch]:
         unit_segments = list_segments(files, compile_unit_layout(layout.unit_column, options))
-        with closing(read_plain_batches(unit_segments)) as batches:
-            return index_units(batches)
-
-    def read_segments_again(indexes: Sequence[int]) -> Generator[EncodedBatch, None, None]:
-        with closing(read_plain_batches([segments[index] for index in indexes])) as batches:
-            yield from (batch._replace(segment_index=indexes[batch.segment_index]) for batch in batches)
-
-    def read_plain_batches(selected_segments: list[FileSegment]) -> Generator[EncodedBatch, None, None]:
-        with closing(read_segments(selected_segments, thread_count, budget)) as batches:
+        with closing(read_segments(unit_segments, thread_count, budget)) as batches:
             for batch, _ in batches:
                 check_cancellation(cancellation)
                 yield batch
@@ -228,7 +230,10 @@ def _compute_table_totals(
         if any(column.is_wide for column in layout.value_columns):
             # Hadoop's checksum file may be in a format that states nothing.
             verified_paths = {each.entry.path for each in files.checksums if each.algorithm != "crc"}
-            table = WideTable(read_units(), read_batches, read_segments_again, verified_paths, cancellation)
+            cell_reader = CellReader(segments, layout, max(1, thread_count), budget)
+            table = WideTable(
+                index_units(read_units()), read_batches, cell_reader, verified_paths, cancellation
+            )
             sums = sum_wide_rows(table, layout, max(1, thread_count), budget.sums_bytes)
         else:
             sums = sum_rows(read_batches, layout, max(1, thread_count), budget.sums_bytes)

@@ -13,6 +13,8 @@ from unittest import mock
 
 import numpy as np
 import pyarrow as pa
+import pyarrow.feather
+import pyarrow.parquet as pq
 import pytest
 from numpy.typing import NDArray
 
@@ -179,6 +181,46 @@ def test_flat_list_of_the_largest_dimension_is_read(tmp_path: Path, suffix: str)
     )
     payload = compute_totals(build_vector_plan(len(vector)), path).payloads["q"]
     assert (np.frombuffer(payload, np.int64) == 2**18).all()
+
+
+@pytest.mark.parametrize("dtype", ["float16", "float32", "float64"])
+@pytest.mark.parametrize(
+    "options",
+    [
+        {},
+        {"data_page_size": 5000, "row_group_size": 7, "compression": "zstd", "use_dictionary": False},
+        {"data_page_size": 50_000, "data_page_version": "2.0", "compression": "lz4"},
+        {"data_page_version": "2.0", "compression": "none", "dictionary_pagesize_limit": 100},
+        {"use_byte_stream_split": True, "use_dictionary": False, "write_page_checksum": True},
+        {"chunksize": 7, "compression": "uncompressed"},
+        {"chunksize": 25, "compression": "zstd"},
+    ],
+)
+def test_deferred_units_are_read_again_by_position(
+    tmp_path: Path, dtype: str, options: dict[str, Any]
+) -> None:
+    vectors = np.random.default_rng(0).integers(-99, 99, (30, MIN_WIDE_LENGTH + 1)).astype(dtype)
+    null_elements = pa.array(vectors[0], mask=vectors[0] > 0)
+    cells = [*vectors[:3], None, [], vectors[0, :9], null_elements, vectors[:2].ravel(), *vectors[3:]]
+    units = [0, 1, 2, *[4] * 5, *(index % 10 for index in range(3, 30))]
+    table = pa.table({"unit": units, "x": pa.array(cells, pa.list_(pa.type_for_alias(dtype)))})
+    if "chunksize" in options:
+        pyarrow.feather.write_feather(table, tmp_path / "a.arrow", **options)
+    else:
+        pq.write_table(table, tmp_path / "a.parquet", **options)
+    with (
+        mock.patch("egressgate.releaser.sums.wide_passes._divide_memory", return_value=(2, 100_000)),
+        mock.patch(
+            "egressgate.releaser.readers.cell_reader.Workers", side_effect=AssertionError("a whole pass")
+        ),
+    ):
+        totals = compute_totals(build_vector_plan(MIN_WIDE_LENGTH + 1), tmp_path, (), 2)
+    assert totals.payloads["q"] == compute_expected_payload(*vectors.reshape(3, 10, -1).sum(axis=0))
+    assert totals.diagnostics.queries["q"].skipped_rows == {
+        "null_value": 1,
+        "wrong_length": 3,
+        "non_finite": 1,
+    }
 
 
 def test_tensor_parts_in_an_object_store_are_downloaded_once(tmp_path: Path) -> None:

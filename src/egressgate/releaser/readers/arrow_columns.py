@@ -100,6 +100,7 @@ class _BufferReader:
             if self.size_bytes == _UNCOMPRESSED_MARKER:
                 self.size_bytes, codec = stored.size_bytes, None
         self._window, self._window_end = pa.py_buffer(b""), 0
+        self._uncompressed = None if codec else stored
         self._stream = (
             pa.CompressedInputStream(stored.open_stream(), codec)
             if codec and self.size_bytes
@@ -111,6 +112,9 @@ class _BufferReader:
             return self._window.slice(0, 0)
         if not self._window_end - self._window.size <= start <= end <= self.size_bytes:
             raise DamagedFileError("an offset of a record batch is outside its buffer")
+        if self._uncompressed is not None and self._window_end < start:
+            self._stream = self._uncompressed.select_range(start, self.size_bytes - start).open_stream()
+            self._window, self._window_end = pa.py_buffer(b""), start
         while self._window_end < start:
             self._window = self._read_next(min(start - self._window_end, _SKIP_SIZE_BYTES))
         self._window = self._window.slice(self._window.size - (self._window_end - start))
@@ -140,6 +144,10 @@ class _Batch(NamedTuple):
     variadic_counts: Iterator[tuple[int, ...]]
 
 
+def count_message_rows(header: FlatBufferTable) -> int:
+    return header.read_integer(_BATCH_LENGTH, "<Q")
+
+
 def open_columns(
     header: FlatBufferTable,
     body: FileRange,
@@ -158,7 +166,7 @@ def open_columns(
     nodes, buffers = (iter(header.read_structs(index, "<qq")) for index in (_BATCH_NODES, _BATCH_BUFFERS))
     variadic_counts = iter(header.read_structs(_BATCH_VARIADIC_COUNTS, "<Q"))
     batch = _Batch(body, codec, get_dictionary, layout, nodes, buffers, variadic_counts)
-    row_count = header.read_integer(_BATCH_LENGTH, "<Q")
+    row_count = count_message_rows(header)
     try:
         columns = [_locate_column(batch, field) for field in fields]
     except StopIteration:

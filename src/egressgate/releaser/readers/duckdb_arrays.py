@@ -1,8 +1,8 @@
 """Reads Parquet row groups in which DuckDB wrote a NULL of a fixed-size array type, such as FLOAT[2].
 
 DuckDB writes one entry for each element of such an array, even if the array is NULL. The format allows one
-entry for a null list, and pyarrow rejects the column. So each page is given to pyarrow again as a file of its
-own, without its repetition levels, where each entry is a row (journal/framing.md).
+entry for a null list, and pyarrow rejects the column. So its pages are decoded as plain entries
+(journal/framing.md).
 """
 
 from collections.abc import Iterator
@@ -11,24 +11,10 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 
 from egressgate.releaser.readers.base import DamagedFileError
-from egressgate.releaser.readers.parquet_metadata import MAGIC
+from egressgate.releaser.readers.parquet_entries import PageDecoder
 from egressgate.releaser.readers.parquet_pages import (
-    COMPRESSED_SIZE,
-    DETAIL_IDS_BY_PAGE_TYPE,
-    PAGE_TYPE,
-    UNCOMPRESSED_SIZE,
-    Page,
     iterate_pages,
 )
-from egressgate.releaser.readers.thrift import Int64, Struct, encode_value, get_field
-
-# Numbers and field ids are those of parquet.thrift.
-_PHYSICAL_TYPES = (
-    *("BOOLEAN", "INT32", "INT64", "INT96", "FLOAT", "DOUBLE"),
-    *("BYTE_ARRAY", "FIXED_LEN_BYTE_ARRAY"),
-)
-_OPTIONAL, _UNCOMPRESSED, _PLAIN = 1, 0, 0
-_CONVERTED_TYPES = {"UTF8": 0, "DECIMAL": 5, "UINT_32": 13, "UINT_64": 14}  # Those that change a value.
 
 
 def iterate_batches(
@@ -79,61 +65,12 @@ def _read_entries(
 ) -> Iterator[pa.Array]:
     """Yield a struct for each entry, which is null if its array is, and otherwise encloses the element."""
     offset = chunk.dictionary_page_offset if chunk.has_dictionary_page else chunk.data_page_offset
-    dictionary_page = b""
+    decoder = PageDecoder(source, leaf, chunk.compression)
     for page in iterate_pages(source, range(offset, offset + chunk.total_compressed_size), chunk.num_values):
-        data = source.get_stream(page.stored.start, len(page.stored)).read_buffer(len(page.stored))
-        if chunk.compression != "UNCOMPRESSED":
-            codec = "lz4_raw" if chunk.compression == "LZ4" else chunk.compression
-            data = pa.decompress(data, page.size_bytes, codec)
         if page.is_dictionary:
-            dictionary_page = _encode_header(page, data.size) + data
-            continue
-        data = data[4 + int.from_bytes(data[:4], "little") :]  # The repetition levels follow their size.
-        # Only `data` refers to the page, which may have 100 MB, so that no step keeps an earlier copy.
-        data = _build_file(leaf, [dictionary_page, _encode_header(page, data.size), data], page.value_count)
-        yield from (
-            batch[0] for batch in pq.ParquetFile(pa.BufferReader(data)).iter_batches(use_threads=False)
-        )
-
-
-def _encode_header(page: Page, size_bytes: int) -> bytes:
-    """Return the header of `page` without compression, statistics or checksum."""
-    detail_id = DETAIL_IDS_BY_PAGE_TYPE[page_type := int(page.header[PAGE_TYPE])]
-    details = {
-        key: get_field(page.header[detail_id], key, int)
-        for key, value in page.header[detail_id].items()
-        if type(value) is int
-    }
-    return encode_value(
-        {PAGE_TYPE: page_type, UNCOMPRESSED_SIZE: size_bytes, COMPRESSED_SIZE: size_bytes, detail_id: details}
-    )
-
-
-def _build_file(leaf: pq.ColumnSchema, pages: list[bytes], entry_count: int) -> bytes:
-    """Two optional groups give the element the definition levels that it has in a list."""
-    physical_type = _PHYSICAL_TYPES.index(leaf.physical_type)
-    # SchemaElement: type, type_length, repetition_type, name, num_children, converted_type, scale, precision.
-    element: Struct = {1: physical_type, 2: max(0, leaf.length), 3: _OPTIONAL, 4: b"element"}
-    if leaf.converted_type in _CONVERTED_TYPES:
-        element |= {
-            6: _CONVERTED_TYPES[leaf.converted_type],
-            7: max(0, leaf.scale),
-            8: max(0, leaf.precision),
-        }
-    groups = [{3: _OPTIONAL, 4: name, 5: 1} for name in (b"schema", b"array", b"entry")]
-    count, size_bytes, offset = (
-        Int64(entry_count),
-        Int64(sum(map(len, pages))),
-        Int64(len(MAGIC)),
-    )
-    # ColumnMetaData: type, encodings, path_in_schema, codec, num_values, two total sizes, data_page_offset.
-    column = {1: physical_type, 2: [_PLAIN], 3: [b"array", b"entry", b"element"], 4: _UNCOMPRESSED}
-    column |= {5: count, 6: size_bytes, 7: size_bytes, 9: offset}
-    # RowGroup: columns (file_offset, meta_data), total_byte_size, num_rows.
-    row_group = {1: [{2: offset, 3: column}], 2: size_bytes, 3: count}
-    # FileMetaData: version, schema, num_rows, row_groups.
-    footer = encode_value({1: 1, 2: [*groups, element], 3: count, 4: [row_group]})
-    return b"".join((MAGIC, *pages, footer, len(footer).to_bytes(4, "little"), MAGIC))
+            decoder.load_dictionary(page)
+        else:
+            yield from decoder.decode_entries(page)
 
 
 def _resize_arrays(arrays: Iterator[pa.Array], length: int) -> Iterator[pa.Array]:

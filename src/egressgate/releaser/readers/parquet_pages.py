@@ -23,7 +23,7 @@ DICTIONARY_PAGE, _V2_PAGE = 2, 3
 PAGE_TYPE, UNCOMPRESSED_SIZE, COMPRESSED_SIZE, _VALUE_COUNT = 1, 2, 3, 1
 DETAIL_IDS_BY_PAGE_TYPE = {0: 5, DICTIONARY_PAGE: 7, _V2_PAGE: 8}
 _V2_LEVELS_SIZE = 6
-_CODEC_NAMES = {1: "snappy", 2: "gzip", 4: "brotli", 6: "zstd", 7: "lz4_raw"}  # Those of `pa.decompress`.
+CODEC_NAMES = {1: "snappy", 2: "gzip", 4: "brotli", 6: "zstd", 7: "lz4_raw"}  # Those of `pa.decompress`.
 
 _HEADER_SIZE_BYTES, _MAX_HEADER_SIZE_BYTES = 2**8, 2**24  # The statistics of a page may hold two cells.
 _BATCH_TEXT_SIZE_BYTES = 8 * 2**20
@@ -109,10 +109,10 @@ def may_repeat_long_text(
     page = next(iterate_pages(source, chunk.stored, chunk.value_count), None)
     if page is None or not page.is_dictionary or page.size_bytes <= max_size_bytes:
         return False
-    if page.size_bytes > _BATCH_TEXT_SIZE_BYTES or (chunk.codec and chunk.codec not in _CODEC_NAMES):
+    if page.size_bytes > _BATCH_TEXT_SIZE_BYTES or (chunk.codec and chunk.codec not in CODEC_NAMES):
         return True
     data = source.read_at(min(len(page.stored), 2 * _BATCH_TEXT_SIZE_BYTES), page.stored.start)
-    data = pa.decompress(data, page.size_bytes, _CODEC_NAMES[chunk.codec]) if chunk.codec else data
+    data = pa.decompress(data, page.size_bytes, CODEC_NAMES[chunk.codec]) if chunk.codec else data
     return measure_longest_text(data) > max_size_bytes
 
 
@@ -210,11 +210,11 @@ class Forecaster:
             return measure_longest_list(
                 stream.read(get_field(details, _V2_LEVELS_SIZE, int)), page.value_count
             )
-        if chunk.codec and chunk.codec not in _CODEC_NAMES:
+        if chunk.codec and chunk.codec not in CODEC_NAMES:
             return 0
         check_decoded_size("a page", page.size_bytes + len(page.stored) * bool(chunk.codec), self._layout)
         data = stream.read_buffer(len(page.stored))
-        data = pa.decompress(data, page.size_bytes, _CODEC_NAMES[chunk.codec]) if chunk.codec else data
+        data = pa.decompress(data, page.size_bytes, CODEC_NAMES[chunk.codec]) if chunk.codec else data
         return measure_longest_list(bytes(data[4 : 4 + int.from_bytes(data[:4], "little")]), page.value_count)
 
 

@@ -46,6 +46,7 @@ class FileSegment(NamedTuple):
     prefetched_ranges: SegmentRanges
     page_memory_bytes: int = 0  # While it is read.
     metadata_size_bytes: int = 0  # For as long as it is listed.
+    source: Segment | None = None  # None for a run of small files.
 
 
 _READERS: dict[FileFormat, Reader] = {
@@ -194,7 +195,7 @@ def _encode_run(files: list[OutcomeFile], layout: Layout) -> list[FileBatch]:
 
 def _list_file_segments(file: OutcomeFile, layout: Layout) -> list[FileSegment]:
     def read_segment(segment: Segment, workers: Workers) -> Iterator[FileBatch]:
-        with _attribute_errors(file):
+        with attribute_errors(file):
             yield from ((batch, [(file, batch.units.keys.row_count)]) for batch in segment(workers))
 
     def describe_segment(segment: Segment) -> FileSegment:
@@ -202,7 +203,7 @@ def _list_file_segments(file: OutcomeFile, layout: Layout) -> list[FileSegment]:
             memory_bytes = segment.memory_bytes if isinstance(segment, arrow.ArrowSegment) else 0
             is_part = file.format in _PART_READERS
             ranges = forecast_part_ranges(file, layout) if is_part else file.forecast_ranges()
-            return FileSegment(partial(read_segment, segment), ranges, memory_bytes)
+            return FileSegment(partial(read_segment, segment), ranges, memory_bytes, source=segment)
         # A digest needs the other columns too, so one request for the whole file saves a second download.
         is_whole = file.digest and len(segments) == 1 and fits_one_request(file.size_bytes)
         ranges = file.forecast_ranges(None if is_whole else segment.stored_ranges)
@@ -211,16 +212,17 @@ def _list_file_segments(file: OutcomeFile, layout: Layout) -> list[FileSegment]:
             ranges,
             segment.forecast.memory_bytes,
             len(segment.compressed_metadata),
+            segment,
         )
 
     reader = _PART_READERS.get(file.format) or _READERS[file.format]
-    with _attribute_errors(file):
+    with attribute_errors(file):
         segments = list(reader.list_segments(file, layout))
         return list(map(describe_segment, segments))
 
 
 @contextmanager
-def _attribute_errors(file: OutcomeFile) -> Iterator[None]:
+def attribute_errors(file: OutcomeFile) -> Iterator[None]:
     """Turn a failure to read `file` into an InputError that names it and quotes no cell."""
     try:
         yield

@@ -16,6 +16,7 @@ _MIN_THREADED_FILE_SIZE_BYTES = {"parquet": 2**18, "arrow": 2**19, "jsonl": 2**1
 BASE_SIZE_BYTES, _THREAD_SIZE_BYTES = 128 * _MIB, 72 * _MIB
 _FILE_SIZE_BYTES, _SEGMENT_SIZE_BYTES = 2048, 2048  # The objects that describe one.
 _MIB_PER_THREAD = 256
+_DECODED_VALUE_SIZE_BYTES = 32  # Measured: a reader's buffers for each value of a wide Parquet row.
 _MAX_PREFETCH_SIZE_BYTES = 256 * _MIB
 _CLIENT_SIZE_BYTES = 64 * _MIB  # A store's client, with the buffers of its connections.
 
@@ -28,7 +29,11 @@ class MemoryBudget(NamedTuple):
 
 
 def choose_thread_count(
-    files: Sequence[OutcomeFile], segment_count: int, memory_limit_mib: int, is_prefetching: bool = False
+    files: Sequence[OutcomeFile],
+    segment_count: int,
+    memory_limit_mib: int,
+    is_prefetching: bool = False,
+    row_memory_bytes: int = 0,
 ) -> int:
     # Small files and segments are mostly decoded under the GIL, so threads only add contention.
     size_bytes = sum(file.size_bytes for file in files)
@@ -36,10 +41,17 @@ def choose_thread_count(
     if size_bytes < max(_MIN_THREADED_SIZE_BYTES, segment_count * _MIB, file_cost_bytes):
         return 1
     core_count = len(os.sched_getaffinity(0)) if hasattr(os, "sched_getaffinity") else os.cpu_count() or 1
-    thread_count = min(core_count, _MAX_THREAD_COUNT, memory_limit_mib // _MIB_PER_THREAD)
+    mib_per_thread = min(max(_MIB_PER_THREAD, 4 * row_memory_bytes // _MIB), memory_limit_mib)
+    thread_count = min(core_count, _MAX_THREAD_COUNT, memory_limit_mib // mib_per_thread)
     # If the sums have only their guaranteed share, then reading exceeds the rest.
     sums_bytes = divide_memory(memory_limit_mib, thread_count, 0, is_prefetching).sums_bytes
     return thread_count if sums_bytes > memory_limit_mib * _MIB // 4 else thread_count - 1
+
+
+def estimate_row_memory(files: Sequence[OutcomeFile], wide_value_count: int) -> int:
+    """Return the memory in which a thread decodes the wide cells of a row. Tensor parts need none."""
+    is_decoded = any(file.format not in ("egrows", "egtable") or file.table is None for file in files)
+    return wide_value_count * _DECODED_VALUE_SIZE_BYTES if is_decoded else 0
 
 
 def count_thread_shares(page_memory_bytes: int) -> int:

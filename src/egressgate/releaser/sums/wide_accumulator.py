@@ -1,25 +1,17 @@
 """Collects each unit's wide vectors, and hands the unit to the clipper at its last row."""
 
 from collections import Counter, defaultdict, deque
-from collections.abc import Callable, Generator, Iterator, Sequence
+from collections.abc import Iterator
 from contextlib import closing
 from dataclasses import dataclass, field
-from typing import NamedTuple, cast
 
+from egressgate.privacy.plan import Query
+from egressgate.releaser.readers.cell_reader import CellPosition, CellReader
 from egressgate.releaser.results import RowStatus
 from egressgate.releaser.sums.batches import EncodedBatch
-from egressgate.releaser.sums.layout import CompiledQuery, Layout
+from egressgate.releaser.sums.layout import Layout
 from egressgate.releaser.sums.unit_sums import UnitClipper, UnitSum, WideTotals
-from egressgate.releaser.sums.vectors import LoadedVector, StoredVector
-
-# Yields the batches of the segments with the given ascending indexes.
-ReadSegments = Callable[[Sequence[int]], Generator[EncodedBatch, None, None]]
-
-
-class _CellPosition(NamedTuple):
-    segment_index: int
-    row_index: int  # In the segment.
-    column_index: int
+from egressgate.releaser.sums.vectors import LoadedVector, StoredVector, VectorCell
 
 
 @dataclass(slots=True)
@@ -33,13 +25,18 @@ class WideAccumulator:
     """A unit is open from its first row to its last, and `row_counts` has its number of rows by key hash.
 
     A stored vector waits in its file. A decoded one cannot, so its open unit needs float64 sums. A unit for
-    which `open_sums_limit_bytes` has no room is deferred: the segments with its rows are decoded again later.
+    which `open_sums_limit_bytes` has no room is deferred: `cell_reader` reads its cells again later.
     """
 
     def __init__(
-        self, layout: Layout, row_counts: dict[int, int], clipper: UnitClipper, open_sums_limit_bytes: int
+        self,
+        layout: Layout,
+        row_counts: dict[int, int],
+        cell_reader: CellReader,
+        clipper: UnitClipper,
+        open_sums_limit_bytes: int,
     ) -> None:
-        self._remaining_row_counts, self._clipper = row_counts, clipper
+        self._remaining_row_counts, self._cell_reader, self._clipper = row_counts, cell_reader, clipper
         self._free_bytes = self._limit_bytes = open_sums_limit_bytes
         self._all_groups_mask = (1 << len(layout.groups)) - 1
         self._masks_by_column = _build_group_masks(layout)
@@ -50,11 +47,11 @@ class WideAccumulator:
             if layout.is_wide(query)
         ]
         self._skipped_counts = {each.query.name: Counter[RowStatus]() for _, each in self._queries}
-        self._segment_row_counts = Counter[int]()
         self._open_units: dict[int, _OpenUnit] = {}
-        self._deferred_rows: dict[UnitSum, deque[_CellPosition | StoredVector]] = {}
+        self._deferred_rows: dict[UnitSum, deque[CellPosition | StoredVector]] = {}
 
     def add_batch(self, batch: EncodedBatch) -> None:
+        first_row = self._cell_reader.record_batch(batch)
         key_hashes, spelling_hashes = (memoryview(each).cast("q") for each in batch.units[1:])
         rows = zip(key_hashes, spelling_hashes, self._match_rows(batch), strict=True)
         finished_sums: list[UnitSum] = []
@@ -65,24 +62,25 @@ class WideAccumulator:
                 if (unit := self._open_units.get(key_hash)) is None:
                     unit = self._open_units[key_hash] = _OpenUnit(spelling_hash)
                 unit.is_ambiguous |= spelling_hash != unit.spelling_hash
-                for group_mask, query in self._queries:
+                for group_mask, (query, column_index, _) in self._queries:
                     if mask & group_mask:
-                        self._add_cell(unit, query, batch, row, is_last_row=remaining_count == 1)
+                        position = CellPosition(batch.segment_index, column_index, first_row + row)
+                        cell = batch.vectors[column_index][row]
+                        self._add_cell(unit, query, cell, position, is_last_row=remaining_count == 1)
             if remaining_count > 1:
                 self._remaining_row_counts[key_hash] = remaining_count - 1
             elif key_hash in self._open_units:
                 finished_sums += self._close_unit(key_hash)
-        self._segment_row_counts[batch.segment_index] += batch.units.keys.row_count
         self._clipper.add_units(finished_sums)
 
-    def finish(self, read_segments: ReadSegments) -> dict[str, WideTotals]:
+    def finish_totals(self) -> dict[str, WideTotals]:
         """Return the totals by query name. A unit is still open if a reader dropped one of its rows."""
         self._clipper.add_units(
             each for key_hash in list(self._open_units) for each in self._close_unit(key_hash)
         )
         for units in self._group_deferred_units():
             self._clipper.wait_for_tasks()
-            self._sum_deferred_units(units, read_segments)
+            self._sum_deferred_units(units)
         results = {each.query.name: self._clipper.take_totals(each.query) for _, each in self._queries}
         for name, totals in results.items():
             totals.skipped_counts.update(self._skipped_counts[name])
@@ -97,10 +95,8 @@ class WideAccumulator:
         return masks
 
     def _add_cell(
-        self, unit: _OpenUnit, compiled_query: CompiledQuery, batch: EncodedBatch, row: int, is_last_row: bool
+        self, unit: _OpenUnit, query: Query, cell: VectorCell, position: CellPosition, is_last_row: bool
     ) -> None:
-        query, column_index, _ = compiled_query
-        cell = batch.vectors[column_index][row]
         if isinstance(cell, RowStatus) or cell.length != query.size:
             self._skipped_counts[query.name][
                 cell if isinstance(cell, RowStatus) else RowStatus.WRONG_LENGTH
@@ -115,8 +111,6 @@ class WideAccumulator:
             else:
                 self._free_bytes -= 8 * query.size
         if unit_sum in self._deferred_rows:
-            row_index = self._segment_row_counts[batch.segment_index] + row
-            position = _CellPosition(batch.segment_index, row_index, column_index)
             self._deferred_rows[unit_sum].append(cell if isinstance(cell, StoredVector) else position)
             return
         unit_sum.vectors.append(cell)
@@ -144,34 +138,29 @@ class WideAccumulator:
         if units:
             yield units
 
-    def _sum_deferred_units(self, units: list[UnitSum], read_segments: ReadSegments) -> None:
-        units_by_row = defaultdict[tuple[int, int], list[UnitSum]](list)
+    def _sum_deferred_units(self, units: list[UnitSum]) -> None:
+        units_by_position = defaultdict[CellPosition, list[UnitSum]](list)
         for unit in units:
             for cell in self._deferred_rows[unit]:
-                if isinstance(cell, _CellPosition):
-                    units_by_row[cell.segment_index, cell.row_index].append(unit)
-        row_counts = Counter[int]()
-        with closing(read_segments(sorted({index for index, _ in units_by_row}))) as batches:
-            for batch in batches:
-                first_row, row_count = row_counts[batch.segment_index], batch.units.keys.row_count
-                row_counts[batch.segment_index] += row_count
-                self._clipper.add_units(
-                    unit
-                    for row in range(row_count)
-                    for unit in units_by_row.pop((batch.segment_index, first_row + row), ())
-                    if self._add_deferred_row(unit, batch, row)
-                )
+                if isinstance(cell, CellPosition):
+                    units_by_position[cell].append(unit)
+        with closing(self._cell_reader.read_vectors(units_by_position)) as vectors:
+            for position, vector in vectors:
+                for unit in units_by_position[position]:
+                    self._add_deferred_row(unit, vector)
 
-    def _add_deferred_row(self, unit: UnitSum, batch: EncodedBatch, row: int) -> bool:
-        """Add the row and the stored vectors that follow it. Return whether the unit has no further row."""
+    def _add_deferred_row(self, unit: UnitSum, vector: LoadedVector) -> None:
+        """`vector` is the cell at the unit's next position. Add it and the stored vectors that follow it."""
         cells = self._deferred_rows[unit]
-        column_index = cast(_CellPosition, cells.popleft()).column_index
-        unit.vectors.append(cast(LoadedVector, batch.vectors[column_index][row]))
-        while cells and isinstance(cells[0], StoredVector):
-            unit.vectors.append(cast(StoredVector, cells.popleft()))
+        cells.popleft()
+        unit.vectors.append(vector)
+        while cells and isinstance(cell := cells[0], StoredVector):
+            unit.vectors.append(cell)
+            cells.popleft()
         if cells:
             self._clipper.sum_pending_rows(unit)
-        return not cells
+        else:
+            self._clipper.add_units([unit])
 
 
 def _build_group_masks(layout: Layout) -> dict[int, list[int]]:

@@ -14,6 +14,7 @@ from typing import NamedTuple
 
 from egressgate.privacy.plan import Query
 from egressgate.releaser._kernel import DuplicateFilter, hash_vector
+from egressgate.releaser.readers.cell_reader import CellReader
 from egressgate.releaser.results import QueryDiagnostics, RowStatus
 from egressgate.releaser.sources.file_ranges import PREFETCH_SIZE_BYTES
 from egressgate.releaser.sums.accumulator import explain_memory_error
@@ -21,7 +22,7 @@ from egressgate.releaser.sums.batches import EncodedBatch
 from egressgate.releaser.sums.layout import CompiledQuery, Layout
 from egressgate.releaser.sums.passes import ReadBatches, Sums, sum_rows
 from egressgate.releaser.sums.unit_sums import UnitClipper, WideTotals
-from egressgate.releaser.sums.wide_accumulator import ReadSegments, WideAccumulator
+from egressgate.releaser.sums.wide_accumulator import WideAccumulator
 
 _KEY_SIZE_BYTES = 16  # A row has an identity key and a content key; see native/row_keys.h.
 _NARROW_SUMS_RATIO = 0.125
@@ -35,7 +36,7 @@ class UnitIndex(NamedTuple):
 class WideTable(NamedTuple):
     unit_index: UnitIndex
     read_batches: ReadBatches
-    read_segments: ReadSegments
+    cell_reader: CellReader
     verified_paths: Collection[str]  # Of the files that a digest covers.
     cancellation: threading.Event | None
 
@@ -79,9 +80,11 @@ def sum_wide_rows(table: WideTable, layout: Layout, thread_count: int, memory_li
     pass_indexes, duplicates = count(), DuplicateFilter(2**62)  # A row's keys are tiny beside its vector.
     clipper = UnitClipper(queries, thread_count, table.verified_paths, table.cancellation)
     with explain_memory_error(), closing(clipper):
-        accumulator = WideAccumulator(layout, table.unit_index.row_counts, clipper, open_sums_limit_bytes)
+        accumulator = WideAccumulator(
+            layout, table.unit_index.row_counts, table.cell_reader, clipper, open_sums_limit_bytes
+        )
         sums = sum_rows(read_narrow_batches, _replace_wide_queries(layout), 1, narrow_limit_bytes)
-        for name, totals in accumulator.finish(table.read_segments).items():
+        for name, totals in accumulator.finish_totals().items():
             sums.results[name] = totals.payload, _merge_diagnostics(sums.results[name][1], totals)
     return Sums(sums.results, sums.ambiguous_unit_count, *duplicates.get_counts())
 
