@@ -475,12 +475,15 @@ class RaftDriver:
     async def _scrub_storage(self) -> None:
         """Verify one batch per interval. The random start keeps frequent restarts from hiding any part."""
         index = self._random.randint(1, self.replica.log.last.log_index + 1)
+        last_index = self.replica.log.last.log_index  # Of this pass, which would never end in a growing log.
         while True:
             await asyncio.sleep(SCRUB_INTERVAL_SECONDS * self._random.uniform(0.5, 1.5))
             self._is_vote_check_due = True
             self._wake_writer()
+            if index > min(last_index, self.replica.log.durable_index):
+                index, last_index = 1, self.replica.log.durable_index
             try:
-                index = self.repairer.check_batch(index if index <= self.replica.log.durable_index else 1)
+                index = self.repairer.check_batch(index)
             except DamagedEntryError as error:
                 self.schedule_repair(error.index)
                 index = error.index + 1

@@ -239,9 +239,12 @@ class RecordLog:
     async def _scrub_forever(self) -> None:
         """Verify one batch per interval. The random start keeps frequent restarts from hiding any part."""
         index = self._random.randint(1, self.synced_index + 1)
+        last_index = self.synced_index  # Of this pass, which would never end in a growing log.
         while True:
             await asyncio.sleep(SCRUB_INTERVAL_SECONDS * self._random.uniform(0.5, 1.5))
-            start_index = end_index = index = index if index <= self.synced_index else 1
+            if index > last_index:
+                index, last_index = 1, self.synced_index
+            start_index = end_index = index
             try:
                 if index <= self.synced_index:
                     end_index = index = index + len(self._file.read_entries(index, self.synced_index))
