@@ -6,6 +6,7 @@ In each case, two inputs have the same bytes and need different answers. The REA
 | --- | --- | --- | --- |
 | Equal rows in several files | A second export: count once | Tasks of one unit with equal outcomes: count each | `row_id_column` |
 | The units `2027-02-10 01:02:03` and `1802221323000`. Likewise `7000` and `7,000`, bytes and their base64, `0.1` and `0.10000000149011612`, or two notations of a duration, a time, a struct or a JSON string | One unit from two exporters: one clip norm | Two units with those labels: two | `unit_type`, `unit_pattern` or `unit_register` |
+| The units `\xff41` and `\xFF41` | The same two bytes: one clip norm | PostgreSQL's text for two bytes, and DuckDB's for three: two | `unit_register` |
 | The unit `10000000000000002.00` in CSV | An exact decimal: count it | A float that stands for several units: skip it | `unit_matching = "exact"` |
 | That text outside CSV | An exact decimal: count it | A rounded copy of another unit: skip it | `unit_register` |
 | The line `x,unit,note` under the header `unit,x,note` | The header of an appended export: hold the day back | A row of the unit `x`: send the day | Nothing. Units are assumed not to be named like columns |

@@ -250,3 +250,5 @@ def test_declared_unit_type_reveals_a_second_header_that_has_the_form_of_a_row(t
     assert compute_totals(PLAN, tmp_path).diagnostics.queries["q"].used_row_count == 3
     with pytest.raises(InputError, match="unit_type"):
         compute_totals(PLAN, tmp_path, unit_type="integer")
+    totals = compute_totals(PLAN, tmp_path, unit_type="integer", is_unattended=True)
+    assert totals.diagnostics.causes == {"wrong_type_unit": 1}

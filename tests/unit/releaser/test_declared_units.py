@@ -189,6 +189,28 @@ def test_declaration_keeps_two_exports_of_a_unit_from_counting_twice(tmp_path: P
         assert count_units(tmp_path, unit_type="integer") == (1, {"wrong_type_unit": 1})
 
 
+@pytest.mark.parametrize(
+    ("column", "exported_text"),
+    [
+        (pa.array([b"\xffAB"]), "/0FC"),
+        (pa.array(["\\xff41"]), "\\xFF41"),
+        *(
+            (pa.array([json.dumps(text)], pa.json_()), json.dumps(text))
+            for text in ("domain\\user", "b'ab'", '"a"', "É\n😀", "\\xff41")
+        ),
+    ],
+)
+def test_register_keeps_bytes_or_a_json_string_from_counting_twice(
+    tmp_path: Path, column: pa.Array, exported_text: str
+) -> None:
+    register = write_table(tmp_path / "register.parquet", {"unit": column})
+    (directory := tmp_path / "day").mkdir()
+    write_table(directory / "a.parquet", {"unit": column})
+    write_table(directory / "b.csv", {"unit": [exported_text]})
+    assert count_units(directory) == (2, {})
+    assert count_units(directory, unit_register=register) == (1, {})
+
+
 def test_pattern_keeps_a_struct_from_counting_again_as_a_partition(tmp_path: Path) -> None:
     write_table(tmp_path / "a.parquet", {"unit": [{"id": 1}]})
     (directory := tmp_path / "unit=%7B%27id%27%3A%201%7D").mkdir()
