@@ -3,6 +3,7 @@
 import json
 import re
 import shlex
+import tomllib
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -86,7 +87,7 @@ vendor renew-certificates operator
 policy create-key owner.key -
 vendor init --dir v --name v.example --witnesses {witnesses} --shard {shard} --model-log {model_log} -
 site init --dir acme --name acme --replicas {replicas} --witness 127.0.0.1:7490 -
-vendor enrol acme/enrolment-request.json --output response.txt --config v/operator.toml -
+vendor enrol acme/enrolment-request.json --output response.txt operator
 site join response.txt --dir acme --vendor-key {vendor_key} --plan plan.toml --epsilon 8 -
 vendor add-shard {replicas} --config v/operator.toml -
 roster replace-replica 1 --prepare --config sites/site-0001/owner.toml -
@@ -96,7 +97,10 @@ cluster start site-0000-gate-0 --dir . -
 cluster down --dir . -
 """
 # Each is in CHANGELOG.md, or has no effect. The key is a pattern for the start of a difference.
-EXPECTED_DIFFERENCES: dict[str, str] = {}
+EXPECTED_DIFFERENCES = {
+    r"/\d+ policy activate-format owner/json/": "a new site starts in the newest format",
+    r"/\d+ site close .*/json/budget/is_paused:": "the stop that precedes a closure is logged",
+}
 INPUT_FILES = {
     "plan.toml": PLAN,
     "new.toml": PLAN.replace("clip_norm = 4.0", "clip_norm = 3.0"),
@@ -122,7 +126,6 @@ def record_interface(fleet: Fleet, version: Version) -> dict[str, Any]:
     for name, text in INPUT_FILES.items():
         (fleet.directory / name).write_text(text)
     record = {"interface": run_script(fleet, version, "describe_interface.py")}
-    # No node is started at these addresses, so `vendor enrol` finds a vendor that has never run.
     values = {
         name: list_addresses(4 if name == "witnesses" else 3)
         for name in ("witnesses", "shard", "model_log", "replicas")
@@ -130,6 +133,7 @@ def record_interface(fleet: Fleet, version: Version) -> dict[str, Any]:
     options = f"--dir . --sites 2 --plan plan.toml --clock {START_TIME.isoformat()}"
     try:
         record["cluster up"] = describe_types(fleet.run(version, "cluster", "up", *options.split()))
+        values["vendor_key"] = tomllib.loads(fleet.get_config("operator", 0).read_text())["vendor_key"]
         paths = (path.relative_to(fleet.directory) for path in fleet.directory.rglob("*"))
         record["layout"] = {
             str(path): None for path in paths if not {"data", "processes"} & set(path.parts[:-1])
@@ -149,8 +153,6 @@ def record_interface(fleet: Fleet, version: Version) -> dict[str, Any]:
             if role != "-":
                 arguments += ["--config", str(fleet.get_config(role, 0))]
             output = fleet.run(version, *arguments, exit_code=None)
-            if arguments[:2] == ["vendor", "init"]:
-                values["vendor_key"] = output["vendor_key"]
             record[f"{index} {line}"] = {
                 "exit code": str(fleet.last_exit_code),
                 "json": describe_types(output),
