@@ -164,9 +164,9 @@ def withdraw_releases(
 
 
 @register_action("close", weight=0.4, message_count=50)
-def close_site(simulation: Simulation) -> None:
+def close_site(simulation: Simulation) -> CommandResult:
     fact, bundle_file = simulation.oracle.add_fact("closure"), simulation.cluster.directory / "final.jsonl"
-    _record_result(
+    return _record_result(
         fact, simulation.run_as("owner", "site", "close", "--confirm", SITE_NAME, "--export", bundle_file)
     )
 

@@ -42,7 +42,7 @@ def heal_and_check(simulation: Simulation) -> None:
     require(not is_closed or oracle.list_facts("closure"), "closed-without-command", f"{policy}")
     require(is_closed or is_paused or not oracle.list_held_facts("stop", "gate"), "stop-lost", f"{policy}")
     if is_paused and not is_closed:
-        _repeat_command("resume", lambda: actions.resume_releases(simulation))
+        is_closed = _resume_or_close(simulation)
     actions.use_revoked_credentials(simulation)
 
     # 3. The releaser takes all the budget that it can get, and a new period has some.
@@ -130,6 +130,19 @@ def _finish_roster_changes(simulation: Simulation, has_model_log: bool) -> None:
             return simulation.run_as("owner", "roster", "rotate-key", "auditor")
 
         _repeat_command("rotation", rotate_auditor_key, *exit_codes)
+
+
+def _resume_or_close(simulation: Simulation) -> bool:
+    """Return whether the site is closed. A closure that a log has shown is finished, and never undone."""
+    exit_codes = (3,) if simulation.oracle.list_facts("closure") else ()
+    result = _repeat_command("resume", lambda: actions.resume_releases(simulation), *exit_codes)
+    if result.exit_code != 0:
+        require("`egressgate site close` again" in str(result), "healed-resume-fails", str(result))
+        exit_codes = (
+            (1, 75) if simulation.oracle.may_fork or simulation.oracle.is_model_log_lost else ()
+        )  # Of its audit.
+        _repeat_command("close", lambda: actions.close_site(simulation), *exit_codes)
+    return result.exit_code != 0
 
 
 def _exhaust_budget(simulation: Simulation) -> None:
