@@ -23,6 +23,11 @@ class MirroredChains:
         self._history = CallHistory(environment.random)
         self._chains: dict[str, RosterChain] = {}  # By `Enrolment.origin`, like `_retry_times`.
         self._retry_times: dict[str, float] = {}
+        self._answered_origins: set[str] = set()
+
+    def is_answering(self, origin: str) -> bool:
+        """Return whether the last request for the site's chain got one from a shard majority."""
+        return origin in self._answered_origins
 
     def find_chain(self, origin: str) -> RosterChain | None:
         return self._chains.get(origin)
@@ -31,6 +36,7 @@ class MirroredChains:
         """Return the mirrored chain of an enrolled site, if known. Raise if `presented` forks from it."""
         loop, origin = asyncio.get_running_loop(), presented.enrolment.origin
         if loop.time() >= self._retry_times.get(origin, 0):
+            self._answered_origins.discard(origin)
             try:
                 async with asyncio.timeout(_TIMEOUT_SECONDS):
                     await self._follow_moves(presented)
@@ -55,6 +61,7 @@ class MirroredChains:
                 if chain.notes[-1] in self._chains.get(origin, chain).notes[:-1]:
                     return  # A former or restored shard lacks the later rosters.
                 chains.append(chain)
+                self._answered_origins.add(origin)
                 self._chains[origin] = max(chains, key=_count_links)
                 mirrors = self._chains[origin].list_mirrors()[-1:]
 

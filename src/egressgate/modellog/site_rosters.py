@@ -20,6 +20,7 @@ from egressgate.signedlog.log import SignedLog
 from egressgate.tlog.keys import VerifierKey
 from egressgate.transport.fair_share import FairShare
 from egressgate.transport.interfaces import Request
+from egressgate.transport.timing import STRAGGLER_SECONDS
 
 SITE_ROSTERS_FEATURE = "site-rosters"  # A replica without it ignores the stored links.
 # By origin and first epoch. The value is the links of one request, deflated with the link before them as the
@@ -66,6 +67,9 @@ class SiteRosters:
         notes = request.expand_notes(self.find_chain)
         slot, chain = self._authorize_site(notes, signer), verify_chain(notes)
         confirmed_count = await self.count_confirmed_links(chain)
+        if not self._mirrored_chains.is_answering(chain.enrolment.origin):
+            # The stored links are then the only source of a revocation, and a follower may lag behind them.
+            await self._log.catch_up_with_leader(STRAGGLER_SECONDS)
         for known_chain in self._list_chains(chain.enrolment.origin):
             if (fork_epoch := _find_fork_epoch(known_chain.notes, notes)) is None:
                 chain.select_longer(known_chain).authorize_reader(signer)

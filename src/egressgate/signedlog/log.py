@@ -39,6 +39,7 @@ from egressgate.signedlog.mirror_link import MirrorLink
 from egressgate.signedlog.orphan_files import OrphanCollector
 from egressgate.signedlog.outbound import WitnessAttempt
 from egressgate.signedlog.publisher import PrepareWitnessing, Publisher, Round
+from egressgate.signedlog.read_index import ReadIndex
 from egressgate.signedlog.records import StoreSetting, decode_record
 from egressgate.signedlog.refill import Refiller
 from egressgate.signedlog.replica import LogReplica, ReplicaSettings
@@ -79,6 +80,7 @@ class SignedLog(Generic[State]):
         self.file_repairer = FileRepairer(replica)
         self._orphan_collector = OrphanCollector(replica, self._confirm_complete_log)
         self.features = FeatureNegotiator(replica, feature_names)
+        self.catch_up_with_leader = ReadIndex(replica.node, replica.calls).catch_up_with_leader
         self.refiller = Refiller(replica, self.features, self._get_publisher, self.get_mirror)
         self.fresh_cosignatures = FreshCosignatures(replica, self._get_publisher)
         self.create_forwarder = functools.partial(Forwarder, replica)

@@ -87,4 +87,6 @@ REGRESSION_CASES = [
     ),
     (0, "release 0; backup a; withdraw 2 0; restore a gate witnesses shard-0 owner"),
     (992, "backup a; lifetime-cap 10; down shard-0; restore a gate witnesses owner; resume"),
+    (20359, "rotate-auditor; down shard-0; use-revoked"),
+    (11186, "down witnesses; backup a; close; resume; restore a gate"),
 ]
