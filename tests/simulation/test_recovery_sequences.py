@@ -6,6 +6,11 @@ from tests.simulation.admin.schedule import run_steps
 from tests.simulation.admin.steps import parse_steps
 
 SEQUENCES = {
+    "rebooted-witnesses-ignore-the-unwitnessed-roster-of-a-peer": (
+        10923,
+        "backup a; down witnesses 123; rotate-auditor; cancel; down witnesses; restore a gate; "
+        "up witnesses 123; wait 2; restart witnesses reboot; rotate-log",
+    ),
     "lost-override-names-a-lost-checkpoint": (
         101126,
         "set-witnesses 0 override; restore empty gate witnesses shard-0",

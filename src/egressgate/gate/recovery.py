@@ -18,6 +18,7 @@ from egressgate.ledger.roster import UNKNOWN_ROOT, Mirror, TreeHead
 from egressgate.signedlog.log import refuse_invalid_entry
 from egressgate.signedlog.refill import SURVEYED_SIZE_SETTING
 from egressgate.signedlog.rollback_check import (
+    ARCHIVE_SOURCE,
     Rollback,
     find_claimed_size,
     find_forked_mirror,
@@ -41,7 +42,7 @@ async def recover_from_chain(log: GateLog, request: ChainRecoveryRequest) -> Cha
         with refuse_invalid_entry():
             checkpoint = parse_checkpoint(parse_note(request.acknowledged_checkpoint).text)
         if checkpoint.origin == log.store.state.chain.roster.origin:
-            refiller.add_archive("the owner's archive", log.store.state.chain, checkpoint)
+            refiller.add_archive(ARCHIVE_SOURCE, log.store.state.chain, checkpoint)
     await refiller.survey_witnesses(archived)
     try:
         refill = await refiller.refill_log(archived)
@@ -106,7 +107,7 @@ def _accept_archive(log: GateLog, roster_notes: RosterNotes) -> RosterChain:
     if find_fork_epoch(log.store.get_witnessed_chain().notes, archived.notes) is not None:
         return log.store.get_witnessed_chain()  # A witnessed roster has replaced one of the archive.
     if archived.roster.generation > own_chain.roster.generation:
-        log.refiller.add_archive("the owner's archive", archived)
+        log.refiller.add_archive(ARCHIVE_SOURCE, archived)
     return archived
 
 

@@ -28,6 +28,7 @@ from egressgate.signedlog.outbound import WitnessAttempt
 from egressgate.signedlog.publisher import Publisher
 from egressgate.signedlog.replica import LogReplica
 from egressgate.signedlog.rollback_check import (
+    ARCHIVE_SOURCE,
     MIN_CLAIM_COUNT,
     MIRROR_SOURCE,
     Report,
@@ -176,7 +177,7 @@ class Refiller:
             else:
                 is_loggable = store.has_prefix(Checkpoint(roster.origin, head.size, bytes.fromhex(head.root)))
             if not is_loggable:
-                self.add_archive("the owner's archive", archived)
+                self.add_archive(ARCHIVE_SOURCE, archived)
                 return
 
     async def _build_probe_note(self, chain: RosterChain) -> Note | None:

@@ -31,6 +31,7 @@ from egressgate.transport.timing import ROLLBACK_STRAGGLER_SECONDS
 # One witness may be faulty, so this many must claim a larger tree before a claim without a proof counts.
 MIN_CLAIM_COUNT = 2
 MIRROR_SOURCE = "the mirror"
+ARCHIVE_SOURCE = "the owner's archive"
 
 
 @dataclass(frozen=True, slots=True)
@@ -222,12 +223,13 @@ def drop_stale_reports(store: LogStore[Any], reports: list[Report]) -> list[Repo
         return reports
 
     def is_stale(report: Report) -> bool:
+        # A successor has fixed every roster before it, even if no checkpoint is comparable.
+        has_fork = find_fork_epoch(store.state.roster_notes, report.chain.notes) is not None
+        is_replaced = has_fork and store.generation > 0
         if report.witness_key is None or report not in differing:
-            return False
+            return is_replaced and report.source == ARCHIVE_SOURCE and report.checkpoint is None
         if witnessed is None or (report.checkpoint is not None and report.generation != store.generation):
-            # No checkpoint is comparable, but a successor has fixed every roster before it.
-            has_fork = find_fork_epoch(store.state.roster_notes, report.chain.notes) is not None
-            return has_fork and store.generation > 0
+            return is_replaced
         note = parse_note(witnessed.note)
         return is_abandoned(chain, note, store.has_prefix, report.witness_key, report.chain, report.note)
 

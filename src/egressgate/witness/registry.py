@@ -232,7 +232,7 @@ class LogRegistry:
         own_reply = KnownCheckpoints(
             roster_notes=known_notes, checkpoints=[cosigned.encode()] if cosigned else []
         )
-        witness_replies = [own_reply, *(replies[url] for url in peer_urls if url in replies)]
+        peer_replies = [replies[url] for url in peer_urls if url in replies]
         # A shard holds only witnessed rosters, so its chain precedes those of the peers.
         for url in sorted(replies, key=lambda url: url not in shard_urls):
             reply = replies[url]
@@ -243,7 +243,7 @@ class LogRegistry:
                     if (
                         url in shard_urls
                         or is_successor
-                        or not rules.has_abandoned_roster(reply, witness_replies)
+                        or not rules.has_unwitnessed_roster(reply, own_reply, peer_replies)
                     ):
                         self.add_chain(reply.roster_notes)
         return replies

@@ -154,16 +154,23 @@ def merge_peer_notes(record: LogRecord, peer_notes: Iterable[bytes], chain: Rost
     return record
 
 
-def has_abandoned_roster(reply: KnownCheckpoints, witness_replies: Iterable[KnownCheckpoints]) -> bool:
-    """Return whether two witnesses hold as large a tree without its last roster. One alone may be faulty."""
+def has_unwitnessed_roster(
+    reply: KnownCheckpoints, own_state: KnownCheckpoints, peer_replies: Iterable[KnownCheckpoints]
+) -> bool:
+    """Return whether two witnesses that follow the log lack the last roster of `reply`.
+
+    This witness may have been restored, so it counts only with as large a tree as that of `reply`.
+    """
 
     def read_size(each: KnownCheckpoints) -> int:
         with contextlib.suppress(VerificationError):
             return max((parse_checkpoint(parse_note(note).text).size for note in each.checkpoints), default=0)
         return 0
 
-    others = [each for each in witness_replies if reply.roster_notes[-1] not in each.roster_notes]
-    return sum(read_size(each) >= max(1, read_size(reply)) for each in others) >= 2
+    states = [*peer_replies, *([own_state] if read_size(own_state) >= read_size(reply) else [])]
+    return (
+        sum(read_size(each) > 0 and reply.roster_notes[-1] not in each.roster_notes for each in states) >= 2
+    )
 
 
 def _is_valid_line(text: bytes, line: NoteSignature, key: VerifierKey) -> bool:
