@@ -30,6 +30,20 @@ def add_clipped_vector(
     If its squared norm is not finite, a row is not added and gives None, whereas a sum is scaled in place.
     """
 
+def add_clipped_file_rows(
+    totals: memoryview,
+    descriptor: int,
+    offsets: bytes,
+    buffer: memoryview,
+    element_type: str,
+    clip_norm: float,
+    /,
+) -> bytes:
+    """Like `add_clipped_vector`, for the rows of the size of `buffer` at the int64 `offsets` of a file.
+
+    Return for each row whether it was clipped, or 2 if it was not read whole or not added.
+    """
+
 def add_totals(totals: bytearray | memoryview, other_totals: _Buffer, /) -> None:
     """Add int64 values in place."""
 

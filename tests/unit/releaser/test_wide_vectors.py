@@ -147,6 +147,22 @@ def test_unusable_tensor_cell_skips_only_its_row(tmp_path: Path, width: int, tab
     assert totals.diagnostics.queries["q"] == QueryDiagnostics(3, skipped_rows, 2, 2)
 
 
+@pytest.mark.parametrize("is_complete", [False, True])
+def test_only_row_of_a_unit_may_be_huge_or_not_finite(tmp_path: Path, is_complete: bool) -> None:
+    writer, length = OutcomeWriter(tmp_path, WINDOW), 4 * MIN_WIDE_LENGTH
+    values = enumerate((np.nan, 2.0**1000, 2**-10, -np.inf, 1.0))
+    writer.write_rows(
+        ({"unit": unit, "x": np.full(length, value)} for unit, value in values), table_name="gradients"
+    )
+    if is_complete:
+        writer.mark_complete()
+    totals = compute_totals(build_plan(build_tensor_query(MIN_WIDE_LENGTH)), tmp_path / str(WINDOW))
+    assert totals.payloads["q"] == compute_expected_payload(
+        *(np.full(length, each) for each in (1, 2**-10, 1))
+    )
+    assert totals.diagnostics.queries["q"] == QueryDiagnostics(3, {"non_finite": 2}, 5, 2)
+
+
 def test_dropped_line_does_not_shift_later_cells(tmp_path: Path) -> None:
     first, second = np.random.default_rng(0).integers(-99, 99, (2, 4 * MIN_WIDE_LENGTH)).astype(np.float32)
     rows = [{"unit": 1, "x": first, "note": "x" * 2**24}, {"unit": 2, "x": second}]

@@ -245,6 +245,7 @@ static PyTypeObject kernel_type = {
 static PyMethodDef module_functions[] = {
     {"add_vector", add_vector, METH_VARARGS, NULL},
     {"add_clipped_vector", add_clipped_vector, METH_VARARGS, NULL},
+    {"add_clipped_file_rows", add_clipped_file_rows, METH_VARARGS, NULL},
     {"add_totals", add_totals, METH_VARARGS, NULL},
     {"hash_vector", hash_vector, METH_VARARGS, NULL},
     {"build_hash_set", build_hash_set, METH_VARARGS, NULL},

@@ -1,5 +1,7 @@
 #include "vectors.h"
 
+#include <unistd.h>
+
 #include "clip.h"
 #include "siphash.h"
 
@@ -119,6 +121,38 @@ PyObject *add_clipped_vector(PyObject *Py_UNUSED(module), PyObject *arguments) {
     PyBuffer_Release(&totals);
     PyBuffer_Release(&data);
     return result;
+}
+
+static void add_file_rows(int64_t *totals, int descriptor, const UnalignedInt64 *offsets, size_t row_count,
+                          const Py_buffer *buffer, Vector vector, double clip_norm, char *results) {
+    for (size_t row = 0; row < row_count; row++) {
+        bool is_read = pread(descriptor, buffer->buf, (size_t)buffer->len, offsets[row]) == buffer->len;
+        results[row] = (char)(is_read ? add_unit(vector, totals, clip_norm, false) : NOT_ADDED);
+    }
+}
+
+PyObject *add_clipped_file_rows(PyObject *Py_UNUSED(module), PyObject *arguments) {
+    Py_buffer totals, buffer;
+    int descriptor, type;
+    const char *offsets;
+    Py_ssize_t offsets_size_bytes;
+    double clip_norm;
+    Vector vector;
+    PyObject *results = NULL;
+    if (!PyArg_ParseTuple(arguments, "w*iy#w*Cd", &totals, &descriptor, &offsets, &offsets_size_bytes, &buffer, &type,
+                          &clip_norm))
+        return NULL;
+    if (parse_vector(&buffer, type, &vector) && check_output(&totals, vector) &&
+        require(1e-100 < clip_norm && clip_norm < 1e100, "clip_norm is out of range") &&
+        (results = PyBytes_FromStringAndSize(NULL, offsets_size_bytes / 8)) != NULL) {
+        Py_BEGIN_ALLOW_THREADS
+        add_file_rows(totals.buf, descriptor, (const UnalignedInt64 *)offsets, (size_t)offsets_size_bytes / 8, &buffer,
+                      vector, clip_norm, PyBytes_AS_STRING(results));
+        Py_END_ALLOW_THREADS
+    }
+    PyBuffer_Release(&totals);
+    PyBuffer_Release(&buffer);
+    return results;
 }
 
 PyObject *add_totals(PyObject *Py_UNUSED(module), PyObject *arguments) {

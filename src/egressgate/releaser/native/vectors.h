@@ -5,5 +5,6 @@
 
 PyObject *add_vector(PyObject *module, PyObject *arguments);
 PyObject *add_clipped_vector(PyObject *module, PyObject *arguments);
+PyObject *add_clipped_file_rows(PyObject *module, PyObject *arguments);
 PyObject *add_totals(PyObject *module, PyObject *arguments);
 PyObject *hash_vector(PyObject *module, PyObject *arguments);

@@ -2,22 +2,27 @@
 
 import mmap
 import threading
+from array import array
 from collections import Counter, deque
 from collections.abc import Collection, Iterable, Iterator, Sequence
 from concurrent.futures import FIRST_COMPLETED, Future, ThreadPoolExecutor, wait
-from contextlib import closing
+from contextlib import closing, suppress
 from dataclasses import dataclass, field
-from itertools import islice
+from itertools import groupby, islice
 from queue import LifoQueue
-from typing import NamedTuple
+from typing import NamedTuple, cast
 
 from egressgate.privacy.plan import Query
-from egressgate.releaser._kernel import add_clipped_vector, add_totals, add_vector
+from egressgate.releaser._kernel import add_clipped_file_rows, add_clipped_vector, add_totals, add_vector
 from egressgate.releaser.results import RowStatus
 from egressgate.releaser.sources.concurrency import check_cancellation
+from egressgate.releaser.sources.local_store import open_listed_file
+from egressgate.releaser.sources.store import convert_file_errors
 from egressgate.releaser.sums.vectors import LoadedVector, StoredVector, load_vectors
 
 _TASK_VALUE_COUNT = 2**24
+_MAX_RUN_ROW_LENGTH = 2**21  # The buffer of a longer row would exceed the thread's share of the memory.
+_HUGE_PAGE_SIZE_BYTES = 2**21
 
 
 @dataclass(slots=True, eq=False)
@@ -47,8 +52,21 @@ class _PartialTotals:
     """One thread's share of a query's totals. They are integers, so units may come in any order."""
 
     def __init__(self, query: Query) -> None:
-        self.values = memoryview(mmap.mmap(-1, 8 * query.size, mmap.MAP_PRIVATE))  # Unused pages are free.
+        self.values = _map_memory(8 * query.size)
+        self._row_buffer = _map_memory(8 * query.size)
         self.non_finite_count = self.clipped_unit_count = 0
+
+    def add_file_units(self, units: list[UnitSum]) -> list[UnitSum]:
+        """Add units that have equal results of `_get_run_key`. Return those that need `add_unit` instead."""
+        first, *_ = vectors = [cast(StoredVector, unit.vectors[0]) for unit in units]
+        offsets = array("q", [vector.byte_range.start for vector in vectors]).tobytes()
+        buffer, clip_norm = self._row_buffer[: len(first.byte_range)], units[0].query.clip_norm
+        with convert_file_errors(first.file.path), open_listed_file(first.file.entry) as descriptor:
+            results = add_clipped_file_rows(
+                self.values, descriptor, offsets, buffer, first.element_type, clip_norm
+            )
+        self.clipped_unit_count += results.count(1)
+        return [unit for unit, result in zip(units, results, strict=True) if result > 1]
 
     def add_unit(self, unit: UnitSum, vectors: Iterable[LoadedVector]) -> None:
         is_clipped, clip_norm = None, unit.query.clip_norm
@@ -135,15 +153,41 @@ class UnitClipper:
         self._tasks.append(self.executor.submit(self._run_task, units))
         self.wait_for_tasks(self._max_task_count)
 
-    def _run_task(self, units: list[UnitSum]) -> None:
-        totals = self._idle_totals.get()
+    def _get_run_key(self, unit: UnitSum) -> tuple[str, ...] | None:
+        """Units of one local row each are read natively, to save a wait for the GIL at each row."""
+        if unit.sums or unit.is_excluded or len(unit.vectors) > 1 or unit.query.size > _MAX_RUN_ROW_LENGTH:
+            return None
+        [row] = unit.vectors
+        if not isinstance(row, StoredVector) or row.file.prefetched or not row.file.is_local:
+            return None
+        return (
+            (unit.query.name, row.file.path, row.element_type)
+            if row.file.path in self._verified_paths
+            else None
+        )
+
+    def _run_task(self, task: list[UnitSum]) -> None:
+        totals, units = self._idle_totals.get(), list[UnitSum]()
         try:
+            for key, group in groupby(task, self._get_run_key):
+                run = list(group)
+                units += run if key is None else totals[key[0]].add_file_units(run)
             vectors = self.load_vectors([vector for unit in units for vector in unit.vectors])
             for unit in units:
                 totals[unit.query.name].add_unit(unit, islice(vectors, len(unit.vectors)))
                 unit.vectors.clear()
         finally:
             self._idle_totals.put(totals)
+
+
+def _map_memory(size_bytes: int) -> memoryview:
+    """Return zeros, which take memory only once they are written."""
+    is_large = size_bytes >= _HUGE_PAGE_SIZE_BYTES // 2
+    memory = mmap.mmap(-1, size_bytes + is_large * (-size_bytes % _HUGE_PAGE_SIZE_BYTES), mmap.MAP_PRIVATE)
+    if is_large:
+        with suppress(AttributeError, OSError):  # Not every system has transparent huge pages.
+            memory.madvise(mmap.MADV_HUGEPAGE)
+    return memoryview(memory)[:size_bytes]
 
 
 def _has_latency(vector: LoadedVector | StoredVector) -> bool:
