@@ -618,6 +618,11 @@ def check_keys(labels: list[bytes | None]) -> None:
             assert read_keys(labels, "exact") == [unit and unit[0] for unit in units]
 
 
+def test_short_json_texts_agree_with_the_model() -> None:
+    generator = random.Random(1)
+    check_keys([b"[0]", *(bytes(generator.choices(b'[[]]{}"" ,0A', k=index % 7)) for index in range(20_000))])
+
+
 def test_random_bytes_and_numbers_agree_with_the_model() -> None:
     generator = random.Random(1)
     pieces = ["0", "0", "1", "7", "50", ".", ",", "1.", "-", "e", "E+", "e-", "e-0", "15", "007199254740992"]

@@ -3,8 +3,8 @@
 import re
 from decimal import Decimal
 
-from egressgate.privacy.plan import normalize_label
 from egressgate.releaser.sums.cell_text import format_cell, spell_bytes
+from egressgate.releaser.sums.json_cells import normalize_unit
 
 NULL_MARKERS = frozenset(
     ("NA", "N/A", "n/a", "#N/A", "<NA>", "\\N", "NULL", "Null", "null", "(null)", "<null>")
@@ -29,10 +29,10 @@ def _read_text(label: bytes) -> tuple[bytes, bytes] | None:
         text = label.decode().lstrip("\ufeff")
     except UnicodeError:
         return label, label
-    normalized = normalize_label(text)
+    normalized = normalize_unit(text)
     key = _canonicalize_text(normalized, is_normalized=True)
     if match := re.fullmatch(r'"[\s\x1c-\x1f]*(.*?)[\s\x1c-\x1f]*"', normalized, re.DOTALL | re.ASCII):
-        unquoted = normalize_label(match[1].lstrip("\ufeff"))
+        unquoted = normalize_unit(match[1].lstrip("\ufeff"))
         key = _canonicalize_text(unquoted, is_normalized=True) or unquoted.encode()
     if key is None or text.strip() in NULL_MARKERS or normalized in SUMMARY_LABELS or "\ufffd" in text:
         return None
