@@ -17,6 +17,7 @@ from egressgate.provision.site import add_missing_serials_file, load_site_record
 from egressgate.provision.vendor import load_vendor_record
 from tests.fixtures.create_stored_cluster import NEXT_PERIOD_TIME
 from tests.support.cluster import SITE, START_TIME, RunningCluster, run_cli
+from tests.support.site_log import WEEKLY_PLAN_TOML
 
 FIXTURE_DIRECTORY = Path(__file__).parents[1] / "fixtures"
 
@@ -134,6 +135,9 @@ def test_stored_log_moves_to_format_3_without_one_shard_member(stored_cluster):
     run_policy("set-budget", "--lifetime-epsilon", "1e6", "--yes")
     assert run_policy("show")["log_format"] == 2
 
+    (plan_file := cluster.directory / "weekly.toml").write_bytes(WEEKLY_PLAN_TOML)
+    error = run_policy("approve-plan", plan_file, "--yes", expected_exit_code=3)["error"]
+    assert "has format 2" in error["message"] and "policy activate-format" in error["message"]
     assert run_policy("activate-format")["index"] is not None
     if stored_policy["stop"] is None:
         run_policy("pause")

@@ -6,9 +6,11 @@ import hashlib
 from collections.abc import Sequence
 
 import pytest
+from msgspec import UNSET
 from msgspec.structs import replace
 
 from egressgate.errors import VerificationError
+from egressgate.ledger.cadence import compute_first_window, list_due_names
 from egressgate.ledger.canonical import compute_digest
 from egressgate.ledger.chain import verify_chain
 from egressgate.ledger.commands import Action, ActivateFormat, ApprovePlan, Receipt, SetBudget
@@ -51,6 +53,8 @@ clip_norm = 1.0
 """
 # The payload of `update` has three chunks.
 WIDE_PLAN_TOML = PLAN_TOML.replace(b"dimension = 4", b"dimension = 40000")
+WEEKLY_PLAN_TOML = PLAN_TOML.replace(b"clip_norm", b'cadence = "week"\nclip_norm')
+MIXED_PLAN_TOML = WEEKLY_PLAN_TOML + b'[[query]]\nname = "daily"\nkind = "count"\nclip_norm = 1.0\n'
 
 
 def derive_key(name: str, key_type: KeyType = KeyType.ED25519) -> SigningKey:
@@ -183,6 +187,7 @@ class SiteLogBuilder:
             rho=charge.rho,
             grid_sigma=charge.grid_sigma,
             base_version=base_version,
+            first_window=compute_first_window(charge.cadence, window) or UNSET,
         )
         default_values = [self.ledger.size] * (charge.payload_size_bytes // 8)
         payload = encode_grid_values(grid_values or default_values)
@@ -200,7 +205,7 @@ class SiteLogBuilder:
         """Append one release of every query, after opening a new period if one is due."""
         if self.ledger.needs_period(self.time_seconds):
             self.open_period()
-        for query in self.ledger.get_schedule().charges:
+        for query in list_due_names(self.ledger.get_schedule().plan, window):
             self.append_leaf(self.build_release(query, window, as_file=as_files))
 
     def sign_roster(self, **changes: object) -> str:

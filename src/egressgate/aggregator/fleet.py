@@ -53,7 +53,7 @@ class FleetSite(msgspec.Struct, frozen=True, kw_only=True):
     arrival_time: int | None = None  # When the shard stored the window's last release.
     missing_queries: list[str] = msgspec.field(default_factory=list)  # Neither released nor withdrawn.
     last_window: datetime.date | None = None  # The newest that has a release.
-    log_format: int | None = None
+    log_format: int | msgspec.UnsetType = msgspec.UNSET  # Omitted below 3.
     undelivered_count: int = 0  # The witnessed entries of the newest generation that the mirror lacks.
     unavailable_reason: str | None = None  # Why the shard refuses the site's deliveries, or cannot show it.
 
@@ -202,7 +202,8 @@ async def check_log_formats(session: Session, plan: Plan, today: datetime.date) 
     reasons = {
         site.site: reason
         for site in sites
-        if site.log_format and (reason := find_plan_format_error(plan.format_version, site.log_format))
+        if site.last_delivery_time is not None
+        and (reason := find_plan_format_error(plan.format_version, site.log_format or 1))
     }
     if not (names := list(reasons)):
         return []

@@ -273,7 +273,7 @@ def describe_query(query: Query) -> str:
         case "sum":
             text = f"the sum of {column}"
         case "vector_sum" if query.tensors:
-            text = f"the sum of the {len(query.tensors):,} tensors in {column}, clipped as one vector"
+            text = f"the sum of the {len(query.tensors):,} tensors in {column}"
         case "vector_sum":
             text = f"the sum of the {query.dimension}-element vectors in {column}"
     text += f" of the table {_quote_value(query.table)}" if query.table else ""
@@ -282,6 +282,7 @@ def describe_query(query: Query) -> str:
         for name, labels in query.where.items()
     ]
     text += f", where {' and '.join(conditions)}" if conditions else ""
+    text += ", clipped as one vector" if query.tensors else ""
     text += ", once a week" if query.cadence == "week" else ""
     return text + (f"; a merge divides it by {query.denominator}" if query.denominator else "")
 

@@ -64,13 +64,12 @@ def count_lifetime_runs(ledger: SiteLedger, time_seconds: int) -> int | None:
         return compute_schedule(plan, rho_cap, run_counts, budget.payload_cap_bytes)
 
     runs, start, total_count = predict_runs(ledger, schedule, time_seconds), period.end, 0
-    limits = list(count_remaining_runs(ledger, time_seconds).values())
+    limits = [count for cap, count in count_remaining_runs(ledger, time_seconds).items() if cap != "lifetime"]
+    is_interrupted = False
     for _ in range(_FORECAST_PERIOD_COUNT):
-        run_count = min(
-            *limits,
-            runs.count_runs_before(start // SECONDS_PER_DAY),
-            runs.count_admitted_runs("rho", remaining_rho),
-        )
+        planned_count = min(*limits, runs.count_runs_before(start // SECONDS_PER_DAY))
+        run_count = min(planned_count, _count_full_runs(runs, remaining_rho, is_interrupted))
+        is_interrupted |= run_count < planned_count
         total_count += run_count
         remaining_rho -= runs.compute_cost("rho", run_count)
         calendar_start, end = compute_period_bounds(max(start, time_seconds), budget.period_length)
@@ -81,7 +80,12 @@ def count_lifetime_runs(ledger: SiteLedger, time_seconds: int) -> int | None:
             runs.count_admitted_runs("rho", rho_cap),
             runs.count_admitted_runs("payload_size_bytes", later.payload_cap_bytes),
         ]
-    return total_count + runs.count_admitted_runs("rho", remaining_rho)
+    return total_count + _count_full_runs(runs, remaining_rho, is_interrupted)
+
+
+def _count_full_runs(runs: RunSequence, rho: int, is_interrupted: bool) -> int:
+    """After a refusal, runs resume only at charges that leave room for the weekly queries too."""
+    return 0 if is_interrupted and rho < runs.sunday_rho else runs.count_admitted_runs("rho", rho)
 
 
 def find_exhausted_cap(ledger: SiteLedger, time_seconds: int) -> Cap | None:

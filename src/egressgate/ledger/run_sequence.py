@@ -21,6 +21,7 @@ class RunSequence:
         for charge in schedule.charges.values():
             self._costs["rho", charge.cadence] += charge.rho
             self._costs["payload_size_bytes", charge.cadence] += charge.payload_size_bytes
+        self.sunday_rho = self._costs["rho", "day"] + self._costs["rho", "week"]
         sunday = select_sundays(range(first_window_day, first_window_day + WEEK_DAY_COUNT))[0]
         has_daily_query = ("rho", "day") in self._costs
         self.cadence: Cadence = "day" if has_daily_query else "week"
