@@ -11,7 +11,9 @@ Each bug that was found in or after 0.3.0 has its own `bug-NAME.md`: how it show
 - [integer-grid](integer-grid.md): The integer grid is 2^30
 - [clip-in-the-releaser](clip-in-the-releaser.md): Rows are clipped in the releaser, not in the gate
 - [retry-safety](retry-safety.md): One record holds the charge and the noised bytes
-- [native-sampler](native-sampler.md): A native sampler, off by default
+- [native-sampler](native-sampler.md): A native sampler for wide queries
+- [block-encodings](block-encodings.md): int8 and int16 payloads
+- [weekly-queries](weekly-queries.md): The charges and withdrawals of weekly queries
 - [noise-in-advance](noise-in-advance.md): Noise in advance, for an announced release only
 - [lifetime-cap](lifetime-cap.md): A lifetime cap, and the activation of its format
 - [ambiguous-rows](ambiguous-rows.md): Rows that are ambiguous, and what a unit is

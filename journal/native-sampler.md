@@ -1,4 +1,6 @@
-# A native sampler, off by default
+# A native sampler for wide queries
+
+It was first off by default. The default is now `"auto"`, which uses it above 16,384 values in a query, because OpenDP would need minutes for the largest plan.
 
 **Problem.** OpenDP takes 11 to 19 µs for a value, so the largest plan, 1,048,576 values, cost its leader 27 s of CPU time, and nearly
 nothing else showed in the profile. Threads shorten the wait, but a gate on two cores has none to spare.
