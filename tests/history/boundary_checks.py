@@ -11,6 +11,7 @@ import zlib
 import msgspec
 
 from tests.history import schema
+from tests.history.chunk_checks import ChunkChecker
 from tests.history.events import Exchange, decode_body, inflate_body
 from tests.history.formats import (
     Checkpoint,
@@ -40,6 +41,7 @@ HEADER_PATTERNS = {
 def check_exchanges(history: SiteHistory) -> None:
     # When each (generation, index) first left the site.
     sent_at: dict[tuple[int, int], float] = {}
+    chunk_checker = ChunkChecker(history)
     for exchange in history.list_events(Exchange):
         subject = (
             f"{exchange.path[:100]} from {exchange.sender} to {exchange.peer} at {exchange.invoked_at:.3f}"
@@ -55,8 +57,12 @@ def check_exchanges(history: SiteHistory) -> None:
                 for index in range(request.start, request.start + len(request.leaves)):
                     position = request.generation, index
                     sent_at[position] = min(exchange.invoked_at, sent_at.get(position, math.inf))
+            if isinstance(request, schema.ChunkRequest):
+                chunk_checker.check_request(exchange, request, subject)
             if exchange.status == 200 and exchange.path in ("/v1/deliver", "/v1/mirror-head"):
                 _check_receipt(history, exchange, subject)
+                chunk_checker.add_head(exchange, request.generation)
+    chunk_checker.check_order()
     for key, release in history.releases.items():
         time = sent_at.get((release.generation, release.index))
         if time is None:

@@ -225,6 +225,7 @@ class FinalLog(Event):
     generation: int
     checkpoint: str | None
     leaves: list[tuple[str, str]]
+    files: dict[int, str] = msgspec.field(default_factory=dict)  # The gate's, by index, except lost ones.
 
 
 class LineageItem(msgspec.Struct):

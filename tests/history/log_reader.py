@@ -25,7 +25,7 @@ from tests.history.events import (
 )
 from tests.history.formats import parse_checkpoint, parse_statement
 from tests.history.recorder import Recorder
-from tests.history.schema import Enrolment, Roster
+from tests.history.schema import CHUNK_SIZE_BYTES, Enrolment, Roster
 
 CONTENT_TYPE = "application/msgpack"
 REQUEST_TIMEOUT_SECONDS = 10
@@ -44,15 +44,21 @@ def record_final_state(recorder: Recorder, auditor_file: Path, timeout_seconds: 
     reader = _LogReader(auditor_file, timeout_seconds)
     recorder.record_trust(reader.site, reader.trust_file)
     ledger, heads = reader.wait_for_delivery()
+    gate_leaves = {}
+    for head in heads:
+        size = parse_checkpoint(head["checkpoint"].decode()).size if head["checkpoint"] else 0
+        gate_leaves[head["generation"]] = reader.read_gate_leaves(head["generation"], size)
+    entries = (msgspec.json.decode(entry) for leaves in gate_leaves.values() for entry, _ in leaves)
+    lost = {(entry["generation"], entry["index"]) for entry in entries if entry["type"] == "payload-lost"}
     for head in heads:
         generation, checkpoint = head["generation"], head["checkpoint"]
-        size = parse_checkpoint(checkpoint.decode()).size if checkpoint else 0
-        logs = {"gate": (checkpoint, reader.read_gate_leaves(generation, size))}
+        logs = {"gate": (checkpoint, gate_leaves[generation])}
         logs["mirror"] = reader.read_mirror(ledger["roster_notes"], generation, head["delivered_size"])
         for source, (note, leaves) in logs.items():
             encoded_leaves = [(encode_body(entry), encode_body(payload)) for entry, payload in leaves]
+            files = reader.read_gate_files(generation, leaves, lost) if source == "gate" else {}
             recorder.write_event(
-                FinalLog(reader.site, source, generation, note and note.decode(), encoded_leaves)
+                FinalLog(reader.site, source, generation, note and note.decode(), encoded_leaves, files)
             )
     for source, checkpoint in reader.read_other_checkpoints(ledger["roster_notes"]).items():
         recorder.write_event(CheckpointRead(reader.site, source, checkpoint.decode()))
@@ -97,6 +103,19 @@ class _LogReader:
             request = {"generation": generation, "start": len(leaves), "end": size}
             leaves += self._call_gate("/v1/leaves", request, lambda reply: reply["leaves"])["leaves"]
         return leaves
+
+    def read_gate_files(self, generation: int, leaves: Leaves, lost: set[tuple[int, int]]) -> dict[int, str]:
+        files = {}
+        for index, (entry, _) in enumerate(leaves):
+            if (file := msgspec.json.decode(entry).get("file")) and (generation, index) not in lost:
+                requests = (
+                    {"generation": generation, "index": index, "start": start, "end": start + 1}
+                    for start in range(-(-file["size_bytes"] // CHUNK_SIZE_BYTES))
+                )
+                files[index] = encode_body(
+                    b"".join(self._call_gate("/v1/release-chunks", each)["data"] for each in requests)
+                )
+        return files
 
     def read_mirror(self, roster_notes: list[str], generation: int, size: int) -> tuple[bytes | None, Leaves]:
         """Read the whole mirror. One that has lost some of its `size` delivered entries may be refilled."""

@@ -59,6 +59,8 @@ def _check_acknowledged_row(history: SiteHistory, key: Key, row: ReleaseRow) -> 
 def _has_logged_values(row: ReleaseRow, release: LoggedRelease) -> bool:
     if release.query.tensors:
         return row.values is None
+    if release.entry.file and (not release.payload or (row.values is None and row.reason)):
+        return True  # The file is lost, or its download failed.
     values, grid_values = row.values or [], release.query.decode_payload(release.payload)
     return len(values) == len(grid_values) and all(
         _is_scaled(value, grid_value, release) for value, grid_value in zip(values, grid_values, strict=True)

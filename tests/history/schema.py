@@ -10,6 +10,7 @@ from tests.history.formats import Checkpoint, Closed
 Digest = Annotated[str, msgspec.Meta(pattern="^[0-9a-f]{64}$")]
 StopId = Annotated[str, msgspec.Meta(pattern="^[0-9a-f]{32}$")]
 Count = Annotated[int, msgspec.Meta(ge=0)]
+CHUNK_SIZE_BYTES = 128 * 2**10
 
 
 class Mirror(Closed):
@@ -210,6 +211,16 @@ class PeriodEntry(Entry, tag="period"):
     checkpoint: str
 
 
+class PayloadLostEntry(Entry, tag="payload-lost"):
+    generation: Count
+    index: Count
+
+
+class ChunkList(Closed):
+    size_bytes: Annotated[int, msgspec.Meta(gt=16 * 2**10)]
+    chunk_digests: bytes
+
+
 class ReleaseEntry(Entry, tag="release", omit_defaults=True):
     window: datetime.date
     query: str
@@ -218,6 +229,7 @@ class ReleaseEntry(Entry, tag="release", omit_defaults=True):
     grid_sigma: int
     base_version: Count | None
     first_window: datetime.date | None = None
+    file: ChunkList | None = None
 
     @property
     def key(self) -> tuple[str, str]:
@@ -228,7 +240,16 @@ class ReleaseEntry(Entry, tag="release", omit_defaults=True):
         return any((first or day) <= day <= (last or day) for day in days)
 
 
-SiteEntry = GenesisEntry | RosterEntry | HandoverEntry | CommandEntry | StopEntry | PeriodEntry | ReleaseEntry
+SiteEntry = (
+    GenesisEntry
+    | RosterEntry
+    | HandoverEntry
+    | CommandEntry
+    | StopEntry
+    | PeriodEntry
+    | ReleaseEntry
+    | PayloadLostEntry
+)
 
 
 class VersionEntry(Entry, tag="version"):
@@ -305,11 +326,26 @@ class DeliverRequest(MirrorRequest):
     checkpoint: bytes
 
 
+class ChunkRequest(MirrorRequest):
+    index: Count
+    file_index: Literal[0]
+
+
+class DeliverChunksRequest(ChunkRequest):
+    data: bytes
+
+
+class MirrorChunksRequest(ChunkRequest):
+    end: Count
+
+
 class MirrorHeadReply(Closed):
     size: int
     checkpoint: bytes | None
     receipt: str | None
     later_roster_notes: tuple[str, ...] = ()
+    receipted_size: Count | None = None
+    missing_indexes: tuple[Count, ...] = ()
 
 
 # The MessagePack request type of each documented route, by peer role and path.
@@ -318,6 +354,8 @@ REQUEST_TYPES: dict[tuple[str, str], type[Closed]] = {
     ("witness", "/v1/report"): ReportRequest,
     ("shard", "/v1/add-roster"): AddRosterRequest,
     ("shard", "/v1/deliver"): DeliverRequest,
+    ("shard", "/v1/deliver-chunks"): DeliverChunksRequest,
+    ("shard", "/v1/mirror-chunks"): MirrorChunksRequest,
     ("shard", "/v1/mirror-head"): GenerationRequest,
     ("shard", "/v1/mirror"): MirrorRequest,
     ("shard", "/v1/proposal"): GenerationRequest,

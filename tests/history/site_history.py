@@ -37,7 +37,12 @@ class SiteHistory:
             raise ValueError("expected a Trust event, and the gate's FinalLog of every generation")
         self.trust = self.list_events(Trust)[0]
         self.logs = [
-            SiteLog(self.trust.site_log, decode_leaves(log), violations)
+            SiteLog(
+                self.trust.site_log,
+                decode_leaves(log),
+                violations,
+                {index: decode_body(data) for index, data in log.files.items()},
+            )
             for _, log in sorted(gate_logs.items())
         ]
         if not all(log.rosters for log in self.logs):

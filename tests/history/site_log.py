@@ -3,6 +3,7 @@
 import bisect
 import datetime
 import functools
+import hashlib
 import math
 from dataclasses import dataclass
 
@@ -81,9 +82,21 @@ class LoggedRelease:
     query: PlanQuery
 
 
+def compute_chunk_digests(data: bytes) -> bytes:
+    offsets = range(0, len(data), schema.CHUNK_SIZE_BYTES)
+    return b"".join(hashlib.sha256(data[each : each + schema.CHUNK_SIZE_BYTES]).digest() for each in offsets)
+
+
 class SiteLog(SignedLog):
-    def __init__(self, anchor: Anchor, leaves: list[tuple[bytes, bytes]], violations: ViolationList) -> None:
+    def __init__(
+        self,
+        anchor: Anchor,
+        leaves: list[tuple[bytes, bytes]],
+        violations: ViolationList,
+        files: dict[int, bytes] | None = None,
+    ) -> None:
         super().__init__(anchor, leaves)
+        self.lost_positions: set[tuple[int, int]] = set()  # Generations and indexes.
         self.releases: list[LoggedRelease] = []
         self.periods: list[Period] = []
         self.withdrawals: dict[int, schema.Withdraw] = {}
@@ -103,7 +116,15 @@ class SiteLog(SignedLog):
         for index, (data, payload) in enumerate(leaves):
             with violations.catch_invalid_data(Kind.OPEN_SCHEMA, f"entry {index}"):
                 entry = decode_canonical(data, schema.SiteEntry)
-                if entry.payload_sha256 != (compute_digest(payload) if payload else None):
+                is_file = isinstance(entry, schema.ReleaseEntry) and entry.file is not None
+                if is_file and (payload or self._format < 3):
+                    raise ValueError("a release with a file has an inline payload, or precedes format 3")
+                payload = (files or {}).get(index, payload)
+                if is_file and payload and compute_chunk_digests(payload) != entry.file.chunk_digests:
+                    violations.add(Kind.RENOISED, f"the file of entry {index} has other chunks")
+                if (payload or not is_file) and entry.payload_sha256 != (
+                    compute_digest(payload) if payload else None
+                ):
                     violations.add(Kind.RENOISED, f"the payload of entry {index} has another digest")
                 if entry.time < self._time:
                     violations.add(Kind.ROLLBACK, f"entry {index} has time {entry.time} < {self._time}")
@@ -126,6 +147,14 @@ class SiteLog(SignedLog):
             if payload or self._format < 3 or self._is_closed:
                 raise ValueError("a stop entry has a payload, precedes format 3 or follows the closure")
             self._is_paused, self._stop_id = True, entry.stop_id
+        elif isinstance(entry, schema.PayloadLostEntry):
+            if (
+                payload
+                or self._format < 3
+                or (entry.generation, entry.index) >= (self.rosters[-1].generation, index)
+            ):
+                raise ValueError("a loss has a payload, precedes format 3 or names no earlier entry")
+            self.lost_positions.add((entry.generation, entry.index))
         elif isinstance(entry, schema.ReleaseEntry):
             self._apply_release(index, entry, payload)
         else:
@@ -235,8 +264,8 @@ class SiteLog(SignedLog):
         self.releases.append(LoggedRelease(generation, index, entry, payload, query))
         period.rho_spent += entry.rho
         subject = f"release {entry.key} at index {index}"
-        if len(payload) != query.payload_size_bytes:
-            self._violations.add(Kind.OPEN_SCHEMA, f"{subject} has {len(payload)} bytes, not the plan's size")
+        if (size_bytes := entry.file.size_bytes if entry.file else len(payload)) != query.payload_size_bytes:
+            self._violations.add(Kind.OPEN_SCHEMA, f"{subject} has {size_bytes} bytes, not the plan's size")
         if 2 * entry.grid_sigma**2 * entry.rho < GRID_BOUND**2 * RHO_UNITS:
             self._violations.add(
                 Kind.OVER_CAP, f"{subject}: grid_sigma {entry.grid_sigma} costs more than rho"

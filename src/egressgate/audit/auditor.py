@@ -32,6 +32,7 @@ from egressgate.audit.reports.report import AuditReport, Delivery, Traffic
 from egressgate.audit.reports.warnings import assess_conditions
 from egressgate.audit.sources.journal_reader import JournalReader
 from egressgate.audit.sources.model_reader import ModelReader
+from egressgate.audit.sources.payload_reader import PayloadReader
 from egressgate.audit.sources.peers import Peers
 from egressgate.audit.sources.proposal_reader import ProposalReader
 from egressgate.audit.sources.site_reader import SiteReader
@@ -102,6 +103,7 @@ class Auditor:
         self._site = SiteReader(site, receipts, self._store, self._peers, config.gate_urls)
         self._model = ModelReader(trust.model_log, site, self._store, self._peers, config.model_log_urls)
         self._journals = JournalReader(self._site, self._store, self._peers, config.gate_urls)
+        self._payloads = PayloadReader(site, self._peers, config.gate_urls)
         self._proposals = ProposalReader(site, self._peers, self._model.client)
         self._records = VerifiedRecords(site, receipts, self._model.history)
         self._verified_versions: set[int] = set()
@@ -175,7 +177,9 @@ class Auditor:
         report = build_report(
             self._records, self._collect_findings(), self._get_coverage(), self._journals.traffic
         )
-        return msgspec.structs.replace(report, proposals=self._proposals.list_pending())
+        return msgspec.structs.replace(
+            report, proposals=self._proposals.list_pending(), checked_file_count=self._payloads.checked_count
+        )
 
     def build_summary(self) -> AuditReport:
         """Like `build_report`, but with no `releases` and no `versions`."""
@@ -185,10 +189,24 @@ class Auditor:
         return msgspec.structs.replace(summary, proposals=self._proposals.list_pending())
 
     def describe_release(self, index: int, generation: int | None = None) -> ReleaseDetail:
-        """Return one verified release. `generation` defaults to the newest."""
+        """Return one verified release, without a payload file. `generation` defaults to the newest."""
         report = self.build_report()
         generation = report.generation if generation is None else generation
         return describe_release(self._records, self._store, report, index, generation)
+
+    async def fetch_release(
+        self, index: int, generation: int | None = None, timeout_seconds: float = QUORUM_TIMEOUT_SECONDS
+    ) -> ReleaseDetail:
+        """Like `describe_release`, but download a payload that is a file, unless it is lost."""
+        detail = self.describe_release(index, generation)
+        payload = await self._payloads.fetch_file(detail.release.generation, index, timeout_seconds)
+        return detail if payload is None else detail.add_payload(payload)
+
+    async def check_payloads(self, timeout_seconds: float = QUORUM_TIMEOUT_SECONDS) -> AuditReport:
+        """Download and verify the file of every release that has been verified so far."""
+        await self._payloads.check_files(timeout_seconds)
+        self._status = None
+        return self.build_report()
 
     def read_payloads(self) -> Iterator[bytes]:
         """Yield the stored payloads of the site log. Their digests identify them in a report."""
@@ -330,6 +348,7 @@ class Auditor:
         assessment = Assessment(violations=self._store.list_forks())
         assessment.merge(self._site.assess_view())
         assessment.merge(self._cross_check_findings)
+        assessment.merge(self._payloads.assessment)
         # A cross-check that is interrupted adds no findings.
         assessment.merge(Assessment(violations=self._journals.list_stored_violations()))
         assessment.merge(Assessment(violations=self._model.assess_view().violations))

@@ -220,7 +220,10 @@ def _list_entry_events(
         if isinstance(entry, ReleaseEntry):
             fields = ("window", "query", "payload_sha256", "plan_sha256", "rho", "base_version")
             event_type, details = "release", {name: getattr(entry, name) for name in fields}
-            details |= {"size_bytes": size_bytes, "first_window": entry.get_first_window()}
+            details |= {
+                "size_bytes": entry.file.size_bytes if entry.file else size_bytes,
+                "first_window": entry.get_first_window(),
+            }
         elif (change := changes.get(index)) is not None:
             event_type = "policy-change" if isinstance(entry, CommandEntry) else "roster-change"
             details = {

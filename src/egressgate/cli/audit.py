@@ -13,7 +13,12 @@ from egressgate.audit.reports.release_detail import ReleaseDetail
 from egressgate.audit.reports.report import AuditReport
 from egressgate.cli import audit_options as options
 from egressgate.cli.audit_text import format_release, format_verdict
-from egressgate.cli.audit_timeout import AuditTimeoutOption, open_limited_auditor, run_limited_audit
+from egressgate.cli.audit_timeout import (
+    AuditTimeoutOption,
+    compute_request_timeout,
+    open_limited_auditor,
+    run_limited_audit,
+)
 from egressgate.cli.audit_watch import Watch
 from egressgate.cli.common import (
     ConfigOption,
@@ -24,7 +29,7 @@ from egressgate.cli.common import (
     print_result,
 )
 from egressgate.cli.option_groups import expand_option_groups
-from egressgate.errors import InputError, NotFoundError
+from egressgate.errors import InputError, NotFoundError, UnavailableError
 from egressgate.privacy.payload import convert_to_safetensors
 from egressgate.transport.config import load_config
 
@@ -53,6 +58,9 @@ def audit_site(
         Path | None,
         typer.Option("--export", metavar="BUNDLE", help="Write the evidence for `egressgate verify`."),
     ] = None,
+    checks_payloads: Annotated[
+        bool, typer.Option("--check-payloads", help="Also download and verify every payload file.")
+    ] = False,
     is_watching: Annotated[bool, typer.Option("--watch", help="Keep auditing until interrupted.")] = False,
     interval_seconds: Annotated[
         float,
@@ -79,6 +87,8 @@ def audit_site(
         raise InputError("--config or EGRESSGATE_CONFIG must name the auditor's configuration file")
     if not is_watching and (metrics_address is not None or events_file is not None):
         raise InputError("--metrics-listen and --events need --watch")
+    if is_watching and checks_payloads:
+        raise InputError("--check-payloads cannot be combined with --watch")
     if events_file == STANDARD_OUTPUT and is_json:
         raise InputError("--events - and --json cannot share stdout")
     output = report_options.create_output(is_json)
@@ -93,7 +103,11 @@ def audit_site(
         ):
             if watch is not None:
                 await watch.run_until_signal(auditor, interval_seconds, timeout_seconds)
-            report = auditor.build_report() if watch else await run_limited_audit(auditor, timeout_seconds)
+            report = (
+                auditor.build_report()
+                if watch
+                else await run_limited_audit(auditor, timeout_seconds, checks_payloads=checks_payloads)
+            )
             output.write_audit_files(auditor, report)
             # A failed audit with no records has nothing to export, and its verdict is the result.
             if bundle_file is not None and report.tree_size:
@@ -135,7 +149,13 @@ def show_release(
         async with open_limited_auditor(config, timeout_seconds) as auditor:
             report = await run_limited_audit(auditor, timeout_seconds)
             try:
-                return report, auditor.describe_release(index, generation)
+                return report, await auditor.fetch_release(
+                    index, generation, compute_request_timeout(timeout_seconds)
+                )
+            except UnavailableError:
+                if report.ok:
+                    raise
+                return report, auditor.describe_release(index, generation)  # The verdict names the outage.
             except NotFoundError:
                 if report.ok:
                     raise
@@ -145,12 +165,17 @@ def show_release(
     result = {name: getattr(report, name) for name in ("ok", "verdict", "state", "violations", "warnings")}
     text = format_verdict(report)
     if detail is not None:
-        contents = (detail.proof.encode(), detail.policy.encode(), detail.payload)
+        if detail.payload is None and (payload_file or tensors_file):
+            if report.ok:
+                raise NotFoundError(f"the gate logged the payload of entry {index} as lost")
+            raise UnavailableError(f"the payload of entry {index} is lost, or the gate did not serve it")
+        payload = detail.payload or b""
+        contents = (detail.proof.encode(), detail.policy.encode(), payload)
         for path, data in zip((proof_file, policy_file, payload_file), contents, strict=True):
             if path is not None:
                 options.write_output_file(path, data)
         if tensors_file is not None:
-            options.write_output_file(tensors_file, convert_to_safetensors(detail.definition, detail.payload))
+            options.write_output_file(tensors_file, convert_to_safetensors(detail.definition, payload))
         fields = msgspec.structs.asdict(detail)
         result |= msgspec.structs.asdict(fields.pop("release")) | fields
         text += "\n\n" + format_release(detail, has_all_values)

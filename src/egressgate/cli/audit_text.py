@@ -54,6 +54,7 @@ def format_report(report: AuditReport, selection: ReleaseFilter, has_all_rows: b
         *([("Selection", conditions)] if conditions else []),
         *([("Origin", origin)] if origin else []),
         ("What left", _describe_releases(releases, is_complete, is_selection=conditions is not None)),
+        *([("Files", _describe_files(report))] if report.payload_file_count else []),
         ("When", _describe_times(releases, is_complete)),
         *_list_budget_answers(report),
         ("Models", _describe_models(report, releases, is_complete)),
@@ -104,6 +105,13 @@ def format_budget(report: AuditReport) -> str:
     return "\n\n".join(sections if report.periods else sections[:1])
 
 
+def _describe_files(report: AuditReport) -> str:
+    files = f"{format_count(report.payload_file_count, 'large payload')} beside the log"
+    if report.checked_file_count:
+        return f"{files}; {report.checked_file_count:,} downloaded and verified"
+    return f"{files}, not read and in no bundle; `audit --check-payloads` verifies their bytes"
+
+
 def format_release(detail: ReleaseDetail, has_all_values: bool) -> str:
     row, query = detail.release, detail.definition
     values, payload = _format_payload(detail, has_all_values)
@@ -145,6 +153,8 @@ def format_release(detail: ReleaseDetail, has_all_values: bool) -> str:
 def _format_payload(detail: ReleaseDetail, has_all_values: bool) -> tuple[str, str]:
     """Return the first values, or all, and the bytes that encode them."""
     query = detail.definition
+    if detail.payload is None:
+        return "in a file that is lost or unavailable", "not downloaded"
     values = decode_first_values(query, detail.payload, query.size if has_all_values else SUMMARY_VALUE_COUNT)
     labels = [f"{label}=" for label in query.categories or ()] or [""] * len(values)
     text = ", ".join(f"{label}{value:.6g}" for label, value in zip(labels, values, strict=False))

@@ -51,10 +51,13 @@ async def limit_duration(timeout_seconds: float | None) -> AsyncIterator[float]:
         ) from None
 
 
-async def run_limited_audit(auditor: Auditor, timeout_seconds: float | None) -> AuditReport:
+async def run_limited_audit(
+    auditor: Auditor, timeout_seconds: float | None, *, checks_payloads: bool = False
+) -> AuditReport:
     """Return a new auditor's report. An audit that `timeout_seconds` interrupts can fail, but never pass."""
     try:
         async with limit_duration(timeout_seconds) as request_timeout_seconds:
-            return await auditor.run_audit(request_timeout_seconds)
+            report = await auditor.run_audit(request_timeout_seconds)
+            return await auditor.check_payloads(request_timeout_seconds) if checks_payloads else report
     except _AuditTimeoutError:
         return auditor.build_report()

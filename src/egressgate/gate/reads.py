@@ -3,8 +3,10 @@
 import re
 
 from egressgate.api import gate
+from egressgate.api.gate_files import READ_RELEASE_CHUNKS, ReleaseChunksRequest
 from egressgate.api.log import Leaves, LeavesRequest
-from egressgate.errors import FormatError, NotFoundError
+from egressgate.api.payloads import Chunks
+from egressgate.errors import FormatError, NotFoundError, UnavailableError
 from egressgate.gate.journal_readers import require_known_records
 from egressgate.gate.periods import GateLog
 from egressgate.tlog.tiles import (
@@ -20,7 +22,8 @@ from egressgate.transport.router import Router
 READER_ROLES = ("auditor", "owner")
 
 _ENDPOINT_PATHS = {
-    each.path for each in (gate.READ_HEAD, gate.READ_LEAVES, gate.READ_RECEIPTS, gate.READ_JOURNAL)
+    each.path
+    for each in (gate.READ_HEAD, gate.READ_LEAVES, gate.READ_RECEIPTS, gate.READ_JOURNAL, READ_RELEASE_CHUNKS)
 }
 _RAW_PREFIXES = ("/checkpoint", "/tile/", "/logs/")
 _PATH_PATTERN = re.compile(r"(?:/logs/(0|[1-9][0-9]{0,2}))?/(checkpoint|tile/.*)")
@@ -42,6 +45,7 @@ class ReadEndpoints:
         router.add_endpoint(gate.READ_LEAVES, self._read_leaves, READER_ROLES)
         router.add_endpoint(gate.READ_RECEIPTS, self._read_receipts, READER_ROLES)
         router.add_endpoint(gate.READ_JOURNAL, self._read_journal, READER_ROLES)
+        router.add_endpoint(READ_RELEASE_CHUNKS, self._read_chunks, (*READER_ROLES, "releaser"))
         for prefix in _RAW_PREFIXES:
             router.add_raw("GET", prefix, self._read_tiled_log, READER_ROLES)
 
@@ -69,6 +73,17 @@ class ReadEndpoints:
         self._log.check_serving()
         end = min(message.end, self._log.store.get_head(message.generation).witnessed_size)
         return Leaves(leaves=self._log.store.read_leaves(message.generation, message.start, end))
+
+    async def _read_chunks(self, message: ReleaseChunksRequest, _: Request) -> Chunks:
+        log, generation, index = self._log, message.generation, message.index
+        log.check_serving()
+        if generation > log.store.generation or index >= log.store.get_head(generation).witnessed_size:
+            raise UnavailableError(f"this replica has no witnessed entry {index} of generation {generation}")
+        if not (files := log.store.state.list_files(log.store.read_leaf(generation, index)[0])):
+            raise NotFoundError(f"entry {index} of generation {generation} has no payload file")
+        if log.is_payload_lost(generation, index):
+            raise NotFoundError(f"the payload of entry {index} of generation {generation} is lost")
+        return Chunks(data=await log.read_chunks(files[0], range(message.start, message.end)))
 
     async def _read_receipts(self, message: gate.ReceiptsRequest, _: Request) -> gate.Receipts:
         self._log.check_serving()

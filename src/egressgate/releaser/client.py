@@ -48,6 +48,7 @@ from egressgate.releaser.reports import DryRunReport, Release, ReleaseReport
 from egressgate.releaser.results import Diagnostics, Totals
 from egressgate.releaser.sending.due_queries import encode_due_plan
 from egressgate.releaser.sending.estimates import advance_ledger, estimate_charges
+from egressgate.releaser.sending.file_values import add_file_values
 from egressgate.releaser.sending.manual_days import (
     ManualAttempt,
     get_manual_days_file,
@@ -195,7 +196,8 @@ class ReleaseClient:
         # A gate that was refilled from its shard has no attempt IDs, and calls every release a duplicate.
         is_committed = {
             each.index: not each.is_duplicate
-            or attempt.first_release == (each.index, compute_digest(each.payload or b""))
+            or attempt.first_release
+            == (each.index, SiteLedger.decode_entry(each.entry or b"").payload_sha256)
             for each in outcomes
             if each.index is not None
         }
@@ -476,6 +478,7 @@ class ReleaseClient:
         """Resend unfinished queries until each is refused or reaches `request.wait_for`, or `deadline`."""
         loop = asyncio.get_running_loop()
         releases = {name: Release(query=name, status="pending") for name in request.totals}
+        replies: dict[str, ReleaseReply] = {}  # By query: the one that proves its release.
         final_statuses = ("refused", "delivered", request.wait_for)
         while request.totals and (remaining_seconds := deadline - loop.time()) > 0:
             # The gate must reply before the call times out, or "logged" would never be seen.
@@ -498,7 +501,7 @@ class ReleaseClient:
             for release in verify_reply(reply, request, encoded_plan, self._anchor):
                 # A verified proof stays valid, even if a new leader cannot repeat it yet.
                 if release.index is not None or releases[release.query].index is None:
-                    releases[release.query] = release
+                    releases[release.query], replies[release.query] = release, reply
             unfinished = {
                 name: payload
                 for name, payload in request.totals.items()
@@ -507,6 +510,12 @@ class ReleaseClient:
             request = msgspec.structs.replace(request, totals=unfinished)
             if unfinished:
                 await asyncio.sleep(max(next_poll_time - loop.time(), 0.001))
+        for name, release in releases.items():
+            if release.index is not None and release.values is None:
+                timeout_seconds = max(deadline - loop.time(), CALL_TIMEOUT_SECONDS)
+                releases[name] = await add_file_values(
+                    self._get_gate().call, release, replies[name], encoded_plan, timeout_seconds
+                )
         return ReleaseReport(site=self.config.site, window=request.window, releases=list(releases.values()))
 
 

@@ -24,7 +24,9 @@ class Release(msgspec.Struct, frozen=True, kw_only=True):
     payload_sha256: str | None = None
     rho: int | None = None  # In units of 1e-12.
     sigma: float | None = None  # In the query's own units, like `values`.
-    values: list[float] | None = None  # Also None for a query with `tensors`.
+    values: list[float] | None = (
+        None  # Also None for a query with `tensors`, and if a file's download failed.
+    )
     reason: str | None = None
 
     def __repr__(self) -> str:

@@ -194,6 +194,7 @@ class SiteCopy(LogCopy[SiteLedger]):
     def __init__(self) -> None:
         super().__init__(SiteLedger())
         self.final_periods: dict[int, Period] = {}  # Each ended period, by its start.
+        self.file_count = 0  # Of the releases whose payloads are files.
 
     def clone(self) -> Self:
         clone = super().clone()
@@ -205,6 +206,7 @@ class SiteCopy(LogCopy[SiteLedger]):
         entries, hashes = self.state.apply_run(leaves, verify_inline_payload)
         if period is not None and isinstance(entries[0], PeriodEntry):
             self.final_periods[period.start] = period
+        self.file_count += sum([1 for entry in entries if isinstance(entry, ReleaseEntry) and entry.file])
         return entries, hashes
 
     def _take_snapshot(self) -> SiteLedger:

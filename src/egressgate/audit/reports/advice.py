@@ -147,6 +147,10 @@ _ADVICE = {
         "The period's byte cap is reached, so the gate refuses releases.",
         "Check the policy changes for a plan that grew, before the owner raises the cap.",
     ),
+    "payload-lost": Advice(
+        "No replica and no shard had these payloads any more. They stay charged, and may have left before.",
+        "No action is needed for privacy. Later merges exclude them. Check the disks of the gate's replicas.",
+    ),
     "still-mergeable": Advice(
         "The site is closed, but the vendor may still train on some of its releases.",
         "Run `egressgate policy withdraw --all`.",

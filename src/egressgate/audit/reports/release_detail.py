@@ -19,7 +19,7 @@ from egressgate.tlog.proof import TlogProof
 class ReleaseDetail(msgspec.Struct, frozen=True, kw_only=True):
     release: ReleaseRow
     entry: str  # The exact bytes of the leaf.
-    payload: bytes  # The exact bytes that left; base64 in JSON.
+    payload: bytes | None  # The exact bytes that left; base64 in JSON. None for a file that was not fetched.
     values: list[float] | None  # In the query's own units, as is `sigma`. None for a query with `tensors`.
     sigma: float
     base_version: int | None
@@ -32,6 +32,10 @@ class ReleaseDetail(msgspec.Struct, frozen=True, kw_only=True):
     inherited_by: list[int]
     possibly_inherited_by: list[int]  # These start from weights that the vendor supplied after it left.
     exclusion_description: str | None
+
+    def add_payload(self, payload: bytes) -> "ReleaseDetail":
+        values = None if self.definition.tensors else decode_values(self.definition, payload)
+        return msgspec.structs.replace(self, payload=payload, values=values)
 
 
 def describe_release(
@@ -57,11 +61,11 @@ def describe_release(
     plan = decode_plan(state.plan or b"")
     query = plan.get_query(entry.query)
     hashes = build_inclusion_proof(index, log.size, log.read_subtree)
-    return ReleaseDetail(
+    detail = ReleaseDetail(
         release=row,
         entry=leaf.entry.decode(),
-        payload=leaf.payload,
-        values=None if query.tensors else decode_values(query, leaf.payload),
+        payload=None,
+        values=None,
         sigma=entry.grid_sigma * get_grid_step(query),
         base_version=entry.base_version,
         plan_sha256=entry.plan_sha256,
@@ -78,3 +82,4 @@ def describe_release(
         ],
         exclusion_description=EXCLUSION_DESCRIPTIONS[row.exclusion_reason] if row.exclusion_reason else None,
     )
+    return detail if entry.payload_file else detail.add_payload(leaf.payload)

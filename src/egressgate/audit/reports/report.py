@@ -158,6 +158,9 @@ class AuditReport(msgspec.Struct, frozen=True, kw_only=True):
     budget: Budget | None = None
     lifetime: Lifetime | None = None
     payload_size_bytes: int = 0  # Of all releases, whatever the filter.
+    # The payloads that are files, and how many of them were downloaded and verified. A bundle includes none.
+    payload_file_count: int = 0
+    checked_file_count: int = 0
     journalled_request_count: int | None = None
     journalled_size_bytes: int | None = None
     releases: list[ReleaseRow] = []

@@ -1,6 +1,7 @@
 """Warnings about a site whose records verify, but whose releases are stuck, refused or still usable."""
 
 from egressgate.audit.checks.log_copy import SiteCopy
+from egressgate.audit.checks.payload_losses import list_lost_positions
 from egressgate.audit.checks.usage import find_pending_releases
 from egressgate.audit.findings import Assessment, Finding
 from egressgate.audit.reports.builder import VerifiedRecords
@@ -20,6 +21,7 @@ def assess_conditions(records: VerifiedRecords) -> Assessment:
     delivered_size = records.receipts.get_delivered_size(log.state.chain.roster.generation)
     findings = (
         _find_overdue_releases(log, delivered_size),
+        _find_lost_payloads(records),
         _find_exhausted_cap(log),
         _find_mergeable_releases(records) if log.state.is_closed else None,
     )
@@ -36,6 +38,15 @@ def _find_overdue_releases(log: SiteCopy, delivered_size: int) -> Finding | None
         f"no receipt covers {releases}, logged from {format_time(convert_to_datetime(oldest.time))} UTC on"
     )
     return Finding("undelivered", detail)
+
+
+def _find_lost_payloads(records: VerifiedRecords) -> Finding | None:
+    if not (positions := list_lost_positions(records.site)):
+        return None
+    entries = ", ".join(f"entry {index} of generation {generation}" for generation, index in positions)
+    return Finding(
+        "payload-lost", f"the gate logged the loss of {format_count(len(positions), 'payload')}: {entries}"
+    )
 
 
 def _find_exhausted_cap(log: SiteCopy) -> Finding | None:

@@ -63,7 +63,8 @@ def _verify_release(
     entry = SiteLedger.decode_entry(outcome.entry)
     if not isinstance(entry, ReleaseEntry) or (entry.window, entry.query) != (request.window, outcome.query):
         raise VerificationError("release-key", f"entry {outcome.index} is not the release of {outcome.query}")
-    if entry.payload_sha256 != compute_digest(outcome.payload):
+    is_inline = entry.payload_file is None
+    if is_inline and entry.payload_sha256 != compute_digest(outcome.payload):
         raise VerificationError("payload-digest", f"the payload does not match entry {outcome.index}")
     if entry.plan_sha256 not in plans:
         raise VerificationError("plan", f"the reply lacks the plan that entry {outcome.index} names")
@@ -76,7 +77,7 @@ def _verify_release(
         payload_sha256=entry.payload_sha256,
         rho=entry.rho,
         sigma=entry.grid_sigma * get_grid_step(query),
-        values=None if query.tensors else decode_values(query, outcome.payload),
+        values=decode_values(query, outcome.payload) if is_inline and not query.tensors else None,
         reason=outcome.reason,
     )
 

@@ -126,6 +126,7 @@ function createElement(tag, className, ...children) {
 }
 
 function formatValues({ charge, values }) {
+  if (!values.length) return ["in a file, which egressgate audit show reads"];
   const texts = values.map((value, index) => (charge.labels ? `${charge.labels[index]}: ${value}` : String(value)));
   return charge.valueCount > values.length ? [...texts, `and ${formatCount(charge.valueCount - values.length)} more`] : texts;
 }
