@@ -146,6 +146,12 @@ class SendRecord(msgspec.Struct, frozen=True, array_like=True):
     roster_note: str | None = None  # The replica's newest roster, from this record on.
     # The note of an `add-checkpoint`, which a replica majority has signed. Empty in a record of 0.3.0.
     signed_tree: bytes | None = b""
+    # A delivery or a read of a payload file's chunks has these.
+    leaf_index: int | None = None
+    file_index: int | None = None
+    chunk_start: int | None = None
+    chunk_end: int | None = None
+    chunk_digests: bytes | None = None  # In a delivery: the concatenated SHA-256 digests of its chunks.
 
 
 class JournalRequest(Message, frozen=True, kw_only=True):

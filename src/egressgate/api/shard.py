@@ -10,10 +10,12 @@ from typing import Annotated
 import msgspec
 
 from egressgate.api.log import MAX_BATCH_BYTES, MAX_ROSTER_CHAIN_BYTES, Empty, Message
+from egressgate.api.payloads import ChunkData, ChunkIndex, Chunks, MissingChunks
 from egressgate.api.rosters import ChainRequest
 from egressgate.ledger.canonical import Count
 from egressgate.ledger.chain import RosterNotes
 from egressgate.ledger.log_state import Leaf
+from egressgate.limits import MAX_CHUNK_REQUEST_BYTES
 from egressgate.transport.rpc import Endpoint
 
 # A log admits nothing while 16 MiB await the witnesses, and its entries average more than 128 bytes.
@@ -22,6 +24,7 @@ MAX_DELIVERY_LEAF_COUNT = 2**17
 MIN_ENTRY_BYTES = 64
 # With the roster chain and the checkpoint, a range of this size fits nginx's default body limit of 1 MiB.
 MAX_RANGE_BYTES = 896 * 2**10
+MAX_MISSING_INDEX_COUNT = 64  # In one `MirrorHead`.
 # Starts the message of a 503. Gates of 0.3.0 would discard the reason of an unknown error code.
 QUOTA_REFUSAL_PREFIX = "site quota exceeded: "
 
@@ -38,7 +41,10 @@ class MirrorReply(Message, frozen=True, kw_only=True, omit_defaults=True):
 class MirrorHead(MirrorReply, frozen=True, kw_only=True):
     size: int
     checkpoint: bytes | None  # None if `size` is 0.
-    receipt: str | None  # The signed `Receipt` for `size`, the same bytes each time.
+    receipt: str | None  # The signed `Receipt` for `size` or `receipted_size`, the same bytes each time.
+    receipted_size: Count | None = None  # Set, and below `size`, while no majority holds some payload file.
+    # The first leaves whose files the shard needs.
+    missing_indexes: Annotated[tuple[Count, ...], msgspec.Meta(max_length=MAX_MISSING_INDEX_COUNT)] = ()
 
 
 class Delivery(MirrorRequest, frozen=True, kw_only=True):
@@ -66,7 +72,21 @@ class MirrorPage(MirrorReply, frozen=True, kw_only=True):
 
     leaves: list[Leaf]
     checkpoint: bytes | None
-    receipts: list[str]  # Each receipt with a size above `start`, up to the checkpoint's.
+    receipts: list[str]  # Each with a size above `start`, up to the checkpoint's or to a missing file.
+
+
+class ChunkRequest(MirrorRequest, frozen=True, kw_only=True):
+    index: Count  # Of a leaf that a majority of the shard holds.
+    file_index: Count  # In `LogState.list_files` of that leaf.
+    start: ChunkIndex
+
+
+class ChunkDelivery(ChunkRequest, frozen=True, kw_only=True):
+    data: ChunkData  # If it is empty, the request only asks for the missing chunks.
+
+
+class MirrorChunksRequest(ChunkRequest, frozen=True, kw_only=True):
+    end: ChunkIndex
 
 
 class Proposal(Message, frozen=True, kw_only=True):
@@ -95,6 +115,10 @@ DELIVER = Endpoint("/v1/deliver", Delivery, MirrorHead, MAX_BATCH_BYTES + MAX_RO
 READ_MIRROR_HEAD = Endpoint("/v1/mirror-head", MirrorRequest, MirrorHead, MAX_ROSTER_CHAIN_BYTES)
 # A shard that the site has left serves it too, to replica keys only.
 READ_MIRROR = Endpoint("/v1/mirror", MirrorReadRequest, MirrorPage, MAX_ROSTER_CHAIN_BYTES)
+# Replica keys only. NotFoundError unless a majority holds the leaf.
+DELIVER_CHUNKS = Endpoint("/v1/deliver-chunks", ChunkDelivery, MissingChunks, MAX_CHUNK_REQUEST_BYTES)
+# Authorised like `READ_MIRROR`. The reply is empty if every replica has answered that it lacks a chunk.
+READ_MIRROR_CHUNKS = Endpoint("/v1/mirror-chunks", MirrorChunksRequest, Chunks, MAX_CHUNK_REQUEST_BYTES)
 READ_PROPOSAL = Endpoint("/v1/proposal", MirrorRequest, Proposal, MAX_ROSTER_CHAIN_BYTES)
 # The model log's replica keys only. Idempotent, because the revision never decreases.
 RAISE_PROPOSAL_REVISION = Endpoint(

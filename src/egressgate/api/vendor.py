@@ -16,6 +16,7 @@ from egressgate.api.log import (
     Message,
     RosterView,
 )
+from egressgate.api.payloads import ChunkIndex, Chunks
 from egressgate.ledger.canonical import Count, Digest
 from egressgate.ledger.chain import MAX_CHAIN_BYTES, RosterNotes
 from egressgate.ledger.entries import ModelVersion
@@ -38,10 +39,12 @@ class SitesRequest(Message, frozen=True, kw_only=True):
     origins: Origins
 
 
-class MirroredLog(Message, frozen=True, kw_only=True):
+class MirroredLog(Message, frozen=True, kw_only=True, omit_defaults=True):
     origin: str  # `Enrolment.origin`.
     roster_notes: RosterNotes  # The chain up to the roster in force at `checkpoint`.
     checkpoint: bytes
+    # Set while no majority holds some payload file: the last checkpoint before it, or empty if there is none.
+    receipted_checkpoint: bytes | None = None
 
 
 class MirroredLogs(Message, frozen=True, kw_only=True):
@@ -68,6 +71,14 @@ class RangesPage(Message, frozen=True, kw_only=True):
     # The leaves of the first ranges. The last list may be incomplete because the page is full. A list is
     # empty if the mirror ends before its range does.
     leaves: list[list[Leaf]]
+
+
+class SiteChunksRequest(Message, frozen=True, kw_only=True):
+    origin: str  # `Enrolment.origin`.
+    generation: Count
+    index: Count  # Of a release that has a payload file.
+    start: ChunkIndex
+    end: ChunkIndex
 
 
 class PlanRequest(Message, frozen=True, kw_only=True):
@@ -158,6 +169,7 @@ READ_SITE_LOGS = Endpoint("/v1/site-logs", SitesRequest, SiteLogs)
 # The same without the unavailable sites.
 READ_MIRRORED_LOGS = Endpoint("/v1/mirrored-logs", SitesRequest, MirroredLogs)
 READ_RANGES = Endpoint("/v1/ranges", RangesRequest, RangesPage, 2**20)
+READ_SITE_CHUNKS = Endpoint("/v1/site-chunks", SiteChunksRequest, Chunks)  # Empty if no replica has them.
 READ_PLAN = Endpoint("/v1/stored-plan", PlanRequest, StoredPlan)
 READ_WINDOW_STATUS = Endpoint("/v1/window-status", StatusRequest, WindowStatuses)
 READ_INVENTORY = Endpoint("/v1/inventory", Empty, Inventory)

@@ -14,6 +14,7 @@ from egressgate.errors import (
     VerificationError,
 )
 from egressgate.gate.deliverable_entries import get_deliverable_size
+from egressgate.gate.file_delivery import FileDeliverer
 from egressgate.gate.periods import GateLog
 from egressgate.ledger.log_state import Leaf
 from egressgate.ledger.roster import Mirror
@@ -27,6 +28,7 @@ logger = logging.getLogger(__name__)
 
 class Deliverer:
     def __init__(self, log: GateLog, request_copy: Callable[[], None]) -> None:
+        self.files = FileDeliverer(log, self._request_head)
         self._log = log
         self._request_copy = request_copy  # For a mirror that may extend an ended generation.
         self._is_running = False  # Only a leader delivers.
@@ -44,7 +46,7 @@ class Deliverer:
 
     @property
     def delay_reason(self) -> str | None:
-        return self._backoff.delay_reason if self._is_running else None
+        return (self._backoff.delay_reason or self.files.backoff.delay_reason) if self._is_running else None
 
     async def deliver_forever(self) -> None:
         # A new leader first reads the mirror's head, which also opens its connection.
@@ -59,6 +61,10 @@ class Deliverer:
                     await self._log.wait_until_recheck(self._has_backlog)
         finally:
             self._is_running = False
+
+    def _request_head(self, generation: int) -> None:
+        self._mirror_sizes.pop(generation, None)
+        self._log.notify_waiters()
 
     async def _attempt_delivery(self) -> None:
         mirror = self._log.get_mirror()
@@ -134,7 +140,10 @@ class Deliverer:
         log = self._log
         if (mirror_size := self._mirror_sizes.get(generation)) is None:
             first_head = await log.get_mirror().read_head(generation)
-            await log.get_mirror().restore_receipts(generation, first_head.size)
+            receipted_size = (
+                first_head.size if first_head.receipted_size is None else first_head.receipted_size
+            )
+            await log.get_mirror().restore_receipts(generation, receipted_size)
             mirror_size = await self._accept_head(generation, first_head)
         elif self._is_recheck or self._is_unreachable:
             head = await log.get_mirror().recheck_head(generation, self._has_new_backlog)
@@ -144,7 +153,7 @@ class Deliverer:
                 return
             if (reply := await self._send_range(generation, mirror_size)) is None:
                 continue
-            previous_size, mirror_size = mirror_size, await self._accept_head(generation, reply)
+            previous_size, mirror_size = mirror_size, await self._accept_head(generation, reply, mirror_size)
             if mirror_size == previous_size:
                 raise UnavailableError(f"the shard stored nothing beyond size {mirror_size}")
 
@@ -204,8 +213,11 @@ class Deliverer:
             raise self._log.schedule_rebuild(f"the derived state has no checkpoint above size {start}")
         return checkpoints
 
-    async def _accept_head(self, generation: int, mirror: MirrorHead) -> int:
-        """Commit the receipt of `mirror`, a prefix of the log, and return the size from which to deliver."""
+    async def _accept_head(self, generation: int, mirror: MirrorHead, start: int | None = None) -> int:
+        """Commit the receipt of `mirror`, a prefix of the log, and return the size from which to deliver.
+
+        `start` is that of the delivery to which `mirror` is the reply.
+        """
         if mirror.receipt is not None:
             await self._log.get_mirror().commit_receipt(generation, mirror.receipt)
         head = self._log.store.heads[generation]
@@ -215,9 +227,14 @@ class Deliverer:
                 raise VerificationError(
                     "mirror-size", f"this log has no checkpoint of size {mirror.size} yet"
                 )
-            raise VerificationError("receipt", f"the shard reported size {mirror.size} without a receipt")
+            if mirror.receipted_size is None:
+                raise VerificationError("receipt", f"the shard reported size {mirror.size} without a receipt")
         self._observed_generations.add(generation)
-        self._mirror_sizes[generation] = min(mirror.size, head.delivered_size)
+        self._mirror_sizes[generation] = min(mirror.size, head.witnessed_size)
+        if self._sized_mirror is not None:
+            self.files.record_head(
+                self._sized_mirror, generation, mirror, mirror.size if start is None else start
+            )
         return self._mirror_sizes[generation]
 
 

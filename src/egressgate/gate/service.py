@@ -143,6 +143,7 @@ class GateService:
                 self._sequencer.sequence_forever,
                 self._noise_supply.draw_forever,
                 self._deliverer.deliver_forever,
+                self._deliverer.files.deliver_forever,
                 self._late_entry_copier.copy_forever,
                 self._path_checker.check_forever,
                 functools.partial(deliver_rosters_forever, self.log),

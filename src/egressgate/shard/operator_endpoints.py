@@ -7,6 +7,7 @@ from msgspec.structs import replace
 
 from egressgate.api import vendor
 from egressgate.api.log import PAGE_SIZE_BYTES, Empty
+from egressgate.api.payloads import Chunks
 from egressgate.errors import ConflictError, UnavailableError, VerificationError
 from egressgate.ledger.canonical import compute_digest
 from egressgate.ledger.commands import PlanProposal
@@ -14,6 +15,7 @@ from egressgate.ledger.log_state import Leaf
 from egressgate.ledger.statement import parse_statement
 from egressgate.privacy.plan import decode_plan
 from egressgate.shard.quorum import DIVERGENCE_REASON, DivergedError
+from egressgate.shard.receipts import find_receipted_prefix
 from egressgate.shard.records import StoreProposal
 from egressgate.shard.replica import ShardReplica
 from egressgate.shard.site_status import build_window_status
@@ -36,6 +38,7 @@ class OperatorEndpoints:
         router.add_endpoint(vendor.READ_SITE_LOGS, self._read_site_logs, vendor.OPERATOR_ROLES)
         router.add_endpoint(vendor.READ_MIRRORED_LOGS, self._read_logs, vendor.OPERATOR_ROLES)
         router.add_endpoint(vendor.READ_RANGES, self._read_ranges, vendor.OPERATOR_ROLES)
+        router.add_endpoint(vendor.READ_SITE_CHUNKS, self._read_chunks, vendor.OPERATOR_ROLES)
         router.add_endpoint(vendor.READ_PLAN, self._read_plan, vendor.OPERATOR_ROLES)
         router.add_endpoint(vendor.READ_WINDOW_STATUS, self._read_window_status, vendor.OPERATOR_ROLES)
         router.add_endpoint(vendor.PUBLISH_PROPOSAL, self._publish_proposal, vendor.OPERATOR_ROLES)
@@ -73,14 +76,33 @@ class OperatorEndpoints:
             )
             reasons[largest] = f"its rosters and checkpoints of {sizes[largest]:,} bytes do not fit the reply"
             del sizes[largest], snapshots[largest]
-        logs = [
-            vendor.MirroredLog(
-                origin=origin, roster_notes=mirror.ledger.roster_notes, checkpoint=mirror.checkpoint
-            )
-            for origin, snapshot in snapshots.items()
-            for mirror in snapshot.list_site_mirrors()
-        ]
+        logs: list[vendor.MirroredLog] = []
+        for result in await asyncio.gather(*map(self._list_logs, snapshots.values()), return_exceptions=True):
+            if isinstance(result, BaseException):
+                raise result
+            logs += result
         return vendor.SiteLogs(logs=logs, unavailable_sites=reasons)
+
+    async def _list_logs(self, snapshot: Snapshot) -> list[vendor.MirroredLog]:
+        sizes, logs = await self._replica.file_quorum.confirm_sizes(snapshot), []
+        for mirror in snapshot.list_site_mirrors():
+            log = vendor.MirroredLog(
+                origin=snapshot.key, roster_notes=mirror.ledger.roster_notes, checkpoint=mirror.checkpoint
+            )
+            if (complete_size := sizes[mirror.origin].majority) < mirror.ledger.size:
+                prefix = find_receipted_prefix(self._store.segments, mirror, complete_size)
+                log = replace(log, receipted_checkpoint=prefix.checkpoint)
+            logs.append(log)
+        return logs
+
+    async def _read_chunks(self, request: vendor.SiteChunksRequest, _: Request) -> Chunks:
+        mirrors = (await self._replica.confirm_state(request.origin)).list_site_mirrors()
+        mirror = next((each for each in mirrors if each.generation == request.generation), None)
+        if (logged := self._store.segments.find_file(mirror, request.index, 0)) is None:
+            return Chunks(data=b"")
+        return Chunks(
+            data=await self._replica.file_repairer.read_chunks(logged, range(request.start, request.end))
+        )
 
     async def _read_ranges(self, request: vendor.RangesRequest, _: Request) -> vendor.RangesPage:
         snapshots = await self._confirm_sites([item.origin for item in request.ranges])

@@ -59,12 +59,27 @@ class Refusal(_Message, frozen=True, tag=6):
 
 
 class DiskUsage(_Message, frozen=True, tag=7):
+    """A payload file counts as stored from the arrival of its leaf."""
+
     free_bytes: int
     log_size_bytes: int
 
 
 class PeerFeatures(_Message, frozen=True, tag=8):
     names: tuple[str, ...]
+
+
+class FilesOffer(_Message, frozen=True, tag=9):
+    """The sender holds every needed payload file below these sizes, one for each of `heads`."""
+
+    key: str
+    heads: Heads
+    complete_sizes: tuple[int, ...]
+
+
+class FilesAnswer(_Message, frozen=True, tag=10):
+    complete_sizes: tuple[int, ...]  # The receiver's. Each is 0 if it lacks that tree.
+    is_verified: bool  # For this key.
 
 
 # A replica drops a frame that has an unknown message. One that does not know these offers gives them an empty
@@ -74,8 +89,9 @@ FEATURES_REQUEST = Offer("peer features/1", (), [])
 
 ROSTERS_FEATURE = "rosters"  # The record `StoreRosters`.
 REVISION_FEATURE = "proposal-revision"  # The record `StoreProposalRevision`.
-OWN_FEATURES = PeerFeatures((ROSTERS_FEATURE, REVISION_FEATURE))
+FILES_FEATURE = "payload-files"  # `FilesOffer`.
+OWN_FEATURES = PeerFeatures((ROSTERS_FEATURE, REVISION_FEATURE, FILES_FEATURE))
 
-PeerRequest = Offer | Restart | ChangesRequest
-PeerReply = Answer | Changes | Done | Refusal | DiskUsage | PeerFeatures
+PeerRequest = Offer | Restart | ChangesRequest | FilesOffer
+PeerReply = Answer | Changes | Done | Refusal | DiskUsage | PeerFeatures | FilesAnswer
 Call = tuple[int, PeerRequest | PeerReply]  # A reply repeats the call ID of its request.

@@ -1,6 +1,7 @@
 """Bounds the bytes that one site stores on a shard.
 
 Only the replica that takes a delivery applies the bound. Stored records are always replayed and copied.
+A leaf reserves the space of its payload files, so their chunks are never refused.
 Rosters have their own request, to which no quota applies.
 """
 
@@ -28,11 +29,16 @@ class SiteQuota:
         # By key: the stored bytes at the last refusal, and its reason.
         self._refusals: dict[str, tuple[int, str]] = {}
 
-    def check_delivery(self, snapshot: Snapshot, size_bytes: int) -> None:
-        """Raise unless the site of `snapshot` may store `size_bytes` more. Its gate then retries."""
+    def check_delivery(self, snapshot: Snapshot, size_bytes: int, file_size_bytes: int = 0) -> None:
+        """Raise unless the site of `snapshot` may store leaves and files of these sizes."""
         reason, stored_bytes = self._describe_excess(snapshot), snapshot.count_stored_bytes()
-        if not reason and stored_bytes > MAX_STORED_TO_FREE_RATIO * (
-            self._estimate_free_bytes() - size_bytes
+        if not reason and stored_bytes + file_size_bytes > self._quota_mib * 2**20:
+            reason = (
+                f"payload files of {file_size_bytes:,} bytes would take the site past its "
+                f"{self._quota_mib:,} MiB; the vendor must raise site_quota_mib"
+            )
+        if not reason and stored_bytes + file_size_bytes > MAX_STORED_TO_FREE_RATIO * (
+            self._estimate_free_bytes() - size_bytes - file_size_bytes
         ):
             reason = (
                 f"the shard's disk has too little free space for a site that stores {stored_bytes:,} bytes; "
@@ -59,7 +65,11 @@ class SiteQuota:
 
     def measure_disk(self) -> DiskUsage:
         self._quorum.log.require_loaded()
-        return DiskUsage(self._disk.get_free_bytes(), self._quorum.log.size_bytes)
+        store = self._quorum.store
+        return DiskUsage(
+            self._disk.get_free_bytes() - store.files.count_reserved_bytes(),
+            self._quorum.log.size_bytes + store.totals.file_size_bytes,
+        )
 
     def _estimate_free_bytes(self) -> int:
         """Return the space that each member of a majority has, once it has copied this replica's log.

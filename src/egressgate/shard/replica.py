@@ -3,12 +3,17 @@
 import asyncio
 import contextlib
 import logging
+from collections.abc import Coroutine
 from dataclasses import dataclass
+from typing import Any
 
 from egressgate.errors import EgressGateError, UnavailableError
 from egressgate.node.environment import Environment
+from egressgate.node.peer_files import PeerFiles
 from egressgate.node.waiting import ChangeSignal
 from egressgate.shard.exchange import Exchanger
+from egressgate.shard.file_quorum import FileQuorum
+from egressgate.shard.file_repair import ShardFileRepairer
 from egressgate.shard.migration import migrate_raft_storage
 from egressgate.shard.peer_messages import (
     DISK_USAGE_REQUEST,
@@ -17,6 +22,7 @@ from egressgate.shard.peer_messages import (
     Changes,
     ChangesRequest,
     Done,
+    FilesOffer,
     Offer,
     PeerReply,
     PeerRequest,
@@ -62,7 +68,9 @@ class ShardReplica:
     def __init__(self, settings: ShardSettings, environment: Environment, network: PeerNetwork) -> None:
         self.settings = settings
         self.store = ShardStore(
-            lambda index: self.log.read_record(index), lambda detail: self.log.schedule_rebuild(detail)
+            environment,
+            lambda index: self.log.read_record(index),
+            lambda detail: self.log.schedule_rebuild(detail),
         )
         self.log: RecordLog = RecordLog(environment.disk, environment.random, self.store, self._handle_loss)
         self.environment = environment
@@ -77,13 +85,20 @@ class ShardReplica:
         self.quota = SiteQuota(
             environment.disk, self._quorum, settings.site_quota_mib or DEFAULT_SITE_QUOTA_MIB
         )
+        peer_files = PeerFiles(network, self.store.files.stores.get)
+        self.file_quorum = FileQuorum(
+            self._quorum, peer_files, lambda key: self.verification.is_verified(key), self._spawn_task
+        )
+        self.file_repairer = ShardFileRepairer(self._quorum, self.file_quorum, peer_files, self._spawn_task)
 
     async def run(self) -> None:
         await migrate_raft_storage(self.environment.disk)
         self.verification = self._create_verification(is_complete=await self.log.open_log())
         self._group.start_receiving(self._handle_request)
         async with asyncio.TaskGroup() as tasks:
+            self._tasks = tasks
             tasks.create_task(self.log.run_tasks())
+            tasks.create_task(self.file_repairer.scrub_forever(self.environment.random))
             tasks.create_task(self._exchanger.send_answers_forever())
             tasks.create_task(self._exchanger.store_costly_records_forever())
             tasks.create_task(self._quorum.finish_rounds_forever())
@@ -112,7 +127,8 @@ class ShardReplica:
 
     def is_ready(self) -> bool:
         is_quorum = 1 + self._count_reachable_peers() >= self._group.majority
-        return self.log.is_loaded and self.verification.is_caught_up() and is_quorum
+        is_caught_up = self.verification.is_caught_up() and self.file_repairer.is_caught_up()
+        return self.log.is_loaded and is_caught_up and is_quorum
 
     def collect_metrics(self) -> dict[str, float]:
         totals = self.store.totals
@@ -121,6 +137,7 @@ class ShardReplica:
             "shard_reachable_peers": self._count_reachable_peers(),
             "shard_differing_sites": len({key for each in self._repairers for key in each.differing_keys}),
             "shard_refused_sites": self.quota.count_refused_sites(),
+            "shard_missing_files": self.store.files.count_missing_leaves(),
             "shard_logs": totals.log_count,
             "shard_leaves_total": totals.leaf_count,
             "shard_conflicts_total": totals.conflict_count,
@@ -144,6 +161,7 @@ class ShardReplica:
         async with asyncio.TaskGroup() as tasks:
             repairs = [tasks.create_task(repairer.repair_forever()) for repairer in self._repairers]
             repairs.append(tasks.create_task(self._compute_schedules()))
+            repairs.append(tasks.create_task(self.file_repairer.repair_forever(verification.is_caught_up)))
             if not verification.is_complete:
                 await self._changes.wait_until(lambda: verification.is_complete or has_ended())
                 await self.log.wait_until_synced()
@@ -162,6 +180,13 @@ class ShardReplica:
                 with contextlib.suppress(EgressGateError):  # Its next delivery reports the error.
                     mirror.ledger.get_schedule()
 
+    def _spawn_task(self, coroutine: Coroutine[Any, Any, None]) -> None:
+        try:
+            self._tasks.create_task(coroutine)
+        except RuntimeError as error:
+            coroutine.close()
+            raise UnavailableError("this replica is stopping") from error
+
     def _create_verification(self, *, is_complete: bool) -> Verification:
         incarnation = self.environment.random.randrange(1, 2**62)
         return Verification(incarnation, self._group.peers, is_complete=is_complete)
@@ -178,6 +203,8 @@ class ShardReplica:
             return OWN_FEATURES
         if isinstance(request, Offer):
             return self._exchanger.answer_offer(peer, call_id, request)
+        if isinstance(request, FilesOffer):
+            return self.file_quorum.answer_offer(peer, call_id, request)
         if isinstance(request, ChangesRequest):
             return self._list_changes(request)
         peer.handle_restart(request.incarnation)

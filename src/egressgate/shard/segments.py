@@ -1,11 +1,13 @@
 """Reads a mirror's leaves. They stay in the replica's log, and a table maps their ranges to its records."""
 
 from collections.abc import Callable, Iterator
+from typing import NamedTuple
 
 import msgspec
 from msgspec.structs import replace
 
 from egressgate.ledger.log_state import Leaf, LogState
+from egressgate.ledger.payload_file import PayloadFile
 from egressgate.shard.records import MirrorLeaves, decode_record
 from egressgate.shard.snapshot import MirrorState
 from egressgate.storage.tables import ScheduleRebuild, Table
@@ -25,6 +27,13 @@ class Segment(msgspec.Struct, frozen=True, array_like=True):
     end: int
     record_index: int
     record_size_bytes: int
+
+
+class LoggedFile(NamedTuple):
+    key: str
+    generation: int
+    leaf_index: int
+    file: PayloadFile
 
 
 class SegmentReader:
@@ -69,6 +78,16 @@ class SegmentReader:
             if segment.end >= end or size_bytes >= max_size_bytes:
                 break
         return leaves, size_bytes
+
+    def find_file(self, mirror: Mirror | None, leaf_index: int, file_index: int) -> LoggedFile | None:
+        if mirror is None or leaf_index >= mirror.ledger.size:
+            return None
+        (leaf,), _ = self.read_leaves(mirror, leaf_index, leaf_index + 1, 0)
+        if file_index >= len(files := mirror.ledger.list_files(leaf)):
+            return None
+        return LoggedFile(
+            mirror.ledger.chain.enrolment.origin, mirror.generation, leaf_index, files[file_index]
+        )
 
     def compute_root(self, mirror: Mirror, size: int) -> bytes:
         """Return the root of the mirror's first `size` leaves."""

@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from egressgate.api import shard
 from egressgate.api.admission import SiteAdmission
 from egressgate.api.log import PAGE_SIZE_BYTES, Empty
+from egressgate.api.payloads import Chunks, MissingChunks
 from egressgate.api.rosters import ADD_ROSTER, ChainRequest
 from egressgate.api.witness import (
     READ_KNOWN_CHECKPOINTS,
@@ -19,7 +20,13 @@ from egressgate.api.witness import (
     LogQueryBatch,
     build_reply_batch,
 )
-from egressgate.errors import AuthorizationError, ConflictError, UnavailableError, VerificationError
+from egressgate.errors import (
+    AuthorizationError,
+    ConflictError,
+    NotFoundError,
+    UnavailableError,
+    VerificationError,
+)
 from egressgate.ledger.chain import RosterChain, RosterNotes, verify_chain
 from egressgate.ledger.commands import Receipt
 from egressgate.ledger.formats import LOG_FORMAT
@@ -29,7 +36,8 @@ from egressgate.shard.log_kinds import (
     authorize_reader,
     verify_delivered_checkpoint,
 )
-from egressgate.shard.peer_messages import REVISION_FEATURE, ROSTERS_FEATURE
+from egressgate.shard.peer_messages import FILES_FEATURE, REVISION_FEATURE, ROSTERS_FEATURE
+from egressgate.shard.receipts import find_receipted_prefix
 from egressgate.shard.records import (
     AppendModelLeaves,
     MirrorLeaves,
@@ -92,6 +100,8 @@ class SiteEndpoints:
         router.add_signed(shard.DELIVER, self._accept_delivery, *options)
         router.add_signed(shard.READ_MIRROR_HEAD, self._read_head, *options)
         router.add_signed(shard.READ_MIRROR, self._read_page, *options)
+        router.add_signed(shard.DELIVER_CHUNKS, self._accept_chunks, *options)
+        router.add_signed(shard.READ_MIRROR_CHUNKS, self._read_chunks, *options)
         router.add_signed(shard.READ_PROPOSAL, self._read_proposal, *options)
         router.add_signed(shard.RAISE_PROPOSAL_REVISION, self._raise_revision, *options)
         router.add_signed(shard.READ_LOG_FORMAT, self._read_log_format, settings.shard, settings.key)
@@ -141,7 +151,30 @@ class SiteEndpoints:
             snapshot = await self._replica.confirm_state(key, record)
             await self._refuse_conflict(chain, mirror := snapshot.find_mirror(origin), delivery)
         self.delivery_count += 1
-        return self._build_head(mirror)
+        return await self._build_head(snapshot, mirror)
+
+    async def _accept_chunks(self, delivery: shard.ChunkDelivery, signer: VerifierKey) -> MissingChunks:
+        """A file without a stored entry could be a second draw of noise, so the leaf comes first."""
+        read = await self._read_mirror(delivery, signer)
+        if not read.is_replica:
+            raise AuthorizationError("only a replica of the log may deliver chunks")
+        if (
+            logged := self._store.segments.find_file(read.mirror, delivery.index, delivery.file_index)
+        ) is None:
+            raise NotFoundError(f"the mirror has no entry {delivery.index} with a file {delivery.file_index}")
+        if not read.snapshot.is_file_needed(delivery.generation, delivery.index):
+            return MissingChunks(indexes=[])
+        repairer = self._replica.file_repairer
+        return MissingChunks(indexes=await repairer.write_chunks(logged, delivery.start, delivery.data))
+
+    async def _read_chunks(self, request: shard.MirrorChunksRequest, signer: VerifierKey) -> Chunks:
+        read = await self._read_mirror(request, signer, accepts_former_site=True)
+        logged = self._store.segments.find_file(read.mirror, request.index, request.file_index)
+        if logged is None or request.end > logged.file.chunk_count:  # The mirror may hold another branch.
+            return Chunks(data=b"")
+        return Chunks(
+            data=await self._replica.file_repairer.read_chunks(logged, range(request.start, request.end))
+        )
 
     async def _store_leaves(self, delivery: shard.Delivery, chain: RosterChain, origin: str) -> bytes | None:
         """Verify the leaves and append them to this replica. Return their record, if they fit."""
@@ -169,6 +202,12 @@ class SiteEndpoints:
             raise VerificationError("checkpoint-origin", f"the leaves are not those of {origin}")
         # 4. A new roster keeps the log within its share of a reply to the operator.
         _check_chain_size(self._store.get_snapshot(chain.enrolment.origin), replay.ledger.chain)
+        # 5. The leaves reserve the space of their payload files.
+        if replay.file_rows:
+            self._replica.require_feature(FILES_FEATURE)
+            if not chain.enrolment.is_model_log:
+                file_size_bytes = sum(row.size_bytes for row in replay.file_rows)
+                self._replica.quota.check_delivery(snapshot, size_bytes, file_size_bytes)
         # A slow clock here must not date the receipt before its leaves.
         time_seconds = max(self._replica.get_time_seconds(), replay.ledger.time)
         return self._replica.store_record(replace(record, time=time_seconds), replay)
@@ -211,11 +250,13 @@ class SiteEndpoints:
         mirrored_generation = (read.snapshot.mirrored_chain or read.request_chain).roster.generation
         if read.is_replica and request.generation <= known_generation < mirrored_generation:
             raise ConflictError(f"the mirror holds generation {mirrored_generation}, which the log lacks")
-        return replace(self._build_head(read.mirror), later_roster_notes=read.later_roster_notes)
+        head = await self._build_head(read.snapshot, read.mirror)
+        return replace(head, later_roster_notes=read.later_roster_notes)
 
     async def _read_page(self, request: shard.MirrorReadRequest, signer: VerifierKey) -> shard.MirrorPage:
         read = await self._read_mirror(request, signer, accepts_former_site=True)
         mirror = read.mirror
+        sizes = await self._replica.file_quorum.confirm_sizes(read.snapshot)
         # A refilled log keeps one checkpoint of each page, so each may have to fit one delivery later.
         max_size_bytes = shard.MAX_RANGE_BYTES if read.is_replica else PAGE_SIZE_BYTES
         leaves: list[Leaf] = []
@@ -228,7 +269,10 @@ class SiteEndpoints:
             record = self._store.segments.read_segment(segment)
             leaves += record.leaves[max(request.start - record.start, 0) :]
             checkpoint = record.checkpoint
-            receipts.append(self._sign_receipt(parse_checkpoint(parse_note(checkpoint).text), record.time))
+            if segment.end <= sizes[record.origin].majority:
+                receipts.append(
+                    self._sign_receipt(parse_checkpoint(parse_note(checkpoint).text), record.time)
+                )
         return shard.MirrorPage(
             leaves=leaves,
             checkpoint=checkpoint,
@@ -332,11 +376,24 @@ class SiteEndpoints:
             raise AuthorizationError(f"{chain.enrolment.site} is not enrolled on {settings.shard}")
         return chain
 
-    def _build_head(self, mirror: MirrorState[LogState] | None) -> shard.MirrorHead:
+    async def _build_head(self, snapshot: Snapshot, mirror: MirrorState[LogState] | None) -> shard.MirrorHead:
         if mirror is None:
             return shard.MirrorHead(size=0, checkpoint=None, receipt=None)
-        receipt = self._sign_receipt(mirror.ledger.build_checkpoint(), mirror.receipt_time)
-        return shard.MirrorHead(size=mirror.ledger.size, checkpoint=mirror.checkpoint, receipt=receipt)
+        head = shard.MirrorHead(size=mirror.ledger.size, checkpoint=mirror.checkpoint, receipt=None)
+        sizes = (await self._replica.file_quorum.confirm_sizes(snapshot))[mirror.origin]
+        if sizes.majority == head.size:
+            return replace(
+                head, receipt=self._sign_receipt(mirror.ledger.build_checkpoint(), mirror.receipt_time)
+            )
+        prefix = find_receipted_prefix(self._store.segments, mirror, sizes.majority)
+        if prefix.size:
+            checkpoint = parse_checkpoint(parse_note(prefix.checkpoint).text)
+            head = replace(head, receipt=self._sign_receipt(checkpoint, prefix.time))
+        rows = self._store.files.list_missing_rows(snapshot.key, mirror.generation)
+        indexes = tuple(row.leaf_index for row in rows if sizes.largest <= row.leaf_index < head.size)
+        return replace(
+            head, receipted_size=prefix.size, missing_indexes=indexes[: shard.MAX_MISSING_INDEX_COUNT]
+        )
 
     def _sign_receipt(self, head: Checkpoint, time_seconds: int) -> str:
         """The time is the stored record's. Replicas differ in it only if each took the delivery itself."""

@@ -36,6 +36,12 @@ class MirrorState(msgspec.Struct, Generic[Ledger], frozen=True, gc=False):
     conflicts: tuple[bytes, ...] = ()
     is_dropped: bool = False  # A minority's branch. The next leaves of its origin start a new mirror.
     stored_bytes: int = 0  # With dropped branches. A row of release 0.3.0 counts from 0.
+    file_leaf_count: int = 0  # The leaves that have payload files.
+    lost_positions: tuple[tuple[int, int], ...] = ()  # The generation and index in each logged loss.
+
+    @property
+    def generation(self) -> int:
+        return self.ledger.chain.roster.generation
 
     @property
     def origin(self) -> str:
@@ -109,6 +115,10 @@ class Snapshot(msgspec.Struct, frozen=True, gc=False):
     def list_site_mirrors(self) -> list[MirrorState[SiteLedger]]:
         """The model log has none."""
         return [mirror for mirror in self.mirrors if type(mirror.ledger) is SiteLedger]
+
+    def is_file_needed(self, generation: int, index: int) -> bool:
+        """Return whether a receipt for that leaf needs its payload files."""
+        return not any((generation, index) in mirror.lost_positions for mirror in self.mirrors)
 
     def count_stored_bytes(self) -> int:
         return sum(mirror.stored_bytes for mirror in self.list_site_mirrors())

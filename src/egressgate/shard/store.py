@@ -17,10 +17,12 @@ from msgspec.structs import asdict, replace
 from egressgate.errors import CorruptStateError, UnavailableError, VerificationError
 from egressgate.ledger.canonical import compute_digest
 from egressgate.ledger.chain import RosterChain, RosterNotes, verify_chain
-from egressgate.ledger.entries import CommandEntry, verify_inline_payload
+from egressgate.ledger.entries import CommandEntry, PayloadLostEntry, verify_inline_payload
 from egressgate.ledger.log_state import MAX_RUN_LENGTH, Entry, Leaf, LogState
 from egressgate.ledger.site_ledger import SiteLedger
+from egressgate.node.environment import Environment
 from egressgate.shard.log_kinds import MirroredLedger, ModelLogCopy
+from egressgate.shard.mirror_files import FileRow, MirrorFiles
 from egressgate.shard.records import (
     DropBranch,
     DropRosters,
@@ -60,6 +62,8 @@ class Replay(msgspec.Struct, frozen=True):
     ledger: MirroredLedger
     head: SnapshotHead
     plans: dict[str, bytes]  # The plans that the leaves approve, by digest.
+    file_rows: list[FileRow]
+    lost_positions: tuple[tuple[int, int], ...]
 
 
 class _PlanReference(msgspec.Struct, frozen=True, array_like=True, tag="plan/1"):
@@ -81,10 +85,14 @@ class _Totals(msgspec.Struct):
     damaged_indexes: list[int] = []
     advance_link_counts: dict[str, int] = {}  # By the key of each `advance_chain`.
     proposal_revision: int = 0
+    file_size_bytes: int = 0  # Of every payload file that a leaf names.
 
 
 class ShardStore:
-    def __init__(self, read_record: Callable[[int], bytes], schedule_rebuild: ScheduleRebuild) -> None:
+    def __init__(
+        self, environment: Environment, read_record: Callable[[int], bytes], schedule_rebuild: ScheduleRebuild
+    ) -> None:
+        self.files = MirrorFiles(environment, self.get_snapshot, schedule_rebuild)
         self._read_record = read_record
         self._schedule_rebuild = schedule_rebuild
         self._mirrors: dict[str, MirrorState[Any]] = {}  # By the generation's origin, dropped ones too.
@@ -109,6 +117,7 @@ class ShardStore:
         self._chain_table: Table[RosterNotes] = create_table("advance_chains", RosterNotes)  # By key.
         self._totals_table: Table[_Totals] = create_table("totals", _Totals)
         self._mirrors, self._snapshots = {}, {}
+        self.files.load_state(database)
         self.totals = totals = self._totals_table.find_value(0, 0) or _Totals()
         mirrors = [
             mirror
@@ -120,6 +129,8 @@ class ShardStore:
         find_plan = functools.cache(self.find_plan)
         for mirror in mirrors:
             self._set_mirror(_insert_plan(mirror, find_plan), record_index=0)
+            if mirror.file_leaf_count:
+                self.files.schedule_check(mirror.ledger.chain.enrolment.origin)
         for key, link_count in list(totals.advance_link_counts.items()):
             if len(notes := self._chain_table.find_value(0, key) or ()) != link_count:
                 raise CorruptStateError(f"the derived state lacks the rosters of {key}")
@@ -159,12 +170,15 @@ class ShardStore:
                 replace(mirror, conflicts=conflicts, is_dropped=type(record) is DropBranch), index
             )
             self.totals.conflict_count += 1
+            if (key := mirror.ledger.chain.enrolment.origin) in self.files.keys:
+                self.files.schedule_check(key)
 
     def finish_batch(self) -> None:
         """Do nothing: requests wait for a sync or for a peer, not for a change of state."""
 
     def save_state(self) -> None:
         self.segments.table.flush_values()
+        self.files.table.flush_values()
         self._chain_table.flush_values()
         for ledger_type, table in self._mirror_tables.items():
             changes = self._changed_mirrors.items()
@@ -254,7 +268,16 @@ class ShardStore:
             for entry, leaf in zip(entries, leaves, strict=True)
             if type(entry) is CommandEntry and entry.payload_sha256 is not None
         }
-        return Replay(ledger, SnapshotHead(checkpoint.origin, checkpoint.size, checkpoint.root), plans)
+        file_rows = [
+            FileRow(index, tuple(files))
+            for index, files in enumerate(map(ledger.list_files, leaves), ledger.size - len(leaves))
+            if files
+        ]
+        losses = tuple(
+            (entry.generation, entry.index) for entry in entries if type(entry) is PayloadLostEntry
+        )
+        head = SnapshotHead(checkpoint.origin, checkpoint.size, checkpoint.root)
+        return Replay(ledger, head, plans, file_rows, losses)
 
     def get_snapshot(self, key: str) -> Snapshot:
         return self._snapshots.get(key) or Snapshot(key)
@@ -287,10 +310,21 @@ class ShardStore:
         conflicts, stored_bytes = (earlier.conflicts, earlier.stored_bytes) if earlier else ((), 0)
         # The table has a second copy of each plan. The least charge for one also bounds `plan_digests`.
         stored_bytes += size_bytes + sum(max(len(plan), 2**18) for plan in replay.plans.values())
+        file_size_bytes = sum(row.size_bytes for row in replay.file_rows)
         mirror = MirrorState(
-            log_id, replay.ledger, record.checkpoint, record.time, conflicts, stored_bytes=stored_bytes
+            log_id,
+            replay.ledger,
+            record.checkpoint,
+            record.time,
+            conflicts,
+            stored_bytes=stored_bytes + file_size_bytes,
+            file_leaf_count=(previous.file_leaf_count if previous else 0) + len(replay.file_rows),
+            lost_positions=(previous.lost_positions if previous else ()) + replay.lost_positions,
         )
         self._set_mirror(mirror, index, replay.head)
+        if replay.file_rows or replay.lost_positions:
+            self.files.add_rows(replay.ledger.chain.enrolment.origin, mirror, replay.file_rows)
+            totals.file_size_bytes += file_size_bytes
         totals.log_count += previous is None
         totals.leaf_count += segment.end - start_frontier.size
 

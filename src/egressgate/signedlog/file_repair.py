@@ -41,6 +41,12 @@ class FileRepairer:
             self._report_missing_file(file)
             raise UnavailableError(f"{error}; the file is under repair") from error
 
+    def check_presence(self, file: PayloadFile) -> bool:
+        """Return whether this replica has `file`, and start its repair if not."""
+        if not (is_present := self._payloads.has_file(file)):
+            self._report_missing_file(file)
+        return is_present
+
     async def copy_from_peers_forever(self) -> None:
         """A task of every replica. Raft itself copies the files on which its acknowledgements depend."""
         await self.repair_forever(self._require_peer_copy)

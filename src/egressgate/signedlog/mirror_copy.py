@@ -13,6 +13,7 @@ from egressgate.ledger.abandoned_branches import find_fork_epoch
 from egressgate.ledger.chain import RosterChain
 from egressgate.ledger.commands import Receipt
 from egressgate.ledger.entries import CommandEntry, ReleaseEntry
+from egressgate.ledger.formats import LogFeature
 from egressgate.ledger.log_state import Leaf
 from egressgate.ledger.roster import Mirror
 from egressgate.ledger.site_ledger import SiteLedger
@@ -168,14 +169,17 @@ def _verify_page(
     chain: RosterChain, generation: int, draft: Draft[Any], page: MirrorPage
 ) -> tuple[StoreCheckpoint, list[StoreReceipt]]:
     """Add the leaves of `page` to the empty `draft`, and return the records of their proofs."""
-    # 1. The leaves obey the ledger's rules, and each of them has a receipt.
+    # 1. The leaves obey the ledger's rules, and each has a receipt, unless its format has payload files.
     start, roots = draft.state.size, {}
     for note in page.receipts:
         end = parse_statement(note, Receipt).body.size
         draft.add_leaves(page.leaves[draft.state.size - start : end - start])
         roots[note] = (draft.state.size, draft.state.frontier.compute_root().hex())
-    if draft.state.size != start + len(page.leaves) or page.checkpoint is None:
-        raise VerificationError("receipt", f"the mirror has no receipt for entry {draft.state.size}")
+    receipted_size = draft.state.size
+    draft.add_leaves(page.leaves[receipted_size - start :])
+    may_lack_files = draft.state.supports_feature(LogFeature.PAYLOAD_FILES)
+    if (receipted_size < draft.state.size and not may_lack_files) or page.checkpoint is None:
+        raise VerificationError("receipt", f"the mirror has no receipt for entry {receipted_size}")
     # 2. They belong to `generation` of this site, and both quorums signed them.
     roster = draft.state.chain.verify_anchor(chain.anchor).roster
     if roster.generation != generation:

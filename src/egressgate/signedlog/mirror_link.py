@@ -70,6 +70,11 @@ class MirrorLink:
         await self._check.verify_head(witnessed.generation, head)
         return head
 
+    async def send_chunks(
+        self, mirror: Mirror, generation: int, index: int, file_index: int, start: int, data: bytes
+    ) -> list[int]:
+        return await self._replica.outbound.send_chunks(mirror, generation, index, file_index, start, data)
+
     async def send_rosters(self, chain: RosterChain, mirror: Mirror | None = None) -> None:
         """Store the final `chain` on `mirror`, by default its own. It then authorises every request there."""
         await self._replica.outbound.send_mirror_rosters(chain, mirror or chain.list_mirrors()[-1])

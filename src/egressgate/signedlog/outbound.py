@@ -14,9 +14,16 @@ from typing import Any, Protocol
 from egressgate.api import shard, witness
 from egressgate.api.gate import SendRecord
 from egressgate.api.rosters import ADD_ROSTER, ChainRequest, add_rosters, call_with_chain, select_first_epoch
-from egressgate.errors import AuthorizationError, EgressGateError, UnavailableError, VerificationError
+from egressgate.errors import (
+    AuthorizationError,
+    EgressGateError,
+    NotFoundError,
+    UnavailableError,
+    VerificationError,
+)
 from egressgate.ledger.chain import RosterChain, verify_chain
 from egressgate.ledger.log_state import Leaf, verify_payload_digest
+from egressgate.ledger.payload_file import compute_chunk_digests, count_chunks
 from egressgate.ledger.roster import Mirror, Roster, Witness
 from egressgate.node.environment import Environment
 from egressgate.signedlog.keyring import Keyring
@@ -41,7 +48,15 @@ from egressgate.transport.timing import CALL_TIMEOUT_SECONDS, MAX_CALL_SECONDS, 
 WitnessAttempt = Attempt[str]  # Its target is the URL of a witness.
 
 _OUTBOUND_PATHS = frozenset((witness.ADD_CHECKPOINT_PATH, ADD_ROSTER.path, witness.REPORT_LOG.path)) | {
-    each.path for each in (shard.DELIVER, shard.READ_MIRROR_HEAD, shard.READ_MIRROR, shard.READ_PROPOSAL)
+    each.path
+    for each in (
+        shard.DELIVER,
+        shard.READ_MIRROR_HEAD,
+        shard.READ_MIRROR,
+        shard.READ_PROPOSAL,
+        shard.DELIVER_CHUNKS,
+        shard.READ_MIRROR_CHUNKS,
+    )
 }
 
 
@@ -85,7 +100,7 @@ class _JournalledClient:
             **self._description,
         )
         self._journal.record_request(record)
-        if record.start is not None:
+        if record.start is not None or record.chunk_digests:
             # Only a delivery carries data, so only its record must also survive power loss.
             await self._journal.sync_records()
         return await self._environment.http.send_request(base_url, request, timeout_seconds)
@@ -286,6 +301,53 @@ class Outbound:
         message = shard.MirrorReadRequest(roster_notes=chain.notes, generation=generation, start=start)
         return await self._call_mirror(shard.READ_MIRROR, message, mirror)
 
+    async def fetch_mirror_chunks(
+        self,
+        chain: RosterChain,
+        generation: int,
+        index: int,
+        file_index: int,
+        chunks: range,
+        mirror: Mirror | None = None,
+    ) -> bytes:
+        """Return unverified chunks, or raise `NotFoundError` if every replica of `mirror` lacks one."""
+        message = shard.MirrorChunksRequest(
+            roster_notes=chain.notes,
+            generation=generation,
+            index=index,
+            file_index=file_index,
+            start=chunks.start,
+            end=chunks.stop,
+        )
+        try:
+            reply = await self._call_mirror(
+                shard.READ_MIRROR_CHUNKS, message, mirror, **_describe_chunks(message, chunks.stop)
+            )
+        except NotFoundError as error:  # A missing endpoint says nothing about the file.
+            raise UnavailableError(f"the shard does not serve payload files: {error}") from error
+        if not reply.data:
+            raise NotFoundError(f"the shard lacks chunks {chunks.start} to {chunks.stop} of entry {index}")
+        return reply.data
+
+    async def send_chunks(
+        self, mirror: Mirror, generation: int, index: int, file_index: int, start: int, data: bytes
+    ) -> list[int]:
+        """Send chunks of a leaf that a majority of `mirror` holds, and return those that it still lacks."""
+        digests = await self._environment.run_in_worker(lambda: compute_chunk_digests(data))
+        if mirror != get_mirror(chain := self._get_chain()):
+            raise UnavailableError("the log has another mirror now, which gets the entries first")
+        message = shard.ChunkDelivery(
+            roster_notes=chain.notes,
+            generation=generation,
+            index=index,
+            file_index=file_index,
+            start=start,
+            data=data,
+        )
+        description = _describe_chunks(message, start + count_chunks(len(data)))
+        reply = await self._call_mirror(shard.DELIVER_CHUNKS, message, chunk_digests=digests, **description)
+        return reply.indexes
+
     async def fetch_proposal(self) -> shard.Proposal:
         chain = self._get_chain()
         message = shard.MirrorRequest(roster_notes=chain.notes, generation=chain.roster.generation)
@@ -383,7 +445,8 @@ class Outbound:
             negotiator=self._negotiator,
         )
         # Each attempt of a delivery starts with a sync, so a shorter timeout would end every retry too.
-        sync_seconds = min(self.journal.sync_seconds, MAX_SYNC_SECONDS) if "start" in description else 0.0
+        is_delivery = endpoint in (shard.DELIVER, shard.DELIVER_CHUNKS)
+        sync_seconds = min(self.journal.sync_seconds, MAX_SYNC_SECONDS) if is_delivery else 0.0
         timeout_seconds = max(CALL_TIMEOUT_SECONDS, 2 * sync_seconds)
         return await group.call(
             endpoint, message, timeout_seconds, is_probe=endpoint is shard.READ_MIRROR_HEAD
@@ -417,6 +480,15 @@ def get_mirror(chain: RosterChain) -> Mirror:
     if chain.enrolment.mirror is None:
         raise UnavailableError("the log's enrolment names no mirror")
     return chain.enrolment.mirror
+
+
+def _describe_chunks(message: shard.ChunkRequest, end: int) -> dict[str, Any]:
+    return {
+        "leaf_index": message.index,
+        "file_index": message.file_index,
+        "chunk_start": message.start,
+        "chunk_end": end,
+    }
 
 
 def _verify_leaves(

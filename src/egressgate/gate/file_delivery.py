@@ -1,0 +1,58 @@
+"""Sends payload files after their entries. It is a task of its own, so that no entry waits for a file."""
+
+from collections.abc import Callable
+from typing import NamedTuple
+
+from egressgate.api.shard import MirrorHead
+from egressgate.errors import EgressGateError, UnavailableError
+from egressgate.gate.periods import GateLog
+from egressgate.ledger.roster import Mirror
+from egressgate.node.backoff import Backoff
+from egressgate.signedlog.mirror_upload import upload_missing_files
+
+
+class _IncompleteHead(NamedTuple):
+    mirror: Mirror
+    head: MirrorHead
+    first_new_index: int
+
+
+class FileDeliverer:
+    """`request_head` makes the deliverer read a generation's head again, which may then have its receipt."""
+
+    def __init__(self, log: GateLog, request_head: Callable[[int], None]) -> None:
+        self.backoff = Backoff(log.environment.random)
+        self._log = log
+        self._request_head = request_head
+        # Both are by generation.
+        self._pending: dict[int, _IncompleteHead] = {}
+        self._uploaded_heads: dict[int, MirrorHead] = {}  # Those whose listed files the shard has accepted.
+
+    def record_head(self, mirror: Mirror, generation: int, head: MirrorHead, first_new_index: int) -> None:
+        """Take note of a verified `head`. A majority of `mirror` holds its entries."""
+        if head.receipted_size is None:
+            self._pending.pop(generation, None)
+            if self._uploaded_heads.pop(generation, None) or generation == self._log.store.generation:
+                self.backoff.delay_reason = None
+        else:
+            self._pending[generation] = _IncompleteHead(mirror, head, first_new_index)
+            self._log.notify_waiters()
+
+    async def deliver_forever(self) -> None:
+        try:
+            while True:
+                await self._log.wait_as_leader(lambda: bool(self._pending) and self._log.may_deliver)
+                generation = next(iter(self._pending))
+                await self.backoff.run_attempt(self._upload_files, EgressGateError, "delivery is delayed: ")
+                self._request_head(generation)
+        finally:
+            self._pending.clear()
+
+    async def _upload_files(self) -> None:
+        mirror, head, first_new_index = self._pending.pop(generation := next(iter(self._pending)))
+        await upload_missing_files(self._log, mirror, generation, head, first_new_index)
+        if self._uploaded_heads.get(generation) == head:
+            raise UnavailableError(
+                f"no majority of the shard has every payload file from entry {head.receipted_size} yet"
+            )
+        self._uploaded_heads[generation] = head

@@ -1,0 +1,209 @@
+"""Finds the prefix of each mirror whose files a verified majority holds, and copies files to extend it.
+
+A replica's *complete size* is the index of the first leaf of which it lacks a needed file. Replicas exchange
+those sizes, and each copies the files below a larger one.
+"""
+
+import asyncio
+import contextlib
+from collections.abc import Callable
+from typing import NamedTuple
+
+from egressgate.errors import EgressGateError, UnavailableError
+from egressgate.node.peer_files import PeerFiles
+from egressgate.node.waiting import ChangeSignal, Spawn, open_task_scope
+from egressgate.shard.peer_messages import FILES_FEATURE, FilesAnswer, FilesOffer, Refusal
+from egressgate.shard.peers import Peer
+from egressgate.shard.quorum import CONFIRM_TIMEOUT_SECONDS, Quorum
+from egressgate.shard.repair import MAX_CONCURRENT_EXCHANGE_COUNT
+from egressgate.shard.snapshot import Heads, Snapshot
+
+# A peer delays its answer this long for a copy, so that a receipt usually needs one exchange.
+COPY_WAIT_SECONDS = CONFIRM_TIMEOUT_SECONDS / 2
+
+Sizes = tuple[int, ...]  # One for each mirror of a snapshot.
+
+
+class CompleteSizes(NamedTuple):
+    majority: int  # A receipt may cover this many leaves.
+    largest: int  # Of any member that answered. No file below it needs an upload.
+
+
+class _Report(NamedTuple):
+    answer: FilesAnswer
+    restart_count: int  # The peer's, from before the offer.
+
+
+class FileQuorum:
+    """A failure of a task that `spawn` starts must stop the replica."""
+
+    def __init__(
+        self, quorum: Quorum, peer_files: PeerFiles, is_verified: Callable[[str], bool], spawn: Spawn
+    ) -> None:
+        self.changes = ChangeSignal()  # Signals each stored file, each answer and the end of each copy.
+        self.copy_sources: dict[str, list[Peer]] = {}  # By key, while copies run.
+        self.started_copy_count = 0
+        self._quorum = quorum
+        self._store = quorum.store
+        self._peer_files = peer_files
+        self._is_verified = is_verified
+        self._spawn = spawn
+        self._copy_slots = asyncio.Semaphore(MAX_CONCURRENT_EXCHANGE_COUNT)
+        self._change_count = 0
+
+    async def confirm_sizes(self, snapshot: Snapshot) -> dict[str, CompleteSizes]:
+        """Return the sizes of each mirror of the confirmed `snapshot`, by origin."""
+        mirrors, quorum = snapshot.mirrors, self._quorum
+        heads = snapshot.heads[: len(mirrors)]
+        if not any(mirror.file_leaf_count for mirror in mirrors):
+            return {head.origin: CompleteSizes(head.size, head.size) for head in heads}
+        reports: dict[Peer, _Report | None] = {}  # None after a failure.
+
+        async def collect_report(peer: Peer) -> None:
+            restart_count, answer = peer.restart_count, await self.exchange_sizes(peer, snapshot)
+            reports[peer] = _Report(answer, restart_count) if answer else None
+            self._record_change()
+
+        rebuild_count, loop = quorum.log.derived.rebuild_count, asyncio.get_running_loop()
+        incarnation, deadline = quorum.get_incarnation(), loop.time() + CONFIRM_TIMEOUT_SECONDS
+        with open_task_scope() as spawn:
+            for peer in quorum.group.peers.values():
+                spawn(collect_report(peer))
+            while True:
+                has_changed = await self._wait_for_change(deadline)
+                if (rebuild_count, incarnation) != (
+                    quorum.log.derived.rebuild_count,
+                    quorum.get_incarnation(),
+                ):
+                    raise UnavailableError("this replica has rebuilt its state during the request")
+                sizes, is_final = self._evaluate_reports(snapshot.key, heads, reports)
+                if is_final or not has_changed or loop.time() >= deadline:
+                    break
+        if sizes is None:
+            raise UnavailableError("no majority of the shard's verified replicas has reported its files")
+        return sizes
+
+    async def exchange_sizes(self, peer: Peer, snapshot: Snapshot) -> FilesAnswer | None:
+        """Start the copies in both directions. The caller has a timeout."""
+        key, heads = snapshot.key, snapshot.heads[: len(snapshot.mirrors)]
+        if peer.feature_names is not None and FILES_FEATURE not in peer.feature_names:
+            return None
+        try:
+            answer: FilesAnswer = await peer.call(FilesOffer(key, heads, self.compute_own_sizes(key, heads)))
+            self._start_copy(peer, key, heads, answer.complete_sizes)
+        except EgressGateError:
+            return None
+        return answer
+
+    def answer_offer(self, peer: Peer, call_id: int, offer: FilesOffer) -> FilesAnswer | None:
+        """Return the answer, unless it is sent after a copy."""
+        if not self._start_copy(peer, offer.key, offer.heads, offer.complete_sizes):
+            return self._build_answer(offer)
+        self._spawn(self._answer_after_copy(peer, call_id, offer))
+        return None
+
+    def compute_own_sizes(self, key: str, heads: Heads) -> Sizes:
+        """Return this replica's complete size for each of `heads`, or 0 if it lacks that tree."""
+        self._quorum.log.require_loaded()
+        store, sizes = self._store, []
+        for head in heads:
+            mirror = store.find_mirror(head.origin)
+            if (
+                mirror
+                and head.size <= mirror.ledger.size
+                and head.root == store.segments.compute_root(mirror, head.size)
+            ):
+                rows = store.files.list_missing_rows(key, mirror.generation)
+                sizes.append(min(head.size, rows[0].leaf_index) if rows else head.size)
+            else:
+                sizes.append(0)
+        return tuple(sizes)
+
+    def record_arrival(self, key: str, generation: int, leaf_index: int) -> None:
+        self._store.files.record_arrival(key, generation, leaf_index)
+        self._record_change()
+
+    def _evaluate_reports(
+        self, key: str, heads: Heads, reports: dict[Peer, _Report | None]
+    ) -> tuple[dict[str, CompleteSizes] | None, bool]:
+        """Return the sizes, if a majority has reported, and whether further waiting cannot raise them."""
+        group, own_sizes = self._quorum.group, self.compute_own_sizes(key, heads)
+        votes = [own_sizes] if self._is_verified(key) else []
+        peer_votes = [
+            report.answer.complete_sizes
+            for peer, report in reports.items()
+            if report and report.answer.is_verified and report.restart_count == peer.restart_count
+        ]
+        # A member that lacks one of the trees says nothing about the files that a majority holds.
+        votes = [sizes for sizes in votes + peer_votes if all(sizes)]
+        pending_peers = group.peers.values() - reports.keys()
+        if len(votes) < group.majority:
+            return None, not pending_peers
+        reported = [own_sizes, *(report.answer.complete_sizes for report in reports.values() if report)]
+        majority_sizes, largest_sizes = select_sizes(votes, group.majority), select_sizes(reported, 1)
+        pending_count = len(pending_peers - self._quorum.silent_peers)
+        best_votes = [
+            largest_sizes if key in self.copy_sources else own_sizes,
+            *peer_votes,
+            *[tuple(head.size for head in heads)] * pending_count,
+        ]
+        sizes = dict(
+            zip(
+                (head.origin for head in heads),
+                map(CompleteSizes, majority_sizes, largest_sizes),
+                strict=True,
+            )
+        )
+        return sizes, select_sizes(best_votes, group.majority) == majority_sizes
+
+    def _build_answer(self, offer: FilesOffer) -> FilesAnswer:
+        return FilesAnswer(self.compute_own_sizes(offer.key, offer.heads), self._is_verified(offer.key))
+
+    async def _answer_after_copy(self, peer: Peer, call_id: int, offer: FilesOffer) -> None:
+        await self.changes.wait_until(lambda: offer.key not in self.copy_sources, COPY_WAIT_SECONDS)
+        try:
+            peer.send_message(call_id, self._build_answer(offer))
+        except EgressGateError as error:
+            peer.send_message(call_id, Refusal(str(error)))
+
+    def _start_copy(self, peer: Peer, key: str, heads: Heads, peer_sizes: Sizes) -> bool:
+        """Return whether `peer` has a file that this replica lacks. A silent source is replaced."""
+        sizes = zip(heads, self.compute_own_sizes(key, heads), peer_sizes, strict=False)
+        ends = {head.origin: peer_size for head, own_size, peer_size in sizes if 0 < own_size < peer_size}
+        sources = self.copy_sources.get(key, [])
+        if ends and peer not in sources and self._quorum.silent_peers.issuperset(sources):
+            self.copy_sources[key] = [*sources, peer]
+            self.started_copy_count += 1
+            self._spawn(self._copy_files(peer, key, ends))
+        return bool(ends)
+
+    async def _copy_files(self, peer: Peer, key: str, ends: dict[str, int]) -> None:
+        """Copy the missing files below `ends`, which is by origin. The next exchange retries."""
+        files = self._store.files
+        with contextlib.suppress(EgressGateError):
+            for mirror in filter(None, map(self._store.find_mirror, ends)):
+                self._quorum.log.require_loaded()
+                for row in files.list_missing_rows(key, mirror.generation):
+                    for file in row.files if row.leaf_index < ends[mirror.origin] else ():
+                        async with self._copy_slots:
+                            if not files.has_space(file):
+                                raise UnavailableError(f"the disk has no space for payload {file.sha256}")
+                            await self._peer_files.fetch_file(files.open_store(key), file, [peer.member_id])
+                        self.record_arrival(key, mirror.generation, row.leaf_index)
+        self.copy_sources[key].remove(peer)
+        if not self.copy_sources[key]:
+            del self.copy_sources[key]
+        self._record_change()
+
+    def _record_change(self) -> None:
+        self._change_count += 1
+        self.changes.notify_waiters()
+
+    async def _wait_for_change(self, deadline: float) -> bool:
+        count, timeout_seconds = self._change_count, deadline - asyncio.get_running_loop().time()
+        return await self.changes.wait_until(lambda: self._change_count != count, timeout_seconds)
+
+
+def select_sizes(votes: list[Sizes], member_count: int) -> Sizes:
+    """Return, for each mirror, the largest size that `member_count` of the `votes` have reached."""
+    return tuple(sorted(sizes)[-member_count] for sizes in zip(*votes, strict=True))

@@ -1,0 +1,131 @@
+"""Restores a shard replica's missing and damaged payload files from its peers."""
+
+import asyncio
+import contextlib
+import random
+from collections.abc import Callable
+
+from egressgate.errors import EgressGateError, NotFoundError, UnavailableError
+from egressgate.limits import MAX_RANGE_CHUNK_COUNT
+from egressgate.node.peer_files import PeerFiles
+from egressgate.node.waiting import Spawn
+from egressgate.shard.file_quorum import COPY_WAIT_SECONDS, FileQuorum
+from egressgate.shard.quorum import CONFIRM_TIMEOUT_SECONDS, Quorum
+from egressgate.shard.record_log import SCRUB_INTERVAL_SECONDS
+from egressgate.shard.repair import REPAIR_INTERVAL_SECONDS, URGENT_INTERVAL_SECONDS
+from egressgate.shard.segments import LoggedFile
+from egressgate.transport.chunk_transfer import CONCURRENT_REQUEST_COUNT
+
+SCRUB_BYTES_PER_SECOND = 4e6
+MAX_REORDERED_CHUNK_COUNT = (CONCURRENT_REQUEST_COUNT - 1) * MAX_RANGE_CHUNK_COUNT
+
+
+class ShardFileRepairer:
+    def __init__(self, quorum: Quorum, file_quorum: FileQuorum, peer_files: PeerFiles, spawn: Spawn) -> None:
+        self._has_copied_files = False  # Whether this incarnation has had every file that its peers had.
+        self._quorum = quorum
+        self._files = quorum.store.files
+        self._file_quorum = file_quorum
+        self._peer_files = peer_files
+        self._spawn = spawn
+        # The result of each is that of `PeerFiles.fetch_file`, or None if a member has not answered.
+        self._searches: dict[LoggedFile, asyncio.Future[bool | None]] = {}
+
+    async def repair_files(self) -> bool:
+        """Start the copies of the files that peers have. Return whether none is left to copy."""
+        quorum, keys = self._quorum, self._files.list_incomplete_keys()
+        exchanges = [
+            self._file_quorum.exchange_sizes(peer, quorum.store.get_snapshot(key))
+            for key in keys
+            for peer in quorum.group.peers.values()
+        ]
+        started_count = self._file_quorum.started_copy_count
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(CONFIRM_TIMEOUT_SECONDS):
+                await asyncio.gather(*exchanges)
+        return not self._file_quorum.copy_sources and started_count == self._file_quorum.started_copy_count
+
+    def is_caught_up(self) -> bool:
+        return self._has_copied_files or not self._files.keys
+
+    async def repair_forever(self, has_all_entries: Callable[[], bool]) -> None:
+        """Run for one incarnation."""
+        self._has_copied_files = False
+        while True:
+            had_all_entries = has_all_entries()
+            self._has_copied_files |= await self.repair_files() and had_all_entries
+            await asyncio.sleep(REPAIR_INTERVAL_SECONDS if self.is_caught_up() else URGENT_INTERVAL_SECONDS)
+
+    async def scrub_forever(self, random_source: random.Random) -> None:
+        """Hash each file in turn. The random order keeps frequent restarts from hiding any."""
+        while await self._quorum.log.changes.wait_until(lambda: bool(self._files.keys)):
+            await asyncio.sleep(SCRUB_INTERVAL_SECONDS)
+            for key in random_source.sample(list(self._files.keys), len(self._files.keys)):
+                with contextlib.suppress(EgressGateError):
+                    await self._scrub_site(key, random_source)
+
+    async def _scrub_site(self, key: str, random_source: random.Random) -> None:
+        self._quorum.log.require_loaded()
+        mirrors = self._quorum.store.get_snapshot(key).mirrors
+        files = [file for mirror in mirrors for row in self._files.iterate_rows(mirror) for file in row.files]
+        self._files.schedule_check(key)  # It finds the deleted files, and `check_file` reports damaged ones.
+        for file in random_source.sample(files, len(files)):
+            await self._files.open_store(key).check_file(file)
+            await asyncio.sleep(max(REPAIR_INTERVAL_SECONDS, file.size_bytes / SCRUB_BYTES_PER_SECOND))
+
+    async def write_chunks(self, logged: LoggedFile, start: int, data: bytes) -> list[int]:
+        """Store an uploaded range, and return the chunks that this replica lacks."""
+        store = self._files.open_store(logged.key)
+        try:
+            missing = await store.write_chunks(logged.file, start, data)
+            # After a failure, the sender probes or continues here, and the earlier chunks are on a peer.
+            if (
+                missing
+                and (not data or missing[0] < start - MAX_REORDERED_CHUNK_COUNT)
+                and logged not in self._searches
+            ):
+                await self._search_peers(logged)
+                missing = await store.list_missing_chunks(logged.file)
+        except OSError as error:
+            self._spawn(_raise_error(error))  # After a failed sync, a later one proves nothing.
+            raise UnavailableError("a payload file cannot be written, so this replica stops") from error
+        if not missing:
+            self._file_quorum.record_arrival(logged.key, logged.generation, logged.leaf_index)
+        return missing
+
+    async def read_chunks(self, logged: LoggedFile, chunks: range) -> bytes:
+        """Return `chunks`, or nothing if every replica has answered that it lacks one of them."""
+        store = self._files.open_store(logged.key)
+        with contextlib.suppress(NotFoundError):
+            return await store.read_chunks(logged.file, chunks)
+        self._files.schedule_check(logged.key)
+        is_found = await self._search_peers(logged)
+        try:
+            return await store.read_chunks(logged.file, chunks)
+        except NotFoundError as error:
+            if is_found is False:
+                return b""
+            raise UnavailableError(f"{error}, and is asking the other replicas") from error
+
+    async def _search_peers(self, logged: LoggedFile) -> bool | None:
+        """Collect chunks from all peers, also from partial files. The search may outlast the call."""
+        if (search := self._searches.get(logged)) is None:
+            search = self._searches[logged] = asyncio.get_running_loop().create_future()
+            self._spawn(self._run_search(logged))
+        await asyncio.wait([search], timeout=COPY_WAIT_SECONDS)
+        return search.result() if search.done() else None
+
+    async def _run_search(self, logged: LoggedFile) -> None:
+        store, is_found = self._files.open_store(logged.key), None
+        # The wait for a silent peer would delay every other copy of the file.
+        peers = self._quorum.group.peers
+        member_ids = [member_id for member_id, peer in peers.items() if peer not in self._quorum.silent_peers]
+        with contextlib.suppress(EgressGateError):
+            is_stored = await self._peer_files.fetch_file(store, logged.file, member_ids)
+            is_found = is_stored if is_stored or len(member_ids) == len(peers) else None
+        self._file_quorum.record_arrival(logged.key, logged.generation, logged.leaf_index)
+        self._searches.pop(logged).set_result(is_found)
+
+
+async def _raise_error(error: OSError) -> None:
+    raise error

@@ -1,0 +1,42 @@
+"""Uploads the payload files of the leaves that a mirror already holds."""
+
+import functools
+from typing import Any
+
+from egressgate.api.shard import MirrorHead
+from egressgate.errors import UnavailableError
+from egressgate.ledger.payload_file import PayloadFile
+from egressgate.ledger.roster import Mirror
+from egressgate.signedlog.log import SignedLog
+from egressgate.transport.chunk_transfer import upload_chunks
+from egressgate.transport.timing import MAX_CALL_SECONDS
+
+
+async def upload_missing_files(
+    log: SignedLog[Any], mirror: Mirror, generation: int, head: MirrorHead, first_new_index: int
+) -> None:
+    """Upload what `head`, a verified prefix on `mirror`, lists.
+
+    A file that is lost or under repair is skipped. No chunk of a leaf from `first_new_index` has been sent.
+    """
+
+    async def send_range(index: int, file_index: int, file: PayloadFile, chunks: range) -> list[int]:
+        data = await log.read_chunks(file, chunks) if chunks else b""
+        return await log.get_mirror().send_chunks(mirror, generation, index, file_index, chunks.start, data)
+
+    uploaded_count = 0
+    for index in head.missing_indexes:
+        if index >= min(head.size, log.store.get_head(generation).size) or log.is_payload_lost(
+            generation, index
+        ):
+            continue
+        for file_index, file in enumerate(
+            log.store.state.list_files(log.store.read_leaf(generation, index)[0])
+        ):
+            if log.file_repairer.check_presence(file):
+                send = functools.partial(send_range, index, file_index, file)
+                missing = None if index >= first_new_index else ()
+                await upload_chunks(file, send, MAX_CALL_SECONDS, missing, fails_fast=True)
+                uploaded_count += 1
+    if head.missing_indexes and not uploaded_count:
+        raise UnavailableError(f"the payload file of entry {head.missing_indexes[0]} is lost or under repair")
