@@ -3,7 +3,7 @@
 import os
 import posixpath
 from collections.abc import Iterable
-from pathlib import Path
+from pathlib import Path, PureWindowsPath
 from typing import TYPE_CHECKING, cast
 from urllib.parse import unquote, urlsplit
 
@@ -47,7 +47,7 @@ def seal_outcomes(
     """Complete the day in `directory` with a manifest of its outcome files, or of exactly `files`.
 
     Each of `files` is relative to `directory`, or is a path or URL inside it. `base_version` defaults to that
-    of the present marker. Repeating the call is safe. Raises InputError, and then changes nothing.
+    of the present marker. Repeating the call is safe. Raises InputError, and then writes no marker.
     """
     check_base_version(base_version)
     (lookup,) = create_lookups([directory])
@@ -135,7 +135,7 @@ def _find_relative_path(lookup: Lookup, text: str) -> str:
         paths = [unquote(urlsplit(text).path) if lookup.store.is_local else parse_url(text)[1]]
         text = redact_url(text)
     else:
-        paths = [posixpath.normpath(text), os.path.abspath(text)]  # noqa: PTH100
+        paths = [posixpath.normpath(text), os.path.abspath(text), PureWindowsPath(text).as_posix()]  # noqa: PTH100
     for path in paths:
         for directory in (lookup.path, lookup.named_path):
             if (relative_path := path.removeprefix(f"{directory}/")) in lookup.outcome_entries:
@@ -158,14 +158,17 @@ def _check_single_day(lookup: Lookup, listing: FileListing, are_files_named: boo
 
 
 def _publish_manifest(lookup: Lookup, manifest: Marker) -> None:
+    def check_files() -> None:
+        current_entries = [entry for entry in store.list_files(path) if not is_ignored_path(entry.path)]
+        if current_entries != list(lookup.outcome_entries.values()):
+            raise FileChangedError(
+                f"{lookup.name} changed while it was read; seal it once its export has finished"
+            )
+
     store, path = lookup.store, lookup.path
-    current_entries = [entry for entry in store.list_files(path) if not is_ignored_path(entry.path)]
-    if current_entries != list(lookup.outcome_entries.values()):
-        raise FileChangedError(
-            f"{lookup.name} changed while it was read; seal it once its export has finished"
-        )
+    check_files()  # A day that is evidently unfinished stays open to OutcomeWriter.
     day = LocalDay(Path(path)) if store.is_local else StoreDay(cast("ObjectStore", store), path)
-    day.replace_marker(manifest)
+    day.replace_marker(manifest, check_files)
 
 
 def _list_warnings(previous: Marker, manifest: Marker) -> list[str]:

@@ -2,16 +2,22 @@
 
 import datetime
 import gzip
+import itertools
 import json
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
+from contextlib import suppress
 from pathlib import Path
 
 import pyarrow as pa
 import pytest
 
 from egressgate.cli.main import run_command
-from egressgate.errors import FileChangedError, InputError
+from egressgate.errors import ConflictError, FileChangedError, InputError
 from egressgate.releaser import OutcomeWriter, compute_totals, seal_outcomes, sealing
+from egressgate.releaser.parts import local_day, store_day
+from egressgate.releaser.sources.local_store import LocalStore
+from egressgate.releaser.sources.marker import encode_marker
+from egressgate.releaser.sources.object_store import ObjectStore
 from tests.support.object_store import StoreRequest, serve_object_store
 from tests.unit.releaser.outcomes import FORMATS, write_table
 from tests.unit.releaser.test_discovery import PLAN, write_files
@@ -101,6 +107,11 @@ def test_named_files_are_exactly_those_that_are_read(day: Path, location: str) -
     assert count_rows(location) == 4
 
 
+def test_named_file_may_have_the_separators_of_windows(day: Path) -> None:
+    write_files(day, "a.csv", "k=1/b.csv", "k=1/c.csv", "k=1\\c.csv")
+    assert seal_outcomes(day, [".\\a.csv", "k=1\\b.csv", "k=1\\c.csv"]).excluded_files == ["k=1/c.csv"]
+
+
 def test_files_that_were_left_out_stay_out_when_a_day_is_sealed_again(day: Path) -> None:
     writer = OutcomeWriter(day.parent, datetime.date(2027, 2, 10))
     writer.write_rows([{"unit": "a"}], "first")
@@ -172,6 +183,35 @@ def test_day_that_grows_while_it_is_hashed_is_not_sealed(day: Path, monkeypatch:
     with pytest.raises(FileChangedError):
         seal_outcomes(day)
     assert not (day / "_SUCCESS").exists()
+
+
+@pytest.mark.parametrize("step_index", range(4))
+def test_part_that_is_confirmed_during_sealing_is_in_the_day(
+    location: str, monkeypatch: pytest.MonkeyPatch, step_index: int
+) -> None:
+    """The part is written before one of the listings or encodings of a marker, which all steps start with."""
+
+    def write_before(function: Callable[..., object]) -> Callable[..., object]:
+        def call_function(*arguments: object) -> object:
+            if next(step_indexes) == step_index:
+                with suppress(ConflictError):
+                    confirmed_paths.append(writer.write_rows([{"unit": "b"}]))
+            return function(*arguments)
+
+        return call_function
+
+    writer = OutcomeWriter(location.replace("/2027-02-10", ""), datetime.date(2027, 2, 10))
+    confirmed_paths, step_indexes = [writer.write_rows([{"unit": "a"}])], itertools.count(-1)
+    for module in (local_day, store_day):
+        monkeypatch.setattr(module, "encode_marker", write_before(encode_marker))
+    for store_type in (LocalStore, ObjectStore):
+        monkeypatch.setattr(store_type, "list_files", write_before(store_type.list_files))
+    try:
+        seal_outcomes(location)
+    except FileChangedError:
+        seal_outcomes(location)
+    monkeypatch.undo()
+    assert count_rows(location) == len(confirmed_paths)
 
 
 @pytest.mark.parametrize("encoding", ["utf-8", "utf-8-sig", "utf-16"])

@@ -20,6 +20,7 @@ from egressgate.releaser.parts.completion import (
 )
 from egressgate.releaser.sources.local_store import LOCAL_STORE
 from egressgate.releaser.sources.marker import MARKER_FILE_NAME, Marker, encode_marker, read_marker
+from egressgate.releaser.sources.store import build_change_error
 from egressgate.storage.files import create_directory, sync_directory
 
 _STAGED_PREFIX = (
@@ -60,20 +61,32 @@ class LocalDay:
         """Return the day's marker, which may be an earlier one."""
         while (marker := read_marker(LOCAL_STORE, str(self._marker_path))) is None:
             self._attempt_completion(base_version)
-        sync_directory(self.directory)
-        with suppress(OSError):
-            self._pending_path.unlink()
+        self._remove_pending_marker()
         return marker
 
-    def replace_marker(self, marker: Marker) -> None:
+    def replace_marker(self, marker: Marker, check_files: Callable[[], None]) -> None:
+        """`check_files` runs once no part can be published. If it raises, completion stays pending."""
+        self._block_writers()
+        check_files()
         with self._stage_file(lambda file: file.write(encode_marker(marker))) as path:
-            path.replace(self._marker_path)
-        sync_directory(self.directory)
+            try:
+                path.replace(self._marker_path)
+            except FileNotFoundError:  # A concurrent call completes the day.
+                raise build_change_error(str(self._marker_path)) from None
+        self._remove_pending_marker()
 
-    def _attempt_completion(self, base_version: int | None) -> None:
+    def _block_writers(self) -> None:
         with suppress(FileExistsError):
             self._pending_path.touch(exist_ok=False)
         self._revoke_staged_files()
+
+    def _remove_pending_marker(self) -> None:
+        sync_directory(self.directory)  # The marker must be durable first.
+        with suppress(OSError):
+            self._pending_path.unlink()
+
+    def _attempt_completion(self, base_version: int | None) -> None:
+        self._block_writers()
         data = encode_marker(build_marker(LOCAL_STORE, str(self.directory), base_version))
         with self._stage_file(lambda file: file.write(data)) as path:
             self._revoke_staged_files(own_path=path)  # A concurrent call must not replace this marker.

@@ -121,13 +121,22 @@ class StoreDay:
                 raise build_change_error(self._marker_path)
         return marker
 
-    def replace_marker(self, marker: Marker) -> None:
+    def replace_marker(self, marker: Marker, check_files: Callable[[], None]) -> None:
+        """Complete the day with `check_files` as step 2. If it raises, completion stays pending."""
         store, path = self._store, self._marker_path
+        self._create_file(self._pending_path, encode_marker(Marker(base_version=marker.base_version)))
+        replaced_entry = store.find_file(path)  # A later marker may confirm a part that step 2 did not list.
+        check_files()
         try:
-            store.write_file(path, encode_marker(marker), store.find_file(path))
+            store.write_file(path, encode_marker(marker), replaced_entry)
         except FileExistsError:  # It may be from an attempt of this call whose reply was lost.
             if read_marker(store, path) != marker:
                 raise build_change_error(path) from None
+        self._remove_pending_marker()
+
+    def _remove_pending_marker(self) -> None:
+        with suppress(OSError):  # The credentials need not have the permission to delete.
+            self._store.delete_file(self._pending_path)
 
     def _fetch_digests(self, entries: list[FileEntry]) -> dict[FileEntry, str]:
         entries = [entry for entry in entries if entry.size_bytes > _MAX_DOWNLOADED_SIZE_BYTES]
@@ -149,8 +158,7 @@ class StoreDay:
                 )
                 self._create_file(self._marker_path, encode_marker(own_marker))
             if (marker := read_marker(self._store, self._marker_path)) is not None:
-                with suppress(OSError):  # An agent need not have the permission to delete.
-                    self._store.delete_file(self._pending_path)
+                self._remove_pending_marker()
                 return marker
         raise OSError(f"the store refused to create {MARKER_FILE_NAME}, which does not exist")
 
