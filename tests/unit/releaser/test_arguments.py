@@ -52,7 +52,11 @@ def test_directory_of_days_stands_for_the_day_of_the_window(root: Path, find_nam
 
 
 @pytest.mark.parametrize(
-    "template", ["2027-02-{}", "202702{}", "dt=2027-02-{}", "2027/02/{}", "year=2027/month=2/day={}"]
+    "template",
+    [
+        *("2027-02-{}", "202702{}", "dt=2027-02-{}", "2027/02/{}", "year=2027/month=2/day={}"),
+        *("dt=2027-02-{} 00:00:00", "dt=2027-02-{}T00:00:00"),
+    ],
 )
 def test_directory_of_another_day_is_refused(root: Path, find_names: FindNames, template: str) -> None:
     own_name, other_name = (f"eu/{template.format(day)}" for day in (10, 11))
@@ -76,6 +80,40 @@ def test_sealed_partitions_of_several_days_are_not_one_day(root: Path, find_name
             find_names(pattern)
     with pytest.raises(InputError, match="different days"):
         seal_outcomes(root)
+
+
+@pytest.mark.parametrize("time_zone", [None, datetime.UTC])
+def test_partitions_of_a_timestamp_column_are_days(root: Path, time_zone: datetime.tzinfo | None) -> None:
+    days = [datetime.datetime(2027, 2, day, tzinfo=time_zone) for day in (9, 10)]
+    pq.write_to_dataset(pa.table({"unit": ["a", "b"], "dt": days}), root, partition_cols=["dt"])
+    with pytest.raises(InputError, match=r"dt=2027-02-09%2000.* is a directory of another day"):
+        find_outcome_files(root, window=WINDOW)
+
+
+def test_directory_of_sealed_days_is_refused_whatever_their_names(root: Path, find_names: FindNames) -> None:
+    for name in ("export_2027-02-09", "latest", "eu/2027-02-10/a", "eu/2027-02-10/b"):
+        write_files(root, f"{name}/a.csv")
+        seal_outcomes(root / name)
+    with pytest.raises(InputError, match=r"export_2027-02-09 is one of several sealed days"):
+        find_names()
+    assert find_names("latest") == ["a.csv"]
+    assert find_names("eu") == find_names("[el][xa]*") == ["a.csv"] * 2
+
+
+@pytest.mark.parametrize("name", ["", "a.csv"])
+def test_links_to_several_days_are_not_one_day(root: Path, name: str) -> None:
+    (links := root / "links").mkdir()
+    for link_name, day in (("old", "2027-02-09"), ("new", "2027-02-10")):
+        write_files(root, f"{day}/a.csv")
+        (links / f"{link_name}{name}").symlink_to(root / day / name)
+    with pytest.raises(InputError, match="2027-02-09 is a directory of another day"):
+        find_outcome_files(links, window=WINDOW)
+    stated_day = shutil.copytree(links, root / "stated/2027-02-10", symlinks=True)
+    seal_outcomes(sealed_day := shutil.copytree(links, root / "sealed", symlinks=True))
+    for directory in (stated_day, sealed_day):
+        assert len(find_outcome_files(directory, window=WINDOW)) == 2
+    (links / f"new{name}").unlink()
+    assert "named for another day" in find_outcome_files(links, window=WINDOW).warnings[0]
 
 
 def test_date_above_a_day_or_in_one_of_its_partitions_is_no_other_day(

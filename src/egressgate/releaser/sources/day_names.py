@@ -8,6 +8,7 @@ from typing import NamedTuple
 
 _DAY_PATTERN = re.compile(
     r"""/(?: (?:[^/=]+=)? (20\d\d) (?: -(\d\d)-(\d\d) | (\d\d)(\d\d) )    # 2027-02-10, or dt=20270210
+           | [^/=]+= (20\d\d)-(\d\d)-(\d\d) (?:[ T]|%20) 00 (?:[0:.+Z]|%3A|%2B)*    # A timestamp at midnight
            | (?:year=)? (20\d\d) / (?:month=)? (\d\d?) / (?:day=)? (\d\d?)
          )(?=/|$)""",
     re.VERBOSE | re.IGNORECASE | re.ASCII,

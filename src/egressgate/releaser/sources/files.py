@@ -4,6 +4,7 @@ Every file in a directory is read exactly once, listed as ignored, or refused.
 """
 
 import datetime
+import os
 import posixpath
 from collections.abc import Hashable, Iterable
 from typing import NamedTuple
@@ -169,13 +170,16 @@ def _select_files(lookups: list[Lookup], checker: ManifestChecker) -> list[_Sele
 
 def _check_days(lookups: list[Lookup], checker: ManifestChecker, window: datetime.date) -> list[str]:
     """Refuse a file of another day, unless every argument names that day. Return a warning in that case."""
-    common_directory = posixpath.commonprefix([f"{lookup.path}/" for lookup in lookups]).rpartition("/")[0]
-    directories = {
-        (posixpath.dirname(entry.path), checker.listed_entries.get(entry, entry.path))
-        for lookup in lookups
-        for entry in lookup.outcome_entries.values()
-        if entry not in checker.excluded_entries
-    }
+    argument_paths, directories = [], set()
+    for lookup in lookups:
+        if not (entries := set(lookup.outcome_entries.values()) - checker.excluded_entries):
+            argument_paths.append(lookup.path)
+        for entry in entries:
+            target_path = _find_linked_path(entry, checker)
+            argument_paths.append(target_path or lookup.path)
+            path = target_path or entry.path
+            directories.add((posixpath.dirname(path), checker.listed_entries.get(entry, path)))
+    common_directory = posixpath.commonprefix([f"{path}/" for path in argument_paths]).rpartition("/")[0]
     for directory, marker_directory in sorted(directories):
         is_inside_day = False
         for name in list_day_names(directory):
@@ -187,12 +191,35 @@ def _check_days(lookups: list[Lookup], checker: ManifestChecker, window: datetim
                     f"name only that day's files, or move them to a directory that is named {window}"
                 )
             is_inside_day |= name.day == window
+    for lookup in lookups:
+        _check_sealed_directories(lookup, checker)
     names = list(list_day_names(common_directory))
     if not names or any(name.day == window for name in names):
         return []
     return [
         f"the files are in {names[-1].directory}, which is named for another day than the window {window}"
     ]
+
+
+def _find_linked_path(entry: FileEntry, checker: ManifestChecker) -> str | None:
+    """Return the target of a link, unless a directory's name or a marker above the link states its day."""
+    if entry.target_path is None or any(list_day_names(posixpath.dirname(entry.path))):
+        return None
+    marker_directory = checker.listed_entries.get(entry)
+    if marker_directory is not None and entry.path.startswith(f"{os.path.realpath(marker_directory)}/"):
+        return None
+    return entry.target_path
+
+
+def _check_sealed_directories(lookup: Lookup, checker: ManifestChecker) -> None:
+    """Each sealed directory is a day of its own, unless its path names the day that it is a part of."""
+    paths = [path for path in checker.sealed_directories if path.startswith(f"{lookup.path}/")]
+    for path in paths:
+        if len(paths) > 1 and not any(list_day_names(path)):
+            raise InputError(
+                f"{path} is one of several sealed days in {lookup.name}; "
+                "name the window's directory, or each of its directories"
+            )
 
 
 def _describe_file(

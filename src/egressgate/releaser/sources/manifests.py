@@ -31,6 +31,7 @@ class ManifestChecker:
         self.checksums: list[Checksum] = []
         self.listed_entries: dict[FileEntry, str] = {}  # With the directory of the first marker to list each.
         self.sealed_entries: set[FileEntry] = set()
+        self.sealed_directories: list[str] = []  # None is inside another.
         self.excluded_entries: set[FileEntry] = set()  # They are not read.
         self.unlisted_entries: set[FileEntry] = set()  # Those of them that their manifest does not know.
         self.omitted_paths: set[str] = set()  # Listed, but left out under `allow_partial`.
@@ -73,6 +74,7 @@ class ManifestChecker:
                 self.listed_entries.setdefault(listed_entry, scope.path)
         if marker.is_sealed:
             self.sealed_entries.update(scope.files.values())
+            self.sealed_directories.append(scope.path)
         self._require_files(scope, listed_paths, "the marker")
         for path, size_bytes in (marker.sizes_bytes or {}).items():
             if entry := scope.files.get(posixpath.normpath(path)):
