@@ -64,7 +64,10 @@ class Cause(Enum):
         "another minus sign or script); save numbers in the form -1234.5, or set decimal_mark in "
         "releaser.toml"
     )
-    NO_READABLE_VALUE = "no value is usable, and some are text that is not a number; save numbers as -1234.5"
+    NO_READABLE_VALUE = (
+        "no value is usable, and some are text that is not a number; save numbers as -1234.5, "
+        "and a vector as one flat list"
+    )
     MISSING_KEY = "no row of a JSON Lines file has a key that the plan reads; write null if it has no value"
     DUPLICATE_KEY = "a row has more than one key with the same name, ignoring letter case and spaces"
     HEADER_ROW = "a row has column names as its cells, so it may be another header; remove that row"

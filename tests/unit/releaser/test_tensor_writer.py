@@ -96,10 +96,8 @@ def test_torch_tensors_keep_their_type(writer: OutcomeWriter, dtype_name: str) -
         {"a": A, 1: B},
         {"a": A, "\ud800": B},
         {"a": A, "b": np.ma.masked_equal(B, 80)},
-        np.zeros((83, 1)),
         np.zeros(84),
         np.zeros(0),
-        np.zeros((2, 2)),
     ],
 )
 def test_wrong_cell_affects_only_its_own_row(writer: OutcomeWriter, cell: Any) -> None:
@@ -108,6 +106,21 @@ def test_wrong_cell_affects_only_its_own_row(writer: OutcomeWriter, cell: Any) -
     assert [layout.matches_query(QUERY) for layout, _ in cells.values()] == [False, True]
     assert cells[1][1] == EXPECTED_VALUES
     assert compute_values(COUNT_PLAN, path) == {"n": [2]}
+
+
+@pytest.mark.parametrize("cell", [np.zeros((83, 1)), np.zeros((2, 2)), A.tolist(), [[0.5], [1.5]]])
+def test_matrix_without_a_name_is_refused_and_publishes_nothing(writer: OutcomeWriter, cell: Any) -> None:
+    with pytest.raises(InputError, match=r"column 'x' has an array of shape .* reshape\(-1\)"):
+        writer.write_rows([{"unit": "u", "x": B}, {"unit": "v", "x": cell}], table_name="gradients")
+    assert not list(writer.directory.iterdir())
+
+
+@pytest.mark.parametrize("table_name", [None, "gradients"])
+def test_arrow_tensor_column_is_a_vector_in_any_table(writer: OutcomeWriter, table_name: str | None) -> None:
+    column = pa.FixedShapeTensorArray.from_numpy_ndarray(np.stack([A]))
+    path = writer.write_table(pa.table({"unit": ["u"], "x": column}), table_name=table_name)
+    query = Query(name="q", kind="vector_sum", table=table_name, column="x", dimension=80, clip_norm=1024)
+    assert compute_values(build_plan(query), path) == {"q": EXPECTED_VALUES[:80]}
 
 
 def test_generator_may_reuse_its_array_and_needs_bounded_memory(writer: OutcomeWriter) -> None:

@@ -94,14 +94,19 @@ def _encode_key(key: object) -> bytes:
     return json.dumps(key if isinstance(key, str) else spell_bytes(format_cell(key) or b"")).encode()
 
 
-def _convert_cell(column_name: str, cell: Any) -> Any:
-    """Spell a cell that JSON has no type for as the readers spell it in a typed column."""
-    shape = tuple(getattr(cell, "shape", ())) if hasattr(cell, "tolist") else ()
-    if math.prod(shape[:-1]) > 1 and not isinstance(cell, memoryview):
+def check_vector_shape(column_name: str, shape: tuple[int, ...]) -> None:
+    """Raise InputError for a matrix, which no query can read unless it has a tensor's name."""
+    if math.prod(shape[:-1]) > 1:
         raise InputError(
             f"column {column_name!r} has an array of shape {shape}, and a vector must have one dimension; "
             "flatten it with reshape(-1)"
         )
+
+
+def _convert_cell(column_name: str, cell: Any) -> Any:
+    """Spell a cell that JSON has no type for as the readers spell it in a typed column."""
+    if hasattr(cell, "tolist") and not isinstance(cell, memoryview):
+        check_vector_shape(column_name, tuple(getattr(cell, "shape", ())))
     cell = _convert_numpy_value(cell)
     if isinstance(cell, float) and not math.isfinite(cell):
         return msgspec.Raw(json.dumps(cell))  # msgspec would write null, on which nothing alerts.

@@ -4,7 +4,6 @@ The writer does not know the plan. It records each cell's names and shapes, and 
 cell differs from the query's.
 """
 
-import math
 import sys
 from collections.abc import Iterable, Iterator, Mapping
 from typing import Any, BinaryIO, NamedTuple
@@ -14,7 +13,7 @@ from numpy.typing import NDArray
 
 from egressgate.privacy.plan import MAX_QUERY_VALUE_COUNT
 from egressgate.releaser.parts.part_format import ROW_PART_MAGIC
-from egressgate.releaser.parts.row_encoding import encode_row_frames
+from egressgate.releaser.parts.row_encoding import check_vector_shape, encode_row_frames
 from egressgate.releaser.parts.tensor_format import CellLayout, CellType, CellWriter, write_tensor_part
 
 # A cell of up to this many values also stays in the column part, because it may be a nested unit or a label.
@@ -54,8 +53,8 @@ def write_vector_cell(writer: CellWriter, row_index: int, column: str, cell: Any
         tensors = {name: tensor for name, value in cell.items() if (tensor := convert_tensor(value))}
         is_valid, is_flat = len(tensors) == len(cell) and all(map(_is_valid_name, tensors)), False
     elif (tensor := convert_tensor(cell)) and tensor.values.ndim:
-        # No query has a tensor without a name, so a matrix is a wrong shape.
-        tensors, is_valid, is_flat = {"": tensor}, True, math.prod(tensor.values.shape[:-1]) == 1
+        check_vector_shape(column, tensor.values.shape)
+        tensors, is_valid, is_flat = {"": tensor}, True, True
     else:
         return False
     if not tensors:
@@ -68,7 +67,7 @@ def write_vector_cell(writer: CellWriter, row_index: int, column: str, cell: Any
         writer.write_cell(row_index, CellLayout(str(column), dtype, value_count, shapes), values.data)
     else:
         writer.write_cell(row_index, CellLayout(str(column), "float64", 0, ()), memoryview(b""))
-    return value_count > MAX_INLINE_VALUE_COUNT or not _has_json_form(cell, is_flat)
+    return value_count > MAX_INLINE_VALUE_COUNT or not _has_json_form(cell)
 
 
 def convert_tensor(value: Any) -> TensorValues | None:
@@ -98,11 +97,11 @@ def convert_tensor(value: Any) -> TensorValues | None:
     return TensorValues(array, _CELL_TYPES.get(array.dtype.char, "float64"), array.shape)
 
 
-def _has_json_form(cell: Any, is_flat: bool) -> bool:
-    """`encode_row_frames` accepts no sparse tensor, and a matrix only in a mapping."""
+def _has_json_form(cell: Any) -> bool:
+    """`encode_row_frames` accepts no sparse tensor."""
     if isinstance(cell, Mapping):
-        return all(_has_json_form(value, is_flat=True) for value in cell.values())
-    return is_flat and not str(getattr(cell, "layout", "")).startswith("torch.sparse")
+        return all(map(_has_json_form, cell.values()))
+    return not str(getattr(cell, "layout", "")).startswith("torch.sparse")
 
 
 def _is_valid_name(name: object) -> bool:

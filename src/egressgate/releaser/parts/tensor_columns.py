@@ -46,7 +46,9 @@ def _has_vectors(column_type: pa.DataType) -> bool:
 
 def _convert_cell(cell: pa.Scalar) -> Any:
     if not cell.is_valid or not isinstance(cell, pa.StructScalar):
-        return _convert_values(cell)
+        values = _convert_values(cell)
+        # As in any Arrow file, a column of tensors holds vectors in row-major order.
+        return values.reshape(-1) if isinstance(values, np.ndarray) else values
     tensors = {}
     for field, member in zip(cell.type, (cell[index] for index in range(len(cell))), strict=True):
         tensor = convert_tensor(_convert_values(member))
