@@ -45,6 +45,7 @@ class Diagnostics(msgspec.Struct, frozen=True):
     duplicate_row_count: int = 0  # Repetitions under `row_id_column`, which `row_count` includes.
     unlisted_file_count: int = 0  # The ignored files that their manifest does not know.
     omitted_file_count: int = 0  # The files of the day that `allow_partial` left out.
+    ignored_tables: list[str] = []  # The day's named tables that no query of the plan reads.
 
     def list_warnings(self) -> list[str]:
         """Describe each cause and query whose input looks wrong. No text holds a count or a cell."""
@@ -59,8 +60,9 @@ class Diagnostics(msgspec.Struct, frozen=True):
             )
         if self.omitted_file_count:
             cause_warnings.append("partial_day: the totals lack some of the day's files")
+        hint = "".join(f"; no query reads the table {table!r}" for table in self.ignored_tables)
         cause_warnings += [
-            f"query {name!r} holds only noise: the day has files, but none in that query's table"
+            f"query {name!r} holds only noise: the day has files, but none in that query's table{hint}"
             for name, query in self.queries.items()
             if query.is_table_empty
         ]

@@ -142,7 +142,7 @@ def compute_file_totals(
         )
         for table, table_files in files_by_table.items()
     }
-    return _merge_totals(totals_by_table, layout.queries, files, causes)
+    return _merge_totals(totals_by_table, plan, layout.queries, files, causes)
 
 
 def _encode_table_plan(encoded_plan: bytes, table: str | None) -> bytes:
@@ -155,6 +155,7 @@ def _encode_table_plan(encoded_plan: bytes, table: str | None) -> bytes:
 
 def _merge_totals(
     totals_by_table: dict[str | None, Totals],
+    plan: Plan,
     queries: Iterable[Query],
     files: FileListing,
     causes: CauseCounter,
@@ -168,8 +169,12 @@ def _merge_totals(
             is_table_empty=bool(files) and not totals.diagnostics.file_count,
         )
     tables = [totals.diagnostics for totals in totals_by_table.values()]
+    ignored_tables = {file.table for file in files if file.table} - {query.table for query in plan.queries}
+    ignored_paths = [file.path for file in files if file.table in ignored_tables]
     diagnostics = msgspec.structs.replace(
         tables[0],
+        ignored_files=sorted(files.ignored_paths + ignored_paths),
+        ignored_tables=sorted(ignored_tables),
         queries=query_diagnostics,
         causes=causes.get_counts(),
         **{field: sum(getattr(each, field) for each in tables) for field in _TABLE_COUNT_FIELDS},

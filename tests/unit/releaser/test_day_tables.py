@@ -85,6 +85,13 @@ def test_table_without_parts_is_empty_only_in_a_completed_day(tmp_path: Path) ->
     assert warning.startswith("query 'updates' holds only noise: the day has files")
 
 
+def test_table_that_no_query_reads_is_named_and_listed_as_ignored(tmp_path: Path) -> None:
+    (writer := write_day(tmp_path, table_name="gradient")).mark_complete()
+    diagnostics = compute_totals(PLAN, writer.directory).diagnostics
+    assert diagnostics.list_warnings()[0].endswith("; no query reads the table 'gradient'")
+    assert f"{writer.directory}/_tables/gradient/part.egrows" in diagnostics.ignored_files
+
+
 def test_files_outside_a_day_are_the_only_table_that_is_read(tmp_path: Path) -> None:
     path = write_table(tmp_path / "a.parquet", GRADIENT_COLUMNS)
     assert compute_values(build_plan(PLAN.queries[0]), tmp_path) == {"updates": [2]}
