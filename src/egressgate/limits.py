@@ -10,6 +10,8 @@ MAX_FILE_CHUNK_COUNT = MAX_FILE_BYTES // CHUNK_SIZE_BYTES
 MAX_RANGE_CHUNK_COUNT = 4
 # The body of a request with chunks. It is nginx's default limit.
 MAX_CHUNK_REQUEST_BYTES = 2**20
+# Of the totals of a release whose payloads stay in its Raft record, as in log formats 1 and 2.
+MAX_INLINE_TOTALS_BYTES = 9 * 2**20
 
 # Whether a gate stores large payloads as files. It stays off until every reader of a log supports them.
 STORES_PAYLOAD_FILES = False

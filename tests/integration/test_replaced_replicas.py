@@ -49,7 +49,7 @@ class StandIn:
 
     def get_max_request_bytes(self, request: Request) -> int:
         self.paths.add(request.path)
-        return gate.MAX_RELEASE_REQUEST_BYTES
+        return gate.RELEASE.max_request_bytes
 
     async def handle_request(self, request: Request) -> Response:
         if request.path in self._replies:

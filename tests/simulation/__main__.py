@@ -30,8 +30,9 @@ from tests.simulation.runtime.host import enable_tracing
 from tests.simulation.shard import mutations as shard_mutations
 from tests.simulation.shard.roster_schedule import run_roster_seed
 from tests.simulation.shard.schedule import run_shard_seed
-from tests.simulation.system import mirror_mutations
+from tests.simulation.system import file_mutations, mirror_mutations
 from tests.simulation.system import mutations as system_mutations
+from tests.simulation.system.file_schedule import run_file_seed
 from tests.simulation.system.path_schedule import run_path_seed
 from tests.simulation.system.restore_schedule import run_restore_seed
 from tests.simulation.system.schedule import Format3Schedule, run_system_seed
@@ -39,6 +40,7 @@ from tests.simulation.system.schedule import Format3Schedule, run_system_seed
 SIMULATORS = {
     "system": run_system_seed,
     "format-3": functools.partial(run_system_seed, schedule_type=Format3Schedule),
+    "files": run_file_seed,
     "paths": run_path_seed,
     "restore": run_restore_seed,
     "admin": run_admin_seed,
@@ -53,6 +55,7 @@ MUTATIONS = (
     | system_mutations.MUTATIONS
     | admin_mutations.MUTATIONS
     | mirror_mutations.MUTATIONS
+    | file_mutations.MUTATIONS
 )
 
 

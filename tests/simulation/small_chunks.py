@@ -9,6 +9,7 @@ CHUNK_SIZE_BYTES = 12  # The 32 bytes of the query `update` are three chunks, an
 _VALUES = {
     "CHUNK_SIZE_BYTES": CHUNK_SIZE_BYTES,
     "MAX_INLINE_PAYLOAD_BYTES": 16,
+    "MAX_UNCHUNKED_BYTES": 16,
     "STORES_PAYLOAD_FILES": True,
 }
 

@@ -25,10 +25,12 @@ from egressgate.ledger.chain import MAX_CHAIN_BYTES, RosterNotes
 from egressgate.ledger.entries import ModelVersion
 from egressgate.ledger.roster import TreeHead
 from egressgate.ledger.site_ledger import SiteLedger
+from egressgate.limits import MAX_INLINE_TOTALS_BYTES
 from egressgate.transport.rpc import Endpoint
 
-MAX_RELEASE_REQUEST_BYTES = 9 * 2**20  # The largest plan has 8 MiB of totals.
 MAX_WAIT_SECONDS = 10.0
+
+RandomId = Annotated[bytes, msgspec.Meta(min_length=16, max_length=16)]
 
 
 class PlanReply(Message, frozen=True, kw_only=True):
@@ -52,16 +54,26 @@ class WindowQueries(Message, frozen=True, kw_only=True):
     queries: list[Name]
 
 
+class TotalsUpload(Message, frozen=True, kw_only=True):
+    """Names totals that `gate_files.UPLOAD_TOTALS` carries."""
+
+    reading_id: RandomId
+    sha256: Digest
+    sizes_bytes: dict[Name, Count]  # By query, in the order of the upload.
+
+
 class ReleaseRequest(Message, frozen=True, kw_only=True):
     window: datetime.date
     plan_sha256: Digest  # Of the plan that the totals were computed for; ConflictError if it was replaced.
     totals: dict[Name, bytes]  # Exact clipped totals, in the payload format. Never logged or stored.
     # Random for each run, and the same in its retries. It sets `is_duplicate` and never leaves the site.
-    attempt_id: Annotated[bytes, msgspec.Meta(min_length=16, max_length=16)]
+    attempt_id: RandomId
     base_version: ModelVersion | None = None
     wait_for: Literal["logged", "delivered"] = "delivered"
     # After this time the gate replies with the statuses reached so far. Send the request again to wait on.
     wait_seconds: Annotated[float, msgspec.Meta(ge=0, le=MAX_WAIT_SECONDS)] = MAX_WAIT_SECONDS
+    # If set, it has the values for the keys of `totals`. NotFoundError if the leader needs and lacks them.
+    upload: TotalsUpload | msgspec.UnsetType = msgspec.UNSET
 
     def __repr__(self) -> str:
         return f"ReleaseRequest(window={self.window}, queries={list(self.totals)})"
@@ -204,7 +216,7 @@ GET_DELIVERY = Endpoint("/v1/delivery", Empty, DeliveryState)
 GET_PLAN = Endpoint("/v1/plan", Empty, PlanReply)
 GET_POLICY = Endpoint("/v1/policy", Empty, PolicyReply)
 # Role releaser. Leader only. InputError for a future window or malformed totals; nothing is then charged.
-RELEASE = Endpoint("/v1/release", ReleaseRequest, ReleaseReply, MAX_RELEASE_REQUEST_BYTES)
+RELEASE = Endpoint("/v1/release", ReleaseRequest, ReleaseReply, MAX_INLINE_TOTALS_BYTES)
 # Role releaser. Leader only. Returns every query for which `RELEASE` has an original, in any generation.
 FIND_RELEASED = Endpoint("/v1/released", WindowRequest, WindowQueries)
 # Role owner. Leader only. Idempotent. ConflictError for a used sequence number, RefusedError by the ledger.

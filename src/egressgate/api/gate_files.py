@@ -2,10 +2,12 @@
 
 from collections.abc import Awaitable, Callable
 
+from egressgate.api.gate import RandomId
 from egressgate.api.log import Message
-from egressgate.api.payloads import ChunkIndex, Chunks
+from egressgate.api.payloads import ChunkData, ChunkIndex, Chunks, MissingChunks
 from egressgate.ledger.canonical import Count
 from egressgate.ledger.payload_file import PayloadFile
+from egressgate.limits import MAX_CHUNK_REQUEST_BYTES
 from egressgate.transport.chunk_transfer import download_payload
 from egressgate.transport.rpc import Endpoint
 
@@ -17,6 +19,18 @@ class ReleaseChunksRequest(Message, frozen=True, kw_only=True):
     end: ChunkIndex
 
 
+class TotalsChunks(Message, frozen=True, kw_only=True):
+    reading_id: RandomId
+    file: PayloadFile  # Of the concatenated totals of one reading of the outcomes.
+    start: ChunkIndex
+    data: ChunkData
+
+    def __repr__(self) -> str:
+        return f"TotalsChunks(start={self.start})"
+
+
+# Role releaser. Leader only.
+UPLOAD_TOTALS = Endpoint("/v1/totals", TotalsChunks, MissingChunks, MAX_CHUNK_REQUEST_BYTES)
 # Roles releaser, auditor and owner. Any verified replica, for a witnessed index. NotFoundError if it is lost.
 READ_RELEASE_CHUNKS = Endpoint("/v1/release-chunks", ReleaseChunksRequest, Chunks)
 

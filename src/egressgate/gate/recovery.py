@@ -13,8 +13,10 @@ from egressgate.gate.periods import GateLog
 from egressgate.ledger.abandoned_branches import find_fork_epoch
 from egressgate.ledger.canonical import MAX_COUNT
 from egressgate.ledger.chain import RosterChain, RosterNotes, verify_chain
+from egressgate.ledger.formats import LogFeature
 from egressgate.ledger.log_state import format_roster_key
 from egressgate.ledger.roster import UNKNOWN_ROOT, Mirror, TreeHead
+from egressgate.signedlog.file_search import SKIPPED_SHARD_SETTING
 from egressgate.signedlog.log import refuse_invalid_entry
 from egressgate.signedlog.refill import SURVEYED_SIZE_SETTING
 from egressgate.signedlog.rollback_check import (
@@ -56,6 +58,9 @@ async def recover_from_chain(log: GateLog, request: ChainRecoveryRequest) -> Cha
             "answers, or pass --skip-former-shard if the vendor has removed it: "
             + refill.shard_errors[needed_shards[0].key]
         )
+    if request.skips_former_shard and log.store.state.supports_feature(LogFeature.PAYLOAD_FILES):
+        for key in refill.shard_errors:
+            await log.commit_setting(SKIPPED_SHARD_SETTING.format(key), b"")
     reports, failure = await refiller.survey_witnesses(archived)  # The mirror may have shown a longer chain.
     await refiller.check_lost_rosters(archived)
     rollback = await refiller.recheck_log()

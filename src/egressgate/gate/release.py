@@ -1,19 +1,21 @@
 """One release request, from the releaser's totals to the reply with its proofs."""
 
 import asyncio
-from collections.abc import Callable, Collection, Iterable
+import contextlib
+from collections.abc import AsyncIterator, Callable, Collection, Iterable
 from dataclasses import dataclass
 
 import msgspec
 
 from egressgate.api.gate import ReleaseOutcome, ReleaseReply, ReleaseRequest, WindowQueries, WindowRequest
 from egressgate.api.policy_version import PolicyVersion
-from egressgate.errors import SignatureError
+from egressgate.errors import InputError, NotFoundError, SignatureError
 from egressgate.gate.deliverable_entries import get_deliverable_size
 from egressgate.gate.delivery import Deliverer
 from egressgate.gate.event_log import log_release
 from egressgate.gate.periods import GateLog
 from egressgate.gate.sequencer import Sequencer
+from egressgate.gate.totals_uploads import TotalsUploads
 from egressgate.ledger.chain import verify_chain
 from egressgate.ledger.entries import ReleaseEntry, format_plan_key, format_release_key
 from egressgate.tlog.merkle import build_inclusion_proofs
@@ -48,6 +50,7 @@ class _ProgressReporter:
 
 async def run_release(
     log: GateLog,
+    uploads: TotalsUploads,
     sequencer: Sequencer,
     deliverer: Deliverer,
     request: ReleaseRequest,
@@ -67,13 +70,19 @@ async def run_release(
     positions = _find_releases(log, request, request.totals)
     refusals: dict[str, str] = {}
     if new_queries := [query for query in request.totals if query not in positions]:
-        refusals = await sequencer.submit_request(request, new_queries, version, requires_new_window)
+        async with _add_uploaded_totals(uploads, request) as complete_request:
+            refusals = await sequencer.submit_request(
+                complete_request, new_queries, version, requires_new_window
+            )
+        del complete_request
         committed = _find_releases(log, request, new_queries)
         log_release(request.window, [position.index for position in committed.values()], refusals)
         positions |= committed
         if committed:  # A refused request must stay invisible to the vendor.
             log.open_mirror_connection()  # Step 5 would otherwise connect only after step 4.
             progress.report_commit()
+    if request.upload and request.totals.keys() <= positions.keys() | refusals.keys():
+        uploads.discard_totals(request.upload)
     generation = max((position.generation for position in positions.values()), default=log.store.generation)
     end = max((each.index + 1 for each in positions.values() if each.generation == generation), default=0)
 
@@ -95,6 +104,21 @@ async def run_release(
         await log.confirm_leadership()  # A later leader may have reported a receipt.
     delay_reason = log.delay_reason or sequencer.delay_reason or deliverer.delay_reason
     return _build_reply(log, request, generation, positions, refusals, delay_reason)
+
+
+@contextlib.asynccontextmanager
+async def _add_uploaded_totals(
+    uploads: TotalsUploads, request: ReleaseRequest
+) -> AsyncIterator[ReleaseRequest]:
+    """Without its upload, a request goes on with empty totals until the gate could admit them."""
+    uploaded = await uploads.find_totals(request.upload) if request.upload else {}
+    try:
+        totals = {query: (uploaded or {}).get(query, data) for query, data in request.totals.items()}
+        yield msgspec.structs.replace(request, totals=totals)
+    except InputError as error:
+        if uploaded is None and type(error) is InputError:
+            raise NotFoundError("the leader lacks chunks of the totals; nothing was charged") from None
+        raise
 
 
 async def find_released_queries(log: GateLog, request: WindowRequest) -> WindowQueries:

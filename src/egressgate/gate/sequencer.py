@@ -42,7 +42,8 @@ from egressgate.privacy.plan import VALUE_SIZE_BYTES
 from egressgate.signedlog.draft import Draft
 
 MAX_QUEUED_REQUEST_COUNT = 256
-MAX_QUEUED_BYTES = 16 * 2**20  # Of totals. It also bounds a record, because a batch is the whole queue.
+# Of totals. It also bounds a record, because a batch is the whole queue. A larger upload is queued alone.
+MAX_QUEUED_BYTES = 16 * 2**20
 _PARTIAL_WINDOW_REFUSAL = "partly-released: another request has released other queries of this window"
 
 
@@ -108,7 +109,7 @@ class Sequencer:
             return {}
         submission = _Submission(request, queries, version, requires_new_window)
         queued_bytes = sum(each.count_bytes() for each in (*self._queue, submission))
-        if len(self._queue) >= MAX_QUEUED_REQUEST_COUNT or queued_bytes > MAX_QUEUED_BYTES:
+        if len(self._queue) >= MAX_QUEUED_REQUEST_COUNT or (self._queue and queued_bytes > MAX_QUEUED_BYTES):
             raise UnavailableError("the gate's release queue is full; nothing was charged")
         self._queue.append(submission)
         self._log.notify_waiters()
@@ -210,7 +211,7 @@ class Sequencer:
             draws = await self._noise_supply.take_noise(ledger, charges)
         finally:
             self.is_waiting_for_noise = False
-        has_files = limits.STORES_PAYLOAD_FILES and ledger.supports_feature(LogFeature.PAYLOAD_FILES)
+        has_files = stores_payload_files(ledger)
         for query, charge in charges.items():
             build_payload = functools.partial(
                 add_noise, submission.request.totals[query], draws.pop(query), charge.encoding
@@ -227,6 +228,10 @@ class Sequencer:
         await self._log.payloads.write_file(file, payload)
         self._unreplicated_files.append(file)
         return file
+
+
+def stores_payload_files(ledger: SiteLedger) -> bool:
+    return limits.STORES_PAYLOAD_FILES and ledger.supports_feature(LogFeature.PAYLOAD_FILES)
 
 
 def _depends_on_time(draft: Draft[SiteLedger], submission: _Submission) -> bool:

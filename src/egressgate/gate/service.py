@@ -8,6 +8,7 @@ import msgspec
 from egressgate.api import gate
 from egressgate.api.announcement import ANNOUNCE, CHECK_PATHS
 from egressgate.api.commands import GET_TIME, LIST_QUERY_NAMES
+from egressgate.api.gate_files import UPLOAD_TOTALS
 from egressgate.api.log import CHANGE_ROSTER, Acknowledgement, Empty
 from egressgate.api.policy_version import (
     NEW_WINDOW_HEADER,
@@ -39,6 +40,7 @@ from egressgate.gate.late_entries import LateEntryCopier
 from egressgate.gate.missed_rosters import MissedRosters
 from egressgate.gate.noise_supply import NoiseSupply
 from egressgate.gate.path_check import PathChecker
+from egressgate.gate.payload_loss import log_payload_loss
 from egressgate.gate.pending_stop import get_pending_stop
 from egressgate.gate.periods import GateLog, estimate_time
 from egressgate.gate.policy_version import build_reply_version
@@ -49,6 +51,7 @@ from egressgate.gate.release import find_released_queries, run_release
 from egressgate.gate.roster_delivery import ROSTER_DELIVERY_FEATURE, deliver_rosters_forever
 from egressgate.gate.sequencer import Sequencer
 from egressgate.gate.stop import STOP_FEATURE, log_stops_forever, read_stop_state, stop_releases
+from egressgate.gate.totals_uploads import TotalsUploads
 from egressgate.gate.withdrawals import predict_refusals
 from egressgate.ledger.remaining_runs import count_remaining_runs
 from egressgate.ledger.site_ledger import SiteLedger
@@ -85,12 +88,16 @@ class GateService:
         self._bootstrap = settings.bootstrap
         self._noise_supply = noise_supply = NoiseSupply(log, draw_noise)
         self._sequencer = Sequencer(log, noise_supply)
+        self._uploads = uploads = TotalsUploads(log)
         self._late_entry_copier = LateEntryCopier(log)
         self._deliverer = Deliverer(log, self._late_entry_copier.request_copy)
         self._missed_rosters = MissedRosters(log)
         self._path_checker = PathChecker(log)
         self._forwarder = log.create_forwarder(
-            self._handle_locally, _WRITE_ENDPOINTS, gate.RELEASE, lambda: self._sequencer.is_waiting_for_noise
+            self._handle_locally,
+            _WRITE_ENDPOINTS,
+            (gate.RELEASE, UPLOAD_TOTALS),
+            lambda: self._sequencer.is_waiting_for_noise,
         )
         self._router = router = Router()
 
@@ -103,6 +110,7 @@ class GateService:
             ANNOUNCE, lambda message, _: noise_supply.announce_release(message), ("releaser",)
         )
         router.add_endpoint(CHECK_PATHS, lambda *_: self._path_checker.request_check(), ("releaser",))
+        router.add_endpoint(UPLOAD_TOTALS, lambda message, _: uploads.receive_chunks(message), ("releaser",))
         router.add_endpoint(gate.RELEASE, self._run_release, ("releaser",))
         router.add_endpoint(
             gate.FIND_RELEASED, lambda message, _: find_released_queries(log, message), ("releaser",)
@@ -145,6 +153,9 @@ class GateService:
                 self._deliverer.deliver_forever,
                 self._deliverer.files.deliver_forever,
                 self._late_entry_copier.copy_forever,
+                functools.partial(
+                    self.log.search_files_forever, functools.partial(log_payload_loss, self.log)
+                ),
                 self._path_checker.check_forever,
                 functools.partial(deliver_rosters_forever, self.log),
             ],
@@ -234,6 +245,7 @@ class GateService:
             )
         return await run_release(
             self.log,
+            self._uploads,
             self._sequencer,
             self._deliverer,
             message,

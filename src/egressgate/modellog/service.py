@@ -96,7 +96,7 @@ class ModelLogService:
                 ADD_ROSTER,
                 STORE_MERGE_REPORT,
             ),
-            vendor.SUBMIT_VERSION,  # It holds the usage records of all sites.
+            [vendor.SUBMIT_VERSION],  # It holds the usage records of all sites.
         )
         self._usage_trees: dict[str, UsageTree] = {}  # By manifest digest, least recently used first.
         self._tree_build_lock = asyncio.Lock()

@@ -56,6 +56,7 @@ from egressgate.releaser.sending.manual_days import (
     record_manual_attempt,
 )
 from egressgate.releaser.sending.pause_record import get_pause_file, read_pause, store_pause
+from egressgate.releaser.sending.totals_sender import TotalsSender
 from egressgate.releaser.sending.verification import verify_reply
 from egressgate.releaser.sources.client_calls import ClientCalls
 from egressgate.releaser.sources.files import FileListing, Location, find_outcome_files
@@ -480,13 +481,16 @@ class ReleaseClient:
         releases = {name: Release(query=name, status="pending") for name in request.totals}
         replies: dict[str, ReleaseReply] = {}  # By query: the one that proves its release.
         final_statuses = ("refused", "delivered", request.wait_for)
+        sender, first_deadline = TotalsSender(self._get_gate(), request.totals, self._random), deadline
         while request.totals and (remaining_seconds := deadline - loop.time()) > 0:
             # The gate must reply before the call times out, or "logged" would never be seen.
             wait_seconds = min(remaining_seconds / 2, CALL_TIMEOUT_SECONDS)
             request = msgspec.structs.replace(request, wait_seconds=wait_seconds)
             next_poll_time = min(loop.time() + _MIN_POLL_INTERVAL_SECONDS, deadline)
             try:
-                reply = await self._call_release(request, deadline)
+                reply = await sender.release_in_chunks(request, deadline)
+                deadline = first_deadline + sender.upload_seconds
+                reply = reply or await self._call_release(request, deadline)
             except UnavailableError as error:
                 for name, release in releases.items():
                     if release.status == "pending" and release.reason is None:

@@ -50,18 +50,18 @@ class Forwarder:
         replica: LogReplica[Any],
         handle_request: Callable[[Request], Awaitable[Response]],
         write_endpoints: Collection[Endpoint[Any, Any]],
-        secret_endpoint: Endpoint[Any, Any],
+        secret_endpoints: Collection[Endpoint[Any, Any]],
         is_computing: Callable[[], bool] = lambda: False,
     ) -> None:
         """`handle_request` authorises and serves a request on this replica, whichever replica received it.
 
-        A request for `secret_endpoint` is forwarded only if it states the replicas' minimum serials.
+        A request for `secret_endpoints` is forwarded only if it states the replicas' minimum serials.
         `is_computing` returns whether requests wait for this replica's CPU, and not for a link.
         """
         self._replica = replica
         self._handle_request = handle_request
         self._write_paths = frozenset(endpoint.path for endpoint in write_endpoints)
-        self._secret_path = secret_endpoint.path
+        self._secret_paths = frozenset(endpoint.path for endpoint in secret_endpoints)
         self._is_computing = is_computing
         self._running_writes: dict[tuple[object, ...], asyncio.Task[Response]] = {}
         self._forwarded_large_bodies: set[bytes] = set()
@@ -90,8 +90,8 @@ class Forwarder:
             return response
         # 1. This replica's roster may be stale, so it cannot tell by itself that its leader is not revoked.
         minimum_serials = parse_minimum_serials(request, node.member_count)
-        has_needed_serials = minimum_serials is not None or request.path != self._secret_path
-        is_large = request.path == self._secret_path and len(request.body) > MAX_CONCURRENTLY_FORWARDED_BYTES
+        has_needed_serials = minimum_serials is not None or request.path not in self._secret_paths
+        is_large = request.path in self._secret_paths and len(request.body) > MAX_CONCURRENTLY_FORWARDED_BYTES
         if is_large and has_needed_serials and request.body in self._forwarded_large_bodies:
             detail = f"this replica is forwarding a request with the same {len(request.body)} bytes"
             return encode_error(OverloadedError(detail, _FORWARD_RETRY_SECONDS))

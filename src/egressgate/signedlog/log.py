@@ -33,6 +33,7 @@ from egressgate.raft.node import LeaderTask
 from egressgate.signedlog.draft import Draft, State
 from egressgate.signedlog.features import FeatureNegotiator
 from egressgate.signedlog.file_repair import FileRepairer
+from egressgate.signedlog.file_search import FileSearch, LogLoss
 from egressgate.signedlog.forwarding import Forwarder
 from egressgate.signedlog.fresh_cosignatures import FreshCosignatures
 from egressgate.signedlog.mirror_link import MirrorLink
@@ -275,6 +276,10 @@ class SignedLog(Generic[State]):
     async def read_file(self, file: PayloadFile) -> bytes:
         with self.file_repairer.watch_read(file):
             return await self.payloads.read_file(file)
+
+    async def search_files_forever(self, log_loss: LogLoss) -> None:
+        """A leader task. It copies from the shards the files that no replica has, or logs their loss."""
+        await FileSearch(self._replica, self.file_repairer).search_forever(lambda: self.may_deliver, log_loss)
 
     def open_mirror_connection(self) -> None:
         self._replica.outbound.open_mirror_connection()

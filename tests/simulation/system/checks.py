@@ -112,7 +112,11 @@ def check_ledger(deployment: Deployment, leaves: list[Leaf]) -> None:
             spend[week] += entry["rho"]
             require(spend[week] <= rho_cap, "P2-over-cap", f"entry {index} brings the spend to {spend[week]}")
             require(not is_paused, "P2-released-while-paused", f"at entry {index}")
-            draw = find_draw(deployment, key, leaf.payload)
+            is_bound = "file" in entry or hashlib.sha256(leaf.payload).hexdigest() == entry["payload_sha256"]
+            require(is_bound, "P3-acknowledged-entry-lost", f"entry {index} has another payload")
+            draw = find_draw(
+                deployment, key, leaf.payload or deployment.file_payloads[entry["payload_sha256"]]
+            )
             sigma = deployment.sigmas_by_draw.get(draw)
             require(
                 sigma == entry["grid_sigma"], "P1-not-noised", f"entry {index} has noise of sigma {sigma}"
@@ -133,7 +137,10 @@ def find_draw(deployment: Deployment, key: tuple[str, str], payload: bytes) -> t
 def check_acknowledgements(site: LogGroup, leaves: list[Leaf], history: ClientHistory) -> None:
     """P3: nothing that a client was told is logged has disappeared or changed."""
     for index, payload_sha256 in history.releases[site.name]:
-        is_kept = index < len(leaves) and hashlib.sha256(leaves[index].payload).hexdigest() == payload_sha256
+        is_kept = (
+            index < len(leaves)
+            and msgspec.json.decode(leaves[index].entry)["payload_sha256"] == payload_sha256
+        )
         require(is_kept, "P3-acknowledged-entry-lost", f"release {index} of {site.name}")
     for index, entry in history.entries[site.name]:
         is_kept = index < len(leaves) and leaves[index].entry == entry

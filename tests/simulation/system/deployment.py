@@ -147,6 +147,7 @@ class Deployment:
             for index, key in enumerate(WITNESS_KEYS)
         )
         self._noise_random = world.create_generator()
+        self.file_payloads: dict[str, bytes] = {}  # By digest.
         self.sigmas_by_draw: dict[tuple[int, ...], int] = {}
         self.submitted_totals: defaultdict[tuple[str, str], list[bytes]] = defaultdict(
             list

@@ -155,5 +155,6 @@ class Recorder:
         fields = msgspec.json.decode(entry)
         if fields["type"] == "release":
             key = (self._origins[sender], fields["window"], fields["query"])
-            if self._payloads.setdefault(key, payload) != payload:
+            content = payload or fields["payload_sha256"].encode()
+            if self._payloads.setdefault(key, content) != content:
                 raise ViolationError("P2-second-payload", f"two different payloads left for {key}")

@@ -18,6 +18,7 @@ import msgspec
 from egressgate.api import shard, witness
 from egressgate.api.gate import JournalReply, SendRecord
 from egressgate.api.rosters import ADD_ROSTER, ChainRequest, select_first_epoch, shorten_chain
+from egressgate.audit.checks.chunk_records import rebuild_chunk_request
 from egressgate.audit.checks.log_copy import SiteHistory
 from egressgate.audit.findings import Finding
 from egressgate.audit.store import AuditStore
@@ -40,7 +41,15 @@ MAX_START_ENCODING_BYTES = 8  # The msgpack size of the largest index, beyond th
 _RECOVERY_PATHS = (witness.REPORT_LOG.path, shard.READ_MIRROR_HEAD.path, shard.READ_MIRROR.path)
 _OFFER_PATHS = (witness.ADD_CHECKPOINT_PATH, ADD_ROSTER.path)
 _WITNESS_PATHS = (witness.ADD_CHECKPOINT_PATH, ADD_ROSTER.path, witness.REPORT_LOG.path)
-_SHARD_ENDPOINTS = (ADD_ROSTER, shard.DELIVER, shard.READ_MIRROR_HEAD, shard.READ_MIRROR, shard.READ_PROPOSAL)
+_SHARD_ENDPOINTS = (
+    ADD_ROSTER,
+    shard.DELIVER,
+    shard.READ_MIRROR_HEAD,
+    shard.READ_MIRROR,
+    shard.READ_PROPOSAL,
+    shard.DELIVER_CHUNKS,
+    shard.READ_MIRROR_CHUNKS,
+)
 _PROTOCOL_PATHS = (*_WITNESS_PATHS, *(endpoint.path for endpoint in _SHARD_ENDPOINTS))
 
 Range = tuple[int, int, int]  # The generation, start and end of some entries.
@@ -342,6 +351,8 @@ class SendChecker:
         # 3. The body is one that the log determines.
         if path == shard.DELIVER.path:
             return self._verify_delivery(record)
+        if path in (shard.DELIVER_CHUNKS.path, shard.READ_MIRROR_CHUNKS.path):
+            return self._verify_chunk_request(record, path)
         if path == witness.ADD_CHECKPOINT_PATH:
             if record.size_bytes > MAX_CHECKPOINT_REQUEST_BYTES:
                 raise VerificationError("journal", "the body is too large for a checkpoint")
@@ -425,6 +436,21 @@ class SendChecker:
         self._justified_sha256 = record.sha256
         return True
 
+    def _verify_chunk_request(self, record: SendRecord, path: str) -> bool:
+        index, epoch = record.leaf_index, record.epoch
+        if index is None or epoch is None or min(index, epoch) < 0 or record.start is not None:
+            raise VerificationError("journal", "the request names no entry of the log")
+        if epoch >= len(self._chain.notes):
+            return self._defer_for_chain(record, f"the log has no roster of epoch {epoch}")
+        if index >= self._history.get_size(record.generation):
+            return any(generation > record.generation for generation in self._history.copies)
+        entry = self._history.copies[record.generation].entries.read_entry(index)
+        request = rebuild_chunk_request(record, path, entry, self._chain.notes[: epoch + 1])
+        has_chunks = isinstance(request, shard.ChunkDelivery) and bool(request.data)
+        if not _has_body(record, request, compares_digest=not has_chunks):
+            raise VerificationError("journal", f"the body has more than a range of the file of entry {index}")
+        return True
+
     def _is_witnessed(self, note: bytes, checkpoint: Checkpoint) -> bool:
         for roster in reversed(self._chain.rosters):
             try:
@@ -446,12 +472,14 @@ class SendChecker:
         return False
 
 
-def _has_body(record: SendRecord, request: ChainRequest) -> bool:
+def _has_body(record: SendRecord, request: ChainRequest, *, compares_digest: bool = True) -> bool:
     """Return whether `record` is of `request`, with its whole chain or with any permitted suffix of it."""
     link_count = len(request.roster_notes)
     for first_epoch in (link_count, 0, *range(select_first_epoch(request.roster_notes, 1), link_count)):
         body = msgspec.msgpack.encode(shorten_chain(request, first_epoch))
-        if len(body) == record.size_bytes and hashlib.sha256(body).digest() == record.sha256:
+        if len(body) == record.size_bytes and (
+            not compares_digest or hashlib.sha256(body).digest() == record.sha256
+        ):
             return True
     return False
 

@@ -1,0 +1,94 @@
+"""The leader's search for a file that no replica has: on the shards, until all of them have answered."""
+
+import contextlib
+from collections.abc import Awaitable, Callable
+from typing import Any
+
+from egressgate.errors import (
+    EgressGateError,
+    NotFoundError,
+    UnavailableError,
+)
+from egressgate.ledger.log_state import format_roster_key
+from egressgate.ledger.roster import Mirror
+from egressgate.signedlog.file_index import LeafFiles
+from egressgate.signedlog.file_repair import FileRepairer
+from egressgate.signedlog.mirror_link import list_move_epochs
+from egressgate.signedlog.replica import LogReplica
+from egressgate.transport.chunk_transfer import download_chunks, require_chunk_count
+from egressgate.transport.timing import MAX_CALL_SECONDS
+
+# By the key of a former shard that the owner has skipped in a recovery. Its value is empty.
+SKIPPED_SHARD_SETTING = "skipped-shard/1/{}"
+
+LogLoss = Callable[[int, int], Awaitable[None]]  # Gets the generation and the index of a leaf.
+
+
+class FileSearch:
+    def __init__(self, replica: LogReplica[Any], repairer: FileRepairer) -> None:
+        self._replica = replica
+        self._store = replica.store
+        self._payloads = replica.payloads
+        self._repairer = repairer
+
+    async def search_forever(self, may_send: Callable[[], bool], log_loss: LogLoss) -> None:
+        async def repair_leaf(leaf: LeafFiles) -> None:
+            await self._replica.wait_as_leader(may_send)
+            if not await self._copy_from_any_source(leaf):
+                await log_loss(leaf.generation, leaf.leaf_index)
+
+        await self._repairer.repair_forever(repair_leaf)
+
+    async def _copy_from_any_source(self, leaf: LeafFiles) -> bool:
+        """Return False if every source has answered or is skipped, and a file is still incomplete."""
+        store = self._store
+        is_witnessed = leaf.leaf_index < store.get_head(leaf.generation).witnessed_size
+        if not is_witnessed and leaf.generation == store.generation:
+            raise UnavailableError(f"entry {leaf.leaf_index} is not witnessed yet")
+        for file_index, file in enumerate(leaf.files):
+            missing, errors = await self._payloads.list_missing_chunks(file), []
+            for mirror in [None, *(self._list_mirrors(leaf) if is_witnessed else ())]:
+                try:
+                    await (
+                        self._copy_from_mirror(mirror, leaf, file_index)
+                        if mirror
+                        else self._repairer.copy_from_peers(file)
+                    )
+                except EgressGateError as error:
+                    if mirror is None or not self._is_skipped(mirror):
+                        errors.append(error)
+            if remaining := await self._payloads.list_missing_chunks(file):
+                if errors:
+                    raise errors[0]
+                if remaining != missing or leaf not in store.files.leaves:  # Another pass may complete it.
+                    raise UnavailableError(f"{len(remaining)} chunks of entry {leaf.leaf_index} remain")
+                return False
+        return True
+
+    def _list_mirrors(self, leaf: LeafFiles) -> list[Mirror]:
+        """Return the present shard, and each one that the log left after `leaf`."""
+        store, chain = self._store, self._store.state.chain
+        mirrors = [chain.roster.mirror]
+        for epoch in list_move_epochs(chain.rosters):
+            generation = chain.rosters[epoch].generation
+            move_index = store.find_index(generation, format_roster_key(chain.notes[epoch])) or 0
+            if (leaf.generation, leaf.leaf_index) < (generation, move_index):
+                mirrors.append(chain.rosters[epoch - 1].mirror)
+        return [mirror for mirror in mirrors if mirror is not None]
+
+    def _is_skipped(self, mirror: Mirror) -> bool:
+        is_former = mirror != self._store.state.chain.roster.mirror
+        return is_former and SKIPPED_SHARD_SETTING.format(mirror.key) in self._store.settings
+
+    async def _copy_from_mirror(self, mirror: Mirror, leaf: LeafFiles, file_index: int) -> None:
+        file, chain = leaf.files[file_index], self._store.state.chain
+
+        async def copy_range(chunks: range) -> None:
+            data = await self._replica.outbound.fetch_mirror_chunks(
+                chain, leaf.generation, leaf.leaf_index, file_index, chunks, mirror
+            )
+            await self._payloads.write_chunks(file, chunks.start, require_chunk_count(chunks, data))
+
+        if missing := await self._payloads.list_missing_chunks(file):
+            with contextlib.suppress(NotFoundError):
+                await download_chunks(file, copy_range, MAX_CALL_SECONDS, missing, fails_fast=True)
