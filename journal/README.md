@@ -28,6 +28,7 @@ Each bug that was found in or after 0.3.0 has its own `bug-NAME.md`: how it show
 - [cell-cost](cell-cost.md): A cell costs only its own bytes
 - [changed-days](changed-days.md): Totals describe the files as they are when the day is sent
 - [manifests](manifests.md): A day is a manifest
+- [wide-vectors](wide-vectors.md): Summing wide vectors one unit at a time
 - [day-tables](day-tables.md): A day's tables, and parts that hold tensors
 - [undecidable-day-files](undecidable-day-files.md): What a directory without a manifest cannot show
 - [replica-vouching](replica-vouching.md): A majority vouches for the replica that gets the totals
