@@ -112,7 +112,8 @@ class WindowStatus(Message, frozen=True, kw_only=True):
     arrival_time: int | None = None  # Of the receipt for the window's last release.
     missing_queries: list[str] = msgspec.field(default_factory=list)  # Neither released nor withdrawn.
     last_window: datetime.date | None = None  # The newest that has a release.
-    log_format: int | None = None
+    # Omitted below 3, because an operator of 0.4.0 rejects the field.
+    log_format: int | msgspec.UnsetType = msgspec.UNSET
 
 
 class WindowStatuses(Message, frozen=True, kw_only=True):
