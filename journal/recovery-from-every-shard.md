@@ -40,3 +40,17 @@ contradicts it and no needed shard was skipped. `gate recover` names each releas
 **Removed.** The wait for a delivery before a successor, `Rollback.blocks_delivery`, the halted gate's exception during a move, the second copy routine for
 ended generations, and the refill's three retries with prefixes of the roster chain. No stored state is removed. Added are the record `discard/1` and
 the setting `proven-size/1`.
+
+## Independent test
+
+An independent tester (a model) ran each sequence on real processes.
+
+| Sequence | Result |
+| --- | --- |
+| The gate and the shard are restored after a successor has delivered a backlog, and a merge has used it | **A loss, now fixed.** The backup held those releases, but withheld them, because the proof had been a setting of the lost successor. The recovery now asks the witnesses for the ended generation's trees |
+| Three moves between two shards, two key rotations, a restore, and an emptied gate while the former shard is down | Refilled without a successor |
+| The gate and the current shard are emptied; `--skip-former-shard`; that shard returns | Its entries were copied, and `model verify` passed |
+| `--skip-lost-witnesses`, an override, and `gate recover` again | The backlog was delivered. The first command waits for its whole timeout, and only the runbook names the override |
+| Two witnesses, one shard replica and the auditor run 0.4.0 | Refills work, also with an owner of 0.4.0. A successor starts, but delivers only once the shard replica is upgraded. That auditor then asks for an upgrade |
+
+In the first sequence, the backlog still stays if the witnesses list no trees, as standard, replaced and moved ones do. Nothing then excludes that the first recovery had found another branch.

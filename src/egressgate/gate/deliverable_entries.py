@@ -17,6 +17,7 @@ from egressgate.ledger.roster import TreeHead
 from egressgate.signedlog.records import StoreCheckpoint
 from egressgate.signedlog.refill import Refill
 from egressgate.signedlog.rollback_check import Rollback, find_forked_mirror
+from egressgate.tlog.checkpoint import Checkpoint
 from egressgate.tlog.merkle import compute_root
 from egressgate.tlog.note import parse_note
 
@@ -48,9 +49,10 @@ async def commit_proven_sizes(
             size = max(size, get_deliverable_size(log, generation))
         elif head.checkpoint is not None and size < head.witnessed_size and not has_conflict:
             if generation in final_heads:
-                is_proven = not has_skipped_shard and _has_final_head(
-                    log, generation, final_heads[generation]
-                )
+                final_head = final_heads[generation]
+                is_proven = (
+                    not has_skipped_shard and _has_final_head(log, generation, final_head)
+                ) or await _is_extended_by_final_head(log, chain, generation, final_head)
             else:
                 is_forked = rollback is not None and find_forked_mirror(rollback, store) is not None
                 is_proven = not is_forked and await _is_extended_by_witnesses(
@@ -87,11 +89,29 @@ def _has_final_head(log: GateLog, generation: int, final_head: TreeHead) -> bool
     return compute_root(final_head.size, log.store.get_subtree_reader(generation)).hex() == final_head.root
 
 
+async def _is_extended_by_final_head(
+    log: GateLog, chain: RosterChain, generation: int, final_head: TreeHead
+) -> bool:
+    """Return whether a member of every witness quorum lists the witnessed tree, and then `final_head`."""
+    size, roster = log.store.heads[generation].witnessed_size, chain.get_last_roster(generation)
+    if size > final_head.size:
+        return False
+    checkpoints = (
+        Checkpoint(roster.origin, size, compute_root(size, log.store.get_subtree_reader(generation))),
+        Checkpoint(roster.origin, final_head.size, bytes.fromhex(final_head.root)),
+    )
+    expected_trees = set(map(CosignedTree.from_checkpoint, checkpoints))
+    trees_by_key = await log.refiller.fetch_cosigned_trees(chain, generation)
+    return intersects_every_quorum(
+        roster, [key for key, trees in trees_by_key.items() if expected_trees.issubset(trees)]
+    )
+
+
 async def _is_extended_by_witnesses(
     log: GateLog, chain: RosterChain, checkpoint: StoreCheckpoint, has_skipped_shard: bool
 ) -> bool:
     """A consistency proof needs the lost entries, so each witness lists the trees that its own extends."""
-    store, trees_by_key = log.store, await log.refiller.fetch_cosigned_trees(chain)
+    store, trees_by_key = log.store, await log.refiller.fetch_cosigned_trees(chain, chain.roster.generation)
     cosigners = chain.rosters[checkpoint.epoch].read_cosignatures(parse_note(checkpoint.note))
     confirming_keys, is_contradicted = [], False
     for key, trees in trees_by_key.items():

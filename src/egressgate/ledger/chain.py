@@ -51,6 +51,9 @@ class RosterChain:
     def anchor(self) -> TrustAnchor:
         return TrustAnchor(self.enrolment.origin, self.enrolment.owner_key)
 
+    def get_last_roster(self, generation: int) -> Roster:
+        return next(roster for roster in reversed(self.rosters) if roster.generation == generation)
+
     def get_link_digest(self, epoch: int) -> str:
         next_digest = self.rosters[epoch + 1].previous_sha256 if epoch < self.roster.epoch else None
         return next_digest or self.head_sha256

@@ -117,14 +117,17 @@ class Refiller:
             if self.select_chain(archived) == chain:
                 return reports, failure
 
-    async def fetch_cosigned_trees(self, chain: RosterChain) -> dict[VerifierKey, tuple[CosignedTree, ...]]:
-        """Return the last trees that each answering witness of `chain` has cosigned, oldest first."""
+    async def fetch_cosigned_trees(
+        self, chain: RosterChain, generation: int
+    ) -> dict[VerifierKey, tuple[CosignedTree, ...]]:
+        """Return the last trees of `generation` that each current witness has cosigned, oldest first."""
         outbound, trees_by_key = self._replica.outbound, {}
+        roster = chain.get_last_roster(generation)
 
         async def request_trees(witness: Witness, attempt: WitnessAttempt) -> None:
             trees: tuple[CosignedTree, ...] = ()
-            if not witness.is_standard:
-                trees = (await outbound.fetch_report(attempt, witness, chain.roster, lists_trees=True)).trees
+            if not witness.is_standard and witness in roster.witnesses:
+                trees = (await outbound.fetch_report(attempt, witness, roster, lists_trees=True)).trees
             trees_by_key[parse_verifier_key(witness.key)] = trees
 
         await outbound.call_witnesses(

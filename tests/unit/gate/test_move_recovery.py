@@ -11,6 +11,7 @@ from egressgate.owner.session import LogSession
 from egressgate.signedlog.mirror_copy import MirrorCopier
 from egressgate.signedlog.outbound import Outbound
 from egressgate.signedlog.witness_signing import WitnessClient
+from egressgate.witness import rules
 from tests.simulation.runtime.loop import wait_until
 from tests.unit.gate.site import SimulatedSite, list_statuses
 from tests.unit.gate.test_mirror_check import record_sent_payloads, take_backups
@@ -197,3 +198,52 @@ async def test_successor_starts_if_both_branches_have_receipts(site, session) ->
     restore_hosts(site.gates, branch_backups)
     assert (await recover_site(site, session)).successor is not None
     assert session.archive.read_chain().roster.last_witnessed.size == 8
+
+
+@pytest.mark.parametrize("has_successor_backup", [False, True])
+def test_backlog_is_delivered_again_after_a_restore_of_the_gate_and_the_shard(
+    tmp_path, has_successor_backup: bool
+) -> None:
+    @simulate_owner
+    async def run_scenario(site, session) -> None:
+        kill_hosts(site.shards)
+        expected_payloads = [outcome.payload for outcome in await site.release_window(1)]
+        gate_backups, shard_backups = take_backups(site.gates), take_backups(site.shards)
+        await site.release_window(0)
+        restore_hosts(site.gates, gate_backups)
+        start_hosts(site.shards)
+        assert (await recover_site(site, session)).successor is not None
+        assert await release_payloads(site, 1) == expected_payloads
+        await asyncio.sleep(10)
+        restore_hosts(site.gates, take_backups(site.gates) if has_successor_backup else gate_backups)
+        restore_hosts(site.shards, shard_backups)
+        sent_payloads = record_sent_payloads(site)
+        assert not (await recover_site(site, session)).withheld_releases
+        await asyncio.sleep(30)
+        assert sent_payloads == set(expected_payloads)
+        assert await release_payloads(site, 1) == expected_payloads
+
+    run_scenario(tmp_path)
+
+
+@pytest.mark.parametrize("lists_trees", [False, True])
+def test_restore_of_the_gate_and_the_shard_delivers_no_branch_that_a_successor_excluded(
+    tmp_path, monkeypatch: pytest.MonkeyPatch, lists_trees: bool
+) -> None:
+    @simulate_owner
+    async def run_scenario(site, session) -> None:
+        backups, _ = await deliver_second_branch(site)
+        await release_payloads(site, 1)
+        restore_hosts(site.gates, backups)
+        assert (await recover_site(site, session)).successor is not None
+        await asyncio.sleep(30)
+        restore_hosts(site.gates, backups)
+        restore_hosts(site.shards)
+        sent_payloads = record_sent_payloads(site)
+        assert len((await recover_site(site, session)).withheld_releases) == 2
+        await asyncio.sleep(30)
+        assert not sent_payloads
+
+    if not lists_trees:
+        monkeypatch.setattr(rules, "list_cosigned_trees", lambda _: ())
+    run_scenario(tmp_path)
