@@ -28,5 +28,12 @@ after a fork it names the shard's, which can be smaller. So its start records th
 
 **Merges** needed no change: they already defer a site only for a position that a quorum may hold.
 
-**What remains.** `egressgate verify` accepts fork evidence with only the replicas' signatures, because stored evidence has no others. Audits no longer write
-such evidence for one stale witness.
+**Fork evidence.** An independent tester (a model) confirmed that one stale witness's checkpoint made a file for which `egressgate verify` accused an honest site.
+
+| Option | Result |
+| --- | --- |
+| Reject such a file as invalid | Wrong too. A gate that serves an unwitnessed second history to an audit yields the same signatures |
+| **Report `unwitnessed-branch`, with exit code 75** | Chosen. A `fork` needs a quorum on one checkpoint, and a member of every quorum on the other |
+
+Audits now merge the witnesses' cosignatures into their evidence, or a fork of two witnesses would have lost its proof. It still does if those hold different checkpoints.
+A bundle repeats its audit's violation, since the auditor's seal states what was served. So a file that 0.4.0 stored for one stale witness remains a violation until it is moved away.

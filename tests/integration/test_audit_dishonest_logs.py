@@ -90,14 +90,15 @@ def run_against_impostor(cluster, group, router, *arguments, expected_exit_code=
     return asyncio.run(serve_and_run())
 
 
-def check_fork_evidence(cluster, report, log_name):
+def check_fork_evidence(cluster, report, log_name, *, is_witnessed):
     (path,) = {finding["evidence_file"] for finding in report["violations"] if finding["check"] == "fork"}
     cluster.stop_nodes()
+    exit_code, check = (1, "fork") if is_witnessed else (75, "unwitnessed-branch")
     verdict = run_cli(
-        "verify", path, "--trust", cluster.get_config("trust"), "--json", expected_exit_code=1
+        "verify", path, "--trust", cluster.get_config("trust"), "--json", expected_exit_code=exit_code
     ).json
-    (violation,) = verdict["violations"]
-    assert (violation["check"], violation["detail"].startswith(f"the {log_name} log")) == ("fork", True)
+    (finding,) = verdict["violations"] + verdict["warnings"]
+    assert (finding["check"], finding["detail"].startswith(f"the {log_name} log")) == (check, True)
 
 
 async def submit_hidden_branch(config, branch, shared_size, real_size):
@@ -149,7 +150,7 @@ def test_gate_with_all_its_keys_cannot_deliver_or_show_a_second_history(
 
     report = run_against_impostor(cluster, GATE, FakeSite(tmp_path, branch).routers[GATE_URLS[0]], "audit")
     assert (report["state"], report["root_hash"]) == ("violation", honest["root_hash"])
-    check_fork_evidence(cluster, report, "site")
+    check_fork_evidence(cluster, report, "site", is_witnessed=False)
 
 
 def test_withholding_gate_is_exposed_and_the_hidden_releases_are_listed(cluster, tmp_path):
@@ -193,5 +194,8 @@ def test_model_log_cannot_give_one_site_a_private_version(cluster, tmp_path, has
     cluster.wait_for_leader(MODEL_LOG)
     cluster.run_as("auditor", "audit", expected_exit_code=1 if has_stolen_witness_keys else 0)
     check_fork_evidence(
-        cluster, run_against_impostor(cluster, MODEL_LOG, impostor.routers[MODEL_URL], "audit"), "model"
+        cluster,
+        run_against_impostor(cluster, MODEL_LOG, impostor.routers[MODEL_URL], "audit"),
+        "model",
+        is_witnessed=has_stolen_witness_keys,
     )

@@ -16,6 +16,7 @@ from egressgate.audit.checks.fork_evidence import (
     EVIDENCE_FORMAT,
     EVIDENCE_TYPE,
     ForkEvidence,
+    assess_evidence,
     verify_evidence,
 )
 from egressgate.audit.checks.log_copy import Copy, LogHistory, create_site_history
@@ -76,7 +77,7 @@ def _verify_stream(file: BinaryIO, trust: Trust, handle_payload: PayloadHandler 
         raise UpgradeNeededError(f"upgrade needed: the file has format {header.format}")
     if header.type == EVIDENCE_TYPE and not file.read(1):
         evidence = decode_canonical(first_line.rstrip(), ForkEvidence)
-        return summarize_findings(Assessment(violations=[verify_evidence(evidence, trust)]))
+        return summarize_findings(assess_evidence(evidence, trust))
     if header.type == records.BUNDLE_TYPE and first_line.endswith(b"\r\n"):
         raise FormatError(f"the bundle has CRLF line endings{_CONVERSION_HINT}")
     if header.format < 1 or first_line != records.encode_record(records.HeaderRecord(header.format)):

@@ -33,7 +33,7 @@ def verify_bundle(
 ) -> None:
     """Verify an evidence bundle with public keys only, no network and no clock.
 
-    Valid fork evidence yields the violation `fork`; invalid evidence yields the check that it fails.
+    Fork evidence yields the violation `fork`, the warning `unwitnessed-branch`, or the check that it fails.
     """
     output = report_options.create_output(is_json)
     payloads = PayloadPrefixes()

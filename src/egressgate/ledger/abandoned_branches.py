@@ -32,13 +32,24 @@ def map_final_heads(chain: RosterChain) -> dict[int, TreeHead]:
 
 def has_quorum_cosignatures(chain: RosterChain, note: Note) -> bool:
     """Return whether the witness quorum of any roster of `chain` cosigned `note`."""
-    try:
-        keys = verify_signatures(
-            note, list({key for each in chain.rosters for key in each.list_witness_keys()})
-        )
-    except VerificationError:  # A faulty witness has added an invalid line.
-        return False
+    keys = _list_cosigners(chain, note)
     return any(roster.has_witness_quorum(keys) for roster in chain.rosters)
+
+
+def is_witnessed_fork(chain: RosterChain, notes: Collection[Note]) -> bool:
+    """Return whether the cosignatures of the conflicting `notes` exclude that one of them is abandoned."""
+    return any(has_quorum_cosignatures(chain, note) for note in notes) and all(
+        any(intersects_every_quorum(roster, keys) for roster in chain.rosters)
+        for keys in (_list_cosigners(chain, note) for note in notes)
+    )
+
+
+def _list_cosigners(chain: RosterChain, note: Note) -> list[VerifierKey]:
+    keys = {key for roster in chain.rosters for key in roster.list_witness_keys()}
+    try:
+        return list(verify_signatures(note, list(keys)))
+    except VerificationError:  # A faulty witness has added an invalid line.
+        return []
 
 
 def intersects_every_quorum(roster: Roster, witness_keys: Collection[VerifierKey | None]) -> bool:

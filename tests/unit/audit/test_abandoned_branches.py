@@ -1,9 +1,14 @@
 """What an audit concludes from a branch that only some witnesses have cosigned."""
 
 import asyncio
+from pathlib import Path
 
+import msgspec
 import pytest
 
+from egressgate.audit.bundle_verifier import verify_file
+from egressgate.audit.checks.fork_evidence import build_evidence
+from egressgate.tlog.merkle import MemoryTree, hash_leaf
 from tests.support.audit_site import TIMEOUT_SECONDS, WITNESS_URLS, FakeSite, LogView, list_checks
 from tests.support.site_log import derive_key
 
@@ -68,7 +73,31 @@ def test_branch_of_two_witnesses_is_a_fork(site: FakeSite) -> None:
     views = build_branch_views(site, "releases")
     witness_other_branch(site, "releases")
     site.witnesses[2:] = views[2:]
-    assert list_checks(site.run_audit().violations) == ["fork"]
+    (violation,) = site.run_audit().violations
+    assert violation.check == "fork" and violation.evidence_file
+    assert list_checks(verify_file(Path(violation.evidence_file), site.trust).violations) == ["fork"]
+
+
+@pytest.mark.parametrize("is_branch_shorter", [False, True])
+def test_evidence_of_an_abandoned_branch_proves_no_fork(
+    site: FakeSite, tmp_path: Path, is_branch_shorter: bool
+) -> None:
+    view, branch_tree = build_branch_views(site, "releases")[3], MemoryTree()
+    for leaf in view.leaves:
+        branch_tree.append(hash_leaf(leaf.entry))
+    witness_other_branch(site, "releases")
+    chain, witnessed_note = site.log.ledger.chain, site.gate[0].checkpoint
+    if is_branch_shorter:
+        evidence = build_evidence("site", chain, view.checkpoint, witnessed_note, site.log.tree.read_subtree)
+    else:
+        evidence = build_evidence("site", chain, witnessed_note, view.checkpoint, branch_tree.read_subtree)
+    (path := tmp_path / "fork.json").write_bytes(msgspec.json.encode(evidence))
+    report = verify_file(path, site.trust)
+    assert (report.exit_code, report.violations, list_checks(report.warnings)) == (
+        75,
+        [],
+        ["unwitnessed-branch"],
+    )
 
 
 def test_quorum_that_an_earlier_audit_saw_in_separate_reports_proves_a_fork(site: FakeSite) -> None:

@@ -25,6 +25,7 @@ from tests.support.audit_site import (
     list_checks,
 )
 from tests.support.site_log import SHARD_KEY, START_DATE, SiteLogBuilder
+from tests.unit.audit.test_bundle import export_lines, verify_lines
 
 
 def build_branch(release_count):
@@ -224,7 +225,10 @@ def test_private_model_version_is_refused_and_yields_evidence(site):
     site.model_checkpoint = site.model.signer.sign_checkpoint(witness_times=[])
     with pytest.raises(VerificationError, match=r"^fork:"):
         pull_model(site)
-    (finding,) = verify_file(get_evidence_path(site.run_audit()), site.trust).violations
+    # The file alone equals that of an abandoned branch. The auditor's seal states that it was served.
+    report = verify_file(get_evidence_path(site.run_audit()), site.trust)
+    assert (report.exit_code, list_checks(report.warnings)) == (75, ["unwitnessed-branch"])
+    (finding,) = verify_lines(site, export_lines(site)).violations
     assert (finding.check, "the model log" in finding.detail) == ("fork", True)
 
 

@@ -4,8 +4,9 @@ from typing import Literal
 
 import msgspec
 
-from egressgate.audit.findings import Finding, LogName
+from egressgate.audit.findings import Assessment, Finding, LogName
 from egressgate.errors import VerificationError
+from egressgate.ledger.abandoned_branches import is_witnessed_fork
 from egressgate.ledger.canonical import Digest
 from egressgate.ledger.chain import RosterChain, RosterNotes, Trust, verify_chain
 from egressgate.tlog.checkpoint import Checkpoint, parse_checkpoint
@@ -71,7 +72,7 @@ def build_evidence(
 
 
 def verify_evidence(evidence: ForkEvidence, trust: Trust) -> Finding:
-    """Return the violation that `evidence` proves, or raise if it proves none."""
+    """Return the fork that an audit stored as `evidence`. Raise unless the log signed two histories."""
     # 1. The roster chain is that of the trusted log.
     anchor = trust.site if evidence.log == "site" else trust.model_log
     chain = verify_chain(evidence.roster_notes).verify_anchor(anchor)
@@ -91,6 +92,16 @@ def verify_evidence(evidence: ForkEvidence, trust: Trust) -> Finding:
     if prefix_root == shorter.root:
         raise VerificationError("fork-evidence", "the two checkpoints are consistent")
     return describe_fork(evidence)
+
+
+def assess_evidence(evidence: ForkEvidence, trust: Trust) -> Assessment:
+    """Judge `evidence` by its own signatures. Replicas alone also sign two histories after a restore."""
+    fork = verify_evidence(evidence, trust)
+    notes = [parse_note(note.encode()) for note in (evidence.shorter_checkpoint, evidence.longer_checkpoint)]
+    if is_witnessed_fork(verify_chain(evidence.roster_notes), notes):
+        return Assessment(violations=[fork])
+    detail = f"{fork.detail}, but one has too few cosignatures to exclude that a restore abandoned it"
+    return Assessment(lags=[Finding("unwitnessed-branch", detail)])
 
 
 def describe_fork(evidence: ForkEvidence, evidence_file: str | None = None) -> Finding:

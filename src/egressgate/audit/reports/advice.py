@@ -95,6 +95,10 @@ _ADVICE = {
         "Records of outbound requests are missing, as after a disk replacement, and cannot be checked.",
         "If the cause is known, the owner runs `egressgate policy acknowledge-gap`. Otherwise investigate.",
     ),
+    "unwitnessed-branch": Advice(
+        "A log's replicas signed a second history that too few witnesses cosigned. A restore can cause that.",
+        "Ask for the bundle of the audit that saved this file, and whether the log was restored.",
+    ),
     "gate-halted": Advice(
         "The gate has lost data, and releases nothing until it is recovered.",
         "Start all its replicas, and run `egressgate gate recover`.",

@@ -214,7 +214,7 @@ def compare_witnesses(
                 try:
                     if note := reply.checkpoint:
                         follower.add_cosignature(roster.generation, note, key)
-                        if read_checkpoint(note).size > follower.history.get_size(roster.generation):
+                        if not follower.history.has_checkpoint(roster.generation, read_checkpoint(note)):
                             note = reports.merge_cosignatures(note)
                     sizes[key] = follower.compare_checkpoint(roster.generation, note).size if note else 0
                 except ForkError:
