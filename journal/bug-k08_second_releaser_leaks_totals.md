@@ -44,6 +44,14 @@ The script takes a queued request as a leak, so it first failed on the empty one
 show there. An independent tester (a model) agreed that it passes for a real reason: with a releaser of 0.3.0 it still reports 3 leaks in
 3 runs. For 32,768 values, relays counted at most 28 kB to the old replicas, against 1,057 kB from that releaser.
 
+**Only a part is undecidable,** according to an independent reviewer (a model), who built no further variant. So the bug stays a known issue.
+
+| The replaced majority | Has the same replies as | Decidable? |
+| --- | --- | --- |
+| Reaches the current witnesses, unaltered | An idle gate, until it asks them | Yes, by a third round trip in each release |
+| Is cut off from them, or runs altered code that says so | A current gate during an outage of the witnesses | No, but one answer is safe in both: send no totals without a fresh, witnessed proof of the roster. No promise forbids that, but a run that times out in such an outage would commit nothing |
+| Reaches former witnesses that an override has replaced, and that still run | The site as it was at the releaser's backup | No. Every key that this releaser can know of gives the same answers, and a restore resets any fact that it records |
+
 **Test.** `unit/gate/test_policy_version.py`: `test_leader_gets_no_totals_before_the_witnesses_confirm_its_log`, which inspects the bodies.
 `test_first_request_has_no_totals_for_replicas_from_before_a_replacement` is an expected failure where they omit the header.
 

@@ -32,6 +32,9 @@ Under the third, a command that exits with 0 without `--resume` has always revok
 
 A replacement that awaits a client's report is now an ordinary pending change. A later change discards it, and `--resume` then exits with 2.
 
+An independent tester (a model) let `replace-replica` time out on real processes, without a leader and without a witness quorum. With `--resume` each replacement used one serial, and without it two.
+Each time, the gate then released while another replica was down, and the audit was `proven`.
+
 ## Destroyed disks
 
 `node move --disk-destroyed` issues a higher serial, which revokes every earlier copy without naming one. It keeps the signing key. A new key, as in

@@ -40,3 +40,7 @@ A real cluster on a loaded machine took 1,100 revocations, and then released, me
 **Removed.** About 640 lines of `src` went, and about 1,220 came. `shard/refused_chains.py` (88 lines), `api/long_chains.py` (22), `admin/long_chains.py` (44) and the delivery of entries to former shards are gone,
 with the doubled quota, two endpoints and the chain's reserve. Two stored states went: the files `refused-chain/1` and the feature `long-roster-chain`. The shard's records `rosters/1` and `drop-rosters/1`,
 the setting `site-rosters/1` and two features are new.
+
+**Independent test.** An independent tester (a model) rotated the auditor's key of a site beyond its quota, on real processes, while one shard replica ran 0.4.0. The command and `--resume` exited with 75
+until that replica was upgraded. `--resume` then exited with 0, and the shard and the model log refused the old key. The replaced tests had lost two checks, which are added again and pass:
+a confirmed revocation survives a power loss of every replica, and a full chain refuses a change but admits releases.

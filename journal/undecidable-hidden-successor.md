@@ -12,3 +12,6 @@ A fresh signature by the owner would only be the site's word again, and would st
 
 So a bundle claims completeness only up to `witnessed_at`, and both the text and the page say that a later successor is unknown. `cosigned_at` stays, because it does exclude
 further entries of the same log. `test_bundle_claims_no_completeness_after_witnessed_at` runs case B.
+
+An independent reviewer (a model) agrees. A bundle could add the shard's signed statement of its newest roster, but a successor can start on another shard while that one is skipped.
+The model log's copy of the rosters is a setting, which no witness cosigns.

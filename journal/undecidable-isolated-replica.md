@@ -12,3 +12,6 @@ A lease for reads would decide the case by failing the first.
 
 So the replica serves, and the README states that under "Limits". It asks the witnesses and the mirror before it does, now also for a read of the send journal, which waits 0.25 s
 because an audit skips a journal that is 0.5 s late. The reader gets only entries from before its revocation, and that replica's journal.
+
+An independent reviewer (a model) agrees, given that reads have no lease. The README had named only a replica that reaches nobody, and now states both timeouts: on a path with round trips of 250 ms,
+reachable witnesses answer too late for the first read of a journal.

@@ -12,3 +12,5 @@ No receipt was signed in either case, and the only record of the attempt was the
 The gate starts the successor. It then asks each shard replica that it has not read yet every 3 s, and copies what a returning one holds
 (`gate/late_entries.py`); before, it found those entries at its next recheck, within an hour. They are still lost if the shard loses every disk before
 a running gate has reached that replica. No copy can be made in that case.
+
+An independent reviewer (a model) agrees. The gate could record each attempt at the witnesses, but that shows neither whether the replica stored it nor whether it will return.

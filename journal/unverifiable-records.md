@@ -25,3 +25,6 @@ and a snapshot erases that record without a trace. Detecting a clock step was no
 
 **Cost.** After damage to a journal, a request to an unapproved witness or shard is unverifiable, not a violation, until that replica restarts or changes its roster.
 A dishonest replica can cause that, but it can also omit the record. Speed was not measured.
+
+**Independent test.** An independent tester (a model) restored a real gate of 0.3.0 after an unwitnessed release, kept its journals, and upgraded it twice. The audit was `incomplete`, with 12 `unverifiable-send`
+warnings and no violation. After `policy acknowledge-gap`, it and its bundle were `proven`. A rotation of the owner's key needed a new acknowledgement, as documented.

@@ -142,3 +142,17 @@ def test_shard_stores_no_rosters_until_every_replica_reads_them(monkeypatch: pyt
 
     monkeypatch.setattr(replica, "OWN_FEATURES", PeerFeatures(()))
     run_scenario()
+
+
+@simulate_vendor()
+async def test_confirmed_revocation_survives_a_power_loss_of_every_replica(vendor: SimulatedVendor) -> None:
+    await vendor.deliver_log(site := vendor.sites[0])
+    assert await send_chain(vendor, sign_rotation(site)) == []
+    for host in (hosts := [*vendor.shards[0], *vendor.model_log]):
+        host.cut_power()
+    await vendor.start_hosts(hosts)
+    request = shard.MirrorRequest(roster_notes=site.ledger.roster_notes, generation=0)
+    with pytest.raises(AuthorizationError, match="not a current key"):
+        await vendor.call_shard(site, shard.READ_MIRROR_HEAD, request, site.auditor_key)
+    with pytest.raises(AuthorizationError, match="not a current key"):
+        await vendor.read_lineage(site)

@@ -9,11 +9,13 @@ from egressgate.api import shard
 from egressgate.api.log import CHANGE_ROSTER, RosterChange
 from egressgate.api.rosters import MAX_SUFFIX_LINK_COUNT
 from egressgate.errors import RefusedError
+from egressgate.ledger import chain
 from egressgate.ledger.commands import ActivateFormat
 from egressgate.owner.recovery import build_next_roster
 from egressgate.signedlog import log
 from egressgate.transport.content_coding import inflate_body
 from tests.simulation.runtime.loop import wait_until
+from tests.support.site_log import derive_key
 from tests.unit.gate.site import SimulatedSite, list_statuses, simulate_site
 from tests.unit.gate.test_owner_recovery import restore_hosts
 
@@ -72,5 +74,17 @@ def test_emptied_shard_and_witnesses_get_a_long_chain_in_pages(log_format: int) 
         await wait_until(lambda: all(host.program.is_ready() for host in site.shards))
         assert list_statuses(await site.release_window()) == ["delivered"] * 2
         assert max(len(body["roster_notes"]) for _, body in requests) == MAX_SUFFIX_LINK_COUNT
+
+    run_scenario()
+
+
+def test_full_chain_refuses_a_change_and_admits_releases(monkeypatch: pytest.MonkeyPatch) -> None:
+    @simulate_site(log_format=3)
+    async def run_scenario(site: SimulatedSite) -> None:
+        monkeypatch.setattr(chain, "MAX_CHAIN_BYTES", 8 * len(site.bootstrap.roster_notes[0]))
+        with pytest.raises(RefusedError, match="a chain has 1 to"):
+            for _ in range(8):
+                await extend_chain(site, auditor_keys=(derive_key("full-chain").verifier.encode(),))
+        assert list_statuses(await site.release_window()) == ["delivered"] * 2
 
     run_scenario()

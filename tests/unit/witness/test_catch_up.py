@@ -199,6 +199,7 @@ async def test_quorum_for_another_tree_of_the_same_size_is_adopted_and_kept_as_a
     assert (await fleet.read_monitoring(0, log.origin)).body.startswith(other_log.sign_note(5))
     (conflict,) = json.loads((await fleet.read_monitoring(0, log.origin, "conflicts")).body)
     assert (conflict["accepted"].encode(), conflict["is_abandoned"]) == (log.sign_note(5, [0]), True)
+    assert fleet.services[0].collect_metrics()["witness_conflicts"] == 0
 
 
 def test_request_behind_many_catch_ups_is_told_when_its_log_will_be_ready(monkeypatch) -> None:
