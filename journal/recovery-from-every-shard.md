@@ -52,5 +52,7 @@ An independent tester (a model) ran each sequence on real processes.
 | The gate and the current shard are emptied; `--skip-former-shard`; that shard returns | Its entries were copied, and `model verify` passed |
 | `--skip-lost-witnesses`, an override, and `gate recover` again | The backlog was delivered. The first command waits for its whole timeout, and only the runbook names the override |
 | Two witnesses, one shard replica and the auditor run 0.4.0 | Refills work, also with an owner of 0.4.0. A successor starts, but delivers only once the shard replica is upgraded. That auditor then asks for an upgrade |
+| Every witness runs 0.4.0 | A successor delivered its backlog, and a later refill needed no further one |
+| A key rotation, a replacement and a move back; then the gate and its shard are restored from before them | The former shard's entries were copied, a successor started, and the rotated key stayed refused |
 
 In the first sequence, the backlog still stays if the witnesses list no trees, as standard, replaced and moved ones do. Nothing then excludes that the first recovery had found another branch.
