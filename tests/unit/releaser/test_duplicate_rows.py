@@ -105,6 +105,20 @@ def test_second_export_counts_once_without_a_warning(
     assert totals.diagnostics.list_warnings() == []
 
 
+def test_spaces_around_a_row_id_are_ignored(tmp_path: Path) -> None:
+    (tmp_path / "a.csv").write_text("unit, id\na, 7.0\na,t 1  \na,t1\na, NULL\n")
+    write_table(tmp_path / "b.parquet", {"unit": ["a"] * 4, "id": [b"7", b"t 1", b"\xff ", b"\xff"]})
+    totals = compute_totals(COUNT_PLAN, tmp_path, row_id_column="id", is_unattended=True)
+    assert (count_rows(totals), totals.diagnostics.causes) == (5, {"missing_row_id": 1})
+
+
+def test_binary_uuid_keeps_a_byte_that_is_a_space(tmp_path: Path) -> None:
+    row_id = uuid.UUID("20ff04e0-4f89-11d3-9a0c-0305e82c3320")
+    write_table(tmp_path / "a.csv", {"unit": ["a"], "id": [str(row_id)]})
+    write_table(tmp_path / "b.parquet", {"unit": ["a"], "id": [row_id.bytes]})
+    assert count_rows(compute_totals(COUNT_PLAN, tmp_path, row_id_column="id")) == 1
+
+
 def test_cells_are_compared_as_parsed_and_unread_columns_are_ignored(tmp_path: Path) -> None:
     write_rows(tmp_path / "a.parquet", [build_row(7, 1, x=0, v=[1] * 8, offset=1)])
     write_rows(tmp_path / "b.arrow", [build_row(7.0, 1.0, x=-0.0, v=np.ones(8, np.float32), offset=2)])
@@ -131,7 +145,7 @@ def test_uuid_is_one_row_id_as_bytes_and_as_text(tmp_path: Path) -> None:
 
 @pytest.mark.parametrize("file_format", FORMATS)
 def test_rows_that_differ_in_unit_or_id_all_count(tmp_path: Path, file_format: str) -> None:
-    row_ids = ["aB", "ab", " ab", "7", "007", "3.1", "3.10", "", "y" * 5000 + "a", "y" * 5000 + "b"]
+    row_ids = ["aB", "ab", "a b", "7", "007", "3.1", "3.10", "", "y" * 5000 + "a", "y" * 5000 + "b"]
     pairs = [("a", "bc"), ("ab", "c"), ("b", "bc"), *(("u", row_id) for row_id in row_ids)]
     path = write_rows(tmp_path / f"a.{file_format}", [build_row(*pair) for pair in pairs] * 2)
     assert count_rows(read_day(path, unit_matching="normalized")) == len(pairs)

@@ -4,7 +4,7 @@ import secrets
 
 import pyarrow as pa
 
-from egressgate.releaser._kernel import hash_rows
+from egressgate.releaser._kernel import count_byte, hash_rows
 from egressgate.releaser.causes import Anomaly, Cause
 from egressgate.releaser.sums.keys import convert_to_unit_text
 from egressgate.releaser.sums.layout import Layout
@@ -26,6 +26,9 @@ def encode_row_keys(
     """An ID has the text that it would have as a unit under exact matching, so 7, 7.0 and "7" are equal."""
     texts = convert_to_unit_text(row_ids, layout.row_id_column or "")
     spellings, statuses = read_spellings(texts, has_typed_nulls)
+    if count_byte(view_texts(spellings).elements, b" "):  # Unlike in `texts`, no UUID has that byte here.
+        spellings, trimmed_statuses = read_spellings(_trim_spaces(spellings), has_typed_nulls)
+        statuses = bytes(map(max, statuses, trimmed_statuses))
     row_keys, missing_count = hash_rows(
         _HASH_SECRET,
         view_texts(spellings)._replace(statuses=statuses),
@@ -36,3 +39,10 @@ def encode_row_keys(
     if missing_count:
         anomalies.append(Anomaly(Cause.MISSING_ROW_ID, f"column {layout.row_id_column!r}", missing_count))
     return row_keys
+
+
+def _trim_spaces(texts: pa.Array) -> pa.Array:
+    """Remove the padding of a CHAR column, or the space after a delimiter. `texts` need not be UTF-8."""
+    import pyarrow.compute as pc  # It takes 30 ms to import, and most IDs have no space.
+
+    return pc.ascii_trim(texts.cast(pa.large_binary()).view(pa.large_string()), " ")
