@@ -22,5 +22,5 @@ unless `unit_pattern` excludes that notation.
 
 ## Arrays of several dimensions
 
-`write_rows` stored a 2-D array as nested lists, which the reader skipped as text, a day later. It now refuses one. Nested Python lists are still stored: they are valid units and
+`write_rows` stored a 2-D array as nested lists, which the reader skipped as text, a day later. It now refuses one. In the main table, nested Python lists are still stored: they are valid units and
 unread cells, and the writer does not know the plan.

@@ -50,3 +50,35 @@ Two million rows on tmpfs, with the versions alternating. Each completes the day
 
 A digest needs the columns that the plan does not read. A Parquet object of over 8 MiB, or of over 1 MiB with several row groups, is fetched again after its columns,
 because row groups and columns are read side by side, and SHA-256 needs the bytes in order. A local day that exceeds the page cache can be read from disk twice; that was not measured.
+
+## Independent test
+
+A tester (a model) that wrote none of this used the commands and the Python API on a local cluster, with local files and MinIO.
+
+| Bug | Fix |
+| --- | --- |
+| `outcomes seal` beside a running `OutcomeWriter` left out a confirmed part in 65 of 150 local runs | It creates the pending marker before its last listing. Then 0 of 150, and 0 of 40 in MinIO. It costs one more listing |
+| A directory of links to two days was one day, although `DIRECTORY/*` was refused | A link is judged like an argument |
+| A directory of separately sealed days with names such as `export_2027-02-09` was one day | Each sealed directory is a day |
+| pyarrow's partitions of a timestamp column, `dt=2027-02-09%2000%3A00%3A00.000000`, were one day | Midnight is its date, as in a unit's text |
+| An Arrow column of 2-D tensors was summed in the main table, and skipped in a named one | Both read it in row-major order |
+| A named table confirmed a matrix, as an array or as nested lists | It is refused |
+| A misspelled table's files were neither read nor listed | They are listed as ignored, and the empty table's warning names it |
+| With a space after each comma, repeated rows counted again beside another export | Spaces around an ID are ignored, as around labels and values |
+| `--files-from` refused `sub\b.csv` | It is `sub/b.csv`, unless a file has the literal name |
+
+**No bug found.** The quick start and `examples/agent.py`. About 40 forms of arguments. Lists with a byte-order mark, CRLF or UTF-16. 48 other variants of a CSV file beside Parquet.
+Seven days under `releaser serve`, locally and in MinIO, with tables, unusable gradients, conflicting IDs, copies and an empty marker. Nothing exited with code 70.
+250 random days repeated rows across eight forms of files and cells. Each mismatch that was examined, among 22 of 750 readings, was a vector of the wrong length given once as a mapping
+and once flat: those rows conflict, so a count has both.
+
+**Left as it is.**
+
+- A struct beside pandas' or DuckDB's CSV of it counts twice under `releaser serve`, with an alert; `release` refuses, and with `unit_pattern` it counts once. Each file alone
+  must count 1, since composite keys and labels in braces are both valid, and no file may change how another is read. Recognizing notations [was tried](bug-struct_unit_splits_beside_partition.md).
+- The main table stores nested lists. Refusing them would let one unit's unread cell, such as two bounding boxes, fail a part. If a query has no other value, `release` refuses and names the remedy.
+- A misspelled `table_name` still spends that day's budget on noise: the day equals one without gradients, from an agent that also writes a table for a later plan.
+- Gradient rows without the `row_id_column` are refused by `release`. Under `releaser serve`, those of `write_rows` count with an alert, and a Parquet file holds its day back.
+- Unsealed days that are named otherwise, such as `2027-02-09.csv` or `2027-02-09T03/`, are summed.
+- 20 million narrow rows (`benchmarks.duplicate_rows --rows 20000000 --dimension 1`) peaked at 1,030 to 1,076 MiB under 1,024. A queued row states 68 bytes and takes 86, which has the expected failure,
+  because the peak itself varies too much for a test. That is only one cause: counting 24 more bytes gave 1,034 to 1,084 MiB, and 100 more gave 981.
