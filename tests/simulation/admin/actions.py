@@ -51,8 +51,9 @@ def register_action(
 
 
 @register_action("deploy")
-def select_deployment(_: Simulation, *_options: str) -> None:
+def select_deployment(simulation: Simulation, *options: str) -> None:
     """`run_steps` applies the options `own-witness` and `format-1` before the first step."""
+    simulation.options.update(options)
 
 
 # Releases, merges and audits.
@@ -221,7 +222,10 @@ def _rotate_gate_key(simulation: Simulation, *arguments: str) -> CommandResult:
     if result.exit_code != 0:
         return result
     simulation.cluster.copy_gate_keys()
-    return simulation.run_as("owner", "roster", "rotate-key", *arguments)
+    result = simulation.run_as("owner", "roster", "rotate-key", *arguments)
+    if result.exit_code == 0 and "delete-retired-keys" in simulation.options:
+        simulation.cluster.delete_retired_gate_keys()
+    return result
 
 
 @register_action("rotate-log", weight=1, related="cancel resume-change", message_count=40)
@@ -301,15 +305,20 @@ def cancel_roster_change(simulation: Simulation) -> None:
 
 
 @register_action("set-witnesses", "110", ("", "", "override"), weight=1, message_count=70)
-def set_witnesses(simulation: Simulation, group_index: str, mode: str = "") -> None:
+def set_witnesses(
+    simulation: Simulation, group_index: str, mode: str = "", role: str = "owner"
+) -> CommandResult:
     cluster = simulation.cluster
     groups = json.loads((cluster.vendor_directory / "vendor.json").read_bytes())["witness_groups"]
     witness_file = cluster.directory / "witnesses.toml"
     witness_file.write_text(tomli_w.dumps({"witness": groups[int(group_index)]}))
     if mode == "override":
         simulation.oracle.begin_override()
-    simulation.run_as("owner", "roster", "set-witnesses", witness_file, *([f"--{mode}"] if mode else []))
+    result = simulation.run_as(
+        role, "roster", "set-witnesses", witness_file, *([f"--{mode}"] if mode else [])
+    )
     restart_hosts(simulation, "witnesses-site")  # The command has changed its peers.
+    return result
 
 
 @register_action("propose")
@@ -372,6 +381,28 @@ def start_hosts(simulation: Simulation, group: str = "", member_ids: str = "") -
     for host in simulation.cluster.list_hosts(group, member_ids):
         if not host.is_running:
             host.start_process()
+
+
+@register_action("partition")
+def block_links(simulation: Simulation, source: str, group: str) -> None:
+    """Drop the packets between `group` and `source`, which is another group or `client`."""
+    sources, destinations = (
+        [host.name for host in simulation.cluster.list_hosts(each)] for each in (source, group)
+    )
+    simulation.world.network.block_links(sources or [source], destinations)
+
+
+@register_action("reconnect")
+def heal_links(simulation: Simulation) -> None:
+    simulation.world.network.heal_links()
+
+
+@register_action("destroy-witnesses")
+def destroy_witnesses(simulation: Simulation) -> None:
+    """Lose the first witness group for good."""
+    stop_hosts(simulation, "witnesses-0")
+    simulation.cluster.groups["witnesses-0"] = []
+    simulation.oracle.begin_override()
 
 
 @register_action("restart")

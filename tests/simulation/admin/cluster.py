@@ -94,6 +94,7 @@ class Cluster:
     def __init__(self, world: World, directory: Path, files: Snapshot, unused_groups: set[str]) -> None:
         """The groups in `unused_groups` get no hosts, which saves their idle traffic."""
         self._world = world
+        self._copied_keys: set[bytes] = set()  # The owner's key files at the last `copy_gate_keys`.
         self.directory = directory
         self.site_directory, self.vendor_directory = directory / "sites" / SITE_NAME, directory / "vendor"
         write_files(directory, files)
@@ -127,13 +128,23 @@ class Cluster:
 
     def copy_gate_keys(self) -> None:
         """Copy new key files to the replicas' machines, and overwrite none."""
+        self._copied_keys.clear()
         for node in NODES_BY_GROUP["gate"]:
             key_directory = self.directory / node.directory_name / "keys"
             installed = read_snapshot(key_directory)
             for name, key in read_snapshot(self.site_directory / node.directory_name / "keys").items():
+                self._copied_keys.add(key)
                 if key not in installed.values():
                     suffix = f"-copy-{len(installed)}.key" if name in installed else ".key"
                     write_files(key_directory, {name.removesuffix(".key") + suffix: key})
+
+    def delete_retired_gate_keys(self) -> None:
+        """Delete from the replicas' machines each key that a finished change has deleted at the owner's."""
+        for node in NODES_BY_GROUP["gate"]:
+            current_keys = read_snapshot(self.site_directory / node.directory_name / "keys").values()
+            for key_file in (self.directory / node.directory_name / "keys").iterdir():
+                if (key := key_file.read_bytes()) in self._copied_keys and key not in current_keys:
+                    key_file.unlink()
 
     def back_up_owner(self) -> Snapshot:
         return read_snapshot(self.site_directory, _CLIENT_DIRECTORY_NAMES)

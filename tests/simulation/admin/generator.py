@@ -34,6 +34,8 @@ class _SequenceBuilder:
         if self._draw_boolean(0.2):
             self._add_text("deploy format-1")
             self._commands.append("activate-format")
+        if self._draw_boolean(0.5):
+            self._add_text("deploy delete-retired-keys")
         self._has_moves = "accept" in names
         self._shards = ["shard-0", "shard-1"][: 1 + self._has_moves]  # The site is probably on the first.
         self._has_proposal = False
@@ -220,6 +222,11 @@ class _SequenceBuilder:
             lambda: f"restart {choose((group, 'witnesses'))} {choose(('', 'reboot'))}": 2,
             lambda: f"restore-member {choose([*self._backup_names, 'empty'])} {group} {choose('012')}": 1,
             lambda: f"skip-days {choose((1, 1, 6, 14, 45, 100))}": 3,
+            lambda: (
+                f"partition {choose(('client', 'gate', 'gate'))} {choose(('witnesses', 'model-log', *self._shards))}"
+            ): 1,
+            lambda: "reconnect": 0.7,
+            lambda: "destroy-witnesses": 0.5,
             lambda: "wait 2": 0.5,
         }
         return self._random.choices(list(weights), list(weights.values()))[0]()

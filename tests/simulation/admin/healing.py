@@ -23,11 +23,14 @@ def heal_and_check(simulation: Simulation) -> None:
     oracle = simulation.oracle
     simulation.timeout_seconds = HEALED_TIMEOUT_SECONDS
     actions.set_wrong_clock(simulation)
+    actions.heal_links(simulation)
     actions.start_hosts(simulation)
     simulation.cluster.copy_gate_keys()  # If every party lost a replacement, the former key applies again.
     expected_digests = _list_surviving_digests(simulation)
 
     # 1. The runbook recovers both logs, and finishes or cancels a roster change.
+    if not simulation.cluster.groups["witnesses-0"]:
+        _override_lost_witnesses(simulation)
     has_model_log = _recover_model_log(simulation)
     if simulation.oracle.list_facts("owner-certificate") and simulation.counts["restores of owner"]:
         _recover_owner_access(simulation)
@@ -77,6 +80,20 @@ def _list_surviving_digests(simulation: Simulation) -> set[str]:
         if fact.is_held_by("gate") and "gate" not in fact.former_holders:
             digests |= fact.value.logged_digests
     return digests
+
+
+def _override_lost_witnesses(simulation: Simulation) -> None:
+    """Each log is refilled first. The checks that follow show whether the overrides have succeeded."""
+    simulation.timeout_seconds = HEALED_TIMEOUT_SECONDS / 2
+    if simulation.counts["restores of model-log"]:
+        actions.recover_model_log(simulation)
+    actions.set_witnesses(simulation, "1", "override", "operator")
+    if simulation.counts["restores of gate"]:
+        actions.recover_gate(simulation, "skip-lost-witnesses")
+    for _ in range(_ATTEMPT_COUNT):
+        if actions.set_witnesses(simulation, "1", "override").exit_code != 75:
+            break
+    simulation.timeout_seconds = HEALED_TIMEOUT_SECONDS
 
 
 def _recover_model_log(simulation: Simulation) -> bool:

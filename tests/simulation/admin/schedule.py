@@ -19,7 +19,12 @@ from tests.simulation.system.restore_schedule import WITNESS_CONFLICT_TEXT
 from tests.simulation.system.schedule import forbid_error_logs
 
 # A group runs only in a sequence that has its action or option.
-_GROUPS_BY_ACTION = {"own-witness": "witnesses-site", "propose": "shard-1", "set-witnesses": "witnesses-1"}
+_GROUPS_BY_ACTION = {
+    "own-witness": "witnesses-site",
+    "propose": "shard-1",
+    "set-witnesses": "witnesses-1",
+    "destroy-witnesses": "witnesses-1",
+}
 _DATABASE_DIRECTORY_NAMES = ("state",)  # The auditor's SQLite files, which are open during a command.
 
 
@@ -77,7 +82,7 @@ def run_steps(seed: int, steps: Sequence[Step]) -> RunSummary:
     files = provision_files("own-witness" in options, "format-1" in options)
     runner = CommandRunner(world := World(seed, START_TIME_SECONDS))
     used_actions = {step.action for step in steps} | options
-    unused_groups = {group for action, group in _GROUPS_BY_ACTION.items() if action not in used_actions}
+    unused_groups = set(_GROUPS_BY_ACTION.values()) - set(map(_GROUPS_BY_ACTION.get, used_actions))
     with (
         tempfile.TemporaryDirectory() as directory,
         runner.replace_environment(),

@@ -38,6 +38,7 @@ class Simulation:
         rho_cap = compute_rho_cap(float(FIRST_BUDGET.epsilon), float(FIRST_BUDGET.delta))
         self.oracle = Oracle(Budget(rho_cap, FIRST_BUDGET.period_length), self.world.get_time_seconds)
         self.backups: dict[str, ClusterBackup] = {}
+        self.options: set[str] = set()  # The arguments of `deploy` steps.
         self.timeout_seconds = FAULT_TIMEOUT_SECONDS
         self.counts: Counter[str] = Counter()
         self.message_count = 0  # Of the requests of commands, gates and the model log, and their replies.
