@@ -422,11 +422,14 @@ class RosterEditor:
             last_witnessed = (await fetch_policy(session)).last_witnessed
             return session.archive.read_chain(), last_witnessed or TreeHead(0, EMPTY_ROOT.hex())
         request = ModelHeadRequest(origin=session.archive.anchor.origin, is_linearizable=True)
-        head = await session.call_endpoint(READ_MODEL_HEAD, request)
-        chain = session.archive.extend_chain(head.roster_notes)
-        committed = await session.call_endpoint(READ_COMMITTED_CHAIN, Empty())
         # It is not archived, because `model recover` requires every archived roster from the mirror.
-        chain = chain.select_longer(verify_chain(committed.roster_notes))
+        notes = (await session.call_endpoint(READ_COMMITTED_CHAIN, Empty())).roster_notes
+        committed = verify_chain(notes) if notes else session.archive.read_chain()
+        try:
+            head = await session.call_endpoint(READ_MODEL_HEAD, request)
+        except UnavailableError:  # A log that was refilled without its witnesses has no checkpoint.
+            return session.archive.read_chain().select_longer(committed), TreeHead(0, EMPTY_ROOT.hex())
+        chain = session.archive.extend_chain(head.roster_notes).select_longer(committed)
         checkpoint = parse_checkpoint(parse_note(head.checkpoint).text)
         return chain, TreeHead(checkpoint.size, checkpoint.root.hex())
 

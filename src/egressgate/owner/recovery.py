@@ -111,16 +111,23 @@ async def _request_refill(
         roster_notes=chain.notes if chain else (),
         skips_former_shard=skips_former_shard,
         skips_lost_witnesses=skips_lost_witnesses,
+        # Without witnesses, a gate that nothing else halts cannot finish its check.
+        acknowledged_checkpoint=await _find_lost_checkpoint(session) if skips_lost_witnesses else None,
     )
     reply = (await session.call_endpoint(gate.RECOVER_FROM_CHAIN, request)).recovery
     # If the witnesses and the mirror were restored too, only an archived acknowledgement proves the loss.
-    ledger = (await session.call_endpoint(gate.GET_POLICY, Empty())).ledger
-    lost_copies = session.archive.list_commands(*ledger.command_position)
-    if not (proofs := [copy.acknowledgement for copy in lost_copies if copy.acknowledgement]):
+    if (checkpoint := await _find_lost_checkpoint(session)) is None:
         return reply
-    request = msgspec.structs.replace(request, acknowledged_checkpoint=proofs[-1].checkpoint)
+    request = msgspec.structs.replace(request, acknowledged_checkpoint=checkpoint)
     refill = (await session.call_endpoint(gate.RECOVER_FROM_CHAIN, request)).recovery
     return msgspec.structs.replace(refill, refilled_count=reply.refilled_count + refill.refilled_count)
+
+
+async def _find_lost_checkpoint(session: LogSession) -> bytes | None:
+    """Return the checkpoint that acknowledged the last archived command which the gate lacks."""
+    ledger = (await session.call_endpoint(gate.GET_POLICY, Empty())).ledger
+    lost_copies = reversed(session.archive.list_commands(*ledger.command_position))
+    return next((copy.acknowledgement.checkpoint for copy in lost_copies if copy.acknowledgement), None)
 
 
 async def _start_successor(session: LogSession, refill: gate.RecoveryReply) -> Successor:

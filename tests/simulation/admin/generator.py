@@ -213,6 +213,7 @@ class _SequenceBuilder:
     def _draw_fault(self) -> str:
         choose = self._random.choice
         group = choose(("gate", "gate", "gate", "model-log", *self._shards))
+        service = choose(("witnesses", "model-log", *self._shards))
         weights = {
             self._draw_outage: 4,
             self._draw_backup: 2,
@@ -222,9 +223,7 @@ class _SequenceBuilder:
             lambda: f"restart {choose((group, 'witnesses'))} {choose(('', 'reboot'))}": 2,
             lambda: f"restore-member {choose([*self._backup_names, 'empty'])} {group} {choose('012')}": 1,
             lambda: f"skip-days {choose((1, 1, 6, 14, 45, 100))}": 3,
-            lambda: (
-                f"partition {choose(('client', 'gate', 'gate'))} {choose(('witnesses', 'model-log', *self._shards))}"
-            ): 1,
+            lambda: f"partition {choose(('client', 'gate', 'gate'))} {service}": 1,
             lambda: "reconnect": 0.7,
             lambda: "destroy-witnesses": 0.5,
             lambda: "wait 2": 0.5,

@@ -89,4 +89,6 @@ REGRESSION_CASES = [
     (992, "backup a; lifetime-cap 10; down shard-0; restore a gate witnesses owner; resume"),
     (20359, "rotate-auditor; down shard-0; use-revoked"),
     (11186, "down witnesses; backup a; close; resume; restore a gate"),
+    (0, "release 0; backup a; down shard-0; pause; destroy-witnesses; restore a gate"),
+    (0, "release 0; merge; audit; destroy-witnesses; restore empty model-log"),
 ]
