@@ -1,6 +1,8 @@
 """An adapter's versions, through the CLI on a running cluster."""
 
 import csv
+import datetime
+import itertools
 import json
 from pathlib import Path
 
@@ -9,7 +11,8 @@ import pytest
 import safetensors.numpy
 
 from egressgate.privacy.plan import parse_plan_toml
-from tests.support.cluster import TODAY
+from egressgate.releaser import OutcomeWriter
+from tests.support.cluster import TODAY, RunningCluster
 
 PLAN_TOML = """
 privacy_unit = "contract_id"
@@ -28,6 +31,10 @@ clip_norm = 1.0
 tensors = { "layer.lora_B.weight" = [2, 1], "layer.lora_A.weight" = [1, 2] }
 """
 INITIAL = {"layer.lora_A.weight": np.array([[1, 2]], "f4"), "layer.lora_B.weight": np.zeros((2, 1), "f2")}
+RENAMED_PLAN_TOML = PLAN_TOML.replace('"adapter"', '"lora"')
+GRADIENT = np.array([0.1, -0.2, 0.3, -0.4])
+# Adam's second step, on the opposite gradient, is (0.09 - 0.1) / (1 - 0.9^2). Without its state it is -1.
+STEPS_AFTER_REVERSAL = 1 - 1 / 19
 
 
 def test_adapter_is_initialized_stepped_by_adam_and_pulled_by_name(create_cluster, tmp_path: Path) -> None:
@@ -85,3 +92,89 @@ def test_wide_adapter_needs_no_init_and_exports_values_only_on_request(
         assert [len(item["totals"]) for item in export["statistics"]] == [1, value_count]
         rows = list(csv.DictReader(csv_file.read_text().splitlines()))
         assert [row["cadence"] for row in rows] == ["day"] * (1 + max(1, value_count))
+
+
+@pytest.fixture
+def adam_cluster(create_cluster, tmp_path: Path) -> RunningCluster:
+    """Return a cluster whose version 2 is one step of Adam from `INITIAL`, on `GRADIENT`."""
+    cluster = create_cluster(plan=parse_plan_toml(PLAN_TOML.encode()))
+    (plan_file := tmp_path / "plan.toml").write_text(PLAN_TOML)
+    (recipe_file := tmp_path / "recipe.toml").write_text('optimizer = "adam"\nlearning_rate = -0.5')
+    safetensors.numpy.save_file(INITIAL, model_file := tmp_path / "adapter_model.safetensors")
+    cluster.run_as("operator", "model", "init", "--plan", plan_file, "--model", model_file)
+    release_gradient(cluster, GRADIENT, TODAY - datetime.timedelta(days=1), base_version=1)
+    cluster.run_as("operator", "model", "merge", "--label", "first", "--recipe", recipe_file)
+    return cluster
+
+
+def release_gradient(
+    cluster: RunningCluster, gradient: np.ndarray, window: datetime.date, base_version: int
+) -> None:
+    writer = OutcomeWriter(cluster.directory / "outcomes", window)
+    # The sums are multiples of 256, so int8 rounds the noise away and adds no error.
+    writer.write_rows({"contract_id": index, "gradient": gradient} for index in range(2560))
+    writer.mark_complete(base_version=base_version)
+    cluster.run_as("releaser", "release", writer.directory, "--window", window)
+
+
+def pull_query(cluster: RunningCluster, role: str, query_name: str, *options: object) -> Path:
+    output_file = cluster.directory / "pulled.safetensors"
+    cluster.run_as(role, "model", "pull", "--query", query_name, "--output", output_file, *options)
+    return output_file
+
+
+def check_adam_steps(adapter_file: Path, step_count: float) -> None:
+    """Check that each weight has moved against `GRADIENT` by `step_count` times the learning rate."""
+    steps = np.split(-0.5 * step_count * np.sign(GRADIENT), 2)
+    assert safetensors.numpy.load_file(adapter_file) == {
+        name: pytest.approx(tensor + step.reshape(tensor.shape), abs=0.001)
+        for (name, tensor), step in zip(INITIAL.items(), steps, strict=True)
+    }
+
+
+def test_dry_run_writes_the_tensors_of_a_query_and_the_file_pins_the_merge(
+    adam_cluster: RunningCluster, tmp_path: Path
+) -> None:
+    release_gradient(adam_cluster, -GRADIENT, TODAY, base_version=2)
+    merge, candidate_file = ("operator", "model", "merge", "--label", "second"), tmp_path / "candidate"
+    dry_run, plan_option = ("--dry-run", "--output", candidate_file), ("--plan", tmp_path / "renamed.toml")
+    (tmp_path / "renamed.toml").write_text(RENAMED_PLAN_TOML)
+    for options, message in (
+        (("--query", "adapter"), "--query needs --output"),
+        ((*dry_run, *plan_option), "--plan needs --query"),
+        ((*dry_run, "--query", "lora"), "check the name, or pass --plan"),
+    ):
+        assert message in adam_cluster.run_as(*merge, *options, expected_exit_code=2)["error"]["message"]
+    assert not candidate_file.exists()
+    for options in (("--query", "lora", *plan_option), ("--query", "adapter")):
+        preview = adam_cluster.run_as(*merge, *dry_run, *options)
+        check_adam_steps(candidate_file, STEPS_AFTER_REVERSAL)
+
+    publish = ("model", "publish", candidate_file, "--parent", 2, "--label", "published")
+    assert "dry run" in adam_cluster.run_as("operator", *publish, expected_exit_code=2)["error"]["message"]
+    assert adam_cluster.run_as(*merge, "--pin", candidate_file)["model_sha256"] == preview["model_sha256"]
+    check_adam_steps(pull_query(adam_cluster, "auditor", "adapter"), STEPS_AFTER_REVERSAL)
+
+
+def test_renamed_query_continues_its_adapter_and_is_pulled_by_either_name(
+    adam_cluster: RunningCluster, tmp_path: Path
+) -> None:
+    (plan_file := tmp_path / "renamed.toml").write_text(RENAMED_PLAN_TOML)
+    adam_cluster.run_as("owner", "policy", "approve-plan", plan_file, "--yes")
+    check_adam_steps(pull_query(adam_cluster, "auditor", "lora"), 1)
+    release_gradient(adam_cluster, -GRADIENT, TODAY, base_version=2)
+    adam_cluster.run_as("operator", "model", "merge", "--label", "second")
+    for role, query_name in itertools.product(("operator", "auditor"), ("adapter", "lora")):
+        check_adam_steps(pull_query(adam_cluster, role, query_name), STEPS_AFTER_REVERSAL)
+    check_adam_steps(pull_query(adam_cluster, "operator", "lora", "--version", 1), 0)
+
+
+def test_adam_continues_after_the_model_log_is_refilled(adam_cluster: RunningCluster) -> None:
+    members = adam_cluster.list_members("model-log")
+    adam_cluster.erase_disks(*members)
+    adam_cluster.start_nodes(members)
+    assert adam_cluster.run_as("operator", "model", "recover")["version_count"] == 2
+    release_gradient(adam_cluster, -GRADIENT, TODAY, base_version=2)
+    adam_cluster.run_as("operator", "model", "merge", "--label", "second")
+    assert adam_cluster.run_as("operator", "model", "verify")["is_recomputed"]
+    check_adam_steps(pull_query(adam_cluster, "auditor", "adapter"), STEPS_AFTER_REVERSAL)

@@ -28,6 +28,11 @@ async def download_model(
 ) -> bytes:
     model = (await session.model_log_client.fetch_payload(logged)).model
     verify_model(logged.manifest, model)
+    return await select_tensors(session, model, query_name, plan)
+
+
+async def select_tensors(session: Session, model: bytes, query_name: str | None, plan: Plan | None) -> bytes:
+    """Return the float32 tensors of `query_name` under the plan's names, or without it `model` itself."""
     if query_name is None:
         return model
     from egressgate.lineage.model_file import extract_query  # It imports NumPy.

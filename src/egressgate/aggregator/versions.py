@@ -12,6 +12,7 @@ from egressgate.aggregator.merge_source import (
     refuse_later_withdrawals,
 )
 from egressgate.aggregator.mirror_heads import SiteRead
+from egressgate.aggregator.model_download import select_tensors
 from egressgate.aggregator.model_log_client import History, encode_version, select_overflowing_slots
 from egressgate.aggregator.release_reader import open_release_store
 from egressgate.aggregator.results import MergePreview, SiteShare, UpdatePreview, VersionResult
@@ -112,8 +113,14 @@ async def preview_merge(
     recipe: Recipe | None = None,
     excluded_sites: Collection[str] = (),
     max_input_bytes: int | None = None,
+    *,
+    query_name: str | None = None,
+    plan: Plan | None = None,
 ) -> tuple[MergePreview, bytes]:
-    """Return what `merge_releases` would add, and its model as a file for `merge_preview`. Change nothing."""
+    """Return what `merge_releases` would add, and its model as a file for `merge_preview`. Change nothing.
+
+    `query_name` and `plan` select the file's tensors, as in `fetch_model`.
+    """
     check_label(label)
     recipe, excluded = recipe and validate_recipe(recipe), tuple(sorted(set(excluded_sites)))
     with open_release_store() as store:
@@ -154,7 +161,9 @@ async def preview_merge(
         unchecked_sites=attempt.unchecked_sites,
         updates=updates,
     )
-    return preview, encode_preview(payload.model, pin)
+    async with session.limit_duration("the dry run"):
+        candidate = await select_tensors(session, payload.model, query_name, plan)
+    return preview, encode_preview(candidate, pin)
 
 
 async def merge_preview(

@@ -19,6 +19,7 @@ from egressgate.cli.common import (
     print_result,
 )
 from egressgate.cli.fleet import warn_unchecked_sites
+from egressgate.cli.model_options import QueryOption, QueryPlanOption, read_query_plan
 from egressgate.cli.model_recovery import migrate_model_log
 from egressgate.errors import InputError
 from egressgate.lineage.model_ledger import MAX_MODEL_BYTES
@@ -66,6 +67,8 @@ def merge_model(
         Path | None,
         typer.Option("--output", metavar="FILE", help="With --dry-run, write the candidate model."),
     ] = None,
+    query_name: QueryOption = None,
+    plan_file: QueryPlanOption = None,
     pin_file: Annotated[
         Path | None,
         typer.Option("--pin", metavar="FILE", help="Merge exactly what this dry run's output used."),
@@ -78,6 +81,9 @@ def merge_model(
 
     if output_file is not None and not is_dry_run:
         raise InputError("--output needs --dry-run")
+    if query_name is not None and output_file is None:
+        raise InputError("--query needs --output; a merge always uses the releases of every query")
+    plan = read_query_plan(query_name, plan_file)
     if pin_file is not None and (recipe_file or excluded_sites or is_dry_run):
         raise InputError(
             "--pin has the dry run's parameters, so it takes no --recipe, --exclude-site or --dry-run"
@@ -86,7 +92,9 @@ def merge_model(
     arguments = (label, recipe, excluded_sites or (), max_input_bytes)
     if is_dry_run:
         preview, model = run_operation(
-            config, lambda session: preview_merge(session, *arguments), timeout_seconds
+            config,
+            lambda session: preview_merge(session, *arguments, query_name=query_name, plan=plan),
+            timeout_seconds,
         )
         if output_file is not None:
             write_output_file(output_file, model)

@@ -15,10 +15,9 @@ from egressgate.audit.reports.formatting import format_size
 from egressgate.cli.audit_options import write_output_file
 from egressgate.cli.audit_timeout import AuditTimeoutOption, limit_duration, open_limited_auditor
 from egressgate.cli.common import ConfigOption, JsonOption, print_progress, print_result
-from egressgate.errors import InputError
+from egressgate.cli.model_options import QueryOption, QueryPlanOption, read_query_plan
 from egressgate.lineage.manifest import Manifest, find_reverting_version
-from egressgate.owner.plan_file import read_plan_file
-from egressgate.privacy.plan import MAX_QUERY_COUNT, Plan
+from egressgate.privacy.plan import Plan
 from egressgate.transport.config import load_config
 
 Download = tuple[Manifest, bytes, Mapping[int, Manifest]]  # A version, its model, and every version.
@@ -34,18 +33,8 @@ def pull_model(
         Path, typer.Option("--output", metavar="FILE", help="The safetensors file to write.")
     ],
     version: Annotated[int | None, typer.Option(metavar="N", min=1, help="The newest by default.")] = None,
-    query_name: Annotated[
-        str | None,
-        typer.Option(
-            "--query",
-            metavar="NAME",
-            help="Write only this query's tensors, as float32 with the plan's names.",
-        ),
-    ] = None,
-    plan_file: Annotated[
-        Path | None,
-        typer.Option("--plan", metavar="FILE", help="The plan of --query, if it is not the approved one."),
-    ] = None,
+    query_name: QueryOption = None,
+    plan_file: QueryPlanOption = None,
     timeout_seconds: AuditTimeoutOption = None,
     is_json: JsonOption = False,
 ) -> None:
@@ -53,9 +42,7 @@ def pull_model(
 
     Without a witnessed proof of its exact bytes, nothing is written.
     """
-    if plan_file is not None and query_name is None:
-        raise InputError("--plan needs --query")
-    plan = read_plan_file(plan_file, MAX_QUERY_COUNT) if plan_file else None
+    plan = read_query_plan(query_name, plan_file)
     is_operator = load_config(config, AuditorOrOperatorConfig).registry_directory is not None
     pull = _pull_as_operator if is_operator else _pull_as_auditor
     manifest, model, manifests = asyncio.run(pull(config, version, query_name, plan, timeout_seconds))
