@@ -305,5 +305,8 @@ def _list_table_anomalies(
         )
     for query in layout.queries:
         diagnostics = query_diagnostics[query.name]
+        location = f"query {query.name!r}, column {query.column!r}"
         if diagnostics.used_row_count == 0 and "not_a_number" in diagnostics.skipped_rows:
-            yield Anomaly(Cause.NO_READABLE_VALUE, f"query {query.name!r}, column {query.column!r}")
+            yield Anomaly(Cause.NO_READABLE_VALUE, location)
+        if diagnostics.used_row_count == 0 and query.tensors and "wrong_length" in diagnostics.skipped_rows:
+            yield Anomaly(Cause.NO_MATCHING_TENSORS, location)

@@ -69,13 +69,14 @@ CASES = [
 
 
 def test_every_cause_has_a_case() -> None:
-    """The tests of discovery, framing, units, declared units and duplicates have the others."""
+    """The tests of discovery, framing, units, declared units, duplicates and tensors have the others."""
     other_causes = {Cause.EQUAL_FILES, Cause.COPY_NAME, Cause.UNQUOTED_DELIMITER, Cause.MIXED_FORMAT_UNIT}
     other_causes |= {
         Cause.WRONG_TYPE_UNIT,
         Cause.UNMATCHED_UNIT,
         Cause.MISSING_ROW_ID,
         Cause.CONFLICTING_ROW_ID,
+        Cause.NO_MATCHING_TENSORS,
     }
     assert {case[0] for case in CASES} == set(Cause) - other_causes
 

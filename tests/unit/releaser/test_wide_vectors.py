@@ -147,6 +147,19 @@ def test_unusable_tensor_cell_skips_only_its_row(tmp_path: Path, width: int, tab
     assert totals.diagnostics.queries["q"] == QueryDiagnostics(3, skipped_rows, 2, 2)
 
 
+@pytest.mark.parametrize("width", [3, MIN_WIDE_LENGTH])
+def test_day_without_the_tensors_of_the_plan_is_an_error_if_attended(tmp_path: Path, width: int) -> None:
+    tensors = {f"{name}.default": tensor for name, tensor in split_tensors(np.ones(4 * width, "f4")).items()}
+    writer, plan = OutcomeWriter(tmp_path, WINDOW), build_plan(build_tensor_query(width))
+    writer.write_rows([{"unit": 1, "x": tensors}, {"unit": 2, "x": None}], table_name="gradients")
+    writer.mark_complete()
+    with pytest.raises(InputError, match=r"query 'q', column 'x': .* other tensor names or shapes"):
+        compute_totals(plan, writer.directory)
+    totals = compute_totals(plan, writer.directory, is_unattended=True)
+    assert totals.payloads["q"] == compute_expected_payload(np.zeros(4 * width))
+    assert totals.diagnostics.causes == {"no_matching_tensors": 1}
+
+
 @pytest.mark.parametrize("is_complete", [False, True])
 def test_only_row_of_a_unit_may_be_huge_or_not_finite(tmp_path: Path, is_complete: bool) -> None:
     writer, length = OutcomeWriter(tmp_path, WINDOW), 4 * MIN_WIDE_LENGTH
