@@ -108,6 +108,8 @@ Each bug that was found in or after 0.3.0 has its own `bug-NAME.md`: how it show
 - [past-nights](past-nights.md): Judging a past night
 - [merge-speed](merge-speed.md): The speed of the weekly merge
 - [adapter-merges](adapter-merges.md): Merging adapters: wide updates, optimizers and tensor names
+- [lora-example](lora-example.md): The worked example trains a LoRA adapter
+- [adapter-baseline](adapter-baseline.md): The adapter night's baseline
 - [merge-streaming](merge-streaming.md): A merge whose memory does not grow with its payloads
 
 ## Checks
