@@ -351,6 +351,7 @@ def recover_gate(simulation: Simulation, option: str = "") -> CommandResult:
     if result.exit_code == 0:
         if not recovery.restored_holders:
             oracle.record_recovery("owner", *(() if option else SHARDS))
+        oracle.withheld_windows |= {each["window"] for each in result.output.get("withheld_releases", ())}
         if result.output["successor"]:
             simulation.counts["successors"] += 1
             require(simulation.counts["restores of gate"], "needless-successor", f"{result.output}")

@@ -9,6 +9,7 @@ from collections.abc import Callable
 from tests.simulation.admin import actions
 from tests.simulation.admin.cluster import RECHECK_INTERVAL_SECONDS
 from tests.simulation.admin.command_runner import CommandResult
+from tests.simulation.admin.facts import Fact
 from tests.simulation.admin.simulation import Simulation
 from tests.simulation.runtime.disk import EMPTY_BACKUP
 from tests.simulation.runtime.host import Host
@@ -26,7 +27,7 @@ def heal_and_check(simulation: Simulation) -> None:
     actions.heal_links(simulation)
     actions.start_hosts(simulation)
     simulation.cluster.copy_gate_keys()  # If every party lost a replacement, the former key applies again.
-    expected_digests = _list_surviving_digests(simulation)
+    stored_digests, logged_releases = _list_stored_digests(simulation), _list_kept_releases(simulation)
 
     # 1. The runbook recovers both logs, and finishes or cancels a roster change.
     if not simulation.cluster.groups["witnesses-0"]:
@@ -54,7 +55,13 @@ def heal_and_check(simulation: Simulation) -> None:
         _release_in_new_period(simulation)
 
     # 4. Nothing is lost, a merge succeeds, and the audit is proven.
-    _check_deliveries(simulation, expected_digests)
+    # Restored witnesses may be unable to prove that a logged release precedes the successor.
+    logged_digests = [
+        fact.value.logged_digests
+        for fact in logged_releases
+        if not ("witnesses" in fact.restored_holders and fact.value.window in oracle.withheld_windows)
+    ]
+    _check_deliveries(simulation, stored_digests.union(*logged_digests))
     if has_model_log:
         _check_lineage(simulation)
 
@@ -70,16 +77,22 @@ def _repeat_command(
     return result
 
 
-def _list_surviving_digests(simulation: Simulation) -> set[str]:
-    """Return the digest of each payload on a shard's disk, and of each logged one that the gate kept."""
-    digests = set()
-    for fact in simulation.oracle.list_facts("release"):
-        for entry in fact.value.sent_entries.values():
-            if _has_entry(simulation.cluster.list_hosts("shard"), entry):
-                digests.add(json.loads(entry)["payload_sha256"])
-        if fact.is_held_by("gate") and "gate" not in fact.former_holders:
-            digests |= fact.value.logged_digests
-    return digests
+def _list_stored_digests(simulation: Simulation) -> set[str]:
+    """Return the payload digest of each release on a shard's disk."""
+    return {
+        json.loads(entry)["payload_sha256"]
+        for fact in simulation.oracle.list_facts("release")
+        for entry in fact.value.sent_entries.values()
+        if _has_entry(simulation.cluster.list_hosts("shard"), entry)
+    }
+
+
+def _list_kept_releases(simulation: Simulation) -> list[Fact]:
+    return [
+        each
+        for each in simulation.oracle.list_held_facts("release", "gate")
+        if "gate" not in each.former_holders
+    ]
 
 
 def _override_lost_witnesses(simulation: Simulation) -> None:

@@ -52,6 +52,7 @@ class Oracle(FactTable):
         self._withdrawals_by_label: dict[str, list[Fact]] = {}
         self._revoked_requests: set[str] = set()  # The nonces of requests that must be refused.
         self.sent_site_entries: set[bytes] = set()
+        self.withheld_windows: set[str] = set()  # `gate recover` has said that their releases never leave.
         self.current_shard = SHARDS[0]  # The last that received a withdrawal.
         # A checkpoint is lost everywhere, or another was signed while the gate and the witnesses lacked one.
         self.may_site_fork = False
