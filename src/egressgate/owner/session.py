@@ -144,6 +144,7 @@ async def submit_note(
     session: LogSession, generation: int, note: str, payload: bytes = b"", log_time: int = 0
 ) -> Acknowledgement:
     """Submit a signed command, and return the verified proof that it is logged."""
+    stop_id = session.archive.read_stop_id()
     # The copy is stored first: the gate may log the command even if no reply arrives.
     copy = CommandCopy(note=note, payload=payload, log_time=log_time)
     replaced_copy = session.archive.find_command(generation, copy)
@@ -164,7 +165,9 @@ async def submit_note(
     verify_acknowledgement(acknowledgement, session.archive, note)
     copy = msgspec.structs.replace(copy, acknowledgement=acknowledgement)
     session.archive.store_command(generation, copy)
-    if isinstance(copy.command.action, Pause | Resume | Close):
+    # A stop takes no lock, so one may have followed the resume before this reply arrived.
+    is_stop_ended = isinstance(copy.command.action, Resume) and session.archive.read_stop_id() == stop_id
+    if is_stop_ended or isinstance(copy.command.action, Pause | Close):
         session.archive.remove_stop()
     return acknowledgement
 

@@ -267,6 +267,8 @@ def find_own_checkpoint(store: LogStore[Any], chain: RosterChain, note: Note) ->
     first_epoch = 0 if has_ended else store.find_epoch(checkpoint.size)
     if store.state.outgoing_epoch is not None:
         first_epoch = min(first_epoch, store.state.outgoing_epoch)
+    if store.state.roster_notes[: len(chain.notes)] == chain.notes:
+        chain = store.state.chain  # A restored witness can adopt a checkpoint without its newest roster.
     for roster in chain.rosters[first_epoch:]:
         with contextlib.suppress(VerificationError):
             return roster.verify_replica_signatures(note)

@@ -91,4 +91,15 @@ REGRESSION_CASES = [
     (11186, "down witnesses; backup a; close; resume; restore a gate"),
     (0, "release 0; backup a; down shard-0; pause; destroy-witnesses; restore a gate"),
     (0, "release 0; merge; audit; destroy-witnesses; restore empty model-log"),
+    (
+        40874,
+        "propose shard-1; accept; propose shard-0; down witnesses 0; accept; propose shard-1; backup a; "
+        "accept; restore a gate witnesses shard-0",
+    ),
+    (51135, "deploy format-1; backup a; pause@6; resume; restore a gate"),
+    (
+        50038,
+        "backup a; partition gate shard-0; release 0; restore a witnesses; backup b; release 6; "
+        "restore b gate",
+    ),
 ]
