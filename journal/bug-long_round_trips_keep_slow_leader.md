@@ -45,5 +45,7 @@ With all uplinks at 1.5 Mbit/s and round trips of 80 or 200 ms, 12 runs of two r
 
 The difference in timeouts on equal links is not significant (p = 0.12), but with the runs above it is 0 against 4, so more timeouts are not ruled out. The fix was kept.
 
-**What remains.** On long links, the election can take several terms, and a request then waits over 5 s. The likely cause is that the 50 ms between two members' pre-votes is less than a round trip. No fix was tried.
-`test_slow_leader_is_replaced_in_one_term_on_long_links` is expected to fail. A slow leader also still stays within 60 s of a failed probe.
+**Second fix.** The 50 ms between two members' pre-votes was less than a round trip, so the vote split. The delay now grows by two smoothed round trips.
+`test_slow_leader_is_replaced_in_one_term_on_long_links` passes, and `test_leader_is_replaced_in_one_term_on_long_links` failed at 300 ms without the change. It was not measured on real links.
+
+**What remains.** A slow leader still stays within 60 s of a failed probe.

@@ -34,3 +34,14 @@ These were seen, but have neither a fix nor a test:
 
 Apart from [two units in a container](../docs/deployment.md#what-was-validated), nothing has run under real systemd. Nobody has run the Kubernetes
 manifests on a cluster, or `OutcomeWriter` on real NFS. The leads on overload and timing [have been tried](overload-leads.md).
+
+## What payload files still lack
+
+- `limits.STORES_PAYLOAD_FILES` is off, so a release's totals are limited to 9 MiB, although a plan may have 16,777,216 values. Switching it on needs an independent test, the text of [payload-files](payload-files.md) in `docs/`,
+  the new requests in the threat model, and an upgrade step: a releaser of 0.4.0 cannot read an entry with a file.
+- The model log keeps weights and optimiser state in its Raft records, so a version's upload and `model pull` are single requests, and the machinery for large Raft records remains. `ModelLedger.list_files` would give them replication and repair.
+- A follower forwards chunks of totals over its consensus connection, if the releaser does not reach the leader itself.
+- A bundle cannot include files.
+- A receipt passes a lost payload, so its release is reported as `delivered`, with the warning `payload-lost`. The history checker's lineage checks have not been run on a loss.
+- No test covers a loss after `gate recover --skip-former-shard`, or a file that only a former shard has. The `restore` and `admin` simulators have no files.
+- The transfer was not measured on real shaped links, nor a gate's memory at 16,777,216 values.

@@ -116,6 +116,7 @@ class FileSchedule(Format3Schedule):
         self.world.trace_event(f"deleting {name} from {len(hosts)} hosts")
         for host in hosts:
             if paths := list_paths(host, name):
+                self.deployment.has_shard_lost_file |= host in shards
                 host.cut_power()
                 for path in {*paths, *list_paths(host, name)}:
                     host.drive.link_file(path, None)

@@ -205,7 +205,8 @@ class SystemSchedule:
             checks.check_usage(deployment, site, leaves, versions, recorder, history)
             await clients.require_clean_audit(len(leaves), len(versions))
             counts.update(f"{msgspec.json.decode(leaf.entry)['type']} entries" for leaf in leaves)
-        await recompute_version(session, self._random.randint(1, len(versions)))
+        if not counts["payload-lost entries"]:  # A version may have merged the payload before its loss.
+            await recompute_version(session, self._random.randint(1, len(versions)))
         return RunSummary(self.world.compute_run_digest(), counts)
 
 

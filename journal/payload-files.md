@@ -1,0 +1,79 @@
+# Large payloads are files beside the log
+
+**Problem.** A payload inside its Raft record restarted from its first byte after a reset, delayed a small release by up to 27 s, caused elections,
+and was downloaded by every auditor. A replay without payloads also dropped their releases, and so refunded their spend.
+
+**State.** Gates do not write files yet: `limits.STORES_PAYLOAD_FILES` is off, because no independent tester has tried them, and their entries are permanent.
+Only the chunked upload of totals is in use. [Open leads](open-leads.md) lists what remains. The next two sections belong in `docs/` once files are on.
+
+## Rules
+
+| Rule | Code |
+| --- | --- |
+| One transfer moves all chunks, in requests of at most 1 MiB. It resumes after a failure, and its timeout restarts with each chunk | `transport/chunk_transfer.py` |
+| Totals of over 512 KiB use it too. They stay in the leader's memory, under the random ID of one reading | `gate/totals_uploads.py` |
+| The leader copies a file to a majority before it proposes the entry, on connections that carry no consensus | `signedlog/file_prefetch.py` |
+| A follower appends an entry only once its files and their directory are synced | `raft/file_barrier.py` |
+| A replica checks that its files exist when it starts, and hashes them in the background. It is unverified until a peer has replaced a bad one, or all have answered that they lack it | `raft/record_files.py`, `signedlog/file_repair.py` |
+| The leader then asks the shards. If all have answered, or the owner has skipped them, and none has the file, it logs the loss. The release stays charged, and merges exclude it | `signedlog/file_search.py` |
+| A recovery commits entries at once, and their files follow | `signedlog/mirror_copy.py` |
+| A file is served only by a witnessed index, because any other may be a second draw of noise | `gate/reads.py` |
+| A file that no record names is deleted, once the log is known to cover the witnesses' and the mirror's heads | `signedlog/orphan_files.py` |
+
+## Format
+
+In format 3, a release of over 16,384 bytes may end with `file` {`size_bytes`, `chunk_digests`}. Its leaf's payload is then empty,
+and `payload_sha256` is the digest of the whole file. A chunk has 131,072 bytes, except the last. `chunk_digests` is the chunks' SHA-256 values, concatenated, in padded base64.
+
+A replay needs no release's payload, in any format: it charges the plan's size, which `size_bytes` must equal. Whoever holds a payload checks its size and digests.
+
+A `payload-lost` entry states that no replica and no shard has the file of an earlier entry, of this or an earlier generation. It needs format 3, and is also valid after `close`.
+It changes no spend and frees no key. If the named entry has no file, it has no effect.
+
+`payload-lost` has the fields `generation` and `index`. A gate serves up to four chunks of a witnessed entry at `/v1/release-chunks` (`generation`, `index`, `start`, `end`).
+An audit checks a file's entry and the journalled digests of its chunks. Only `audit show`, `audit --check-payloads`, `Auditor.fetch_release` and `Auditor.check_payloads` download files.
+Bundles and the HTML page have none, and `describe_release` gives `None` for their bytes. A loss is the warning `payload-lost`.
+
+## The entry lists its chunks' digests
+
+A Merkle root would keep entries small, but each request would need a proof, and an audit could not compare journalled chunks with the entry alone.
+The list takes 43 bytes for each chunk. With 128 KiB, the largest release has 1,024 chunks and an entry of 44 KB, below the limit of 65,535 bytes.
+Chunks of 64 KiB would not fit. With 256 KiB, two requests in flight would be half of a 1 MiB adapter, and a reset would cost 1.5 copies.
+
+A file's name is a digest of its whole description, so an entry with a false list cannot replace another entry's file.
+
+## A follower appends an entry only with its files
+
+| Option | Why not |
+| --- | --- |
+| Only copy the file to a majority before the commit | A later majority can lack it. A model of the restart rule lost data in 371 of 100,000 runs |
+| Append at once, and acknowledge once the file arrives | A follower without the file can win the election, and then neither commit nor discard the entry while the old leader is down |
+| Wait for the file inside the log's write | A vote would wait behind a transfer from a dead leader |
+
+So the driver delays the request before the core sees it, and passes a heartbeat in its place. To the core that is a slow network, and Raft's proof is unchanged.
+A member goes on without a file only when every other member has answered that it lacks it, as with a damaged entry.
+Entries that a recovery copies from a shard have their own record type and never wait, because their files may no longer exist.
+
+That alone would let a pause wait in the Raft log behind the transfer. So the leader first copies the file to a majority, outside the append lock, and then admits the release again.
+In the simulator, a pause takes under 1 s during a copy of 22 s. The copy adds one round trip between replicas. Safety does not depend on it.
+
+## Deletion
+
+The derived index can lose a row, so a replica reads the Raft log itself before it deletes a file. It also keeps the files of rejected and discarded records.
+A log that has lost entries for good deletes nothing, because a shard may still bring them back. Both leave a few files that are never served.
+
+## The transfer
+
+Two requests are in flight, each with an eighth of the file, between one and four chunks. That needs no estimate of the rate, and bounds a reset's loss at a quarter of a file of 1 MiB or more.
+It limits one transfer to 1 MiB for each round trip. An adaptive window was not tried.
+
+Totals use the same transfer, into memory. The release request names them by the reading's random ID and their digest, so a poll or a retry of a known key sends no totals.
+
+## What stayed
+
+Model versions, and the payloads of logs in formats 1 and 2, are still large Raft records. So the notices, partial-frame heartbeats and link probes for such records are still needed.
+
+## Checks
+
+The `files` simulator shrinks chunks to 12 bytes, so that the usual small plan has files. It also deletes files from every replica.
+It catches four planted defects: a replay that needs payloads, an append without the file, a loss that is logged without asking the shards, and the deletion of an uncommitted entry's file.
