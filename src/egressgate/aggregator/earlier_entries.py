@@ -93,7 +93,9 @@ class EarlierEntryReader:
                 verifier.add_leaves(generation, leaves)
             if read.error is None:
                 roots = [cursor.compute_root() for cursor in cursors]
-                releases.earlier_withdrawals.extend(verifier.verify_roots(roots).withdrawals)
+                earlier = verifier.verify_roots(roots)
+                releases.earlier_withdrawals.extend(earlier.withdrawals)
+                releases.lost_positions.update(earlier.lost_positions)
         except VerificationError as error:
             read.error = error
 

@@ -89,6 +89,7 @@ async def read_pinned_releases(
             roster_head=read.roster_head,
             withdrawal=read.withdrawal,
             includes_earlier_entries=read.includes_earlier_entries,
+            includes_files=False,
         )
         for slot, read in reads.items()
         if read.releases is not None

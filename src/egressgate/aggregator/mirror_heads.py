@@ -1,6 +1,7 @@
 """Reads the witnessed heads of mirrors, and checks them against the cursors and the witnesses."""
 
 import asyncio
+import contextlib
 from collections import defaultdict
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field
@@ -9,7 +10,7 @@ from egressgate.aggregator.witness_reader import LogPosition, MirroredSite, Witn
 from egressgate.api import vendor
 from egressgate.api.merge_state import RegisteredWithdrawal
 from egressgate.errors import EgressGateError, UnavailableError, VerificationError
-from egressgate.ledger.chain import TrustAnchor, verify_chain
+from egressgate.ledger.chain import RosterChain, TrustAnchor, verify_chain
 from egressgate.ledger.roster import Enrolment, Mirror, Roster
 from egressgate.lineage.model_ledger import RosterHead
 from egressgate.lineage.releases import SiteReleases
@@ -33,6 +34,11 @@ class SiteRead:
     withdrawal: RegisteredWithdrawal = field(default_factory=RegisteredWithdrawal)  # From the model log.
     is_withdrawal_forked: bool = False  # Whether the mirror's roster chain contradicts that of `withdrawal`.
     includes_earlier_entries: bool = False  # Whether `EarlierEntryReader` completes `releases`.
+    includes_files: bool = (
+        True  # Otherwise `heads` may pass the receipts, and releases with files get no row.
+    )
+    # By generation: the mirror's newest checkpoint, if missing payload files keep the selected head below it.
+    unreceipted_heads: dict[int, Head] = field(default_factory=dict)
     releases: SiteReleases | None = None
     error: EgressGateError | None = None  # Set exactly when `releases` is not.
     missing_position: LogPosition | None = None  # The end of a range that the mirror could not return.
@@ -168,15 +174,32 @@ def _describe_lag(read: SiteRead) -> str:
     )
 
 
+def _verify_earlier_checkpoint(chain: RosterChain, note_bytes: bytes) -> Head:
+    if not note_bytes:
+        return 0, EMPTY_ROOT
+    for roster in reversed(chain.rosters):
+        with contextlib.suppress(VerificationError):
+            if roster.generation == chain.roster.generation:
+                checkpoint = roster.verify_checkpoint(parse_note(note_bytes))
+                return checkpoint.size, checkpoint.root
+    raise VerificationError(
+        "witness-quorum", f"the receipted checkpoint of {chain.roster.origin} is not witnessed"
+    )
+
+
 def _select_heads(read: SiteRead, logs: Sequence[vendor.MirroredLog]) -> None:
     """Set `read.heads` to the witnessed checkpoints in `logs`."""
     mirrored: dict[int, Head] = {}
+    read.unreceipted_heads = {}
     for log in logs:
         anchor = TrustAnchor(read.enrolment.origin, read.enrolment.owner_key)
         chain = verify_chain(log.roster_notes).verify_anchor(anchor)
         roster = chain.roster
         checkpoint = roster.verify_checkpoint(parse_note(log.checkpoint))
         mirrored[roster.generation] = (checkpoint.size, checkpoint.root)
+        if log.receipted_checkpoint is not None and read.includes_files:
+            read.unreceipted_heads[roster.generation] = mirrored[roster.generation]
+            mirrored[roster.generation] = _verify_earlier_checkpoint(chain, log.receipted_checkpoint)
         if roster.generation == max(mirrored):
             read.mirrored = LogPosition(roster.generation, checkpoint.size)
             read.roster = roster

@@ -7,6 +7,7 @@ from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import replace
 
 from egressgate.aggregator.earlier_entries import EarlierEntryReader, list_update_digests
+from egressgate.aggregator.file_reader import download_release_file
 from egressgate.aggregator.mirror_heads import HeadReader, SiteRead, batch_by_shard
 from egressgate.aggregator.model_log_client import History
 from egressgate.aggregator.session import Session
@@ -15,7 +16,7 @@ from egressgate.api import vendor
 from egressgate.errors import NotFoundError, UnavailableError, VerificationError
 from egressgate.ledger.canonical import compute_digest
 from egressgate.lineage.release_table import ReleaseStore
-from egressgate.lineage.releases import DecodedRelease, RangeVerifier
+from egressgate.lineage.releases import DecodedRelease, RangeVerifier, SiteReleases
 from egressgate.privacy.plan import Plan, decode_plan
 from egressgate.tlog.merkle import Frontier
 from egressgate.transport.call_history import CallHistory
@@ -83,7 +84,7 @@ class _ShardReader:
                 verifiers = {read.slot: _create_verifier(read) for read in batch if read.error is None}
                 # Each page adds a leaf or fails a site, so the number of leaves bounds the loop.
                 while pending := _list_pending_ranges(batch, verifiers):
-                    await self._read_page(pending, verifiers)
+                    self._store.add_releases(await self._read_page(pending, verifiers))
                 await self._finish_reads([read for read in batch if read.error is None], verifiers)
             except UnavailableError as error:
                 # The other batches would each wait for the same timeout.
@@ -94,7 +95,7 @@ class _ShardReader:
 
     async def _read_page(
         self, pending: Sequence[tuple[SiteRead, vendor.LeafRange]], verifiers: Mapping[int, RangeVerifier]
-    ) -> None:
+    ) -> list[DecodedRelease]:
         request = vendor.RangesRequest(ranges=[item for _, item in pending])
         page = await self._group.call(vendor.READ_RANGES, request, self._timeout_seconds)
         releases: list[DecodedRelease] = []
@@ -108,7 +109,7 @@ class _ShardReader:
                 releases += verifiers[read.slot].add_leaves(item.generation, leaves)
             except VerificationError as error:
                 read.error = error
-        self._store.add_releases(releases)
+        return releases
 
     async def _finish_reads(self, reads: Sequence[SiteRead], verifiers: Mapping[int, RangeVerifier]) -> None:
         sites = []
@@ -126,8 +127,51 @@ class _ShardReader:
                 sites.append((read, verifier, replace(releases, base_versions=frozenset(base_versions))))
         reader = EarlierEntryReader(self._group, self._load_plan, self._timeout_seconds)
         await reader.read_entries([site for site in sites if site[0].includes_earlier_entries])
-        for read, _, releases in sites:
+        for read, verifier, releases in sites:
+            try:
+                if read.error is None and read.unreceipted_heads:
+                    await self._check_unreceipted_entries(read, verifier)
+                if read.error is None and read.includes_files:
+                    await self._read_files(read, verifier, releases)
+            except VerificationError as error:
+                read.error = error
+            except NotFoundError as error:
+                read.error = UnavailableError(f"{error}; the site's gate refills it, or logs its loss")
             read.releases = releases if read.error is None else None
+
+    async def _check_unreceipted_entries(self, read: SiteRead, verifier: RangeVerifier) -> None:
+        """Fail `read` if an entry after its ranges would exclude a release. No version could justify that."""
+        heads = [
+            read.unreceipted_heads.get(generation, head) for generation, head in enumerate(read.heads or [])
+        ]
+        later_read = SiteRead(read.slot, read.enrolment, verifier.frontiers, heads)
+        verifiers = {read.slot: _create_verifier(later_read)}
+        while pending := _list_pending_ranges([later_read], verifiers):
+            await self._read_page(pending, verifiers)
+        if later_read.error is not None:
+            read.error = later_read.error
+            return
+        later = verifiers[read.slot].verify_roots([root for _, root in heads])
+        positions = {(release.generation, release.index) for release, _ in verifier.file_releases}
+        if later.withdrawals or later.lost_positions & positions:
+            read.error = UnavailableError(
+                f"a {'withdrawal' if later.withdrawals else 'logged loss'} of {read.enrolment.site} follows "
+                "a payload file that its gate has not delivered yet"
+            )
+
+    async def _read_files(self, read: SiteRead, verifier: RangeVerifier, releases: SiteReleases) -> None:
+        for release, chunks in verifier.file_releases:
+            address = None
+            if (release.generation, release.index) not in releases.lost_positions:
+                address = await download_release_file(
+                    self._group,
+                    read.enrolment.origin,
+                    release,
+                    chunks,
+                    self._store.spool,
+                    self._timeout_seconds,
+                )
+            self._store.add_file_release(release, chunks.size_bytes, address)
 
     async def _load_plan(self, digest: str) -> Plan:
         if digest not in self._plans:

@@ -12,7 +12,6 @@ from numpy.typing import NDArray
 
 from egressgate.errors import VerificationError
 from egressgate.ledger.cadence import compute_first_window
-from egressgate.ledger.canonical import compute_digest
 from egressgate.lineage.matrices import PayloadMatrix
 from egressgate.lineage.releases import DecodedRelease, LoggedWithdrawal
 from egressgate.lineage.spool import Floats, Integers, Spool
@@ -20,6 +19,7 @@ from egressgate.lineage.usage import ExclusionReason
 from egressgate.privacy.accounting import GRID_BOUND
 from egressgate.privacy.encodings import INTEGER_SIZES_BYTES, Encoding
 from egressgate.privacy.plan import Plan, Query
+from egressgate.tlog.encoding import HASH_SIZE_BYTES
 
 NO_BASE_VERSION = -1
 # Each of a block's 256 values is rounded by at most 1/127 or 1/32,767 of the largest, so its norm grows by at
@@ -32,7 +32,7 @@ ROW_TYPE = np.dtype(
         ("window", "i4"),  # An ordinal.
         ("index", "i8"),
         ("grid_sigma", "i8"),
-        ("address", "i8"),  # Of the payload.
+        ("address", "i8"),  # Of the payload. If that is lost, the complement of the address of its digest.
         ("base_version", "i4"),
         ("source", "i4"),  # An index into `Definition.sources`.
     ]
@@ -101,8 +101,10 @@ class Definition:
 
     def iterate_payload_digests(self) -> Iterator[str]:
         for address, source in zip(self.rows["address"][:, None], self.rows["source"].tolist(), strict=True):
-            size_bytes = self.sources[source][1].payload_size_bytes
-            yield compute_digest(self.spool.read_records(address, size_bytes).tobytes())
+            if address[0] < 0:
+                yield self.spool.read_records(~address, HASH_SIZE_BYTES).tobytes().hex()
+            else:
+                yield self.spool.compute_digest(int(address[0]), self.sources[source][1].payload_size_bytes)
 
     def select_rows(self, selector: NDArray[Any]) -> "Definition":
         return replace(self, rows=self.rows[selector])
@@ -178,19 +180,20 @@ class ReleaseStore:
         self.spool = spool
         self.row_groups: RowGroups = defaultdict(list)
 
+    def add_file_release(self, release: DecodedRelease, size_bytes: int, address: int | None) -> None:
+        """Add a release whose payload is in the spool at `address`, or is lost."""
+        rows = _build_rows([release])
+        if address is None:
+            address = ~self.spool.append_bytes(bytes.fromhex(release.payload_sha256 or ""))
+        rows["address"] = address
+        self.row_groups[release.plan_sha256, release.query, size_bytes].append(rows)
+
     def add_releases(self, releases: Sequence[DecodedRelease]) -> None:
+        """Add releases that have inline payloads."""
         groups: defaultdict[tuple[str, str, int], list[int]] = defaultdict(list)
         for position, release in enumerate(releases):
             groups[release.plan_sha256, release.query, len(release.payload)].append(position)
-        payloads, rows = [release.payload for release in releases], np.zeros(len(releases), ROW_TYPE)
-        rows["slot"] = [release.slot for release in releases]
-        rows["generation"] = [release.generation for release in releases]
-        rows["index"] = [release.index for release in releases]
-        rows["window"] = [release.window.toordinal() for release in releases]
-        rows["grid_sigma"] = [release.grid_sigma for release in releases]
-        rows["base_version"] = [
-            NO_BASE_VERSION if release.base_version is None else release.base_version for release in releases
-        ]
+        payloads, rows = [release.payload for release in releases], _build_rows(releases)
         # A group's payloads are adjacent in the spool, so that one read returns many.
         for key, positions in groups.items():
             address = self.spool.append_bytes(b"".join([payloads[position] for position in positions]))
@@ -244,6 +247,19 @@ def group_by_definition(
     store = ReleaseStore(Spool(io.BytesIO()))
     store.add_releases(releases)
     return store.take_definitions(plans, {release.slot for release in releases})
+
+
+def _build_rows(releases: Sequence[DecodedRelease]) -> Rows:
+    rows = np.zeros(len(releases), ROW_TYPE)
+    rows["slot"] = [release.slot for release in releases]
+    rows["generation"] = [release.generation for release in releases]
+    rows["index"] = [release.index for release in releases]
+    rows["window"] = [release.window.toordinal() for release in releases]
+    rows["grid_sigma"] = [release.grid_sigma for release in releases]
+    rows["base_version"] = [
+        NO_BASE_VERSION if release.base_version is None else release.base_version for release in releases
+    ]
+    return rows
 
 
 def _concatenate_rows(parts: list[Rows]) -> Rows:

@@ -12,8 +12,9 @@ import msgspec
 from egressgate.errors import VerificationError
 from egressgate.ledger.canonical import Count
 from egressgate.ledger.commands import Withdraw
-from egressgate.ledger.entries import ModelVersion
+from egressgate.ledger.entries import ModelVersion, PayloadLostEntry
 from egressgate.ledger.log_state import Leaf
+from egressgate.ledger.payload_file import ChunkList
 from egressgate.ledger.period import convert_to_date
 from egressgate.ledger.site_ledger import SiteLedger
 from egressgate.lineage.usage import find_withdrawal
@@ -34,6 +35,7 @@ class DecodedRelease(msgspec.Struct, kw_only=True, eq=False, gc=False, tag_field
     grid_sigma: Count
     base_version: ModelVersion | None = None
     payload_sha256: str | None = None
+    file: ChunkList | None = None
     slot: int = 0
     generation: int = 0
     index: int = 0
@@ -74,6 +76,7 @@ class SiteReleases:
     size_bytes: int = 0  # Of the entries and payloads.
     withdrawals: list[LoggedWithdrawal] = field(default_factory=list)
     base_versions: frozenset[int] = frozenset()  # Of the vector sums.
+    lost_positions: set[tuple[int, int]] = field(default_factory=set)  # Generations and indexes of releases.
     # Before the ranges: a successor's withdrawals, if the ranges have releases of its predecessor.
     earlier_withdrawals: list[LoggedWithdrawal] = field(default_factory=list)
     # Before the ranges: the vector sums whose definition and window the ranges repeat.
@@ -88,12 +91,13 @@ class RangeVerifier:
         # The released query names, by generation, window, plan digest and base version.
         self.runs: defaultdict[tuple[int, datetime.date, str, int | None], list[str]] = defaultdict(list)
         self.size_bytes = 0
+        self.file_releases: list[tuple[DecodedRelease, ChunkList]] = []
         self._slot = slot
         self._release_count = 0
         self._other_entries: list[tuple[int, int, bytes]] = []  # With the generation and the index.
 
     def add_leaves(self, generation: int, leaves: Sequence[Leaf]) -> list[DecodedRelease]:
-        """Append the next `leaves` of `generation`, and return the releases among them."""
+        """Append the next `leaves` of `generation`, and return the releases that have inline payloads."""
         frontier, slot, releases = self.frontiers[generation], self._slot, []
         for index, leaf in enumerate(leaves, frontier.size):
             try:
@@ -101,11 +105,16 @@ class RangeVerifier:
             except (msgspec.DecodeError, UnicodeDecodeError, RecursionError):
                 self._other_entries.append((generation, index, leaf.entry))
                 continue
-            if sha256(leaf.payload).hexdigest() != release.payload_sha256:
+            if release.file is not None:
+                self.file_releases.append((release, release.file))
+                self.size_bytes += release.file.size_bytes
+                self._release_count += 1
+            elif sha256(leaf.payload).hexdigest() == release.payload_sha256:
+                releases.append(release)
+            else:
                 raise VerificationError("payload-digest", f"the payload of entry {index} does not match it")
             release.slot, release.generation, release.index = slot, generation, index
             release.payload = leaf.payload
-            releases.append(release)
             self.runs[generation, release.window, release.plan_sha256, release.base_version].append(
                 release.query
             )
@@ -122,9 +131,18 @@ class RangeVerifier:
                 raise VerificationError(
                     "usage-root", f"the leaves up to {frontier.size} do not match the root"
                 )
+        entries = [
+            (generation, index, SiteLedger.decode_entry(data))
+            for generation, index, data in self._other_entries
+        ]
         withdrawals = [
             LoggedWithdrawal(generation, index, command, entry.time)
-            for generation, index, data in self._other_entries
-            if (command := find_withdrawal(entry := SiteLedger.decode_entry(data))) is not None
+            for generation, index, entry in entries
+            if (command := find_withdrawal(entry)) is not None
         ]
-        return SiteReleases(self.frontiers, self._release_count, self.size_bytes, withdrawals)
+        losses = {
+            (entry.generation, entry.index) for _, _, entry in entries if type(entry) is PayloadLostEntry
+        }
+        return SiteReleases(
+            self.frontiers, self._release_count, self.size_bytes, withdrawals, lost_positions=losses
+        )

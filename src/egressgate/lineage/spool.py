@@ -1,5 +1,6 @@
 """The temporary storage of a merge's payloads."""
 
+import hashlib
 import io
 from typing import IO, Any
 
@@ -9,6 +10,7 @@ from numpy.typing import NDArray
 Floats = NDArray[np.float64]
 Integers = NDArray[np.int64]
 
+_BLOCK_SIZE_BYTES = 2**20
 _OFFSET_BIT_COUNT = 48  # An address is a file's index, and then an offset in that file.
 
 
@@ -26,6 +28,26 @@ class Spool:
         offset = file.seek(0, io.SEEK_END)
         file.write(data)
         return self._own_index << _OFFSET_BIT_COUNT | offset
+
+    def reserve_bytes(self, size_bytes: int) -> int:
+        """Return the address of a range that `write_bytes` then fills."""
+        address = self.append_bytes(b"")
+        self.write_bytes(address + size_bytes - 1, b"\0")
+        return address
+
+    def write_bytes(self, address: int, data: bytes) -> None:
+        file, self._memory = self.files[self._own_index], None
+        file.seek(address % (1 << _OFFSET_BIT_COUNT))
+        file.write(data)
+
+    def compute_digest(self, address: int, size_bytes: int) -> str:
+        digest = hashlib.sha256()
+        for offset in range(0, size_bytes, _BLOCK_SIZE_BYTES):
+            block = self.read_records(
+                np.array([address + offset]), min(_BLOCK_SIZE_BYTES, size_bytes - offset)
+            )
+            digest.update(block.data)
+        return digest.hexdigest()
 
     def read_records(self, addresses: Integers, size_bytes: int) -> NDArray[np.uint8]:
         """Return a row of `size_bytes` for each address. Adjacent records take one read."""

@@ -18,7 +18,7 @@ from egressgate.tlog.merkle import EMPTY_ROOT
 Key = TypeVar("Key")
 
 ExclusionReason = Literal[
-    "withdrawn", "excluded-site", "stale", "missing-denominator", "absurd", "model-full"
+    "withdrawn", "excluded-site", "stale", "missing-denominator", "absurd", "model-full", "payload-lost"
 ]
 
 EXCLUSION_DESCRIPTIONS: dict[ExclusionReason, str] = {
@@ -28,6 +28,7 @@ EXCLUSION_DESCRIPTIONS: dict[ExclusionReason, str] = {
     "missing-denominator": "the version has no usable release of its denominator for the same window",
     "absurd": "it is implausibly long for its denominator",
     "model-full": "the model has no capacity for a tensor of this query definition",
+    "payload-lost": "the gate logged that no replica and no shard has its payload",
 }
 
 

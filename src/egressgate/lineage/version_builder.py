@@ -74,14 +74,17 @@ def build_merge(
     """To recompute a logged version, pass the reasons of its exclusions."""
     recipe = header.recipe or Recipe()
 
-    # 1. The owner's withdrawals and the operator's exclusions.
+    # 1. The owner's withdrawals, the operator's exclusions, and lost payloads.
     selection = Selection(dict(source.definitions))
     withdrawals = {slot: site.withdrawals for slot, site in source.sites.items() if site.withdrawals}
     excluded_sites = set(header.excluded_sites)
     excluded_slots = [cursor.slot for cursor in source.cursors if cursor.site in excluded_sites]
     for definition in source.definitions.values():
         remainder = selection.exclude_rows(definition, definition.find_withdrawn(withdrawals), "withdrawn")
-        selection.exclude_rows(remainder, np.isin(remainder.rows["slot"], excluded_slots), "excluded-site")
+        remainder = selection.exclude_rows(
+            remainder, np.isin(remainder.rows["slot"], excluded_slots), "excluded-site"
+        )
+        selection.exclude_rows(remainder, remainder.rows["address"] < 0, "payload-lost")
     _apply_earlier_entries(selection, source.sites)
 
     # 2. The recipe's exclusions.

@@ -126,13 +126,23 @@ class _SiteHistory:
             index = await self._find_index(mirror, self._start_seconds) if pending else 0
             while pending:
                 record = await self._read_record(mirror, index)
-                for leaf in record.leaves[index - record.start :]:
+                for leaf_index, leaf in enumerate(record.leaves[index - record.start :], index):
                     entry = SiteLedger.decode_entry(leaf.entry)
                     if isinstance(entry, ReleaseEntry) and entry.window == self._window:
-                        arrivals[entry.query] = _Arrival(record.time, entry.plan_sha256)
+                        if entry.payload_file is None or self._has_file(mirror, leaf_index):
+                            arrivals[entry.query] = _Arrival(record.time, entry.plan_sha256)
                         pending.discard(entry.query)
                 index = record.start + len(record.leaves)
         return arrivals
+
+    def _has_file(self, mirror: SiteMirror, leaf_index: int) -> bool:
+        """Return whether the leaf's file is not lost, and this replica has it or is copying from a peer."""
+        store, key = self._replica.store, mirror.ledger.chain.enrolment.origin
+        is_missing = any(
+            row.leaf_index == leaf_index for row in store.files.list_missing_rows(key, mirror.generation)
+        )
+        is_needed = store.get_snapshot(key).is_file_needed(mirror.generation, leaf_index)
+        return is_needed and (not is_missing or key in self._replica.file_quorum.copy_sources)
 
     async def find_withdrawn(self, queries: Sequence[Query]) -> set[str]:
         """Return the names of those `queries` of whose days the owner has withdrawn any."""

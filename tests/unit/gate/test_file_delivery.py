@@ -1,0 +1,136 @@
+"""The delivery of a payload file of 4 MiB from a gate to its shard."""
+
+import asyncio
+from unittest import mock
+
+import pytest
+
+from egressgate.api import shard
+from egressgate.errors import UnavailableError
+from egressgate.ledger.commands import Withdraw
+from egressgate.limits import MAX_CHUNK_REQUEST_BYTES
+from egressgate.signedlog.outbound import Outbound
+from tests.simulation.runtime.disk import EMPTY_BACKUP
+from tests.simulation.runtime.loop import wait_until
+from tests.unit.gate.test_owner_recovery import change_roster, open_session, start_new_shard
+from tests.unit.gate.test_payload_replication import (
+    PAYLOAD_SIZE_BYTES,
+    commit_release,
+    enable_files,  # noqa: F401
+    simulate_wide_site,
+    start_release,
+)
+
+
+def record_uploads(site, inject_fault=lambda _: None):
+    """Return the list of the requests' sizes. `inject_fault` gets the destination of range 7 of 8."""
+    sizes = []
+
+    def observe_request(source, destination, request):
+        if request.path == shard.DELIVER_CHUNKS.path:
+            sizes.append(len(request.body))
+            if len(sizes) == 7:
+                inject_fault(destination)
+
+    site.world.network.request_observers.append(observe_request)
+    return sizes
+
+
+def count_holders(hosts, file):
+    return sum(any(path.endswith(file.name) for path in host.drive.files) for host in hosts)
+
+
+async def wait_for_receipt(site):
+    def has_receipt():
+        store = (leader := site.find_leader()) and leader.program.log.store
+        return store and store.files.leaves and store.head.delivered_size == store.head.size
+
+    await wait_until(has_receipt)
+    return site.find_leader().program.log.store.files.leaves[-1].files[0]
+
+
+def list_journalled_chunks(hosts, file):
+    indexes = []
+    for host in hosts:
+        for record in host.program.log._replica.outbound.journal.read_page(0).records:
+            if record.chunk_digests:
+                indexes += (chunks := range(record.chunk_start, record.chunk_end))
+                assert record.chunk_digests == file.get_chunk_digests(chunks)
+    return sorted(indexes)
+
+
+@simulate_wide_site
+async def test_uplink_carries_one_journalled_copy(site):
+    sizes = record_uploads(site)
+    await commit_release(site)
+    file = await wait_for_receipt(site)
+    assert count_holders(site.shards, file) >= 2
+    assert max(sizes) < MAX_CHUNK_REQUEST_BYTES and sum(sizes) < 1.05 * PAYLOAD_SIZE_BYTES
+    assert list_journalled_chunks(site.gates, file) == list(range(file.chunk_count))
+
+
+@pytest.mark.parametrize("fault", ["leader crash", "refused path"])
+def test_upload_resumes_after_a_fault_at_nine_tenths(fault):
+    @simulate_wide_site
+    async def resume_upload(site):
+        leader, network = site.find_leader(), site.world.network
+
+        def inject_fault(destination):
+            if fault == "leader crash":
+                asyncio.get_running_loop().call_soon(leader.kill_process, context=network.context)
+            else:
+                network.refused_links |= {(host.name, destination) for host in site.gates}
+
+        sizes = record_uploads(site, inject_fault)
+        start_release(site)
+        assert count_holders(site.shards, await wait_for_receipt(site)) >= 2
+        assert len(sizes) > 8 and sum(sizes) < 1.25 * PAYLOAD_SIZE_BYTES
+
+    resume_upload()
+
+
+@simulate_wide_site
+async def test_relay_journals_the_chunks_that_it_sends(site):
+    leader = site.find_leader()
+    site.world.network.refused_links |= {(leader.name, host.name) for host in site.shards}
+    await commit_release(site)
+    file, followers = await wait_for_receipt(site), [host for host in site.gates if host is not leader]
+    assert set(list_journalled_chunks(followers, file)) == set(range(file.chunk_count))
+
+
+@simulate_wide_site
+async def test_entries_pass_a_file_that_cannot_be_sent(site):
+    with mock.patch.object(Outbound, "send_chunks", side_effect=UnavailableError("proxy outage")):
+        await commit_release(site)
+        withdrawal = asyncio.create_task(site.submit_action(Withdraw()))
+        await asyncio.sleep(2)
+        store = site.find_leader().program.log.store
+        index = store.files.leaves[0].leaf_index
+        assert store.head.delivered_size < index and site.get_mirror_size() == index + 2
+    await wait_for_receipt(site)
+    await withdrawal
+
+
+@simulate_wide_site
+async def test_gate_refills_the_files_of_an_emptied_shard(site):
+    await commit_release(site)
+    file = await wait_for_receipt(site)
+    for host in site.shards:
+        host.restore_backup(EMPTY_BACKUP)
+    for host in site.shards:
+        host.start_process()
+    leader = site.find_leader()
+    leader.process.create_task(leader.program.log.recheck_paths())
+    await wait_until(lambda: count_holders(site.shards, file) == 3)
+
+
+def test_move_delivers_the_earlier_files_to_the_new_shard(tmp_path):
+    @simulate_wide_site
+    async def move_site(site):
+        await commit_release(site)
+        await wait_for_receipt(site)
+        new_hosts, enrolment = start_new_shard(site)
+        await change_roster(site, open_session(site, tmp_path), enrolment=enrolment)
+        assert count_holders(new_hosts, await wait_for_receipt(site)) >= 2
+
+    move_site()

@@ -1,0 +1,230 @@
+"""Payload files on a shard, and the merges that read them."""
+
+import asyncio
+import datetime
+from unittest import mock
+
+import pytest
+
+from egressgate.aggregator.fleet import fetch_fleet_status
+from egressgate.aggregator.inspection import recompute_version
+from egressgate.aggregator.statistics_export import export_statistics
+from egressgate.aggregator.versions import merge_releases
+from egressgate.api import shard
+from egressgate.errors import AuthorizationError, NotFoundError, UnavailableError, VerificationError
+from egressgate.ledger.commands import Receipt, Withdraw
+from egressgate.ledger.statement import parse_statement
+from egressgate.limits import CHUNK_SIZE_BYTES
+from egressgate.privacy.accounting import GRID_BOUND
+from egressgate.shard import replica
+from egressgate.transport.chunk_transfer import upload_chunks
+from tests.simulation.runtime.disk import EMPTY_BACKUP
+from tests.support.site_log import PLAN_TOML, START_DATE
+from tests.unit.aggregator.vendor import run_scenario, simulate_vendor
+from tests.unit.shard.test_quota import restart_shard
+
+PAYLOAD_SIZE_BYTES = 4 * 2**20
+DIMENSION = PAYLOAD_SIZE_BYTES // 8
+
+
+def append_wide_night(site, age_days=0, *, as_file=True):
+    """Return the index of the update."""
+    if site.ledger.log_format < 3:
+        site.activate_format().approve_plan(
+            PLAN_TOML.replace(b"dimension = 4", b"dimension = %d" % DIMENSION)
+        )
+    window = START_DATE - datetime.timedelta(days=age_days)
+    site.append_leaf(site.build_release("tasks", window, [100 * GRID_BOUND]))
+    values = [(index + age_days) % 1009 for index in range(DIMENSION)]
+    site.append_leaf(site.build_release("update", window, values, as_file=as_file))
+    return len(site.leaves) - 1
+
+
+async def send_chunks(vendor, site, index, start, data, key=None):
+    message = shard.ChunkDelivery(
+        roster_notes=site.ledger.roster_notes, generation=0, index=index, file_index=0, start=start, data=data
+    )
+    return (await vendor.call_shard(site, shard.DELIVER_CHUNKS, message, key)).indexes
+
+
+def get_payload(site, index):
+    [file] = site.ledger.list_files(site.leaves[index])
+    return file, site.files[file.sha256]
+
+
+async def upload_file(vendor, site, index):
+    file, payload = get_payload(site, index)
+    await upload_chunks(
+        file,
+        lambda chunks: send_chunks(vendor, site, index, chunks.start, payload[file.locate_chunks(chunks)]),
+        30,
+    )
+
+
+async def deliver_wide_night(vendor, age_days=0):
+    index = append_wide_night(site := vendor.sites[0], age_days)
+    await vendor.deliver_log(site)
+    await upload_file(vendor, site, index)
+    assert (await vendor.deliver_log(site)).receipted_size is None
+    return index
+
+
+def list_holders(vendor, payload):
+    return [
+        host
+        for host in vendor.shards[0]
+        if any(each.durable == payload for each in host.drive.files.values())
+    ]
+
+
+@simulate_vendor(site_count=1)
+async def test_receipt_ends_at_the_last_checkpoint_whose_files_a_majority_holds(vendor):
+    site, size = vendor.sites[0], await deliver_wide_night(vendor, 1) + 1
+    index = append_wide_night(site)
+    head = await vendor.deliver_log(site)
+    assert (head.size, head.receipted_size, head.missing_indexes) == (index + 1, size, (index,))
+    assert parse_statement(head.receipt, Receipt).body.size == size
+    request = shard.MirrorReadRequest(roster_notes=site.ledger.roster_notes, generation=0, start=0)
+    page = await vendor.call_shard(site, shard.READ_MIRROR, request)
+    assert (page.leaves, page.receipts) == (site.leaves, [head.receipt])
+    assert (await fetch_fleet_status(vendor.session, START_DATE))[0].state == "partial"
+    assert (await merge_releases(vendor.session, "first")).release_count == 2
+    await upload_file(vendor, site, index)
+    assert parse_statement((await vendor.deliver_log(site)).receipt, Receipt).body.size == index + 1
+    assert len(list_holders(vendor, get_payload(site, index)[1])) >= 2
+    assert (await fetch_fleet_status(vendor.session, START_DATE))[0].state == "delivered"
+    assert (await merge_releases(vendor.session, "second")).release_count == 2
+
+
+def test_files_and_inline_payloads_give_the_same_model_and_statistics():
+    digests = []
+
+    async def merge_night(vendor):
+        if digests:
+            await deliver_wide_night(vendor)
+        else:
+            append_wide_night(vendor.sites[0], as_file=False)
+            await vendor.deliver_log(vendor.sites[0])
+        await merge_releases(vendor.session, "first")
+        assert (await export_statistics(vendor.session, include_updates=True)).release_count == 2
+        manifest = (await vendor.session.model_log_client.fetch_history()).get_version(1).manifest
+        digests.append((manifest.model_sha256, manifest.statistics_sha256))
+
+    for _ in range(2):
+        run_scenario(merge_night, site_count=1)
+    assert digests[0] == digests[1]
+
+
+@simulate_vendor(site_count=1)
+async def test_chunks_need_their_entry_their_digest_and_a_replica_key(vendor):
+    index = append_wide_night(site := vendor.sites[0])
+    chunk = get_payload(site, index)[1][:CHUNK_SIZE_BYTES]
+    with pytest.raises(NotFoundError):
+        await send_chunks(vendor, site, index, 0, chunk)
+    await vendor.deliver_log(site)
+    with pytest.raises(VerificationError, match="do not match"):
+        await send_chunks(vendor, site, index, 1, chunk)
+    with pytest.raises(AuthorizationError):
+        await send_chunks(vendor, site, index, 0, chunk, site.auditor_key)
+    assert not [path for host in vendor.shards[0] for path in host.drive.files if "payloads" in path]
+
+
+@simulate_vendor()
+async def test_withdrawal_after_a_missing_file_defers_its_site(vendor):
+    await vendor.deliver_updates(age_days=1)
+    index = append_wide_night(site := vendor.sites[0])
+    site.append_command(Withdraw())
+    await vendor.deliver_log(site)
+    result = await merge_releases(vendor.session, "first")
+    assert result.release_count == 2 and "withdrawal" in result.deferred_sites["site-0000"]
+    await upload_file(vendor, site, index)
+    assert (await vendor.deliver_log(site)).receipted_size is None
+    assert (await merge_releases(vendor.session, "second")).exclusion_counts == {"withdrawn": 4}
+
+
+@simulate_vendor(site_count=1)
+async def test_lost_payload_gets_a_receipt_and_is_excluded_once_the_loss_is_in_the_range(vendor):
+    lost_index = append_wide_night(site := vendor.sites[0], 1)
+    await vendor.deliver_log(site)
+    index = append_wide_night(site)
+    site.append_loss(lost_index)
+    assert (await vendor.deliver_log(site)).receipted_size == lost_index + 1
+    with pytest.raises(UnavailableError, match="logged loss"):
+        await merge_releases(vendor.session, "first")
+    await upload_file(vendor, site, index)
+    await restart_shard(vendor)
+    result = await merge_releases(vendor.session, "first")
+    assert (result.release_count, result.exclusion_counts) == (3, {"payload-lost": 1})
+    await recompute_version(vendor.session)
+
+
+@pytest.mark.parametrize("fault", ["empty", "old", "deleted", "damaged"])
+def test_replica_repairs_its_files(fault):
+    async def repair_replica(vendor):
+        await vendor.deliver_updates(age_days=1)
+        backup = (host := vendor.shards[0][0]).drive.take_backup()
+        _, payload = get_payload(vendor.sites[0], await deliver_wide_night(vendor))
+        await asyncio.sleep(6)
+        [path] = [path for path in host.drive.files if "payloads" in path]
+        host.kill_process()
+        if fault == "deleted":
+            del host.drive.files[path]
+        elif fault == "damaged":
+            host.drive.flip_bit(path, 99)
+        else:
+            host.restore_backup(backup if fault == "old" else EMPTY_BACKUP)
+        assert host not in list_holders(vendor, payload)
+        await vendor.start_hosts([host])
+        if fault == "damaged":
+            await asyncio.sleep(15)
+        assert host in list_holders(vendor, payload)
+        assert sum(len(each.content) for each in host.drive.files.values()) < 1.1 * PAYLOAD_SIZE_BYTES
+
+    run_scenario(repair_replica, site_count=1)
+
+
+@simulate_vendor(site_count=1)
+async def test_file_is_absent_only_if_every_replica_has_answered(vendor):
+    index = append_wide_night(site := vendor.sites[0])
+    await vendor.deliver_log(site)
+    request = shard.MirrorChunksRequest(
+        roster_notes=site.ledger.roster_notes, generation=0, index=index, file_index=0, start=0, end=1
+    )
+    assert (await vendor.call_shard(site, shard.READ_MIRROR_CHUNKS, request)).data == b""
+    vendor.shards[0][2].kill_process()
+    with pytest.raises(UnavailableError):
+        await vendor.call_shard(site, shard.READ_MIRROR_CHUNKS, request)
+
+
+@simulate_vendor()
+async def test_entries_reserve_the_space_of_their_files(vendor):
+    for host in vendor.shards[0]:
+        host.drive.capacity_bytes = 7 * 2**20
+    await restart_shard(vendor)
+    index, _ = (append_wide_night(site) for site in vendor.sites)
+    await vendor.deliver_log(vendor.sites[0])
+    with pytest.raises(UnavailableError, match="too little free space"):
+        await vendor.deliver_log(vendor.sites[1])
+    await upload_file(vendor, vendor.sites[0], index)
+    assert (await vendor.deliver_log(vendor.sites[0])).receipted_size is None
+
+
+@simulate_vendor(site_count=1)
+async def test_file_beyond_the_quota_is_refused_until_the_quota_is_raised(vendor):
+    with mock.patch.object(replica, "DEFAULT_SITE_QUOTA_MIB", 3):
+        await restart_shard(vendor)
+    index = append_wide_night(site := vendor.sites[0])
+    with pytest.raises(UnavailableError, match="raise site_quota_mib"):
+        await vendor.deliver_log(site)
+    await restart_shard(vendor)
+    assert (await vendor.deliver_log(site)).missing_indexes == (index,)
+
+
+@simulate_vendor(site_count=1)
+async def test_file_does_not_fill_the_only_small_disk(vendor):
+    (host := vendor.shards[0][2]).drive.capacity_bytes = 2**20
+    await restart_shard(vendor)
+    await deliver_wide_night(vendor)
+    await asyncio.sleep(5)
+    assert host.is_running and host.program.collect_metrics()["shard_missing_files"] == 1
+    assert sum(len(each.content) for each in host.drive.files.values()) < 2**20
