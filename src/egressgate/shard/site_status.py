@@ -11,12 +11,15 @@ import datetime
 from collections.abc import AsyncGenerator, Iterator, Sequence
 from typing import NamedTuple
 
+import msgspec
+
 from egressgate.api import vendor
 from egressgate.errors import UnavailableError, VerificationError
 from egressgate.ledger.cadence import compute_first_window, list_due_names
 from egressgate.ledger.canonical import compute_digest
 from egressgate.ledger.commands import Withdraw
 from egressgate.ledger.entries import ReleaseEntry
+from egressgate.ledger.formats import LogFeature
 from egressgate.ledger.log_state import Leaf
 from egressgate.ledger.period import SECONDS_PER_DAY, convert_to_date
 from egressgate.ledger.site_ledger import SiteLedger
@@ -90,7 +93,7 @@ async def build_window_status(
         arrival_time=max((arrival.time for arrival in arrivals.values()), default=None),
         missing_queries=[] if state == "not-joined" else missing,
         last_window=datetime.date.fromordinal(max(ordinals)) if ordinals else None,
-        log_format=ledger.log_format,
+        log_format=ledger.log_format if ledger.supports_feature(LogFeature.PLAN_VERSION_2) else msgspec.UNSET,
     )
 
 
