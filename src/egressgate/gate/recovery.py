@@ -45,7 +45,11 @@ async def recover_from_chain(log: GateLog, request: ChainRecoveryRequest) -> Cha
             checkpoint = parse_checkpoint(parse_note(request.acknowledged_checkpoint).text)
         if checkpoint.origin == log.store.state.chain.roster.origin:
             refiller.add_archive(ARCHIVE_SOURCE, log.store.state.chain, checkpoint)
-    await refiller.survey_witnesses(archived)
+    _, failure = await refiller.survey_witnesses(archived)
+    are_witnesses_lost = failure is not None and request.skips_lost_witnesses
+    if are_witnesses_lost and archived.roster.generation > log.store.generation:
+        # No witness can show that a successor replaced them.
+        await refiller.discard_abandoned_rosters(archived)
     try:
         refill = await refiller.refill_log(archived)
     except AuthorizationError:
@@ -63,6 +67,9 @@ async def recover_from_chain(log: GateLog, request: ChainRecoveryRequest) -> Cha
             await log.commit_setting(SKIPPED_SHARD_SETTING.format(key), b"")
     reports, failure = await refiller.survey_witnesses(archived)  # The mirror may have shown a longer chain.
     await refiller.check_lost_rosters(archived)
+    if are_witnesses_lost and len(archived.notes) > len(log.store.state.roster_notes) + 1:
+        # An override can follow only one link without a handover.
+        refiller.add_archive(ARCHIVE_SOURCE, archived)
     rollback = await refiller.recheck_log()
     if rollback is not None and failure is not None and not request.skips_lost_witnesses:
         raise UnavailableError(

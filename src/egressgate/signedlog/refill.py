@@ -104,7 +104,7 @@ class Refiller:
         self.archived_notes = archived.notes
         while True:  # Each pass has a longer chain.
             chain = self.select_chain(archived)
-            await self._discard_abandoned_rosters(chain)
+            await self.discard_abandoned_rosters(chain)
             probe_note = await self._build_probe_note(chain)
             reports, failure = await collect_chain_reports(replica.store, replica.outbound, chain, probe_note)
             await replica.node.confirm_leadership()
@@ -139,7 +139,7 @@ class Refiller:
         )
         return trees_by_key
 
-    async def _discard_abandoned_rosters(self, chain: RosterChain) -> None:
+    async def discard_abandoned_rosters(self, chain: RosterChain) -> None:
         """Truncate the log before its first roster that `chain` has replaced."""
         store = self._replica.store
         while (epoch := find_fork_epoch(chain.notes, store.state.roster_notes)) is not None:
@@ -210,7 +210,7 @@ class Refiller:
         async with self._lock:
             while True:  # Each pass has added a roster, which can name other witnesses or another shard.
                 await publisher.request_round()
-                await self._discard_abandoned_rosters(self.select_chain(archived))
+                await self.discard_abandoned_rosters(self.select_chain(archived))
                 own_chain, refusal = store.state.chain, await self._find_refusal(archived)
                 chain = selected_chain = self.select_chain(archived)
                 if isinstance(refusal, VerificationError):  # Its leaves decide between the chains.

@@ -102,4 +102,10 @@ REGRESSION_CASES = [
         "backup a; partition gate shard-0; release 0; restore a witnesses; backup b; release 6; "
         "restore b gate",
     ),
+    (60195, "down shard-0; backup a; rotate-replicas 012; restore a gate; destroy-witnesses"),
+    (
+        60795,
+        "backup a; down shard-0; release 0; down witnesses; rotate-auditor; backup b; restore a gate; up; "
+        "recover; restore b gate; destroy-witnesses",
+    ),
 ]
