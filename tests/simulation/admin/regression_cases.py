@@ -108,4 +108,5 @@ REGRESSION_CASES = [
         "backup a; down shard-0; release 0; down witnesses; rotate-auditor; backup b; restore a gate; up; "
         "recover; restore b gate; destroy-witnesses",
     ),
+    (60478, "partition gate shard-1; propose shard-1; accept; restore empty gate; destroy-witnesses"),
 ]
