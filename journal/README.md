@@ -116,6 +116,7 @@ Each bug that was found in or after 0.3.0 has its own `bug-NAME.md`: how it show
 ## Checks
 
 - [simulation](simulation.md): Deterministic simulation
+- [admin-simulation](admin-simulation.md): Simulating sequences of administrative commands
 - [faults](faults.md): An independent checker, and faults on real processes
 - [separate-machines](separate-machines.md): Faults on separate machines
 - [neighbouring-exports](neighbouring-exports.md): Neighbouring tables from real exporters

@@ -234,6 +234,10 @@ class RosterEditor:
             f"set-witnesses{' --override' * is_override} {compute_digest(encode_canonical(fields))[:8]}"
         )
         request = ChangeRequest(description, is_resume=is_resume, creates_keys=False)
+        if is_override and not is_resume and self._read_pending_change() is not None:
+            # An unfinished override may name the checkpoint from before a refill. A conflict discards it.
+            with contextlib.suppress(ConflictError):
+                return self._change_roster(request, prepare_witnesses, is_override=True)
         return self._change_roster(request, prepare_witnesses, is_override=is_override)
 
     def set_enrolment(self, enrolment_note: str) -> RosterResult:

@@ -109,4 +109,5 @@ REGRESSION_CASES = [
         "recover; restore b gate; destroy-witnesses",
     ),
     (60478, "partition gate shard-1; propose shard-1; accept; restore empty gate; destroy-witnesses"),
+    (31, "down shard-0; restore empty gate; destroy-witnesses; set-witnesses 1 override"),
 ]
