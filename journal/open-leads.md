@@ -45,3 +45,11 @@ manifests on a cluster, or `OutcomeWriter` on real NFS. The leads on overload an
 - A receipt passes a lost payload, so its release is reported as `delivered`, with the warning `payload-lost`. The history checker's lineage checks have not been run on a loss.
 - No test covers a loss after `gate recover --skip-former-shard`, or a file that only a former shard has. The `restore` and `admin` simulators have no files.
 - The transfer was not measured on real shaped links, nor a gate's memory at 16,777,216 values.
+
+## Payload files on shards
+
+- Before files are switched on, move [payload-delivery.md](payload-delivery.md) into the user docs, with `payload-lost` and `egressgate_shard_missing_files`, and run it on real processes.
+- Relayed chunks use the consensus connection. A site's fair share limits its uploads to 16 MiB/s.
+- A full quota refuses the entries too, and a lost file's reservation is never refunded. Inline entries can still fill a shard's only small disk.
+- A merge downloads a site's files one at a time, also withdrawn ones. `fleet status` judges files by the replica that answers.
+- The model log's mirror has no files. A rolling upgrade with files is untested.
