@@ -17,7 +17,7 @@ demo: install
 	$(BIN)/egressgate demo
 
 test: install
-	$(BIN)/pytest --numprocesses auto --maxprocesses 8 --dist loadfile --ignore tests/faults
+	$(BIN)/pytest --numprocesses auto --maxprocesses 12 --dist loadfile --ignore tests/faults
 	$(BIN)/pytest --numprocesses auto --maxprocesses 8 --dist worksteal tests/faults
 
 lint: install
