@@ -203,7 +203,8 @@ class Scenario:
         paths = [
             path
             for node in self.cluster.nodes
-            for path in self.cluster.get_data_directory(node.name).iterdir()
+            for path in self.cluster.get_data_directory(node.name).rglob("*")
+            if path.is_file()
         ]
         for path in [*paths, *(self.cluster.directory / "logs").iterdir()]:
             contents = path.read_bytes()

@@ -2,12 +2,14 @@
 
 import asyncio
 import dataclasses
+import datetime
 import functools
 import itertools
 import threading
 from collections.abc import Callable
 
 import pytest
+from msgspec.structs import replace
 
 from egressgate.aggregator.session import Session, run_operation
 from egressgate.aggregator.versions import merge_releases
@@ -23,7 +25,9 @@ from tests.faults.scenario import (
 )
 from tests.history.events import inflate_body
 from tests.history.proxy import ProxiedRequest
-from tests.support.cluster import SITE
+from tests.load.clients import WINDOW_COUNT, Batch
+from tests.load.workload import LOAD_PLAN
+from tests.support.cluster import SITE, TODAY
 
 CreateScenario = Callable[..., Scenario]
 
@@ -56,9 +60,38 @@ def test_fault_at_every_step_loses_and_repeats_nothing(
             return request.upstream.name != WITNESSES[1] or not cluster.is_running(WITNESSES[0])
 
         scenario.proxy.interceptors.append(keep_target_in_quorum)
-    steps, miss_count = [], 0
+    assert any("sync" in step for step in sweep_steps(scenario, target, fault, scenario.take_batch))
+    scenario.proxy.interceptors.clear()
+    scenario.verify_history()
+
+
+@pytest.mark.parametrize("fault", ["crash", "power-loss", "full-disk"])
+@pytest.mark.parametrize("target", ["gate-leader", "gate-follower", "shard-replica"])
+def test_fault_at_every_step_of_a_payload_file_loses_and_repeats_nothing(
+    create_scenario: CreateScenario, target: str, fault: str
+) -> None:
+    """Each of three histograms has a payload of two chunks."""
+    names, labels = ("q1", "q5", "q9"), tuple(f"c{index:x}" for index in range(16_384))
+    queries = (
+        replace(each, categories=each.categories + labels) if each.name in names else each
+        for each in LOAD_PLAN.queries
+    )
+    scenario = create_scenario(
+        stores_files=True, site_count=1, plan=replace(LOAD_PLAN, queries=tuple(queries))
+    )
+    batches = (
+        Batch(TODAY - datetime.timedelta(days=age), [name]) for name in names for age in range(WINDOW_COUNT)
+    )
+    steps = sweep_steps(scenario, target, fault, functools.partial(next, batches))
+    assert any("payload" in step for step in steps)
+    assert "payload-lost" not in [warning.check for warning in scenario.audit().warnings]
+    scenario.verify_history()
+
+
+def sweep_steps(scenario: Scenario, target: str, fault: str, take_batch: Callable[[], Batch]) -> list[str]:
+    cluster, steps, miss_count = scenario.cluster, [], 0
     while miss_count < MAX_MISS_COUNT:
-        name, batch = TARGETS[target](scenario), scenario.take_batch()
+        name, batch = TARGETS[target](scenario), take_batch()
         cluster.set_faults(name, step_count=len(steps), action="fail" if fault == "full-disk" else "kill")
         scenario.release(batch)
         if target == "model-log-leader":
@@ -72,9 +105,7 @@ def test_fault_at_every_step_loses_and_repeats_nothing(
         cluster.restore_service()
         assert all(release.duplicate for release in scenario.release(batch, input_index=1).releases)
     print(f"{len(steps)} steps:", *steps, sep="\n")
-    assert any("sync" in step for step in steps)
-    scenario.proxy.interceptors.clear()
-    scenario.verify_history()
+    return steps
 
 
 @pytest.mark.parametrize("is_forwarded", [False, True], ids=["before", "after"])

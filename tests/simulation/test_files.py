@@ -1,0 +1,19 @@
+"""The whole system with payload files under seeded faults, with and without mutations."""
+
+import pytest
+
+from tests.simulation.outcome import ViolationError
+from tests.simulation.system.file_mutations import CHECK_BY_MUTATION, MUTATIONS
+from tests.simulation.system.file_schedule import run_file_seed
+from tests.simulation.test_system import JOB_COUNT, SEEDS_PER_TEST, run_simulator_command
+
+
+def test_promises_hold_for_payload_files_under_random_faults():
+    output = run_simulator_command("run", 0, SEEDS_PER_TEST, "--simulator", "files", "--jobs", JOB_COUNT)
+    assert f"{SEEDS_PER_TEST} seeds, 0 failed" in output and "payload-lost entries" in output
+
+
+@pytest.mark.parametrize("name", MUTATIONS)
+def test_file_mutation_is_caught_by_the_check_of_its_rule(name):
+    with MUTATIONS[name](), pytest.raises(ViolationError, match=CHECK_BY_MUTATION[name]):
+        list(map(run_file_seed, range(SEEDS_PER_TEST)))
