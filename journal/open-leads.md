@@ -53,3 +53,37 @@ manifests on a cluster, or `OutcomeWriter` on real NFS. The leads on overload an
 - A full quota refuses the entries too, and a lost file's reservation is never refunded. Inline entries can still fill a shard's only small disk.
 - A merge downloads a site's files one at a time, also withdrawn ones. `fleet status` judges files by the replica that answers.
 - The model log's mirror has no files. A rolling upgrade with files is untested.
+- Four seeds of the `files` simulator failed at first, and two of its checks were relaxed without tracing them: it skips the check of stale merges once a file was deleted from every shard replica,
+  and recomputes no version after a logged loss. Restore both, and trace those seeds, before files are switched on.
+- The chunked upload of totals is on, and no independent tester has tried it. The threat model does not list the requests for chunks.
+
+## What adapters still lack
+
+- Reading takes 0.5 to 1.4 times the CPU time of the NumPy reference for tensor parts, and 2.4 times for scattered Parquet, against a target of 0.5. Scattered Parquet takes 13 times the time for ten times the units.
+  These figures are from a loaded machine. Scattered units in one large text file or compressed Arrow batch are still quadratic.
+- 16,777,216 values cannot be released or merged end to end, because of the limits on totals and on a model. Adam needs 1.5 GiB at that size.
+- Only the gate applies a withdrawal that was logged before a weekly release's Sunday. Merges and audits match only later withdrawals.
+- A misspelt `table_name`, and wrong tensor names under `releaser serve`, spend budget on noise, with a warning.
+- A part for an object store is built in memory. No stored fixture has a tensor part, log format 3 or an optimiser's state.
+- Untried: a recovery or a change of cadence in mid-week, sites with different cadences in one merge, an optimiser during a rolling upgrade of the model log, and the example's own download of CUAD.
+
+## What remains of inputs, reports and recovery
+
+- Deduplication in an object store can take a second pass at the default memory limit, and was not timed there. Large Parquet objects are downloaded again for their digest.
+- `policy activate-format` and a successor log do not check the shard's version. Releases then stay `logged` until every shard replica is upgraded.
+- `gate recover --skip-lost-witnesses` waits for its whole timeout. Discarding a stale tail replays its generation on the event loop.
+- Replies still carry the whole roster chain: after 1,100 revocations, an audit took 14 s.
+- Only the vendor's merge reports a withdrawal that a restored log has lost. The loss of service proposals is not detected if the model log and the first shard lose them together.
+- Earlier reproductions that expect replaced behaviour now fail or cannot set up:
+
+  | Scripts | Changed behaviour |
+  | --- | --- |
+  | `k09_day_exported_twice`, `identical_export_in_partition_is_summed` | `releaser serve` only alerts on a copy. Adapted copies pass |
+  | `k11_serve_releases_refused_totals` | [Undecidable](undecidable-rows.md) |
+  | `k29b_two_receipt_times` | Replicas still sign their own times. A copy that compares audits passes |
+  | `merge_fails_near_model_limit` | A model that does not fit is an error |
+  | `k19_mixed_versions_do_not_relay` | It needs a releaser of 0.2.0 |
+  | `successor_drops_newest_budget`, `bundle_hides_successor_releases`, `second_successor_names_size_zero` | A successor is paused. They pass with `policy resume` |
+  | `delivery_stalls_shard`, `small_checkpoints_stall_witness` | A new log has one more command, and `MAX_EPOCH_COUNT` is `MAX_FORMAT_2_LINK_COUNT`. They pass with that change |
+
+  The scenario `slow_dns_restart` enrols before the services run, which now exits with 75. The mixed load generator needs `--resume`, `roster_base` and `stop` entries. Neither was run.
