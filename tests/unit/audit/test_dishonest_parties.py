@@ -79,6 +79,22 @@ def test_unwitnessed_branch_becomes_evidence_once_the_mirror_shows_the_real_one(
     assert report.root_hash == site.log.tree.compute_root().hex()
 
 
+@pytest.mark.parametrize("release_count", [2, 4, 9])
+def test_bundle_proves_that_the_gate_served_an_unwitnessed_branch(site, release_count):
+    assert not site.run_audit().violations
+    branch, honest_view = build_branch(release_count), site.gate[0]
+    site.gate[0] = LogView(
+        branch.leaves, branch.sign_checkpoint(witness_times=[]), branch.ledger.roster_notes
+    )
+    report = verify_file(get_evidence_path(site.run_audit()), site.trust)
+    assert (report.exit_code, list_checks(report.warnings)) == (75, ["unwitnessed-branch"])
+    site.gate[0] = honest_view
+    assert list_checks(site.run_audit().violations) == ["fork"]
+    report = verify_lines(site, export_lines(site))
+    (finding,) = report.violations
+    assert (report.exit_code, finding.check, "the site log" in finding.detail) == (1, "fork", True)
+
+
 def test_witness_cannot_accuse_the_log_without_its_signatures(site):
     branch = build_branch(9)
     site.witnesses[0] = LogView([], branch.sign_checkpoint(replica_times=[0]), branch.ledger.roster_notes)

@@ -623,6 +623,20 @@ def test_short_json_texts_agree_with_the_model() -> None:
     check_keys([b"[0]", *(bytes(generator.choices(b'[[]]{}"" ,0A', k=index % 7)) for index in range(20_000))])
 
 
+def test_nested_json_texts_have_the_expected_keys() -> None:
+    """The model calls `normalize_unit` too, so only literal keys can detect an error in that function."""
+    expected_keys = {
+        b"[0]": b'["0"]',
+        b"[ ]": b"[]",
+        b"{ }": b"{}",
+        b"[[0], 1]": b'[["0"],"1"]',
+        b'["B", "A"]': b'["b","a"]',
+        b'["A B"]': b'["a b"]',
+        b'{"B": 0, "a": [1]}': b'{"a":["1"],"b":"0"}',
+    }
+    assert read_keys([*expected_keys], "normalized") == [*expected_keys.values()]
+
+
 def test_random_bytes_and_numbers_agree_with_the_model() -> None:
     generator = random.Random(1)
     pieces = ["0", "0", "1", "7", "50", ".", ",", "1.", "-", "e", "E+", "e-", "e-0", "15", "007199254740992"]
