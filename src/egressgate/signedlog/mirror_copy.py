@@ -22,6 +22,9 @@ from egressgate.signedlog.draft import Draft
 from egressgate.signedlog.features import FeatureNegotiator
 from egressgate.signedlog.records import DiscardLeaves, ExtendEndedLog, StoreCheckpoint, StoreReceipt
 from egressgate.signedlog.replica import LogReplica
+from egressgate.tlog.checkpoint import parse_checkpoint
+from egressgate.tlog.merkle import compute_root
+from egressgate.tlog.note import parse_note
 
 DISCARD_FEATURE = "discard-leaves"  # Every replica can decode `DiscardLeaves`.
 
@@ -55,11 +58,30 @@ class MirrorCopier:
         Raise `VerificationError` for an invalid page, and `UnavailableError` if the log changed meanwhile.
         """
         start = self._store.heads[generation].delivered_size if generation <= self._store.generation else 0
+        if generation == self._store.generation and await self._has_other_root(chain, mirror, start):
+            start = 0  # A conflicting branch that ends by that receipt has no page after it.
         if start:
             # The page of a branch that diverges before that receipt verifies only from the first entry.
             with contextlib.suppress(VerificationError):
                 return await self._copy_pages(chain, generation, mirror, start)
         return await self._copy_pages(chain, generation, mirror, 0)
+
+    async def _has_other_root(self, chain: RosterChain, mirror: Mirror, max_size: int) -> bool:
+        """Bisect for the end of the newest generation in `mirror`, up to `max_size`, and compare its root."""
+        generation, low, high, index = self._store.generation, 0, max_size, max_size - 1
+        while low < high:
+            page = await self._replica.outbound.fetch_mirror_page(chain, generation, index, mirror)
+            checkpoint = parse_checkpoint(parse_note(page.checkpoint).text) if page.checkpoint else None
+            if checkpoint is None or checkpoint.size <= index:
+                high = index
+            elif checkpoint.size > max_size:
+                break
+            elif checkpoint.root != compute_root(checkpoint.size, self._store.get_subtree_reader(generation)):
+                return True
+            else:
+                low = checkpoint.size
+            index = (low + high) // 2
+        return False
 
     async def _copy_pages(
         self, chain: RosterChain, generation: int, mirror: Mirror, start: int

@@ -64,6 +64,36 @@ async def test_spend_of_two_receipted_branches_adds_up(site, session) -> None:
     assert (await site.fetch_ledger()).earlier_rho == ledger.earlier_rho
 
 
+async def check_branch_within_the_receipted_size(site, session, gate_run_count: int) -> None:
+    await release_payloads(site, 5)
+    hosts, budget = site.gates + site.witnesses + site.shards, replace(BUDGET, epsilon="4")
+    common_backups, run_rho = take_backups(hosts), (await site.fetch_ledger()).lifetime_rho
+    await release_payloads(site, 4)
+    with mock.patch.object(type(session.archive), "store_command"):  # Only the shard keeps this command.
+        await submit_action(session, await site.fetch_ledger(), budget)
+    await asyncio.sleep(10)
+    branch_backups = take_backups(site.shards)
+    restore_hosts(hosts, common_backups)
+    await asyncio.sleep(10)
+    await submit_action(session, await site.fetch_ledger(), BUDGET)
+    for age_days in range(gate_run_count):
+        await release_payloads(site, age_days)
+    restore_hosts(site.shards, branch_backups)
+    await recover_log(session)
+    ledger = await site.fetch_ledger()
+    assert (ledger.earlier_rho, ledger.budget) == (ledger.period.rho_cap + run_rho, budget)
+
+
+@simulate_owner
+async def test_spend_and_budget_of_a_branch_of_equal_size_are_inherited(site, session) -> None:
+    await check_branch_within_the_receipted_size(site, session, gate_run_count=1)
+
+
+@simulate_owner
+async def test_spend_and_budget_of_a_shorter_branch_are_inherited(site, session) -> None:
+    await check_branch_within_the_receipted_size(site, session, gate_run_count=4)
+
+
 @simulate_owner
 async def test_earlier_rho_of_a_lost_cap_adds_to_the_spend_of_its_generation(site, session) -> None:
     await lose_release(site)
@@ -102,6 +132,26 @@ async def test_spend_of_a_branch_that_returns_after_the_recovery_is_added(site, 
     await asyncio.sleep(10)
     await lose_release(site)
     await recover_log(session)
+    restore_hosts(site.shards, branch_backups)
+    await recover_log(session)
+    ledger = await site.fetch_ledger()
+    assert ledger.earlier_rho == ledger.period.rho_cap + run_rho
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/successor-statement.md")
+@simulate_owner
+async def test_spend_of_a_refilled_branch_adds_to_the_forfeit_of_a_lost_branch(site, session) -> None:
+    await release_payloads(site, 3)
+    hosts = site.gates + site.witnesses + site.shards
+    common_backups, run_rho = take_backups(hosts), (await site.fetch_ledger()).lifetime_rho
+    await release_payloads(site, 2)
+    branch_backups = take_backups(site.shards)
+    restore_hosts(hosts, common_backups)
+    await asyncio.sleep(10)
+    gate_backups = take_backups(site.gates)
+    for age_days in (0, 1):
+        await release_payloads(site, age_days)
+    restore_hosts(site.gates, gate_backups)
     restore_hosts(site.shards, branch_backups)
     await recover_log(session)
     ledger = await site.fetch_ledger()
