@@ -67,7 +67,7 @@ async def recover_from_chain(log: GateLog, request: ChainRecoveryRequest) -> Cha
             await log.commit_setting(SKIPPED_SHARD_SETTING.format(key), b"")
     reports, failure = await refiller.survey_witnesses(archived)  # The mirror may have shown a longer chain.
     await refiller.check_lost_rosters(archived)
-    if are_witnesses_lost and not _can_override_follow(log.store.state.chain, archived):
+    if are_witnesses_lost and not _can_override_follow(log, archived):
         refiller.add_archive(ARCHIVE_SOURCE, archived)
     rollback = await refiller.recheck_log()
     if rollback is not None and failure is not None and not request.skips_lost_witnesses:
@@ -94,10 +94,13 @@ async def recover_from_chain(log: GateLog, request: ChainRecoveryRequest) -> Cha
     )
 
 
-def _can_override_follow(chain: RosterChain, archived: RosterChain) -> bool:
-    """Without witnesses, a log can add one lost link, and only if its own shard still serves it."""
+def _can_override_follow(log: GateLog, archived: RosterChain) -> bool:
+    """Without witnesses, a log can add one lost link, if it awaits no handover and its shard stays."""
+    chain, is_settled = log.store.state.chain, log.store.state.outgoing_epoch is None
     lost_rosters = archived.rosters[len(chain.notes) :]
-    return len(lost_rosters) <= 1 and all(each.mirror == chain.roster.mirror for each in lost_rosters)
+    return len(lost_rosters) <= 1 and all(
+        is_settled and each.mirror == chain.roster.mirror for each in lost_rosters
+    )
 
 
 def _list_needed_shards(log: GateLog, chain: RosterChain, unread_keys: Collection[str]) -> list[Mirror]:

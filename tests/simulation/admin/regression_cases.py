@@ -110,4 +110,5 @@ REGRESSION_CASES = [
     ),
     (60478, "partition gate shard-1; propose shard-1; accept; restore empty gate; destroy-witnesses"),
     (31, "down shard-0; restore empty gate; destroy-witnesses; set-witnesses 1 override"),
+    (80318, "backup a; destroy-witnesses@37; revoke-releaser; revoke-owner; revoke-releaser; restore a gate"),
 ]
