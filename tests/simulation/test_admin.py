@@ -3,7 +3,7 @@
 import pytest
 
 from tests.simulation.admin.mutations import MUTATIONS
-from tests.simulation.admin.regression_cases import REGRESSION_CASES
+from tests.simulation.admin.regression_cases import KNOWN_FAILURES, REGRESSION_CASES
 from tests.simulation.admin.schedule import run_steps
 from tests.simulation.admin.shrinking import find_failure, get_check_name, shrink_steps
 from tests.simulation.admin.steps import format_steps, parse_steps
@@ -51,6 +51,15 @@ def test_former_failure_passes(seed, steps):
 )
 def test_site_works_after_its_roster_chain_has_forked(steps):
     assert run_steps(0, parse_steps(steps)).counts["restores of owner"] == 1
+
+
+@pytest.mark.xfail(
+    strict=True, raises=(ViolationError, ExceptionGroup), reason="see the README's known issues"
+)
+@pytest.mark.parametrize("name", KNOWN_FAILURES)
+def test_site_recovers_from_a_rare_sequence(name):
+    seed, steps = KNOWN_FAILURES[name]
+    assert run_steps(seed, parse_steps(steps)).counts["restores of gate"] > 0
 
 
 @pytest.mark.parametrize("mutation", MUTATIONS)

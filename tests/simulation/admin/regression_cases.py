@@ -112,3 +112,54 @@ REGRESSION_CASES = [
     (31, "down shard-0; restore empty gate; destroy-witnesses; set-witnesses 1 override"),
     (80318, "backup a; destroy-witnesses@37; revoke-releaser; revoke-owner; revoke-releaser; restore a gate"),
 ]
+
+# These still fail, and the README lists them.
+KNOWN_FAILURES = {
+    "audit-accuses-over-an-abandoned-roster": (
+        90424,
+        "backup b0; release 0; backup b1; down witnesses 123; revoke-owner; restore b0 gate shard-0; "
+        "up witnesses; down witnesses 0; recover; restore b1 gate; up witnesses; audit",
+    ),
+    "repeated-closure-is-lost": (
+        1103214,
+        "down witnesses; up@44 witnesses; close; close; restore empty gate witnesses shard-0",
+    ),
+    "stored-pause-precedes-a-refilled-activation": (
+        1105592,
+        "deploy format-1; backup b2; down witnesses 123; activate-format; partition gate witnesses; pause; "
+        "restore b2 gate; recover; resume",
+    ),
+    "former-log-key-is-deleted": (
+        1101671,
+        "deploy delete-retired-keys; backup a; rotate-log; restore a gate witnesses",
+    ),
+    "former-owner-key-is-deleted": (
+        91540,
+        "release 6; backup b0; rotate-owner; down shard-0; plan tasks; rotate-owner; up shard-0; recover; "
+        "down shard-0; rotate-owner; restore b0 gate witnesses owner",
+    ),
+    "abandoned-owner-rotation": (
+        1100117,
+        "backup b1; down witnesses; rotate-owner; backup b2; restore b1 gate; up witnesses; wait 1; "
+        "interrupt@27; rotate-owner; restore b2 gate",
+    ),
+    "override-replaced-the-roster": (
+        1100173,
+        "backup b1; down witnesses; set-witnesses 0; backup b2; restore b1 gate; up witnesses; "
+        "set-witnesses 1 override; set-witnesses 1; restore b2 gate",
+    ),
+    "abandoned-roster-without-witnesses": (
+        90599,
+        "backup a; down shard-0; release 0; down witnesses; rotate-auditor; backup b; restore a gate; up; "
+        "recover; destroy-witnesses; restore b gate owner",
+    ),
+    "own-witness-has-an-abandoned-roster": (
+        201026,
+        "deploy own-witness; backup b0; down shard-0; release 0; down witnesses 123; rotate-log; "
+        "restore b0 gate; up shard-0; up witnesses; down witnesses 0; recover skip-lost-witnesses",
+    ),
+    "lost-change-of-lost-witnesses": (
+        1101035,
+        "backup a; destroy-witnesses@37; revoke-releaser; set-witnesses 1; revoke-owner; restore a gate",
+    ),
+}
