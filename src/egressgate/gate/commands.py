@@ -154,7 +154,8 @@ async def submit_held_pauses(log: GateLog, bootstrap: Bootstrap) -> None:
             try:
                 if get_held_pause(log) == pause_note:
                     await submit_command(log, bootstrap, pause_note, b"")
-            except (InputError, RefusedError):  # Its sequence number is used, or the owner's key has changed.
+            except (InputError, RefusedError, UpgradeNeededError):
+                # Its sequence number is used, or the owner's key or the log's format has changed.
                 await drop_pause(log, pause_note)
 
 

@@ -111,6 +111,11 @@ REGRESSION_CASES = [
     (60478, "partition gate shard-1; propose shard-1; accept; restore empty gate; destroy-witnesses"),
     (31, "down shard-0; restore empty gate; destroy-witnesses; set-witnesses 1 override"),
     (80318, "backup a; destroy-witnesses@37; revoke-releaser; revoke-owner; revoke-releaser; restore a gate"),
+    (
+        1105592,
+        "deploy format-1; backup b2; down witnesses 123; activate-format; partition gate witnesses; pause; "
+        "restore b2 gate; recover; resume",
+    ),
 ]
 
 # These still fail, and the README lists them.
@@ -123,11 +128,6 @@ KNOWN_FAILURES = {
     "repeated-closure-is-lost": (
         1103214,
         "down witnesses; up@44 witnesses; close; close; restore empty gate witnesses shard-0",
-    ),
-    "stored-pause-precedes-a-refilled-activation": (
-        1105592,
-        "deploy format-1; backup b2; down witnesses 123; activate-format; partition gate witnesses; pause; "
-        "restore b2 gate; recover; resume",
     ),
     "former-log-key-is-deleted": (
         1101671,
