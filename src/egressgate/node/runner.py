@@ -221,7 +221,8 @@ def _log_loop_exception(loop: asyncio.AbstractEventLoop, context: dict[str, Any]
     # The default handler also logs the repr of the task, which includes its exception's text or its result.
     exception, future = context.get("exception"), context.get("future")
     is_abandoned = future is not None and not isinstance(future, asyncio.Task)
-    level = logging.INFO if is_abandoned and _is_handshake_reset(exception) else logging.ERROR
+    is_peer_reset = (is_abandoned and _is_handshake_reset(exception)) or _is_write_after_reset(exception)
+    level = logging.INFO if is_peer_reset else logging.ERROR
     logger.log(level, "%s", context["message"], exc_info=exception)
 
 
@@ -232,5 +233,18 @@ def _is_handshake_reset(exception: BaseException | None) -> bool:
     """
     if not isinstance(exception, ConnectionError) or (exception.errno is None and exception.args):
         return False
+    return _has_only_uvloop_frames(exception)
+
+
+def _is_write_after_reset(exception: BaseException | None) -> bool:
+    """uvloop's TLS layer can write to a socket that a reset has just closed. It then ends the connection."""
+    return (
+        isinstance(exception, RuntimeError)
+        and str(exception).endswith("the handler is closed")
+        and _has_only_uvloop_frames(exception)
+    )
+
+
+def _has_only_uvloop_frames(exception: BaseException) -> bool:
     frames = traceback.walk_tb(exception.__traceback__)
     return all(frame.f_code.co_filename.startswith("uvloop/") for frame, _ in frames)

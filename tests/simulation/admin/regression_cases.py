@@ -120,6 +120,11 @@ REGRESSION_CASES = [
 
 # These still fail, and the README lists them.
 KNOWN_FAILURES = {
+    "gate-halts-again-after-recovery": (
+        1101852,
+        "backup b2; down witnesses 123; release 4; restore b2 gate; wait 1; up witnesses; down witnesses 0; "
+        "partition@46 gate witnesses; recover",
+    ),
     "audit-accuses-over-an-abandoned-roster": (
         90424,
         "backup b0; release 0; backup b1; down witnesses 123; revoke-owner; restore b0 gate shard-0; "

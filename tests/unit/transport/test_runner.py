@@ -3,6 +3,7 @@ import json
 import multiprocessing
 import os
 import signal
+import socket
 import ssl
 import sys
 from contextlib import contextmanager
@@ -12,7 +13,7 @@ import pytest
 import uvloop
 
 from egressgate.errors import UnavailableError
-from egressgate.node.runner import run_node
+from egressgate.node.runner import _log_loop_exception, run_node
 from egressgate.storage.group_identity import GroupBinding
 from egressgate.transport.certificates import issue_tls_files
 from egressgate.transport.config import OutboundConfig, parse_address
@@ -189,3 +190,24 @@ def test_reload_closes_open_connections_only_when_an_authority_is_removed(config
 
     with start_node(config, log_file) as process:
         uvloop.run(run(process))
+
+
+def test_write_to_a_closed_transport_is_an_error_only_outside_uvloop(caplog):
+    async def write_after_close():
+        loop, (local, remote) = asyncio.get_running_loop(), socket.socketpair()
+        with remote:
+            _, writer = await asyncio.open_connection(sock=local)
+            writer.close()
+            await writer.wait_closed()
+        with pytest.raises(RuntimeError) as raised:
+            writer.write(b"late")
+        _log_loop_exception(loop, {"message": "from this program", "exception": raised.value})
+        frames = raised.tb
+        while not frames.tb_frame.f_code.co_filename.startswith("uvloop/"):
+            frames = frames.tb_next
+        _log_loop_exception(loop, {"message": "from TLS", "exception": raised.value.with_traceback(frames)})
+
+    with caplog.at_level("INFO", "egressgate.node.runner"):
+        uvloop.run(write_after_close())
+    levels = {record.getMessage(): record.levelname for record in caplog.records}
+    assert (levels["from this program"], levels["from TLS"]) == ("ERROR", "INFO")
