@@ -12,7 +12,3 @@ MAX_RANGE_CHUNK_COUNT = 4
 MAX_CHUNK_REQUEST_BYTES = 2**20
 # Of the totals of a release whose payloads stay in its Raft record, as in log formats 1 and 2.
 MAX_INLINE_TOTALS_BYTES = 9 * 2**20
-
-# Whether a gate stores large payloads as files. Their entries cannot be removed from a log, so it stays
-# off until they have been tested independently. journal/open-leads.md lists what remains.
-STORES_PAYLOAD_FILES = False

@@ -8,7 +8,6 @@ import pytest
 pytest.register_assert_rewrite("tests.faults.scenario", "tests.faults.cluster")
 
 from egressgate.cluster.local import ClusterOptions  # noqa: E402
-from tests.faults.node import PAYLOAD_FILES_MARKER  # noqa: E402
 from tests.faults.scenario import Scenario  # noqa: E402
 from tests.load.workload import LOAD_PLAN  # noqa: E402
 from tests.support.cluster import START_TIME  # noqa: E402
@@ -18,10 +17,8 @@ from tests.support.cluster import START_TIME  # noqa: E402
 def create_scenario(tmp_path: Path) -> Iterator[Callable[..., Scenario]]:
     with contextlib.ExitStack() as stack:
 
-        def create(has_forwarders: bool = False, stores_files: bool = False, **options: Any) -> Scenario:
+        def create(has_forwarders: bool = False, **options: Any) -> Scenario:
             """Take the fields of `ClusterOptions`. The default is two sites, with the default budget."""
-            if stores_files:
-                (tmp_path / PAYLOAD_FILES_MARKER).touch()
             defaults = {"site_count": 2, "plan": LOAD_PLAN, "clock": START_TIME}
             return Scenario(tmp_path, ClusterOptions(**(defaults | options)), has_forwarders, stack)
 

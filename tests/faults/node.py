@@ -23,7 +23,6 @@ from typing import Any, Literal
 
 import msgspec
 
-from egressgate import limits
 from egressgate.api.witness import EXCHANGE_FENCING_TOKENS
 from egressgate.cluster.clock import create_node_clock
 from egressgate.cluster.processes import get_log_file
@@ -39,8 +38,6 @@ from egressgate.storage.interfaces import Directory, Disk, File
 from egressgate.transport.interfaces import HttpClient, PeerNetwork, Response
 from egressgate.witness import server as witness_server
 
-# If the cluster's directory has this file, its gates store large payloads as files.
-PAYLOAD_FILES_MARKER = "stores-payload-files"
 SERVERS = {
     "gate": (gate_server, gate_server.serve_gate),
     "witness": (witness_server, witness_server.serve_witness),
@@ -249,7 +246,6 @@ def serve_node(cluster_directory: Path, node: Node) -> None:
     with get_log_file(cluster_directory, node.name).open("ab") as log_file:
         os.dup2(log_file.fileno(), 1)
         os.dup2(log_file.fileno(), 2)
-    limits.STORES_PAYLOAD_FILES |= (cluster_directory / PAYLOAD_FILES_MARKER).exists()
     module, serve = SERVERS[node.role]
     injector = _Injector(get_fault_directory(cluster_directory, node.name))
     (injector.directory / "synced").mkdir(exist_ok=True)

@@ -76,9 +76,7 @@ def test_fault_at_every_step_of_a_payload_file_loses_and_repeats_nothing(
         replace(each, categories=each.categories + labels) if each.name in names else each
         for each in LOAD_PLAN.queries
     )
-    scenario = create_scenario(
-        stores_files=True, site_count=1, plan=replace(LOAD_PLAN, queries=tuple(queries))
-    )
+    scenario = create_scenario(site_count=1, plan=replace(LOAD_PLAN, queries=tuple(queries)))
     batches = (
         Batch(TODAY - datetime.timedelta(days=age), [name]) for name in names for age in range(WINDOW_COUNT)
     )

@@ -50,7 +50,7 @@ def count_complete_files(cluster: RunningCluster, names: list[str]) -> int:
 def test_payload_file_is_released_audited_merged_recovered_and_lost(
     create_scenario: Callable[..., Scenario], tmp_path: Path
 ) -> None:
-    cluster = create_scenario(stores_files=True, site_count=1).cluster
+    cluster = create_scenario(site_count=1).cluster
     gates, shards = cluster.list_members(f"{SITE}-gate"), cluster.list_members("shard-0")
     (plan_file := tmp_path / "plan.toml").write_text(PLAN_TOML)
     cluster.run_as("owner", "policy", "set-budget", "--epsilon", "1e6", "--yes")

@@ -30,7 +30,6 @@ from egressgate.cli.common import (
 )
 from egressgate.cli.option_groups import expand_option_groups
 from egressgate.errors import InputError, NotFoundError, UnavailableError
-from egressgate.limits import STORES_PAYLOAD_FILES
 from egressgate.privacy.payload import convert_to_safetensors
 from egressgate.transport.config import load_config
 
@@ -60,12 +59,7 @@ def audit_site(
         typer.Option("--export", metavar="BUNDLE", help="Write the evidence for `egressgate verify`."),
     ] = None,
     checks_payloads: Annotated[
-        bool,
-        typer.Option(
-            "--check-payloads",
-            hidden=not STORES_PAYLOAD_FILES,
-            help="Also download and verify every payload file.",
-        ),
+        bool, typer.Option("--check-payloads", help="Also download and verify every payload file.")
     ] = False,
     is_watching: Annotated[bool, typer.Option("--watch", help="Keep auditing until interrupted.")] = False,
     interval_seconds: Annotated[

@@ -231,7 +231,7 @@ class Sequencer:
 
 
 def stores_payload_files(ledger: SiteLedger) -> bool:
-    return limits.STORES_PAYLOAD_FILES and ledger.supports_feature(LogFeature.PAYLOAD_FILES)
+    return ledger.supports_feature(LogFeature.PAYLOAD_FILES)
 
 
 def _depends_on_time(draft: Draft[SiteLedger], submission: _Submission) -> bool:

@@ -22,11 +22,6 @@ simulate_wide_site = simulate_site(
 )
 
 
-@pytest.fixture(autouse=True)
-def enable_files(monkeypatch):
-    monkeypatch.setattr(limits, "STORES_PAYLOAD_FILES", True)
-
-
 def start_release(site, age_days=0):
     """Submit totals to the leader's sequencer, and return the task that ends with their commit."""
     site.draw_noise = SAMPLERS["native"].draw_noise

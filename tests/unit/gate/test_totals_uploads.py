@@ -1,7 +1,6 @@
 """Totals that travel in chunks, between the production sender and a simulated gate."""
 
 import asyncio
-from unittest import mock
 
 import msgspec
 import pytest
@@ -82,7 +81,6 @@ async def test_totals_need_their_reading_their_whole_digest_and_the_releaser_rol
     assert not site.find_leader().program._uploads._uploads
 
 
-@mock.patch("egressgate.limits.STORES_PAYLOAD_FILES", True)
 @simulate_wide_site
 async def test_file_is_not_served_before_its_entry_is_witnessed(site):
     release, leader = start_release(site), site.find_leader()
