@@ -135,7 +135,13 @@ class ReceiptedPeriod(Closed):
     total_rho: Count
 
 
-class Forfeit(Closed):
+class BranchCharge(Closed):
+    generation: Count
+    head: TreeHead
+    rho: Count
+
+
+class Forfeit(Closed, omit_defaults=True):
     forfeited_until: Count
     closed_through: datetime.date
     earlier_rho: Count
@@ -144,6 +150,7 @@ class Forfeit(Closed):
     highest_delta: str
     period_lengths: list[str]
     later_period_lengths: list[str]
+    branch_charges: tuple[BranchCharge, ...] = ()
 
 
 class StartSuccessor(Action, tag="start-successor"):
@@ -216,6 +223,10 @@ class PayloadLostEntry(Entry, tag="payload-lost"):
     index: Count
 
 
+class BranchSpendEntry(Entry, tag="branch-spend"):
+    charge: BranchCharge
+
+
 class ChunkList(Closed):
     size_bytes: Annotated[int, msgspec.Meta(gt=16 * 2**10)]
     chunk_digests: bytes
@@ -249,6 +260,7 @@ SiteEntry = (
     | PeriodEntry
     | ReleaseEntry
     | PayloadLostEntry
+    | BranchSpendEntry
 )
 
 

@@ -155,6 +155,11 @@ class SiteLog(SignedLog):
             ):
                 raise ValueError("a loss has a payload, precedes format 3 or names no earlier entry")
             self.lost_positions.add((entry.generation, entry.index))
+        elif isinstance(entry, schema.BranchSpendEntry):
+            if payload or self._format < 3 or entry.charge.generation >= self.rosters[-1].generation:
+                raise ValueError("a branch's spend has a payload, precedes format 3 or names no ended log")
+            stated_rho = self._lifetime_cap.earlier_rho if self._lifetime_cap else 0
+            self._earlier_rho = max(self._earlier_rho, stated_rho) + entry.charge.rho
         elif isinstance(entry, schema.ReleaseEntry):
             self._apply_release(index, entry, payload)
         else:

@@ -1,7 +1,7 @@
 """What a halted gate tells its owner about the log that a successor replaces."""
 
 from egressgate.api.log import Empty, Message
-from egressgate.ledger.commands import Action, Withdraw
+from egressgate.ledger.commands import Action, BranchCharge, Withdraw
 from egressgate.ledger.site_ledger import SiteLedger
 from egressgate.transport.rpc import Endpoint
 
@@ -16,9 +16,10 @@ class BranchState(Message, frozen=True, kw_only=True):
 class Predecessor(Message, frozen=True, kw_only=True):
     branches: list[BranchState]  # The gate's own, and then that of each mirror that conflicts with it.
     # The state at the last receipt that covers a period entry. Lost entries can branch off anywhere after it.
+    # If the witnesses hold another branch, it is the last state that is known to precede that branch.
     receipted_ledger: SiteLedger | None
     later_actions: list[Action]  # Of every branch's commands after that receipt.
-    forked_rho: int = 0  # The spend that left on other branches than one that continues `receipted_ledger`.
+    branch_charges: list[BranchCharge] = []  # noqa: RUF012 (msgspec copies it). One for each known copy.
 
 
 # Role owner. Leader only.

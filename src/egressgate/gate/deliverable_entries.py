@@ -4,24 +4,32 @@ An entry without a receipt may belong to a second branch, with other noise for a
 received. So it leaves only if a recovery has shown that the checkpoint which the successor names extends it.
 """
 
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping, Sequence
+from typing import NamedTuple
 
 import msgspec
 
 from egressgate.api.witness import CosignedTree
+from egressgate.errors import UnavailableError
 from egressgate.gate.periods import GateLog
 from egressgate.ledger.abandoned_branches import intersects_every_quorum, map_final_heads
 from egressgate.ledger.chain import RosterChain
 from egressgate.ledger.entries import ReleaseEntry
 from egressgate.ledger.roster import TreeHead
-from egressgate.signedlog.records import StoreCheckpoint
 from egressgate.signedlog.refill import Refill
 from egressgate.signedlog.rollback_check import Rollback, find_forked_mirror
 from egressgate.tlog.checkpoint import Checkpoint
+from egressgate.tlog.keys import VerifierKey
 from egressgate.tlog.merkle import compute_root
 from egressgate.tlog.note import parse_note
 
 _PROVEN_SIZE_SETTING = "proven-size/1/{}"  # By generation.
+
+
+class TreeComparison(NamedTuple):
+    is_confirmed: bool  # A member of every witness quorum has a tree that extends the log's last checkpoint.
+    # For each witness on another branch: the size of its last tree that the log has, and all of its trees.
+    contradictions: list[tuple[int, Sequence[CosignedTree]]]
 
 
 def get_deliverable_size(log: GateLog, generation: int) -> int:
@@ -52,12 +60,10 @@ async def commit_proven_sizes(
                 final_head = final_heads[generation]
                 is_proven = (
                     not has_skipped_shard and _has_final_head(log, generation, final_head)
-                ) or await _is_extended_by_final_head(log, chain, generation, final_head)
+                ) or await is_extended_by_final_head(log, chain, generation, final_head)
             else:
                 is_forked = rollback is not None and find_forked_mirror(rollback, store) is not None
-                is_proven = not is_forked and await _is_extended_by_witnesses(
-                    log, chain, head.checkpoint, has_skipped_shard
-                )
+                is_proven = not is_forked and await _is_extended_by_witnesses(log, chain, has_skipped_shard)
             size = head.witnessed_size if is_proven else size
         if head.delivered_size < head.witnessed_size:
             await log.commit_setting(name, msgspec.msgpack.encode(size))
@@ -89,8 +95,8 @@ def _has_final_head(log: GateLog, generation: int, final_head: TreeHead) -> bool
     return compute_root(final_head.size, log.store.get_subtree_reader(generation)).hex() == final_head.root
 
 
-async def _is_extended_by_final_head(
-    log: GateLog, chain: RosterChain, generation: int, final_head: TreeHead
+async def is_extended_by_final_head(
+    log: GateLog, chain: RosterChain, generation: int, final_head: TreeHead, *, requires_quorum: bool = False
 ) -> bool:
     """Return whether a member of every witness quorum lists the witnessed tree, and then `final_head`."""
     size, roster = log.store.heads[generation].witnessed_size, chain.get_last_roster(generation)
@@ -102,34 +108,46 @@ async def _is_extended_by_final_head(
     )
     expected_trees = set(map(CosignedTree.from_checkpoint, checkpoints))
     trees_by_key = await log.refiller.fetch_cosigned_trees(chain, generation)
+    if requires_quorum and not chain.roster.has_witness_quorum(trees_by_key):
+        raise UnavailableError(f"no witness quorum listed its trees of generation {generation}")
     return intersects_every_quorum(
         roster, [key for key, trees in trees_by_key.items() if expected_trees.issubset(trees)]
     )
 
 
-async def _is_extended_by_witnesses(
-    log: GateLog, chain: RosterChain, checkpoint: StoreCheckpoint, has_skipped_shard: bool
-) -> bool:
+async def _is_extended_by_witnesses(log: GateLog, chain: RosterChain, has_skipped_shard: bool) -> bool:
+    generation = chain.roster.generation
+    trees_by_key = await log.refiller.fetch_cosigned_trees(chain, generation)
+    comparison = compare_witness_trees(log, chain, generation, trees_by_key)
+    # Standard and replaced witnesses list nothing. Then each shard must have shown its own branch.
+    return comparison.is_confirmed or not (comparison.contradictions or has_skipped_shard)
+
+
+def compare_witness_trees(
+    log: GateLog,
+    chain: RosterChain,
+    generation: int,
+    trees_by_key: Mapping[VerifierKey, Sequence[CosignedTree]],
+) -> TreeComparison:
     """A consistency proof needs the lost entries, so each witness lists the trees that its own extends."""
-    store, trees_by_key = log.store, await log.refiller.fetch_cosigned_trees(chain, chain.roster.generation)
+    head, roster = log.store.heads[generation], chain.get_last_roster(generation)
+    if (checkpoint := head.checkpoint) is None:
+        return TreeComparison(False, [])
     cosigners = chain.rosters[checkpoint.epoch].read_cosignatures(parse_note(checkpoint.note))
-    confirming_keys, is_contradicted = [], False
+    read_subtree = log.store.get_subtree_reader(generation)
+    confirming_keys, contradictions = [], []
     for key, trees in trees_by_key.items():
-        own_trees = [tree for tree in trees if tree.size <= store.state.size]
-        matches = [
-            tree
+        own_trees = [tree for tree in trees if tree.size <= head.size]
+        sizes = [
+            tree.size
             for tree in own_trees
-            if tree == CosignedTree.from_checkpoint(store.build_checkpoint(tree.size))
+            if compute_root(tree.size, read_subtree).startswith(tree.root_prefix)
         ]
-        if any(tree.size >= checkpoint.size for tree in matches):
+        if (shared_size := max(sizes, default=0)) >= checkpoint.size:
             confirming_keys.append(key)
         elif trees and trees[0].size <= checkpoint.size:
             # A cosigner that passed the checkpoint without it was restored, and followed another branch.
             has_passed = key in cosigners and trees[-1].size >= checkpoint.size
-            is_contradicted |= has_passed or any(
-                tree.size <= checkpoint.size for tree in own_trees[len(matches) :]
-            )
-    if intersects_every_quorum(chain.roster, confirming_keys):
-        return True
-    # Standard and replaced witnesses list nothing. Then each shard must have shown its own branch.
-    return not is_contradicted and not has_skipped_shard
+            if has_passed or any(tree.size <= checkpoint.size for tree in own_trees[len(sizes) :]):
+                contradictions.append((shared_size, trees))
+    return TreeComparison(intersects_every_quorum(roster, confirming_keys), contradictions)

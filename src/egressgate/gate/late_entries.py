@@ -10,10 +10,12 @@ import logging
 from msgspec.structs import replace
 
 from egressgate.errors import EgressGateError, NotLeaderError
+from egressgate.gate.branch_spend import log_branch_spend
 from egressgate.gate.deliverable_entries import list_incomplete_generations
 from egressgate.gate.periods import GateLog
 from egressgate.ledger.roster import Mirror
 from egressgate.signedlog.config import DEFAULT_RECHECK_INTERVAL_SECONDS
+from egressgate.signedlog.mirror_copy import Branch
 from egressgate.signedlog.refill import list_shards
 from egressgate.transport.timing import LIVE_SERVER_OVERDUE_SECONDS
 
@@ -25,8 +27,8 @@ class LateEntryCopier:
         self._log = log
         self._is_requested = False
         self._read_urls: set[str] = set()  # The shard replicas that this leader has read in this generation.
-        # The shard keys and generations in which both branches have receipts. Each read would be a download.
-        self._forks: set[tuple[str, int]] = set()
+        # The last conflicting branch, by shard replica's URL and generation. Reading it again is a download.
+        self._branches: dict[tuple[str, int], Branch] = {}
         self._failed_urls: set[str] = set()  # Those whose last failure is in the process's log.
 
     def request_copy(self) -> None:
@@ -41,7 +43,9 @@ class LateEntryCopier:
             return self._is_requested or log.store.generation != generation
 
         while True:
-            await log.wait_as_leader(lambda: log.store.generation > 0 and log.may_deliver)
+            await log.wait_as_leader(
+                lambda: log.store.generation > 0 and log.may_deliver and not log.store.state.needs_period(0)
+            )
             if log.store.generation != generation:
                 self._read_urls.clear()
             self._is_requested, generation = False, log.store.generation
@@ -78,11 +82,8 @@ class LateEntryCopier:
         for url in mirror.urls:
             try:
                 for generation in range(log.store.generation):
-                    if (mirror.key, generation) not in self._forks:
-                        chain, replica = log.store.state.chain, replace(mirror, urls=(url,))
-                        result = await log.refiller.copier.copy_generation(chain, generation, replica)
-                        if result.conflicting_branch is not None:
-                            self._forks.add((mirror.key, generation))
+                    await self._copy_generation(replace(mirror, urls=(url,)), generation)
+                await log_branch_spend(log, list(self._branches.values()))
             except NotLeaderError:
                 return  # The caller's next wait raises it, after every shard's task has ended.
             except EgressGateError as error:
@@ -92,3 +93,14 @@ class LateEntryCopier:
             else:
                 self._read_urls.add(url)
                 self._failed_urls.discard(url)
+
+    async def _copy_generation(self, replica: Mirror, generation: int) -> None:
+        copier, chain, key = (
+            self._log.refiller.copier,
+            self._log.store.state.chain,
+            (replica.urls[0], generation),
+        )
+        if (branch := self._branches.get(key)) is None or not await copier.has_branch(chain, replica, branch):
+            result = await copier.copy_generation(chain, generation, replica)
+            if result.conflicting_branch is not None:
+                self._branches[key] = result.conflicting_branch

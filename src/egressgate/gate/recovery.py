@@ -4,6 +4,7 @@ from collections.abc import Collection
 
 from egressgate.api.gate import ChainRecoveryReply, ChainRecoveryRequest, RecoveryReply, WithheldRelease
 from egressgate.errors import AuthorizationError, ConflictError, RefusedError, UnavailableError
+from egressgate.gate.branch_spend import log_branch_spend
 from egressgate.gate.deliverable_entries import (
     commit_proven_sizes,
     iterate_withheld_releases,
@@ -79,6 +80,8 @@ async def recover_from_chain(log: GateLog, request: ChainRecoveryRequest) -> Cha
     proven_sizes = await commit_proven_sizes(
         log, chain, refill, rollback, has_skipped_shard=bool(needed_shards)
     )
+    if rollback is None:
+        await log_branch_spend(log, refill.conflicting_branches)
     recovery = RecoveryReply(
         refilled_count=refill.refilled_count,
         last_witnessed=_select_last_witnessed(log, chain, rollback) if rollback else None,

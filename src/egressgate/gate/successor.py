@@ -1,25 +1,28 @@
 """The gate's side of the start of a successor log."""
 
-import asyncio
-from collections.abc import AsyncIterator, Iterable, Sequence
+from collections.abc import Iterable, Sequence
 
 from egressgate.api.log import Acknowledgement, Bootstrap
 from egressgate.api.successor import BranchState, Predecessor
 from egressgate.errors import ConflictError, RefusedError, UnavailableError
+from egressgate.gate.branch_spend import (
+    WitnessedFork,
+    find_witnessed_fork,
+    iterate_leaves,
+    list_successor_charges,
+)
 from egressgate.gate.commands import FORMAT_FEATURES
 from egressgate.gate.periods import GateLog
 from egressgate.gate.recovery import prepare_successor
 from egressgate.gate.withdrawals import read_withdrawals
-from egressgate.ledger.canonical import MAX_COUNT
 from egressgate.ledger.chain import verify_chain
 from egressgate.ledger.commands import Action, Forfeit, Withdraw
-from egressgate.ledger.entries import CommandEntry, ReleaseEntry
-from egressgate.ledger.log_state import MAX_RUN_LENGTH, Entry, Leaf, build_genesis_leaf
+from egressgate.ledger.entries import CommandEntry
+from egressgate.ledger.log_state import Entry, build_genesis_leaf
 from egressgate.ledger.period import convert_to_date
 from egressgate.ledger.site_ledger import SiteLedger
 from egressgate.signedlog.draft import Draft
 from egressgate.signedlog.log import refuse_invalid_entry
-from egressgate.signedlog.mirror_copy import Branch
 from egressgate.transport.timing import CALL_TIMEOUT_SECONDS
 
 
@@ -30,7 +33,7 @@ async def read_predecessor(log: GateLog) -> Predecessor:
         raise ConflictError("the leader has changed since the refill; run `egressgate gate recover` again")
     own_branch = BranchState(ledger=log.store.state, withdrawals=list(read_withdrawals(log).values()))
     branches = log.refiller.conflicting_branches
-    receipted, later_actions = await _read_receipted_ledger(log)
+    receipted, later_actions, fork = await _read_receipted_ledger(log)
     min_time = receipted.time if receipted else 0
     later_entries = (
         entry for branch in branches for entry in branch.command_entries if entry.time >= min_time
@@ -39,21 +42,8 @@ async def read_predecessor(log: GateLog) -> Predecessor:
         branches=[own_branch, *(_summarize_branch(each.state, each.command_entries) for each in branches)],
         receipted_ledger=receipted,
         later_actions=later_actions + _list_actions(later_entries),
-        forked_rho=_compute_forked_rho(receipted, branches) if receipted else 0,
+        branch_charges=await list_successor_charges(log, receipted, fork),
     )
-
-
-def _compute_forked_rho(receipted: SiteLedger, branches: Iterable[Branch]) -> int:
-    """Sum the releases of `branches`, except those of one continuation of `receipted`, which is forfeited."""
-    releases: set[tuple[int, ReleaseEntry]] = set()
-    forfeited_rho, receipted_generation = 0, receipted.chain.roster.generation
-    for branch in branches:
-        generation = branch.state.chain.roster.generation
-        if generation >= receipted_generation:  # An earlier successor has counted the others.
-            releases |= branch.releases
-        if (generation, branch.fork_index) >= (receipted_generation, receipted.size):
-            forfeited_rho = max(forfeited_rho, sum(entry.rho for _, entry in branch.releases))
-    return min(sum(entry.rho for _, entry in releases) - forfeited_rho, MAX_COUNT)
 
 
 def _summarize_branch(ledger: SiteLedger, entries: Iterable[CommandEntry]) -> BranchState:
@@ -66,21 +56,27 @@ def _summarize_branch(ledger: SiteLedger, entries: Iterable[CommandEntry]) -> Br
     return BranchState(ledger=ledger, withdrawals=withdrawals)
 
 
-async def _read_receipted_ledger(log: GateLog) -> tuple[SiteLedger | None, list[Action]]:
-    """Return the state at the last receipt that covers a period entry, and the actions logged after it."""
-    heads, newest = list(log.store.heads), log.store.state
-    if heads[-1].delivered_size == newest.size and newest.period is not None:
-        return newest, []
+async def _read_receipted_ledger(
+    log: GateLog,
+) -> tuple[SiteLedger | None, list[Action], WitnessedFork | None]:
+    """Return `Predecessor.receipted_ledger`, the actions logged after it, and the fork that limits it."""
+    heads, newest, chain = list(log.store.heads), log.store.state, log.refiller.select_chain()
     later_actions: list[Action] = []
     for generation, head in reversed(list(enumerate(heads))):
-        ledger = SiteLedger()
-        async for leaves in _iterate_leaves(log, generation, 0, head.delivered_size):
-            ledger.apply_leaves(leaves)
-        async for leaves in _iterate_leaves(log, generation, ledger.size if ledger.period else 0, head.size):
+        ledger, fork = SiteLedger(), await find_witnessed_fork(log, chain, generation)
+        if fork is None and (generation, head.delivered_size) == (len(heads) - 1, newest.size):
+            ledger = newest
+        async for leaves in iterate_leaves(log, generation, ledger.size, head.delivered_size):
+            shared_count = max(0, fork.shared_size - ledger.size) if fork else len(leaves)
+            ledger.apply_leaves(leaves[:shared_count])
+            for leaf in leaves[shared_count:]:
+                if ledger.period is None:  # No branch has a release before its first period.
+                    ledger.apply_leaf(leaf)
+        async for leaves in iterate_leaves(log, generation, ledger.size if ledger.period else 0, head.size):
             later_actions += _list_actions(SiteLedger.decode_entry(leaf.entry) for leaf in leaves)
         if ledger.period is not None:
-            return ledger, later_actions
-    return None, later_actions
+            return ledger, later_actions, fork
+    return None, later_actions, fork
 
 
 async def start_successor(log: GateLog, bootstrap: Bootstrap) -> Acknowledgement:
@@ -124,14 +120,6 @@ def _verify_inheritance(log: GateLog, forfeit: Forfeit, is_closed: bool, actions
                 f"the successor omits the undelivered withdrawal in entry {index}; "
                 "run `egressgate gate recover` again"
             )
-
-
-async def _iterate_leaves(log: GateLog, generation: int, start: int, end: int) -> AsyncIterator[list[Leaf]]:
-    while start < end:
-        leaves = log.store.read_leaves(generation, start, min(end, start + MAX_RUN_LENGTH))
-        yield leaves
-        start += len(leaves)
-        await asyncio.sleep(0)  # Heartbeats go out between pages.
 
 
 def _list_actions(entries: Iterable[Entry]) -> list[Action]:

@@ -8,6 +8,7 @@ import msgspec
 
 from egressgate.ledger.canonical import MAX_TIMESTAMP, Count, Digest, Name, Timestamp, compute_digest
 from egressgate.ledger.formats import FIRST_FORMATS, LogFeature
+from egressgate.ledger.roster import TreeHead
 from egressgate.ledger.statement import Statement
 
 MAX_LOOKBACK_DAYS = 366
@@ -107,7 +108,15 @@ class ReceiptedPeriod(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_
     total_rho: Count  # The spend of all generations up to `end`, with this period counted in full.
 
 
-class Forfeit(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+class BranchCharge(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    """A tree of an ended generation, all of whose releases the lifetime spend counts."""
+
+    generation: Count
+    head: TreeHead
+    rho: Count  # Of its releases that neither a forfeit nor an earlier charge covered.
+
+
+class Forfeit(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True, omit_defaults=True):
     """What a successor log gives up. Its first period entry can raise the first three fields."""
 
     forfeited_until: Timestamp
@@ -119,6 +128,7 @@ class Forfeit(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=T
     highest_delta: Decimal
     period_lengths: _PeriodLengths
     later_period_lengths: _PeriodLengths  # Only those that can have opened a period after the receipt.
+    branch_charges: tuple[BranchCharge, ...] = ()  # The other fields include their rho.
 
 
 class StartSuccessor(_Action, frozen=True, kw_only=True, tag="start-successor"):

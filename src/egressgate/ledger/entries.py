@@ -7,7 +7,7 @@ import msgspec
 
 from egressgate.errors import VerificationError
 from egressgate.ledger.canonical import Count, encode_canonical
-from egressgate.ledger.commands import Command, StopId
+from egressgate.ledger.commands import BranchCharge, Command, StopId
 from egressgate.ledger.log_state import Entry, Leaf, compute_payload_digest
 from egressgate.ledger.payload_file import ChunkList, PayloadFile
 from egressgate.ledger.statement import parse_statement
@@ -93,6 +93,12 @@ class PayloadLostEntry(Entry, frozen=True, kw_only=True, tag="payload-lost"):
 
     def list_lookup_keys(self) -> tuple[str, ...]:
         return (format_loss_key(self.generation, self.index),)
+
+
+class BranchSpendEntry(Entry, frozen=True, kw_only=True, tag="branch-spend"):
+    """Adds to the lifetime spend the releases of an ended generation that appeared after its end."""
+
+    charge: BranchCharge
 
 
 class CommandEntry(Entry, frozen=True, kw_only=True, tag="command"):

@@ -19,6 +19,7 @@ class LogFeature(enum.Enum):
     ROSTER_DIGESTS = "a roster chain that requests do not carry"
     PAYLOAD_FILES = "a payload file, or the entry of its loss"
     SUCCESSOR_START = "a start-successor command"
+    BRANCH_SPEND = "a branch-spend entry"
 
 
 FIRST_FORMATS = {
@@ -29,6 +30,7 @@ FIRST_FORMATS = {
     LogFeature.ROSTER_DIGESTS: 3,
     LogFeature.PAYLOAD_FILES: 3,
     LogFeature.SUCCESSOR_START: 3,
+    LogFeature.BRANCH_SPEND: 3,
 }
 
 

@@ -21,8 +21,16 @@ from egressgate.errors import (
 )
 from egressgate.ledger import commands
 from egressgate.ledger.cadence import compute_first_window, count_period_runs, describe_cadence_error, is_due
+from egressgate.ledger.canonical import MAX_COUNT
 from egressgate.ledger.commands import MAX_LOOKBACK_DAYS, Command, SetBudget, SetLifetimeCap
-from egressgate.ledger.entries import CommandEntry, PayloadLostEntry, PeriodEntry, ReleaseEntry, StopEntry
+from egressgate.ledger.entries import (
+    BranchSpendEntry,
+    CommandEntry,
+    PayloadLostEntry,
+    PeriodEntry,
+    ReleaseEntry,
+    StopEntry,
+)
 from egressgate.ledger.forfeit import build_forfeited_period, compute_earlier_rho
 from egressgate.ledger.formats import FIRST_FORMATS, LOG_FORMAT, LogFeature
 from egressgate.ledger.log_state import (
@@ -50,7 +58,13 @@ class SiteLedger(LogState, kw_only=True, dict=True):
     """The policy, spend and recent release keys after some prefix of a site log."""
 
     entry_types = (
-        LogState.entry_types | ReleaseEntry | CommandEntry | PeriodEntry | StopEntry | PayloadLostEntry
+        LogState.entry_types
+        | ReleaseEntry
+        | CommandEntry
+        | PeriodEntry
+        | StopEntry
+        | PayloadLostEntry
+        | BranchSpendEntry
     )
     needs_format_activation = True
 
@@ -69,7 +83,8 @@ class SiteLedger(LogState, kw_only=True, dict=True):
     lifetime_cap: SetLifetimeCap | None = None
     closed_through: datetime.date | None = None  # A predecessor log may have released these windows.
     forfeit: commands.Forfeit | None = None  # As the owner stated it.
-    earlier_rho: int = 0  # The spend that `forfeit` inherits. No lifetime cap counts less.
+    earlier_rho: int = 0  # The spend of earlier generations. No lifetime cap counts less.
+    branch_charges: tuple[commands.BranchCharge, ...] = ()  # Those that `earlier_rho` includes.
     # The released keys of the last MAX_LOOKBACK_DAYS: for each window's ordinal, a little-endian bit set
     # over `query_bits`. Duplicates are thus rejected without any index on disk.
     query_bits: dict[str, int] = {}  # noqa: RUF012 (msgspec copies an empty default for each instance)
@@ -120,6 +135,10 @@ class SiteLedger(LogState, kw_only=True, dict=True):
             schedule = compute_schedule(self.plan, period.rho_cap, run_counts, budget.payload_cap_bytes)
             vars(self)["schedule"] = arguments, schedule
         return cast(Schedule, schedule)
+
+    def get_earlier_rho(self) -> int:
+        """Return the spend of earlier generations. A lifetime cap can state more than `earlier_rho`."""
+        return self.lifetime_cap.earlier_rho if self.lifetime_cap else self.earlier_rho
 
     def compute_remaining_lifetime_rho(self) -> int | None:
         """Return what the lifetime cap still permits, or None without one."""
@@ -286,6 +305,8 @@ class SiteLedger(LogState, kw_only=True, dict=True):
             self._apply_stop(entry)
         elif isinstance(entry, PayloadLostEntry) and not payload:
             self._verify_loss(entry)
+        elif isinstance(entry, BranchSpendEntry) and not payload:
+            self._charge_branch(entry.charge)
         else:
             raise FormatError(f"entry {self.size} must have no payload")
 
@@ -323,6 +344,18 @@ class SiteLedger(LogState, kw_only=True, dict=True):
         self.require_feature(LogFeature.PAYLOAD_FILES)
         if (entry.generation, entry.index) >= (self.chain.roster.generation, self.size):
             raise VerificationError("payload-lost", f"entry {self.size} does not name an earlier entry")
+
+    def _charge_branch(self, charge: commands.BranchCharge) -> None:
+        self.require_feature(LogFeature.BRANCH_SPEND)
+        if self.period is None or charge.generation >= self.chain.roster.generation:
+            detail = f"entry {self.size} precedes the first period, or names no ended generation"
+            raise VerificationError("earlier-spend", detail)
+        if any(
+            (each.generation, each.head) == (charge.generation, charge.head) for each in self.branch_charges
+        ):
+            raise VerificationError("earlier-spend", f"entry {self.size} charges a branch again")
+        self.branch_charges += (charge,)
+        self._raise_earlier_rho(min(self.get_earlier_rho() + charge.rho, MAX_COUNT))
 
     def _record_charges(self, charges: list[Charge], period: Period) -> None:
         self.period = period
@@ -465,7 +498,7 @@ class SiteLedger(LogState, kw_only=True, dict=True):
             self._approve_plan(plan_bytes)
         self.budget, self.next_budget, self.lifetime_cap = start.budget, start.next_budget, start.lifetime_cap
         self.is_paused, self.is_closed = True, start.is_closed
-        self.forfeit = forfeit
+        self.forfeit, self.branch_charges = forfeit, forfeit.branch_charges
         self._raise_earlier_rho(forfeit.earlier_rho)
 
     def _set_budget(self, budget: SetBudget) -> None:

@@ -1,11 +1,13 @@
 """Bounds what a halted log's lost entries can have spent, from logged and signed values alone."""
 
+import itertools
 from collections.abc import Iterable, Sequence
 from typing import get_args
 
 from egressgate.ledger.canonical import MAX_COUNT
 from egressgate.ledger.commands import (
     Action,
+    BranchCharge,
     Forfeit,
     PeriodLength,
     ReceiptedPeriod,
@@ -23,11 +25,13 @@ def build_forfeit(
     receipted: SiteLedger | None,
     later_actions: Sequence[Action],
     omitted_rho: int = 0,
+    branch_charges: Iterable[BranchCharge] = (),
 ) -> Forfeit:
     """Return the forfeit for a log whose entries may have branched off anywhere after `receipted`.
 
     `ledgers` are the newest states that survive. `later_actions` were logged or signed after `receipted`.
     At least one of them has a budget. `omitted_rho` is known spend that `receipted` does not count.
+    So is the rho of each branch charge, in any source, that `receipted` lacks.
     """
     ledgers = [*ledgers, *([receipted] if receipted else [])]
     starts = [each for each in later_actions if isinstance(each, StartSuccessor)]
@@ -51,9 +55,16 @@ def build_forfeit(
         )
     )
     caps = [each for each in limits if isinstance(each, SetLifetimeCap)]
+    charges = _merge_charges(
+        branch_charges,
+        *(each.branch_charges for each in ledgers),
+        *(each.branch_charges for each in forfeits),
+    )
+    omitted_rho += sum(each.rho for each in charges)
+    omitted_rho -= sum(each.rho for each in receipted.branch_charges) if receipted else 0
     receipted_period = _build_receipted_period(receipted, highest_rho_cap, omitted_rho)
     known_rhos = [
-        receipted_period.total_rho if receipted_period else 0,
+        receipted_period.total_rho if receipted_period else omitted_rho and highest_rho_cap + omitted_rho,
         *map(_compute_total_rho, ledgers),
         *(each.earlier_rho for each in forfeits),
         *(each.earlier_rho for each in caps),
@@ -77,21 +88,27 @@ def build_forfeit(
         highest_delta=delta,
         period_lengths=_list_lengths(budgets, (each.period_lengths for each in forfeits)),
         later_period_lengths=_list_lengths(later_budgets, (each.later_period_lengths for each in forfeits)),
+        branch_charges=charges,
     )
+
+
+def _merge_charges(*sources: Iterable[BranchCharge]) -> tuple[BranchCharge, ...]:
+    """Return the highest charge for each tree, in an order that does not depend on that of `sources`."""
+    charges = sorted(
+        itertools.chain(*sources),
+        key=lambda each: (each.generation, each.head.size, each.head.root, each.rho),
+    )
+    return tuple({(each.generation, each.head): each for each in charges}.values())
 
 
 def compute_earlier_rho_increase(ledger: SiteLedger, actions: Iterable[Action]) -> int:
     """Return how much a cap in `actions`, of the same generation, raises the `earlier_rho` of `ledger`."""
     rhos = (each.earlier_rho for each in actions if isinstance(each, SetLifetimeCap))
-    return max(0, max(rhos, default=0) - _get_earlier_rho(ledger))
-
-
-def _get_earlier_rho(ledger: SiteLedger) -> int:
-    return ledger.lifetime_cap.earlier_rho if ledger.lifetime_cap else ledger.earlier_rho
+    return max(0, max(rhos, default=0) - ledger.get_earlier_rho())
 
 
 def _compute_total_rho(ledger: SiteLedger) -> int:
-    return _get_earlier_rho(ledger) + ledger.lifetime_rho
+    return ledger.get_earlier_rho() + ledger.lifetime_rho
 
 
 def _build_receipted_period(

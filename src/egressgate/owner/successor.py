@@ -64,7 +64,13 @@ def draft_successor(archive: Archive, predecessor: Predecessor, generation: int)
         lifetime_cap=policy.lifetime_cap,
         plan_sha256=compute_payload_digest(policy.plan or b""),
         is_closed=policy.is_closed or bool(archive.list_lost_closure_files(ledgers[0])),
-        forfeit=build_forfeit(ledgers, receipted, predecessor.later_actions + signed_actions, omitted_rho),
+        forfeit=build_forfeit(
+            ledgers,
+            receipted,
+            predecessor.later_actions + signed_actions,
+            omitted_rho,
+            predecessor.branch_charges,
+        ),
     )
     # A merge sees only ordinary withdrawals, so the statement does not hold them itself.
     withdrawals = sorted(policy.withdrawals, key=encode_canonical)
@@ -88,4 +94,4 @@ def _compute_omitted_rho(archive: Archive, predecessor: Predecessor) -> int:
     for ledger in (branch.ledger for branch in predecessor.branches):
         if ledger.lifetime_cap and ledger.chain.roster.origin == receipted.chain.roster.origin:
             actions.append(ledger.lifetime_cap)
-    return predecessor.forked_rho + compute_earlier_rho_increase(receipted, actions)
+    return compute_earlier_rho_increase(receipted, actions)

@@ -15,7 +15,7 @@ from egressgate.ledger.commands import Receipt
 from egressgate.ledger.entries import CommandEntry, ReleaseEntry
 from egressgate.ledger.formats import LogFeature
 from egressgate.ledger.log_state import Leaf
-from egressgate.ledger.roster import Mirror
+from egressgate.ledger.roster import Mirror, TreeHead
 from egressgate.ledger.site_ledger import SiteLedger
 from egressgate.ledger.statement import parse_statement
 from egressgate.signedlog.draft import Draft
@@ -36,6 +36,11 @@ class Branch(NamedTuple):
     command_entries: list[CommandEntry]
     fork_index: int  # Of its first entry that the log lacks.
     releases: frozenset[tuple[int, ReleaseEntry]]  # Those from `fork_index` on, each with its index.
+    heads: frozenset[TreeHead]  # Its prefixes that have a receipt or end a page.
+
+    @property
+    def generation(self) -> int:
+        return self.state.chain.roster.generation
 
 
 @dataclass(slots=True)
@@ -58,7 +63,7 @@ class MirrorCopier:
         Raise `VerificationError` for an invalid page, and `UnavailableError` if the log changed meanwhile.
         """
         start = self._store.heads[generation].delivered_size if generation <= self._store.generation else 0
-        if generation == self._store.generation and await self._has_other_root(chain, mirror, start):
+        if await self._has_other_root(chain, generation, mirror, start):
             start = 0  # A conflicting branch that ends by that receipt has no page after it.
         if start:
             # The page of a branch that diverges before that receipt verifies only from the first entry.
@@ -66,9 +71,19 @@ class MirrorCopier:
                 return await self._copy_pages(chain, generation, mirror, start)
         return await self._copy_pages(chain, generation, mirror, 0)
 
-    async def _has_other_root(self, chain: RosterChain, mirror: Mirror, max_size: int) -> bool:
-        """Bisect for the end of the newest generation in `mirror`, up to `max_size`, and compare its root."""
-        generation, low, high, index = self._store.generation, 0, max_size, max_size - 1
+    async def has_branch(self, chain: RosterChain, mirror: Mirror, branch: Branch) -> bool:
+        """Return whether the copy in `mirror` still ends where `branch` does."""
+        outbound, checkpoint = self._replica.outbound, branch.state.build_checkpoint()
+        page = await outbound.fetch_mirror_page(chain, branch.generation, checkpoint.size - 1, mirror)
+        return (
+            page.checkpoint is not None and parse_checkpoint(parse_note(page.checkpoint).text) == checkpoint
+        )
+
+    async def _has_other_root(
+        self, chain: RosterChain, generation: int, mirror: Mirror, max_size: int
+    ) -> bool:
+        """Bisect for the end of `generation` in `mirror`, up to `max_size`, and compare its root."""
+        low, high, index = 0, max_size, max_size - 1
         while low < high:
             page = await self._replica.outbound.fetch_mirror_page(chain, generation, index, mirror)
             checkpoint = parse_checkpoint(parse_note(page.checkpoint).text) if page.checkpoint else None
@@ -98,11 +113,13 @@ class MirrorCopier:
                     result.copied_count += await self._commit_page(draft, checkpoint, receipts)
                     result.shared_size = state.size
                 else:
-                    result.conflicting_branch = self._extend_branch(branch, generation, draft)
+                    result.conflicting_branch = self._extend_branch(branch, generation, draft, page)
             start = state.size
         return result
 
-    def _extend_branch(self, branch: Branch | None, generation: int, draft: Draft[Any]) -> Branch:
+    def _extend_branch(
+        self, branch: Branch | None, generation: int, draft: Draft[Any], page: MirrorPage
+    ) -> Branch:
         """Add the leaves of `draft` to `branch`, which is None at the first page that conflicts."""
         store, start = self._store, draft.base_state.size
         if branch is None:
@@ -112,16 +129,22 @@ class MirrorCopier:
                     break
                 fork_index = index + 1
             shared_leaves = (store.read_leaf(generation, index)[0] for index in range(start))
-            branch = Branch(draft.base_state, _list_commands(shared_leaves), fork_index, frozenset())
+            branch = Branch(
+                draft.base_state, _list_commands(shared_leaves), fork_index, frozenset(), frozenset()
+            )
         releases = branch.releases.union(
             (index, entry)
             for index, leaf in enumerate(draft.leaves, start)
             if index >= branch.fork_index
             and isinstance(entry := SiteLedger.decode_entry(leaf.entry), ReleaseEntry)
         )
-        return Branch(
-            draft.state, branch.command_entries + _list_commands(draft.leaves), branch.fork_index, releases
+        receipts = (parse_statement(note, Receipt).body for note in page.receipts)
+        heads = branch.heads.union(
+            (TreeHead(each.size, each.root) for each in receipts),
+            [TreeHead(draft.state.size, draft.state.frontier.compute_root().hex())],
         )
+        command_entries = branch.command_entries + _list_commands(draft.leaves)
+        return Branch(draft.state, command_entries, branch.fork_index, releases, heads)
 
     async def discard_leaves(self, generation: int, size: int) -> None:
         """Remove the leaves of `generation` from index `size`, which must have no receipt."""

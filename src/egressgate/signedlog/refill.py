@@ -42,6 +42,7 @@ from egressgate.signedlog.rollback_check import (
 from egressgate.tlog.checkpoint import Checkpoint
 from egressgate.tlog.keys import VerifierKey, parse_verifier_key
 from egressgate.tlog.note import Note, parse_note, sign_text
+from egressgate.transport.timing import STRAGGLER_SECONDS
 
 # By a successor's generation: the largest size of its predecessor that witnesses reported at its start.
 SURVEYED_SIZE_SETTING = "surveyed-size/1/{}"
@@ -118,7 +119,7 @@ class Refiller:
                 return reports, failure
 
     async def fetch_cosigned_trees(
-        self, chain: RosterChain, generation: int
+        self, chain: RosterChain, generation: int, *, waits_for_all: bool = True
     ) -> dict[VerifierKey, tuple[CosignedTree, ...]]:
         """Return the last trees of `generation` that each current witness has cosigned, oldest first."""
         outbound, trees_by_key = self._replica.outbound, {}
@@ -133,9 +134,13 @@ class Refiller:
         await outbound.call_witnesses(
             [chain.roster],
             request_trees,
-            lambda: len(trees_by_key) == len(chain.roster.witnesses),
+            lambda: (
+                len(trees_by_key) == len(chain.roster.witnesses)
+                or (not waits_for_all and chain.roster.has_witness_quorum(trees_by_key))
+            ),
             None,
             operation="report",
+            straggler_seconds=STRAGGLER_SECONDS,
         )
         return trees_by_key
 

@@ -75,7 +75,10 @@ async def test_late_entries_survive_the_loss_of_the_shard_and_of_the_leader(site
     assert (get_mirror_size(site), list_delivered_sizes(site)) == (8, [8] * 3)
     outcomes = await site.release_window()
     assert [(each.status, each.is_duplicate) for each in outcomes] == [("delivered", True)] * 2
-    assert (await site.fetch_ledger()).build_checkpoint() == ledger.build_checkpoint()
+    # One entry records that the witnesses have proven the late entries, which therefore cost nothing.
+    store = site.find_leader().program.log.store
+    assert store.build_checkpoint(store.state.size - 1) == ledger.build_checkpoint()
+    assert [each.rho for each in store.state.branch_charges[len(ledger.branch_charges) :]] == [0]
 
 
 @pytest.mark.parametrize("page_size_bytes", [1, shard.MAX_RANGE_BYTES])

@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from egressgate.ledger.commands import ActivateFormat, SetBudget, SetLifetimeCap
 from egressgate.owner.client import Owner
+from egressgate.owner.forfeit import build_forfeit
 from egressgate.owner.recovery import recover_log
 from egressgate.owner.session import submit_action
 from egressgate.owner.stop import submit_resume
@@ -53,7 +54,8 @@ async def test_spend_of_two_receipted_branches_adds_up(site, session) -> None:
     restore_hosts(site.gates, branch_backups)
     await recover_log(session)
     ledger = await site.fetch_ledger()
-    assert ledger.earlier_rho == ledger.period.rho_cap + 2 * run_rho
+    # The forfeit covers the witnesses' branch, which the shard holds. The gate's own run is added.
+    assert ledger.earlier_rho == ledger.period.rho_cap + run_rho
 
     # The next successor reads the same conflicting branch, and must not add its spend again.
     await asyncio.sleep(30)
@@ -120,7 +122,6 @@ async def test_repeated_recovery_reports_that_the_successor_is_still_paused(site
     assert not (await Owner.recover_gate(client)).is_stopped
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/successor-statement.md")
 @simulate_owner
 async def test_spend_of_a_branch_that_returns_after_the_recovery_is_added(site, session) -> None:
     await release_payloads(site, 3)
@@ -138,7 +139,6 @@ async def test_spend_of_a_branch_that_returns_after_the_recovery_is_added(site, 
     assert ledger.earlier_rho == ledger.period.rho_cap + run_rho
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/successor-statement.md")
 @simulate_owner
 async def test_spend_of_a_refilled_branch_adds_to_the_forfeit_of_a_lost_branch(site, session) -> None:
     await release_payloads(site, 3)
@@ -156,3 +156,76 @@ async def test_spend_of_a_refilled_branch_adds_to_the_forfeit_of_a_lost_branch(s
     await recover_log(session)
     ledger = await site.fetch_ledger()
     assert ledger.earlier_rho == ledger.period.rho_cap + run_rho
+
+
+async def recover_beside_a_hidden_branch(site, session, lost_run_count: int) -> tuple[list, int]:
+    """Return shard backups with a branch that extends the gate's copy by one run, and that run's rho."""
+    await release_payloads(site, 5)
+    hosts = site.gates + site.witnesses + site.shards
+    common_backups, run_rho = take_backups(hosts), (await site.fetch_ledger()).lifetime_rho
+    await release_payloads(site, 4)
+    branch_backups = take_backups(site.shards)
+    restore_hosts(hosts, common_backups)
+    await asyncio.sleep(10)
+    backups = take_backups(site.gates + site.shards)
+    for age_days in range(lost_run_count):
+        await release_payloads(site, age_days)
+    restore_hosts(site.gates + site.shards, backups)
+    await recover_log(session)
+    ledger = await site.fetch_ledger()
+    assert ledger.earlier_rho == ledger.period.rho_cap
+    return branch_backups, run_rho
+
+
+@pytest.mark.parametrize("lost_run_count", [1, 2])
+def test_late_branch_is_charged_once_without_any_command(lost_run_count: int, tmp_path) -> None:
+    @simulate_owner
+    async def run_scenario(site, session) -> None:
+        branch_backups, run_rho = await recover_beside_a_hidden_branch(site, session, lost_run_count)
+        await submit_action(session, await site.fetch_ledger(), SetLifetimeCap(epsilon="20", delta="1e-6"))
+        expected_rho = (await site.fetch_ledger()).compute_remaining_lifetime_rho() - run_rho
+        restore_hosts(site.shards, branch_backups)
+        for _ in range(2):
+            site.find_leader().start_process()
+            await asyncio.sleep(30)
+            assert (await site.fetch_ledger()).compute_remaining_lifetime_rho() == expected_rho
+
+    run_scenario(tmp_path)
+
+
+@simulate_owner
+async def test_charge_without_a_receipt_is_inherited(site, session) -> None:
+    branch_backups, run_rho = await recover_beside_a_hidden_branch(site, session, 1)
+    await asyncio.sleep(30)
+    receipted_ledger = await site.fetch_ledger()
+    restore_hosts(site.shards, branch_backups)
+    assert (await recover_log(session)).successor is None
+    forfeit = build_forfeit([await site.fetch_ledger()], receipted_ledger, [])
+    assert forfeit.receipted_period.total_rho == receipted_ledger.earlier_rho + run_rho
+
+
+@pytest.mark.parametrize("lost_run_count", [0, 1])
+def test_late_entries_of_the_forfeited_branch_are_not_charged(lost_run_count: int, tmp_path) -> None:
+    @simulate_owner
+    async def run_scenario(site, session) -> None:
+        await release_payloads(site, 5)
+        backups = take_backups(site.gates + site.shards)
+        await release_payloads(site, 4)
+        late_backups, late_size = take_backups(site.shards), (await site.fetch_ledger()).size
+        for age_days in range(lost_run_count):
+            await release_payloads(site, age_days)
+        restore_hosts(site.gates + site.shards, backups)
+        await recover_log(session)
+        restore_hosts(site.shards, late_backups)
+        await recover_log(session)
+        assert site.find_leader().program.log.store.heads[0].size == late_size
+        # Nor does the next successor charge them.
+        await asyncio.sleep(30)
+        backups = take_backups(site.gates + site.shards)
+        await submit_resume(session, None)
+        restore_hosts(site.gates + site.shards, backups)
+        assert (await recover_log(session)).successor is not None
+        ledger = await site.fetch_ledger()
+        assert ledger.earlier_rho == ledger.period.rho_cap
+
+    run_scenario(tmp_path)

@@ -1,0 +1,170 @@
+"""Charges the releases of a forked log's other branches to the lifetime cap.
+
+A successor's forfeit covers one branch: the witnesses'. Every other release that the gate knows of is added,
+once. The ledger lists the tree heads whose releases it counts, so a copy is charged beyond its longest listed
+prefix. journal/branch-spend.md has the argument.
+"""
+
+import asyncio
+import logging
+from collections.abc import AsyncIterator, Iterable, Sequence
+from typing import NamedTuple
+
+from egressgate.api.witness import CosignedTree
+from egressgate.gate.deliverable_entries import compare_witness_trees, is_extended_by_final_head
+from egressgate.gate.periods import GateLog
+from egressgate.ledger.abandoned_branches import map_final_heads
+from egressgate.ledger.canonical import MAX_COUNT
+from egressgate.ledger.chain import RosterChain
+from egressgate.ledger.commands import BranchCharge
+from egressgate.ledger.entries import BranchSpendEntry, ReleaseEntry
+from egressgate.ledger.formats import LogFeature
+from egressgate.ledger.log_state import MAX_RUN_LENGTH, Leaf
+from egressgate.ledger.roster import TreeHead
+from egressgate.ledger.site_ledger import SiteLedger
+from egressgate.signedlog.mirror_copy import Branch
+from egressgate.tlog.checkpoint import Checkpoint
+from egressgate.tlog.merkle import compute_root
+
+logger = logging.getLogger(__name__)
+
+
+class WitnessedFork(NamedTuple):
+    """The witnesses hold another branch of `generation` than the gate's copy."""
+
+    generation: int
+    shared_size: int  # Both branches have at least these first entries.
+    head: TreeHead | None  # The end of a shard's copy of the witnesses' branch.
+
+
+async def find_witnessed_fork(log: GateLog, chain: RosterChain, generation: int) -> WitnessedFork | None:
+    """Return None unless a witness contradicts the gate's copy, and no quorum confirms it."""
+    trees_by_key = await log.refiller.fetch_cosigned_trees(chain, generation, waits_for_all=False)
+    comparison = compare_witness_trees(log, chain, generation, trees_by_key)
+    if comparison.is_confirmed or not comparison.contradictions:
+        return None
+    shared_size, trees = max(comparison.contradictions, key=lambda pair: pair[1][-1].size)
+    for branch in log.refiller.conflicting_branches:
+        checkpoint = branch.state.build_checkpoint()
+        if branch.generation == generation and CosignedTree.from_checkpoint(checkpoint) in trees:
+            return WitnessedFork(generation, branch.fork_index, _convert_to_head(checkpoint))
+    return WitnessedFork(generation, shared_size, None)
+
+
+async def list_successor_charges(
+    log: GateLog, receipted: SiteLedger | None, fork: WitnessedFork | None
+) -> list[BranchCharge]:
+    """Return a charge for each known copy. The forfeit covers `receipted`, and one continuation of it."""
+    charges = list(log.store.state.branch_charges)
+    receipted_generation = receipted.chain.roster.generation if receipted else 0
+    covered = _list_final_heads(log.store.state.chain)
+    if fork is not None and fork.head is not None:
+        covered.append(BranchCharge(generation=fork.generation, head=fork.head, rho=0))
+    for generation, head in enumerate(log.store.heads):
+        start = _find_counted_size(log, generation, charges)
+        if fork is not None and generation == fork.generation:
+            start = max(fork.shared_size, start or 0)
+        elif start is None or generation >= receipted_generation:
+            start = head.witnessed_size
+        charges.append(await _build_own_charge(log, generation, start))
+        # A shard may never get the entries after the last receipt.
+        receipted_head = _compute_head(log, generation, head.delivered_size)
+        charges.append(BranchCharge(generation=generation, head=receipted_head, rho=0))
+    return charges + _list_branch_charges(log.refiller.conflicting_branches, charges + covered)
+
+
+async def log_branch_spend(log: GateLog, branches: Sequence[Branch]) -> None:
+    """Charge the uncounted releases of ended generations, in the gate's own copy and in `branches`."""
+    ledger = log.store.state
+    if ledger.period is None or ledger.is_closed or not ledger.supports_feature(LogFeature.BRANCH_SPEND):
+        return
+    charges = await _list_late_charges(log, ledger)
+    ended_branches = (each for each in branches if each.generation < ledger.chain.roster.generation)
+    counted = [*ledger.branch_charges, *_list_final_heads(ledger.chain)]
+    charges += (each for each in _list_branch_charges(ended_branches, counted) if each.rho)
+    if not charges:
+        return
+    async with log.open_draft(is_time_required=False) as draft:
+        is_current = draft.state.branch_charges == ledger.branch_charges
+        for charge in charges if is_current else ():
+            draft.add_entry(BranchSpendEntry(time=draft.time_seconds, charge=charge))
+    if not is_current:  # Another task has logged some of them.
+        await log_branch_spend(log, branches)
+    elif rho := sum(each.rho for each in charges):
+        logger.warning("added rho %d to the lifetime spend, for releases that no forfeit covers", rho)
+
+
+async def _list_late_charges(log: GateLog, ledger: SiteLedger) -> list[BranchCharge]:
+    """Return a charge for each ended generation whose copy has gained releases. A proven one is free."""
+    charges = []
+    for generation, final_head in map_final_heads(ledger.chain).items():
+        if (start := _find_counted_size(log, generation, ledger.branch_charges)) is None:
+            continue
+        charge = await _build_own_charge(log, generation, start)
+        if charge.rho:
+            if await is_extended_by_final_head(
+                log, ledger.chain, generation, final_head, requires_quorum=True
+            ):
+                charge = BranchCharge(generation=generation, head=charge.head, rho=0)
+            charges.append(charge)
+    return charges
+
+
+def _list_branch_charges(branches: Iterable[Branch], counted: Sequence[BranchCharge]) -> list[BranchCharge]:
+    """Return a charge for each of `branches`. A release that several of them share is charged once."""
+    charges, charged_releases = [], set[tuple[int, ReleaseEntry]]()
+    for branch in branches:
+        heads = branch.heads.intersection(
+            each.head for each in counted if each.generation == branch.generation
+        )
+        start = max((head.size for head in heads), default=0)
+        rho = sum(entry.rho for index, entry in branch.releases - charged_releases if index >= start)
+        charged_releases |= branch.releases
+        head = _convert_to_head(branch.state.build_checkpoint())
+        charges.append(BranchCharge(generation=branch.generation, head=head, rho=min(rho, MAX_COUNT)))
+    return charges
+
+
+def _list_final_heads(chain: RosterChain) -> list[BranchCharge]:
+    """The forfeit of the successor that names such a head covers it."""
+    return [BranchCharge(generation=each, head=head, rho=0) for each, head in map_final_heads(chain).items()]
+
+
+def _find_counted_size(log: GateLog, generation: int, charges: Iterable[BranchCharge]) -> int | None:
+    """Return the longest prefix of the gate's copy in `charges`, or None if the copy reaches none of them."""
+    size = log.store.heads[generation].witnessed_size
+    final_head = map_final_heads(log.store.state.chain).get(generation)
+    if final_head is not None and _has_prefix(log, generation, final_head):
+        return size  # It is the forfeited branch.
+    heads = [each.head for each in charges if each.generation == generation and each.head.size <= size]
+    sizes = (head.size for head in heads if _has_prefix(log, generation, head))
+    return max(sizes, default=0) if heads else None
+
+
+async def _build_own_charge(log: GateLog, generation: int, start: int) -> BranchCharge:
+    """Return the charge for the gate's witnessed releases from index `start`. Each may have left."""
+    head, rho = _compute_head(log, generation, log.store.heads[generation].witnessed_size), 0
+    async for leaves in iterate_leaves(log, generation, start, head.size):
+        entries = (SiteLedger.decode_entry(leaf.entry) for leaf in leaves)
+        rho += sum(entry.rho for entry in entries if isinstance(entry, ReleaseEntry))
+    return BranchCharge(generation=generation, head=head, rho=min(rho, MAX_COUNT))
+
+
+async def iterate_leaves(log: GateLog, generation: int, start: int, end: int) -> AsyncIterator[list[Leaf]]:
+    while start < min(end, log.store.heads[generation].size):  # A refill may discard the last ones.
+        leaves = log.store.read_leaves(generation, start, min(end, start + MAX_RUN_LENGTH))
+        yield leaves
+        start += len(leaves)
+        await asyncio.sleep(0)  # Heartbeats go out between pages.
+
+
+def _has_prefix(log: GateLog, generation: int, head: TreeHead) -> bool:
+    return head.size <= log.store.heads[generation].size and _compute_head(log, generation, head.size) == head
+
+
+def _compute_head(log: GateLog, generation: int, size: int) -> TreeHead:
+    return TreeHead(size, compute_root(size, log.store.get_subtree_reader(generation)).hex())
+
+
+def _convert_to_head(checkpoint: Checkpoint) -> TreeHead:
+    return TreeHead(checkpoint.size, checkpoint.root.hex())
