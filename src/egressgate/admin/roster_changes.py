@@ -31,6 +31,7 @@ from egressgate.admin.replacement import (
     write_replacement,
 )
 from egressgate.admin.revocation import confirm_revocation
+from egressgate.admin.vendor_revocation import confirm_vendor_roster
 from egressgate.admin.witness_keys import find_key_mismatches
 from egressgate.aggregator.config import OperatorConfig
 from egressgate.api.log import Empty
@@ -101,8 +102,9 @@ class RosterEditor:
         directory = config_file.parent
         self._is_model_log = (directory / VENDOR_FILE_NAME).exists()
         if self._is_model_log:
-            self.organisation = Organisation(directory, load_vendor_record(directory).layout)
-            config, signer = load_config(config_file, OperatorConfig), self.organisation.signer
+            config, layout = load_config(config_file, OperatorConfig), load_vendor_record(directory).layout
+            self.organisation = Organisation(directory, layout, administrator_tls=config.tls)
+            signer = self.organisation.signer
             archive = Archive(signer.archive_directory, config.model_log)
             self._client = LogClient(config.tls, config.model_log_urls, signer, archive, timeout_seconds)
             self._tls = config.tls
@@ -167,8 +169,9 @@ class RosterEditor:
         self, role: ClientRole, *, is_prepare_only: bool = False, is_resume: bool = False
     ) -> RosterResult:
         """Issue a new TLS key and certificate for `role`, and revoke all its earlier certificates."""
-        if self._is_model_log:
-            raise InputError("only a site's client certificates can be revoked; pass its owner.toml")
+        if role not in self.organisation.client_roles:
+            name = "the vendor's operator.toml" if role == "operator" else "a site's owner.toml"
+            raise InputError(f"the {role}'s certificate is revoked with {name}")
 
         def prepare_revocation(chain: RosterChain, _: TreeHead | None) -> Roster:
             minimum_serial = compute_minimum_serials(chain.notes).get(role, 0)
@@ -177,8 +180,8 @@ class RosterEditor:
             keys = (*list_auditor_keys(chain.roster), encode_revocation(role, serial))
             return build_next_roster(chain, auditor_keys=keys)
 
-        if role == "owner":
-            self._restore_owner_access()
+        if role == self.organisation.client_roles[0]:
+            self._restore_access(role)
         request = ChangeRequest(f"revoke-certificate {role}", is_prepare_only, is_resume)
         return self._change_roster(request, prepare_revocation)
 
@@ -281,6 +284,16 @@ class RosterEditor:
             return RosterResult(roster=roster, index=0, is_resumed=True)  # It is in the log's genesis entry.
         return self._change_roster(ChangeRequest(description, creates_keys=False), prepare_services)
 
+    def add_annotations(self, annotations: Sequence[str], description: str) -> RosterResult:
+        """Log a roster with `annotations`. If the chain has one, await its proof."""
+
+        def prepare_annotations(chain: RosterChain, _: TreeHead | None) -> Roster:
+            logged = (roster for roster in chain.rosters if set(annotations) <= set(roster.auditor_keys))
+            keys = (*list_auditor_keys(chain.roster), *annotations)
+            return next(logged, None) or build_next_roster(chain, auditor_keys=keys)
+
+        return self._change_once(description, prepare_annotations)
+
     def cancel_change(self) -> str | None:
         """Forget the unfinished change and return its description. The log may still have committed it."""
         with self.organisation.hold_lock(self._timeout_seconds):
@@ -313,17 +326,17 @@ class RosterEditor:
         if mismatches:
             raise InputError(f"no witness was changed: {'; '.join(mismatches)}")
 
-    def _restore_owner_access(self) -> None:
-        """Reissue the owner's certificate until the gate accepts it. A backup may hold a revoked one."""
+    def _restore_access(self, role: str) -> None:
+        """Reissue the caller's certificate until the log accepts it. A backup may hold a revoked one."""
         for _ in range(_MAX_REISSUE_COUNT):
             try:
                 self.get_chain()
                 return
             except AuthorizationError as error:
-                if "revoked this owner certificate" not in str(error):
+                if f"revoked this {role} certificate" not in str(error):
                     raise
             with self.organisation.hold_lock(self._timeout_seconds):
-                self.organisation.reissue_client_certificate("owner", 0)
+                self.organisation.reissue_client_certificate(role, 0)
 
     def _change_roster(
         self,
@@ -356,8 +369,11 @@ class RosterEditor:
                 # 3. Delete the replaced keys. The pending file remains until the change is confirmed.
                 self._install_keys(self.read_archived_chain())
                 write_json_file(self._pending_file, replace(pending, is_submitted=False))
-                if request.creates_keys and not self._is_model_log:  # Its mirror precedes its witnesses.
-                    witnessed = verify_chain(self.read_archived_chain().notes[: pending.roster.epoch + 1])
+                witnessed = verify_chain(self.read_archived_chain().notes[: pending.roster.epoch + 1])
+                if request.description == "revoke-certificate operator":
+                    config = load_config(self._config_file, OperatorConfig)
+                    asyncio.run(confirm_vendor_roster(config, witnessed, deadline))
+                elif request.creates_keys and not self._is_model_log:  # Its mirror precedes its witnesses.
                     asyncio.run(confirm_revocation(self._config_file, witnessed, deadline))
                 check_result()
             except UnavailableError as error:
@@ -491,6 +507,10 @@ class RosterEditor:
                 if public_key in retired_keys:
                     key_file.unlink()
         organisation.write_policy_file(chain)
+        if serial := compute_minimum_serials(chain.notes).get("operator"):
+            organisation.write_revocations(
+                replace(organisation.read_revocations(), minimum_operator_serial=serial)
+            )
         try:
             organisation.write_replica_serials(chain)
         except OSError as error:  # The directory may be the client's own, and the roster is logged.

@@ -56,6 +56,8 @@ SiteRequest = TypeVar("SiteRequest", bound=ChainRequest)
 # On witnesses, shards and the model log. The last two get only witnessed links. Anyone may send it, because
 # the owner signed each link; a shard needs any key's signature, and signs its reply. It is durable by then.
 ADD_ROSTER = Endpoint("/v1/add-roster", ChainRequest, Empty, MAX_ROSTER_CHAIN_BYTES)
+# On shards and the model log; role operator. The replica enforces these witnessed links of the model log.
+ADD_VENDOR_ROSTER = Endpoint("/v1/add-vendor-roster", ChainRequest, Empty, MAX_ROSTER_CHAIN_BYTES)
 
 
 def shorten_chain(request: SiteRequest, first_epoch: int) -> SiteRequest:

@@ -153,7 +153,7 @@ def revoke_certificate(
     timeout_seconds: TimeoutOption = DEFAULT_TIMEOUT_SECONDS,
     is_json: JsonOption = False,
 ) -> None:
-    """Issue a new TLS key and certificate for a client of the gate, and revoke its earlier ones.
+    """Issue a new TLS key and certificate for a gate's client or the operator, and revoke its earlier ones.
 
     Every replica then refuses them, on open connections too. No node needs a restart.
     """
@@ -163,6 +163,10 @@ def revoke_certificate(
     instruction = f" Copy {directory} to each machine that runs the {role}."
     if role == "auditor":
         instruction += " If its directory leaked, also run `roster rotate-key auditor`."
+    elif role == "operator":
+        instruction += (
+            " Copy each node's tls/revocations.json to its machine, so that no restore undoes this."
+        )
     _print_change(result, instruction, is_json, prepared_files=f"{directory} to the {role}'s machine")
 
 

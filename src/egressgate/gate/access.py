@@ -5,7 +5,7 @@ from egressgate.api.replica_serials import parse_member_id
 from egressgate.errors import AuthorizationError, UnavailableError
 from egressgate.gate.periods import GateLog
 from egressgate.ledger.chain import RosterNotes, verify_chain
-from egressgate.ledger.revocation import compute_minimum_serials
+from egressgate.ledger.revocation import check_client_serial
 from egressgate.transport.interfaces import Request
 
 
@@ -21,13 +21,8 @@ def check_client_certificate(log: GateLog, roster_notes: RosterNotes, request: R
         raise UnavailableError("this replica is loading its log and serves nothing yet")
     if (peer := request.peer) is None:
         return
-    minimum_serial = compute_minimum_serials(roster_notes).get(peer.role, 0)
     if peer.role == "gate" and roster_notes:
         replicas = dict(enumerate(verify_chain(roster_notes).roster.replicas))
         if (member_id := parse_member_id(peer)) in replicas and peer.serial < replicas[member_id].serial:
             raise AuthorizationError(f"the owner replaced this replica: {peer.name}, serial {peer.serial}")
-    if peer.serial < minimum_serial:
-        raise AuthorizationError(
-            f"the owner revoked this {peer.role} certificate: its serial is {peer.serial}, and the minimum "
-            f"is {minimum_serial}; copy {peer.role}/tls from the administrator's directory"
-        )
+    check_client_serial(roster_notes, peer.role, peer.serial)

@@ -1,6 +1,6 @@
-"""Revocations of a site's client certificates, as the roster chain records them.
+"""Revocations of client certificates, as the roster chain records them.
 
-A revocation is an item of `auditor_keys` whose name states a role and its lowest valid serial, and whose
+A revocation is an *annotation*: an item of `auditor_keys` whose name is the statement, and whose
 public key is the SHA-256 of that name, so that nobody has a private key for it. Every reader of format 1
 accepts such a roster, which a new field or entry type would prevent (journal/certificate-revocation.md).
 """
@@ -11,31 +11,39 @@ from collections.abc import Mapping
 from hashlib import sha256
 from typing import Literal
 
+from egressgate.errors import AuthorizationError
 from egressgate.ledger.chain import RosterNotes, verify_chain
 from egressgate.ledger.roster import Roster
 from egressgate.tlog.keys import KeyType, VerifierKey
 
-ClientRole = Literal["releaser", "auditor", "owner"]
+ClientRole = Literal["releaser", "auditor", "owner", "operator"]
 
-_NAME_PATTERN = re.compile(r"egressgate/revocation/v1/([a-z]+)/below-serial-([1-9][0-9]{0,17})\+")
+_NAME_PATTERN = re.compile(r"egressgate/revocation/v1/([a-z]+)/below-serial-([1-9][0-9]{0,17})")
 
 
-def encode_revocation(role: str, minimum_serial: int) -> str:
-    name = f"egressgate/revocation/v1/{role}/below-serial-{minimum_serial}"
+def encode_annotation(name: str) -> str:
     return VerifierKey(name, KeyType.ED25519, sha256(name.encode()).digest()).encode()
 
 
+def parse_annotation(key: str) -> str | None:
+    """Return the name of an item of `auditor_keys`, or None if it is an auditor's key."""
+    name = key.partition("+")[0]
+    return name if name.startswith("egressgate/") and key == encode_annotation(name) else None
+
+
+def encode_revocation(role: str, minimum_serial: int) -> str:
+    return encode_annotation(f"egressgate/revocation/v1/{role}/below-serial-{minimum_serial}")
+
+
 def parse_revocation(key: str) -> tuple[str, int] | None:
-    """Return the role and its minimum serial, or None if `key` is an auditor's key."""
-    match = _NAME_PATTERN.match(key)
-    if match is None or key != encode_revocation(match[1], int(match[2])):
-        return None
-    return match[1], int(match[2])
+    """Return the role and its minimum serial, or None if `key` is no revocation."""
+    match = _NAME_PATTERN.fullmatch(parse_annotation(key) or "")
+    return (match[1], int(match[2])) if match else None
 
 
 def list_auditor_keys(roster: Roster) -> tuple[str, ...]:
-    """Return `auditor_keys` without the revocations."""
-    return tuple(key for key in roster.auditor_keys if parse_revocation(key) is None)
+    """Return `auditor_keys` without the annotations."""
+    return tuple(key for key in roster.auditor_keys if parse_annotation(key) is None)
 
 
 @functools.lru_cache(maxsize=8)
@@ -46,3 +54,13 @@ def compute_minimum_serials(roster_notes: RosterNotes) -> Mapping[str, int]:
         for role, serial in filter(None, map(parse_revocation, roster.auditor_keys)):
             serials[role] = max(serial, serials.get(role, 0))
     return serials
+
+
+def check_client_serial(roster_notes: RosterNotes, role: str, serial: int, minimum_serial: int = 0) -> None:
+    """Refuse a certificate whose `serial` is below the chain's minimum, or below `minimum_serial`."""
+    minimum_serial = max(minimum_serial, compute_minimum_serials(roster_notes).get(role, 0))
+    if serial < minimum_serial:
+        raise AuthorizationError(
+            f"the owner revoked this {role} certificate: its serial is {serial}, and the minimum "
+            f"is {minimum_serial}; copy {role}/tls from the administrator's directory"
+        )

@@ -13,6 +13,7 @@ from egressgate.ledger.service_proposal import ServiceProposal
 from egressgate.ledger.statement import parse_statement
 from egressgate.lineage.model_ledger import ModelLedger
 from egressgate.modellog.mirror import ModelMirror
+from egressgate.modellog.operator_settings import list_setting_names
 from egressgate.modellog.proposal_revision import RevisionTracker
 from egressgate.signedlog.log import SignedLog
 from egressgate.transport.interfaces import Request
@@ -62,7 +63,8 @@ class ProposalEndpoints:
 
     async def _raise_serials(self, request: ProposalSerials, _: Request) -> ProposalSerials:
         await self._log.confirm_leadership()
-        value = self._log.store.settings.get(name := _SERIALS_SETTING.format(request.index))
+        name = list_setting_names(self._log, _SERIALS_SETTING.format(request.index))[0]
+        value = self._log.store.settings.get(name)
         serials = msgspec.msgpack.decode(value, type=dict[int, int]) if value else {}
         if raised := {slot: each for slot, each in request.serials.items() if each > serials.get(slot, 0)}:
             await self._log.commit_setting(name, msgspec.msgpack.encode(serials | raised))

@@ -17,7 +17,7 @@ from egressgate.api.merge_state import (
     STORE_MERGE_REPORT,
 )
 from egressgate.api.proposals import CONFIRM_PROPOSALS, RAISE_PROPOSAL_SERIALS, UPDATE_PROPOSAL_PAGE
-from egressgate.api.rosters import ADD_ROSTER
+from egressgate.api.rosters import ADD_ROSTER, ADD_VENDOR_ROSTER
 from egressgate.api.serial_reports import REPORT_SERIALS
 from egressgate.errors import ConflictError, NotFoundError, UnavailableError
 from egressgate.ledger.canonical import encode_canonical
@@ -32,6 +32,7 @@ from egressgate.lineage.model_ledger import (
     decode_version_payload,
 )
 from egressgate.lineage.site_lineage import LineageItem
+from egressgate.modellog.access import ModelLogAccess
 from egressgate.modellog.merge_reports import read_report, store_report
 from egressgate.modellog.mirror import GENERATION, ModelMirror
 from egressgate.modellog.proposals import ProposalEndpoints
@@ -76,6 +77,7 @@ class ModelLogService:
             peers,
             [WITHDRAWAL_FEATURE, SITE_ROSTERS_FEATURE, VERSION_FORMAT_FEATURE],
         )
+        self._access = ModelLogAccess(self.log)
         self._mirror = ModelMirror(self.log)
         self._proposals = ProposalEndpoints(self.log, self._mirror)
         self._first_chain = verify_chain(settings.bootstrap.roster_notes)
@@ -83,7 +85,7 @@ class ModelLogService:
         self._withdrawals = WithdrawalRegistry(self.log, self._rosters)
         self._routes = self._build_routes(self._first_chain.roster.log_key)
         self._forwarder = self.log.create_forwarder(
-            lambda request: self._get_router().handle_request(request),
+            self._serve_request,
             (
                 vendor.SUBMIT_VERSION,
                 vendor.RESERVE_SLOT,
@@ -133,6 +135,10 @@ class ModelLogService:
             "model_version_timestamp_seconds": versions[-1].entry.time if versions else 0,
         }
 
+    async def _serve_request(self, request: Request) -> Response:
+        await self._access.check_request(request)
+        return await self._get_router().handle_request(request)
+
     def _get_router(self) -> Router:
         if (checkpoint := self.log.store.head.checkpoint) is not None:
             log_key = self.log.store.state.chain.rosters[checkpoint.epoch].log_key
@@ -157,6 +163,7 @@ class ModelLogService:
         router.add_endpoint(READ_MERGE_REPORT, lambda message, _: read_report(self.log, message), roles)
         router.add_endpoint(READ_WITHDRAWAL_POSITIONS, self._withdrawals.read_positions, roles)
         router.add_endpoint(READ_WITHDRAWAL_RANGES, self._withdrawals.read_ranges, roles)
+        router.add_endpoint(ADD_VENDOR_ROSTER, self._access.add_rosters, roles)
         router.add_endpoint(REGISTER_WITHDRAWAL, self._withdrawals.register_withdrawal, None)
         router.add_endpoint(ADD_ROSTER, self._rosters.add_rosters, None)
         router.add_endpoint(model_log.READ_MODEL_HEAD, self._read_head, None)

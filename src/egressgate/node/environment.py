@@ -10,6 +10,7 @@ from collections.abc import Awaitable, Callable, Mapping
 from dataclasses import dataclass
 from typing import Protocol
 
+from egressgate.node.revocations import Revocations
 from egressgate.storage.interfaces import Disk
 from egressgate.transport.interfaces import (
     HttpClient,
@@ -38,6 +39,9 @@ class Environment:
     check_connection: Callable[[str, float], Awaitable[None]] = _assume_connection
     # The CPU time of the event loop's thread. In virtual time, work takes none.
     get_cpu_seconds: Callable[[], float] = lambda: 0.0
+    get_revocations: Callable[[], Revocations] = Revocations
+    # The DER certificates of the authorities that new connections of `http` trust.
+    list_outbound_authorities: Callable[[], list[bytes]] = list
 
 
 class Service(Protocol):

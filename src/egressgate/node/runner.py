@@ -25,6 +25,7 @@ from egressgate.node.disk import open_disk
 from egressgate.node.environment import Environment, Service
 from egressgate.node.logs import configure_logging, get_log_stream
 from egressgate.node.monitoring import create_monitoring_router
+from egressgate.node.revocations import RevocationsReader, get_revocations_file
 from egressgate.node.thread_pool import ThreadPool
 from egressgate.storage.group_identity import GroupBinding, bind_data_directory
 from egressgate.transport.certificates import load_certificates, read_expiry_time
@@ -159,6 +160,8 @@ async def _serve_node(
             http.open_connection,
             http.check_connection,
             time.thread_time,
+            RevocationsReader(get_revocations_file(config.tls)).get_revocations,
+            http.context.list_authorities,
         )
         service = create_service(environment, network)
         state.contexts += [context, http.context]

@@ -25,6 +25,12 @@ from egressgate.gate.config import GateConfig
 from egressgate.ledger.chain import RosterChain
 from egressgate.ledger.roster import Replica, Roster, Witness
 from egressgate.modellog.config import ModelLogConfig
+from egressgate.node.revocations import (
+    REVOCATIONS_FILE_NAME,
+    Revocations,
+    get_revocations_file,
+    load_revocations,
+)
 from egressgate.owner.files import (
     LOCK_TIMEOUT_SECONDS,
     MAX_INPUT_FILE_BYTES,
@@ -170,6 +176,22 @@ class Organisation:
     ) -> None:
         hosts = list(dict.fromkeys([node.address.host, *other_hosts]))
         self.issue_certificate(node.directory_name, PeerIdentity(node.role, node.name, serial), hosts)
+        self._copy_revocations(node)
+
+    def read_revocations(self) -> Revocations:
+        return load_revocations(self.log_directory / REVOCATIONS_FILE_NAME)
+
+    def write_revocations(self, revocations: Revocations) -> None:
+        """Write the file for every node, and for those that are created later."""
+        write_file(
+            self.log_directory / REVOCATIONS_FILE_NAME, msgspec.json.encode(revocations, order="sorted")
+        )
+        for node in self.layout.list_nodes():
+            self._copy_revocations(node)
+
+    def _copy_revocations(self, node: NodeLayout) -> None:
+        if data := read_optional_file(self.log_directory / REVOCATIONS_FILE_NAME):
+            write_file(get_revocations_file(self.get_tls_config(node.directory_name)), data)
 
     def issue_certificate(
         self, directory_name: str, identity: PeerIdentity, hosts: Sequence[str] = ()

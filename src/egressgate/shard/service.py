@@ -2,12 +2,15 @@
 
 from collections.abc import Mapping
 
+from egressgate.errors import EgressGateError
 from egressgate.node.environment import Environment
 from egressgate.node.waiting import open_task_scope
+from egressgate.shard.access import ShardAccess
 from egressgate.shard.missing_sites import MissingSiteCounter
 from egressgate.shard.operator_endpoints import OperatorEndpoints
 from egressgate.shard.replica import ShardReplica, ShardSettings
 from egressgate.shard.site_endpoints import SiteEndpoints
+from egressgate.transport.error_body import encode_error
 from egressgate.transport.interfaces import PeerNetwork, Request, Response
 from egressgate.transport.router import Router
 
@@ -19,6 +22,8 @@ class ShardService:
         self._sites = SiteEndpoints(self.replica)
         self._sites.add_routes(self._router)
         self._missing_sites = MissingSiteCounter(self.replica)
+        self._access = ShardAccess(self.replica)
+        self._access.add_routes(self._router)
         OperatorEndpoints(self.replica).add_routes(self._router)
 
     async def run(self) -> None:
@@ -31,6 +36,10 @@ class ShardService:
         return self._router.get_max_request_bytes(request)
 
     async def handle_request(self, request: Request) -> Response:
+        try:
+            await self._access.check_request(request)
+        except EgressGateError as error:
+            return encode_error(error)
         return await self._router.handle_request(request)
 
     async def prepare_shutdown(self) -> None:

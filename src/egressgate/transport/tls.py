@@ -33,6 +33,9 @@ class ReloadableContext(ssl.SSLContext):
         """Raises `InputError`, and keeps the previous context, if a file is invalid."""
         self._context = self._create_context()
 
+    def list_authorities(self) -> list[bytes]:
+        return self._context.get_ca_certs(binary_form=True)
+
     def wrap_bio(self, *args: Any, **kwargs: Any) -> ssl.SSLObject:
         return self._context.wrap_bio(*args, **kwargs)
 

@@ -11,6 +11,7 @@ from egressgate.api import shard
 from egressgate.api import vendor as vendor_api
 from egressgate.errors import VerificationError
 from egressgate.shard import operator_endpoints, site_endpoints
+from egressgate.shard.access import VENDOR_CHAIN_KEY
 from egressgate.shard.quorum import DivergedError
 from egressgate.shard.replica import ShardReplica
 from egressgate.shard.snapshot import MAX_EVIDENCE_BYTES
@@ -79,7 +80,11 @@ async def test_status_shows_no_unconfirmed_branch_and_hides_no_other_site(vendor
         append_update(site)
         await vendor.deliver_log(site)
     replica = vendor.shards[0][0].program.replica
-    results = [DivergedError("conflicting branches"), await replica.confirm_state(origins[1])]
+    results = [
+        await replica.confirm_state(VENDOR_CHAIN_KEY),
+        DivergedError("conflicting branches"),
+        await replica.confirm_state(origins[1]),
+    ]
     request = vendor_api.StatusRequest(origins=origins, window=START_DATE)
     with mock.patch.object(replica, "confirm_state", mock.AsyncMock(side_effect=results)):
         diverged, other = (await call_as_operator(vendor, vendor_api.READ_WINDOW_STATUS, request)).sites

@@ -1,0 +1,48 @@
+"""Refuses revoked operator certificates.
+
+Every shard stores the model log's roster chain, which records them, under one fixed key. Each request reads
+that key from a majority, so a replica that has missed a revocation cannot serve its certificate.
+"""
+
+from egressgate.api.log import Empty
+from egressgate.api.rosters import ADD_VENDOR_ROSTER, ChainRequest
+from egressgate.api.vendor import OPERATOR_ROLES
+from egressgate.errors import AuthorizationError, UnavailableError
+from egressgate.ledger.chain import verify_chain
+from egressgate.ledger.revocation import check_client_serial
+from egressgate.shard.peer_messages import ROSTERS_FEATURE
+from egressgate.shard.records import StoreRosters
+from egressgate.shard.replica import ShardReplica
+from egressgate.transport.interfaces import Request
+from egressgate.transport.router import Router
+
+VENDOR_CHAIN_KEY = "vendor chain"  # No log's origin contains a space.
+
+
+class ShardAccess:
+    def __init__(self, replica: ShardReplica) -> None:
+        self._replica = replica
+
+    def add_routes(self, router: Router) -> None:
+        router.add_endpoint(ADD_VENDOR_ROSTER, self._add_rosters, OPERATOR_ROLES)
+
+    async def check_request(self, request: Request) -> None:
+        if (peer := request.peer) is not None and peer.role in OPERATOR_ROLES:
+            chain = (await self._replica.confirm_state(VENDOR_CHAIN_KEY)).chain
+            file_serial = self._replica.environment.get_revocations().minimum_operator_serial
+            check_client_serial(chain.notes if chain else (), peer.role, peer.serial, file_serial)
+
+    async def _add_rosters(self, message: ChainRequest, _: Request) -> Empty:
+        replica = self._replica
+        stored = (await replica.confirm_state(VENDOR_CHAIN_KEY)).chain
+        chain = verify_chain(message.expand_notes(lambda _: stored))
+        if not chain.enrolment.is_model_log or chain.enrolment.vendor_key != replica.settings.vendor_key:
+            raise AuthorizationError(f"{chain.enrolment.origin} is not the model log of this shard's vendor")
+        notes, start = chain.select_longer(stored or chain).notes, len(stored.notes) if stored else 0
+        if start < len(notes):
+            replica.require_feature(ROSTERS_FEATURE)
+            record = replica.store_record(StoreRosters(VENDOR_CHAIN_KEY, start, notes[start:]))
+            stored = (await replica.confirm_state(VENDOR_CHAIN_KEY, record)).chain
+        if stored is None or stored.notes[: len(notes)] != notes:
+            raise UnavailableError(f"no majority of the shard has stored roster epoch {len(notes) - 1}")
+        return Empty()
