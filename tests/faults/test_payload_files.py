@@ -27,12 +27,17 @@ tensors = {{ weights = [{DIMENSION}] }}
 """
 
 
-def release_adapter(cluster: RunningCluster, age_days: int) -> dict:
+def release_adapter(cluster: RunningCluster, age_days: int, expected_status: str = "delivered") -> dict:
     window = TODAY - datetime.timedelta(days=age_days)
-    _, adapter = cluster.run_as("releaser", "release", cluster.directory / "rows.jsonl", "--window", window)[
-        "releases"
-    ]
-    assert adapter["status"] == "delivered"
+    _, adapter = cluster.run_as(
+        "releaser",
+        "release",
+        cluster.directory / "rows.jsonl",
+        "--window",
+        window,
+        expected_exit_code=3 if expected_status == "lost" else 0,
+    )["releases"]
+    assert adapter["status"] == expected_status
     return adapter
 
 
@@ -69,7 +74,7 @@ def test_payload_file_is_released_audited_merged_recovered_and_lost(
     assert (report["payload_file_count"], report["checked_file_count"]) == (1, 0)
     assert [row["size_bytes"] for row in report["releases"]] == [8, 8 * DIMENSION]
     assert bundle.stat().st_size < 2**16
-    assert "in no bundle" in run_cli("verify", bundle, "--trust", cluster.get_config("trust")).stdout
+    assert "1 not read" in run_cli("verify", bundle, "--trust", cluster.get_config("trust")).stdout
     assert cluster.run_as("auditor", "audit", "--check-payloads")["checked_file_count"] == 1
 
     cluster.erase_disks(*gates)
@@ -99,9 +104,10 @@ def test_payload_file_is_released_audited_merged_recovered_and_lost(
         return any("the loss of 2 payloads" in warning["detail"] for warning in warnings)
 
     wait_until(has_logged_both_losses)
-    assert release_adapter(cluster, 2)["duplicate"]
+    assert release_adapter(cluster, 2, "lost")["duplicate"]
     release_adapter(cluster, 3)
     cluster.run_as("operator", "model", "merge", "--label", "second")
     report = cluster.run_as("auditor", "audit", "--check-payloads", expected_exit_code=None)
     assert (report["violations"], report["checked_file_count"]) == ([], 1)
     assert [row["usage"] for row in report["releases"][1::2]] == ["merged", "excluded", "merged"]
+    assert [row["vendor_copy"] for row in report["releases"][1::2]] == ["lost", "lost", "stored"]

@@ -133,7 +133,7 @@ class Call(Event):
 
 class ReleaseRow(msgspec.Struct, omit_defaults=True):
     query: str
-    status: Literal["delivered", "logged", "pending", "refused"]
+    status: Literal["delivered", "logged", "lost", "pending", "refused"]
     duplicate: bool | None = None
     index: int | None = None
     payload_sha256: str | None = None
@@ -144,7 +144,7 @@ class ReleaseRow(msgspec.Struct, omit_defaults=True):
 
     @property
     def is_acknowledged(self) -> bool:
-        return self.status in ("delivered", "logged")
+        return self.status in ("delivered", "logged", "lost")
 
 
 class ReleaseCall(Call):

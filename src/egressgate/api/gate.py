@@ -80,10 +80,10 @@ class ReleaseRequest(Message, frozen=True, kw_only=True):
 
 
 class ReleaseOutcome(Message, frozen=True, kw_only=True):
-    """`index`, `entry`, `payload` and `proof` are present only for the statuses logged and delivered."""
+    """`index`, `entry`, `payload` and `proof` are present unless the status is pending or refused."""
 
     query: str
-    status: Literal["delivered", "logged", "pending", "refused"]
+    status: Literal["delivered", "logged", "lost", "pending", "refused"]  # Only a payload file can be lost.
     is_duplicate: bool = False
     index: int | None = None
     entry: bytes | None = None

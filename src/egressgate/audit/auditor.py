@@ -18,8 +18,8 @@ from pathlib import Path
 import msgspec
 
 from egressgate.api.replica_serials import refuse_replaced_replicas
-from egressgate.audit.bundles.records import VerdictRecord
-from egressgate.audit.bundles.writer import write_bundle
+from egressgate.audit.bundles.records import FILES_BUNDLE_FORMAT, VerdictRecord
+from egressgate.audit.bundles.writer import BundleWriter
 from egressgate.audit.checks.log_copy import Eviction, create_site_history
 from egressgate.audit.checks.periods import assess_forfeits, assess_recoveries
 from egressgate.audit.checks.receipts import ReceiptIndex
@@ -175,11 +175,13 @@ class Auditor:
     def build_report(self) -> AuditReport:
         """Return what has been verified so far, without any request."""
         report = build_report(
-            self._records, self._collect_findings(), self._get_coverage(), self._journals.traffic
+            self._records,
+            self._collect_findings(),
+            self._get_coverage(),
+            self._journals.traffic,
+            self._payloads.checked_positions,
         )
-        return msgspec.structs.replace(
-            report, proposals=self._proposals.list_pending(), checked_file_count=self._payloads.checked_count
-        )
+        return msgspec.structs.replace(report, proposals=self._proposals.list_pending())
 
     def build_summary(self) -> AuditReport:
         """Like `build_report`, but with no `releases` and no `versions`."""
@@ -214,15 +216,29 @@ class Auditor:
             yield from (leaf.payload for leaf in self._store.read_leaves("site", generation, 0, log.size))
 
     def export_bundle(self, path: Path) -> None:
-        """Write everything that has been verified so far as an evidence bundle, with its verdict."""
-        if not self._records.site.copies:
-            raise UnavailableError("no part of the site log has been verified, so there is nothing to export")
-        verdict = VerdictRecord.from_assessment(self._collect_findings(), self._get_coverage())
+        """Write what has been verified so far as an evidence bundle, with its verdict and no payload file."""
         with open_output_file(path, keeps_permissions=True) as file:
-            forks = list(self._store.read_evidence().values())
-            write_bundle(
-                file, self._records, self._store.read_leaves, forks, verdict, self._peers.signing_key
+            self._seal_bundle(
+                BundleWriter(file, self._records, self._store.read_leaves, self._peers.signing_key)
             )
+
+    async def export_bundle_with_payloads(
+        self, path: Path, timeout_seconds: float = QUORUM_TIMEOUT_SECONDS
+    ) -> AuditReport:
+        """Like `check_payloads`, but also write a bundle that includes each verified file."""
+        async with self._lock:
+            with open_output_file(path, keeps_permissions=True) as file:
+                writer = BundleWriter(
+                    file, self._records, self._store.read_leaves, self._peers.signing_key, FILES_BUNDLE_FORMAT
+                )
+                await self._payloads.check_files(timeout_seconds, writer.write_file)
+                self._status = None
+                self._seal_bundle(writer)
+            return self.build_report()
+
+    def _seal_bundle(self, writer: BundleWriter) -> None:
+        verdict = VerdictRecord.from_assessment(self._collect_findings(), self._get_coverage())
+        writer.write_seal(self._store.read_evidence().values(), verdict)
 
     async def pull_model(
         self,

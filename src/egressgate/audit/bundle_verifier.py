@@ -11,6 +11,7 @@ from typing import Any, BinaryIO
 import msgspec
 
 from egressgate.audit.bundles import records
+from egressgate.audit.bundles.file_verifier import verify_files
 from egressgate.audit.bundles.writer import build_seal
 from egressgate.audit.checks.fork_evidence import (
     EVIDENCE_FORMAT,
@@ -73,7 +74,7 @@ def _verify_stream(file: BinaryIO, trust: Trust, handle_payload: PayloadHandler 
         header = msgspec.json.decode(first_line, type=_FirstLine)
     except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
         raise FormatError("the file is neither an evidence bundle nor fork evidence") from error
-    if header.format > (EVIDENCE_FORMAT if header.type == EVIDENCE_TYPE else records.BUNDLE_FORMAT):
+    if header.format > (EVIDENCE_FORMAT if header.type == EVIDENCE_TYPE else records.FILES_BUNDLE_FORMAT):
         raise UpgradeNeededError(f"upgrade needed: the file has format {header.format}")
     if header.type == EVIDENCE_TYPE and not file.read(1):
         evidence = decode_canonical(first_line.rstrip(), ForkEvidence)
@@ -137,11 +138,14 @@ class _BundleVerifier:
         # 3. The model log replays up to a witnessed checkpoint, with this site's record for every version.
         if self._is_next(records.ModelEntryRecord):
             self._verify_model_log()
+        # 4. Each included file is whole, and is the one that its release names.
+        has_files = bundle_format >= records.FILES_BUNDLE_FORMAT
+        checked_positions = verify_files(site, self._take_group(records.ChunkRecord) if has_files else ())
         forks = [verify_evidence(evidence, self._trust) for evidence in self._take_group(ForkEvidence)]
         verdicts = list(itertools.islice(self._take_group(records.VerdictRecord), 2))
         if not self._is_next(None):
             raise VerificationError("bundle-order", "a record is outside its section")
-        # 4. The site's auditor sealed exactly these records, with one verdict.
+        # 5. The site's auditor sealed exactly these records, with one verdict.
         self._verify_seal(sum(map(len, receipt_notes.values())), len(forks))
         if len(verdicts) != (bundle_format > 1):
             detail = f"a bundle of format {bundle_format} cannot have {len(verdicts)} verdict records"
@@ -153,7 +157,7 @@ class _BundleVerifier:
         if not model.copies:
             detail = "the bundle has no model log, so it is unknown which versions used the releases"
             assessment.lags.append(Finding("model-log-missing", detail))
-        # 5. The usage records match the site log, and each recovery names the right checkpoint.
+        # 6. The usage records match the site log, and each recovery names the right checkpoint.
         # An unfinished watch of 0.3.0 states that its copy is current beside a version that it has just read.
         is_site_current = verdict.coverage.is_site_log_current and not verdict.lags
         assessment.merge(assess_usage(site, model, is_site_current, set()))
@@ -164,7 +168,7 @@ class _BundleVerifier:
         assessment.violations += forks
         if verdicts:
             assessment.require_coverage(verdict.coverage)
-        report = build_report(self._records, assessment, verdict.coverage, traffic=None)
+        report = build_report(self._records, assessment, verdict.coverage, None, checked_positions)
         return msgspec.structs.replace(
             report, witnessed_at=_read_proven_time(site), model_witnessed_at=_read_proven_time(model)
         )

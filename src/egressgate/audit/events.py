@@ -20,13 +20,14 @@ from typing import Any
 
 import msgspec
 
-from egressgate.audit.checks.log_copy import SiteCopy
+from egressgate.audit.checks.log_copy import SiteHistory
+from egressgate.audit.checks.payload_losses import find_payload_file, list_lost_positions
 from egressgate.audit.checks.usage import list_versions
 from egressgate.audit.reports.builder import VerifiedRecords
 from egressgate.audit.reports.report import AuditReport, convert_to_datetime
 from egressgate.errors import CorruptStateError, InputError, UpgradeNeededError
 from egressgate.ledger.canonical import compute_digest
-from egressgate.ledger.entries import CommandEntry, ReleaseEntry
+from egressgate.ledger.entries import CommandEntry, PayloadLostEntry, ReleaseEntry
 from egressgate.storage.files import create_directory, sync_directory, write_file
 from egressgate.transport.timing import POLL_INTERVAL_SECONDS
 
@@ -193,8 +194,8 @@ def _wait_for_stdout(timeout_seconds: float) -> bool:
 
 
 def _list_events(records: VerifiedRecords, summary: AuditReport, cursor: _Cursor) -> Iterator[Event]:
-    for generation, log in records.site.copies.items():
-        yield from _list_entry_events(generation, log, summary, cursor)
+    for generation in records.site.copies:
+        yield from _list_entry_events(generation, records.site, summary, cursor)
         yield from _list_delivery_events(generation, records, cursor)
     yield from _list_version_events(records, cursor)
     yield from _list_proposal_events(summary, cursor)
@@ -211,9 +212,10 @@ def _create_verdict_event(summary: AuditReport, previous_state: str | None) -> E
 
 
 def _list_entry_events(
-    generation: int, log: SiteCopy, summary: AuditReport, cursor: _Cursor
+    generation: int, site: SiteHistory, summary: AuditReport, cursor: _Cursor
 ) -> Iterator[Event]:
     changes = {change.index: change for change in summary.policy_changes if change.generation == generation}
+    log = site.copies[generation]
     origin = log.state.chain.roster.origin
     for index, entry, size_bytes in log.entries.read_entries(cursor.log_sizes.get(generation, 0), log.size):
         cursor.log_sizes[generation] = index + 1
@@ -223,6 +225,16 @@ def _list_entry_events(
             details |= {
                 "size_bytes": entry.file.size_bytes if entry.file else size_bytes,
                 "first_window": entry.get_first_window(),
+            }
+        elif isinstance(entry, PayloadLostEntry):
+            if (file := find_payload_file(site, entry.generation, entry.index)) is None:
+                continue
+            event_type = "payload-lost"
+            details = {
+                "release_generation": entry.generation,
+                "release_index": entry.index,
+                "payload_sha256": file.sha256,
+                "vendor_copy": "lost",
             }
         elif (change := changes.get(index)) is not None:
             event_type = "policy-change" if isinstance(entry, CommandEntry) else "roster-change"
@@ -243,7 +255,9 @@ def _list_entry_events(
 
 def _list_delivery_events(generation: int, records: VerifiedRecords, cursor: _Cursor) -> Iterator[Event]:
     log, start = records.site.copies[generation], cursor.delivered_sizes.get(generation, 0)
+    lost_indexes = [index for number, index in list_lost_positions(records.site) if number == generation]
     for receipt in records.receipts.read_receipts(generation, start):
+        passed_indexes = [index for index in lost_indexes if start <= index < receipt.size]
         cursor.delivered_sizes[generation] = receipt.size
         yield {
             "type": "delivery",
@@ -252,7 +266,9 @@ def _list_delivery_events(generation: int, records: VerifiedRecords, cursor: _Cu
             "generation": generation,
             "start": start,
             "end": receipt.size,
-            "release_count": log.count_releases(start, receipt.size),
+            "release_count": log.count_releases(start, receipt.size) - len(passed_indexes),
+            "vendor_copy": "stored",
+            "lost_indexes": passed_indexes,
         }
         start = receipt.size
 

@@ -61,6 +61,9 @@ def audit_site(
     checks_payloads: Annotated[
         bool, typer.Option("--check-payloads", help="Also download and verify every payload file.")
     ] = False,
+    includes_payloads: Annotated[
+        bool, typer.Option("--include-payloads", help="Verify every payload file, and add it to --export.")
+    ] = False,
     is_watching: Annotated[bool, typer.Option("--watch", help="Keep auditing until interrupted.")] = False,
     interval_seconds: Annotated[
         float,
@@ -87,8 +90,10 @@ def audit_site(
         raise InputError("--config or EGRESSGATE_CONFIG must name the auditor's configuration file")
     if not is_watching and (metrics_address is not None or events_file is not None):
         raise InputError("--metrics-listen and --events need --watch")
-    if is_watching and checks_payloads:
-        raise InputError("--check-payloads cannot be combined with --watch")
+    if is_watching and (checks_payloads or includes_payloads):
+        raise InputError("--check-payloads and --include-payloads cannot be combined with --watch")
+    if includes_payloads and bundle_file is None:
+        raise InputError("--include-payloads needs --export")
     if events_file == STANDARD_OUTPUT and is_json:
         raise InputError("--events - and --json cannot share stdout")
     output = report_options.create_output(is_json)
@@ -106,11 +111,16 @@ def audit_site(
             report = (
                 auditor.build_report()
                 if watch
-                else await run_limited_audit(auditor, timeout_seconds, checks_payloads=checks_payloads)
+                else await run_limited_audit(
+                    auditor,
+                    timeout_seconds,
+                    checks_payloads=checks_payloads,
+                    payload_bundle_file=bundle_file if includes_payloads else None,
+                )
             )
             output.write_audit_files(auditor, report)
             # A failed audit with no records has nothing to export, and its verdict is the result.
-            if bundle_file is not None and report.tree_size:
+            if bundle_file is not None and report.tree_size and not includes_payloads:
                 auditor.export_bundle(bundle_file)
             return report
 

@@ -74,7 +74,7 @@ def format_report(report: AuditReport, selection: ReleaseFilter, has_all_rows: b
                     row.query,
                     row.size_bytes,
                     format_time(row.logged_at),
-                    formatting.DELIVERY_DESCRIPTIONS[row.delivery],
+                    formatting.describe_delivery(row),
                     formatting.describe_usage(row),
                 )
                 for row in rows
@@ -107,9 +107,13 @@ def format_budget(report: AuditReport) -> str:
 
 def _describe_files(report: AuditReport) -> str:
     files = f"{format_count(report.payload_file_count, 'large payload')} beside the log"
-    if report.checked_file_count:
-        return f"{files}; {report.checked_file_count:,} downloaded and verified"
-    return f"{files}, not read and in no bundle; `audit --check-payloads` verifies their bytes"
+    unread_count = sum(not row.is_payload_verified and row.vendor_copy != "lost" for row in report.releases)
+    counts = {
+        "verified": report.checked_file_count,
+        "lost": sum(row.vendor_copy == "lost" for row in report.releases),
+        "not read (see `audit --check-payloads`, or `--include-payloads` for a bundle)": unread_count,
+    }
+    return f"{files}: " + ", ".join(f"{count:,} {text}" for text, count in counts.items() if count)
 
 
 def format_release(detail: ReleaseDetail, has_all_values: bool) -> str:
@@ -143,6 +147,7 @@ def format_release(detail: ReleaseDetail, has_all_values: bool) -> str:
         ("Bytes", payload),
         ("Logged", f"{format_time(row.logged_at)} UTC"),
         ("Delivery", delivery + (f" at {format_time(row.delivered_at)} UTC" if row.delivered_at else "")),
+        ("At vendor", row.vendor_copy or "unknown"),
         ("Model", usage),
         ("Entry", detail.entry),
     ]

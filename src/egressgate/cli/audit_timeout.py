@@ -52,12 +52,23 @@ async def limit_duration(timeout_seconds: float | None) -> AsyncIterator[float]:
 
 
 async def run_limited_audit(
-    auditor: Auditor, timeout_seconds: float | None, *, checks_payloads: bool = False
+    auditor: Auditor,
+    timeout_seconds: float | None,
+    *,
+    checks_payloads: bool = False,
+    payload_bundle_file: Path | None = None,
 ) -> AuditReport:
-    """Return a new auditor's report. An audit that `timeout_seconds` interrupts can fail, but never pass."""
+    """Return a new auditor's report. An audit that `timeout_seconds` interrupts can fail, but never pass.
+
+    `payload_bundle_file` gets a bundle with the payload files, or one without them after an interruption.
+    """
     try:
         async with limit_duration(timeout_seconds) as request_timeout_seconds:
             report = await auditor.run_audit(request_timeout_seconds)
+            if payload_bundle_file is not None and report.tree_size:
+                return await auditor.export_bundle_with_payloads(payload_bundle_file, request_timeout_seconds)
             return await auditor.check_payloads(request_timeout_seconds) if checks_payloads else report
     except _AuditTimeoutError:
-        return auditor.build_report()
+        if (report := auditor.build_report()).tree_size and payload_bundle_file is not None:
+            auditor.export_bundle(payload_bundle_file)
+        return report

@@ -22,6 +22,7 @@ from egressgate.tlog.merkle import build_inclusion_proofs
 from egressgate.transport.timing import MIN_OVERDUE_SECONDS
 
 _RELEASE_DECODER = msgspec.json.Decoder(ReleaseEntry)
+_LOSS_REASON = "no replica and no shard has its payload; it stays charged, and cannot be released again"
 
 
 @dataclass(frozen=True, slots=True)
@@ -185,6 +186,8 @@ def _build_reply(
                 proof=proofs[index],
                 reason=None if index < receipted_size else delay_reason,
             )
+            if not leaf.payload and log.is_payload_lost(generation, index):
+                outcome = msgspec.structs.replace(outcome, status="lost", reason=_LOSS_REASON)
         elif query in refusals and query not in positions:
             outcome = ReleaseOutcome(query=query, status="refused", reason=refusals[query])
         else:

@@ -480,7 +480,7 @@ class ReleaseClient:
         loop = asyncio.get_running_loop()
         releases = {name: Release(query=name, status="pending") for name in request.totals}
         replies: dict[str, ReleaseReply] = {}  # By query: the one that proves its release.
-        final_statuses = ("refused", "delivered", request.wait_for)
+        final_statuses = ("refused", "delivered", "lost", request.wait_for)
         sender, first_deadline = TotalsSender(self._get_gate(), request.totals, self._random), deadline
         while request.totals and (remaining_seconds := deadline - loop.time()) > 0:
             # The gate must reply before the call times out, or "logged" would never be seen.
@@ -515,7 +515,7 @@ class ReleaseClient:
             if unfinished:
                 await asyncio.sleep(max(next_poll_time - loop.time(), 0.001))
         for name, release in releases.items():
-            if release.index is not None and release.values is None:
+            if release.status in ("logged", "delivered") and release.values is None:
                 timeout_seconds = max(deadline - loop.time(), CALL_TIMEOUT_SECONDS)
                 releases[name] = await add_file_values(
                     self._get_gate().call, release, replies[name], encoded_plan, timeout_seconds

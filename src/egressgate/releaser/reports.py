@@ -9,7 +9,7 @@ import msgspec
 from egressgate.errors import RefusedError, UnavailableError
 from egressgate.releaser.results import Diagnostics
 
-ReleaseStatus = Literal["delivered", "logged", "pending", "refused"]
+ReleaseStatus = Literal["delivered", "logged", "lost", "pending", "refused"]
 
 
 class Release(msgspec.Struct, frozen=True, kw_only=True):
@@ -51,7 +51,7 @@ class ReleaseReport(msgspec.Struct, frozen=True, kw_only=True):
         statuses = {release.status for release in self.releases}
         if statuses & {"pending", "logged"}:
             return UnavailableError.exit_code
-        return RefusedError.exit_code if "refused" in statuses else 0
+        return RefusedError.exit_code if statuses & {"refused", "lost"} else 0
 
 
 class Estimate(msgspec.Struct, frozen=True, kw_only=True):

@@ -11,6 +11,7 @@ from egressgate.ledger.statement import Statement
 
 BUNDLE_TYPE = "egressgate/bundle"
 BUNDLE_FORMAT = 2  # Format 1 has no `VerdictRecord`.
+FILES_BUNDLE_FORMAT = 3  # It adds `ChunkRecord`. Only a bundle that includes files has it.
 MAX_LINE_BYTES = 16 * 2**20
 
 
@@ -51,6 +52,14 @@ class ModelEntryRecord(_Record, frozen=True, tag="model-entry"):
 
 class ModelCheckpointRecord(_Record, frozen=True, tag="model-checkpoint"):
     note: str
+
+
+class ChunkRecord(_Record, frozen=True, tag="payload-chunk"):
+    """The next chunk of the file of the release at `generation` and `index`."""
+
+    generation: Count
+    index: Count
+    data: bytes
 
 
 class VerdictRecord(_Record, frozen=True, tag="verdict"):
@@ -98,6 +107,7 @@ Record = (
     | ReceiptRecord
     | ModelEntryRecord
     | ModelCheckpointRecord
+    | ChunkRecord
     | ForkEvidence
     | VerdictRecord
 )

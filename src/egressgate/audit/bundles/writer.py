@@ -1,8 +1,7 @@
 """Exports the auditor's verified records as an evidence bundle."""
 
 import hashlib
-import itertools
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Collection, Iterator
 from typing import BinaryIO
 
 import msgspec
@@ -13,35 +12,58 @@ from egressgate.audit.checks.log_copy import SiteCopy
 from egressgate.audit.checks.usage import convert_to_item
 from egressgate.audit.findings import LogName
 from egressgate.audit.reports.builder import VerifiedRecords
-from egressgate.errors import InputError
+from egressgate.errors import InputError, UnavailableError
 from egressgate.ledger.log_state import Leaf
+from egressgate.limits import CHUNK_SIZE_BYTES
 from egressgate.tlog.keys import SigningKey
 
 LeafReader = Callable[[LogName, int, int, int], Iterator[Leaf]]
 """Return the leaves of a log and generation, from `start` up to `end`."""
 
 
-def write_bundle(
-    file: BinaryIO,
-    source: VerifiedRecords,
-    read_leaves: LeafReader,
-    forks: list[ForkEvidence],
-    verdict: records.VerdictRecord,
-    key: SigningKey,
-) -> None:
-    log = source.site.newest_copy
-    if log is None or key.verifier.encode() not in log.state.chain.roster.auditor_keys:
-        raise InputError(f"the verified roster does not list {key.verifier.name}, so it cannot seal a bundle")
-    digest = hashlib.sha256()
-    # Receipts are counted as written, because another audit may store an older one meanwhile.
-    receipt_count = 0
-    for record in itertools.chain(_list_records(source, read_leaves), forks, [verdict]):
-        receipt_count += isinstance(record, records.ReceiptRecord)
-        line = records.encode_record(record)
-        digest.update(line)
-        file.write(line)
-    seal = build_seal(source, log, receipt_count, len(forks), digest.hexdigest())
-    file.write(records.encode_record(records.SealRecord(seal.sign_note(key))))
+class BundleWriter:
+    """Writes both logs at once. Then call `write_file` for each included file, in order, and `write_seal`."""
+
+    def __init__(
+        self,
+        file: BinaryIO,
+        source: VerifiedRecords,
+        read_leaves: LeafReader,
+        key: SigningKey,
+        bundle_format: int = records.BUNDLE_FORMAT,
+    ) -> None:
+        if (log := source.site.newest_copy) is None:
+            raise UnavailableError("no part of the site log has been verified, so there is nothing to export")
+        if key.verifier.encode() not in log.state.chain.roster.auditor_keys:
+            raise InputError(
+                f"the verified roster does not list {key.verifier.name}, so it cannot seal a bundle"
+            )
+        self._file = file
+        self._key = key
+        self._digest = hashlib.sha256()
+        self._write_record(records.HeaderRecord(bundle_format))
+        # Receipts are counted as written, because another audit may store an older one meanwhile.
+        receipt_count = 0
+        for record in _list_records(source, read_leaves):
+            receipt_count += isinstance(record, records.ReceiptRecord)
+            self._write_record(record)
+        self._seal = build_seal(source, log, receipt_count, 0, self._digest.hexdigest())
+
+    def write_file(self, generation: int, index: int, payload: bytes) -> None:
+        for offset in range(0, len(payload), CHUNK_SIZE_BYTES):
+            self._write_record(
+                records.ChunkRecord(generation, index, payload[offset : offset + CHUNK_SIZE_BYTES])
+            )
+
+    def write_seal(self, forks: Collection[ForkEvidence], verdict: records.VerdictRecord) -> None:
+        for record in (*forks, verdict):
+            self._write_record(record)
+        seal = msgspec.structs.replace(self._seal, fork_count=len(forks), sha256=self._digest.hexdigest())
+        self._write_record(records.SealRecord(seal.sign_note(self._key)))
+
+    def _write_record(self, record: msgspec.Struct) -> None:
+        self._digest.update(line := records.encode_record(record))
+        self._file.write(line)
 
 
 def build_seal(
@@ -59,7 +81,6 @@ def build_seal(
 
 
 def _list_records(source: VerifiedRecords, read_leaves: LeafReader) -> Iterator[msgspec.Struct]:
-    yield records.HeaderRecord()
     for generation, log in source.site.copies.items():
         for leaf in read_leaves("site", generation, 0, log.size):
             yield records.LeafRecord(msgspec.Raw(leaf.entry), leaf.payload)

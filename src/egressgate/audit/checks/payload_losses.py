@@ -2,6 +2,14 @@
 
 from egressgate.audit.checks.log_copy import SiteHistory
 from egressgate.ledger.entries import PayloadLostEntry, ReleaseEntry
+from egressgate.ledger.payload_file import PayloadFile
+
+
+def find_payload_file(history: SiteHistory, generation: int, index: int) -> PayloadFile | None:
+    if index >= history.get_size(generation):
+        return None
+    entry = history.copies[generation].entries.read_entry(index)
+    return entry.payload_file if isinstance(entry, ReleaseEntry) else None
 
 
 def list_lost_positions(history: SiteHistory) -> list[tuple[int, int]]:
@@ -10,11 +18,6 @@ def list_lost_positions(history: SiteHistory) -> list[tuple[int, int]]:
         (entry.generation, entry.index)
         for log in history.copies.values()
         for entry in log.control_entries.values()
-        if isinstance(entry, PayloadLostEntry) and entry.index < history.get_size(entry.generation)
+        if isinstance(entry, PayloadLostEntry)
     }
-    return [
-        (generation, index)
-        for generation, index in sorted(positions)
-        if isinstance(release := history.copies[generation].entries.read_entry(index), ReleaseEntry)
-        and release.payload_file
-    ]
+    return [position for position in sorted(positions) if find_payload_file(history, *position)]

@@ -2,11 +2,13 @@
 
 import collections
 import functools
+from collections.abc import Collection
 from dataclasses import dataclass
 
 import msgspec
 
 from egressgate.audit.checks.log_copy import SiteCopy, SiteHistory
+from egressgate.audit.checks.payload_losses import list_lost_positions
 from egressgate.audit.checks.periods import PeriodRow, list_lost_generations, list_periods
 from egressgate.audit.checks.receipts import ReceiptIndex
 from egressgate.audit.checks.usage import (
@@ -68,9 +70,16 @@ def summarize_findings(assessment: Assessment) -> AuditReport:
 
 
 def build_report(
-    records: VerifiedRecords, assessment: Assessment, coverage: Coverage, traffic: Traffic | None
+    records: VerifiedRecords,
+    assessment: Assessment,
+    coverage: Coverage,
+    traffic: Traffic | None,
+    checked_positions: Collection[tuple[int, int]] = (),
 ) -> AuditReport:
-    """Return the verdict of `assessment`, with everything that `records` show."""
+    """Return the verdict of `assessment`, with everything that `records` show.
+
+    `checked_positions` has the generation and index of each release whose file was verified.
+    """
     merged_counts: collections.Counter[int] = collections.Counter()
     releases = [
         row
@@ -82,8 +91,19 @@ def build_report(
         for row in releases:
             if row.usage == "unknown" and (position := (row.generation, row.index)) in pending:
                 row.usage = "withdrawn" if pending[position] else "not-merged"
+    lost_positions = set(list_lost_positions(records.site))
+    is_mirror_behind = any(finding.check == "mirror-behind" for finding in assessment.warnings)
+    for row in releases:
+        row.is_payload_verified |= (position := (row.generation, row.index)) in checked_positions
+        if position in lost_positions:
+            row.vendor_copy = "lost"
+            if row.usage != "merged":
+                row.delivery, row.delivered_at = "lost", None
+        elif row.delivery == "delivered" and not is_mirror_behind:
+            row.vendor_copy = "stored"
     return msgspec.structs.replace(
         build_summary(records, assessment, coverage, traffic),
+        checked_file_count=len(checked_positions),
         releases=releases,
         versions=_list_version_rows(records, merged_counts),
     )
@@ -204,6 +224,7 @@ def _create_rows(log: SiteCopy, generation: int) -> list[ReleaseRow | None]:
             convert_time(entry.time),
             entry.plan_sha256,
             first_window=entry.get_first_window(),
+            is_payload_verified=not entry.file,
         )
         if isinstance(entry, ReleaseEntry)
         else None

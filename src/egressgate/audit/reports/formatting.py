@@ -19,6 +19,7 @@ DELIVERY_DESCRIPTIONS: dict[Delivery, str] = {
     "delivered": "delivered",
     "sent": "sent, no receipt yet",
     "no-receipt": "no receipt",
+    "lost": "payload lost, possibly sent",
 }
 
 USAGE_DESCRIPTIONS: dict[Usage, str] = {
@@ -45,6 +46,11 @@ def describe_verdict(report: AuditReport, warning_count: int | None = None) -> t
     return headline, sentence
 
 
+def describe_delivery(row: ReleaseRow) -> str:
+    is_lost_later = row.delivery == "delivered" and row.vendor_copy == "lost"
+    return DELIVERY_DESCRIPTIONS[row.delivery] + ", payload lost later" * is_lost_later
+
+
 def describe_usage(row: ReleaseRow) -> str:
     if row.model_version is not None:
         return f"version {row.model_version}"
@@ -67,8 +73,11 @@ def list_undelivered_counts(releases: list[ReleaseRow]) -> list[str]:
     descriptions: dict[Delivery, str] = {
         "sent": "sent with no receipt yet",
         "no-receipt": "logged with no receipt, and possibly sent",
+        "lost": "with a lost payload, and possibly sent before the loss",
     }
-    return [f"{counts[name]:,} more {text}" for name, text in descriptions.items() if counts[name]]
+    texts = [f"{counts[name]:,} more {text}" for name, text in descriptions.items() if counts[name]]
+    lost_count = sum(row.vendor_copy == "lost" for row in releases) - counts["lost"]
+    return [f"{lost_count:,} of them lost later", *texts] if lost_count else texts
 
 
 def describe_later_cosignatures(report: AuditReport) -> str | None:

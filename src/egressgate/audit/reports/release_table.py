@@ -18,6 +18,7 @@ STATUS_FILTERS: dict[str, dict[str, Callable[[ReleaseRow], bool]]] = {
         "not delivered": lambda row: row.delivery != "delivered",
         "no receipt": lambda row: row.delivery in ("sent", "no-receipt"),
         "sent, no receipt yet": lambda row: row.delivery == "sent",
+        "payload lost": lambda row: row.vendor_copy == "lost",
     },
     "usage": {
         "merged": lambda row: row.usage == "merged",
@@ -52,9 +53,9 @@ def build_release_table(
                 formatting.format_windows(row),
                 charges.setdefault((row.plan_sha256, row.query, row.rho), len(charges)),
                 format_time(row.logged_at),
-                format_time(row.delivered_at)
+                format_time(row.delivered_at) + ", payload lost later" * (row.vendor_copy == "lost")
                 if row.delivered_at
-                else formatting.DELIVERY_DESCRIPTIONS[row.delivery],
+                else formatting.describe_delivery(row),
                 row.model_version or formatting.describe_usage(row),
                 supplied[heir_index].version if heir_index < len(supplied) else None,
                 statuses.setdefault(_list_statuses(row), len(statuses)),

@@ -18,8 +18,10 @@ _MAX_TIME_SECONDS = 253_402_300_799  # The end of the year 9999.
 _MAX_CLOCK_SKEW = datetime.timedelta(seconds=2 * CLOCK_TOLERANCE_SECONDS)
 
 # "sent" has a journal record and no receipt yet. "no-receipt" has neither. It may have been sent too, because
-# a restored snapshot of a replica erases records without a trace.
-Delivery = Literal["delivered", "sent", "no-receipt"]
+# a restored snapshot of a replica erases records without a trace. A receipt passes a lost payload, so
+# unless a version has merged that, it is "lost": none, part or all of it may have arrived before.
+Delivery = Literal["delivered", "sent", "no-receipt", "lost"]
+VendorCopy = Literal["stored", "lost"]
 # "not-merged" and "withdrawn" hold as of `AuditReport.model_witnessed_at`. The next version may merge the
 # first, and must exclude the second. "unknown" means that a version which was not verified may have used it.
 Usage = Literal["merged", "excluded", "not-merged", "withdrawn", "unknown"]
@@ -42,6 +44,8 @@ class ReleaseRow(msgspec.Struct, gc=False):
     exclusion_reason: ExclusionReason | None = None
     usage: Usage = "unknown"
     first_window: datetime.date | None = None  # The Monday of a weekly release.
+    vendor_copy: VendorCopy | None = None  # None if it is unknown or not delivered.
+    is_payload_verified: bool = False  # False for a file that was not downloaded, or that a bundle omits.
 
     def discard_late_delivery_time(self, read_at: datetime.datetime) -> None:
         """A version read the release at `read_at`, so a later receipt is that of a repeated delivery."""
@@ -158,7 +162,7 @@ class AuditReport(msgspec.Struct, frozen=True, kw_only=True):
     budget: Budget | None = None
     lifetime: Lifetime | None = None
     payload_size_bytes: int = 0  # Of all releases, whatever the filter.
-    # The payloads that are files, and how many of them were downloaded and verified. A bundle includes none.
+    # The payloads that are files, and how many of them have `is_payload_verified`.
     payload_file_count: int = 0
     checked_file_count: int = 0
     journalled_request_count: int | None = None

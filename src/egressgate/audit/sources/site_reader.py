@@ -102,8 +102,14 @@ class SiteReader(LogReader[SiteCopy, gate.HeadReply]):
         with record_failure(assessment, mirror.shard, self._store):
             for generation in range(chain.roster.generation + 1):
                 receipted_size = self.receipts.get_delivered_size(generation)
-                size = await self._follow_mirror(client, chain, generation, timeout_seconds)
-                if size < receipted_size and generation == chain.roster.generation:
+                size, head = await self._follow_mirror(client, chain, generation, timeout_seconds)
+                if head.receipted_size is not None and head.receipted_size < receipted_size <= size:
+                    detail = (
+                        f"{mirror.shard} holds the payload files of {head.receipted_size} entries, "
+                        f"after a receipt for {receipted_size}"
+                    )
+                    assessment.warnings.append(Finding("mirror-behind", detail))
+                elif size < receipted_size and generation == chain.roster.generation:
                     detail = f"{mirror.shard} holds {size} entries, after a receipt for {receipted_size}"
                     assessment.warnings.append(Finding("mirror-behind", detail))
         detail_text = None if assessment.state == "ok" else "see the findings"
@@ -114,7 +120,7 @@ class SiteReader(LogReader[SiteCopy, gate.HeadReply]):
 
     async def _follow_mirror(
         self, client: ShardClient, chain: RosterChain, generation: int, timeout_seconds: float
-    ) -> int:
+    ) -> tuple[int, shard.MirrorHead]:
         notes: list[str] = []
 
         async def read_page(start: int, _end: int) -> list[Leaf]:
@@ -134,7 +140,7 @@ class SiteReader(LogReader[SiteCopy, gate.HeadReply]):
             )
         )
         if head.checkpoint is None:
-            return 0
+            return 0, head
         async with self._follow_lock:
             start, copied_size = (
                 self.receipts.get_delivered_size(generation),
@@ -147,7 +153,7 @@ class SiteReader(LogReader[SiteCopy, gate.HeadReply]):
             self.receipts.store_mirror_receipts(
                 self._store, generation, [*notes, head.receipt] if head.receipt else notes
             )
-        return size
+        return size, head
 
     async def _read_head(self, is_linearizable: bool, timeout_seconds: float) -> gate.HeadReply:
         request = gate.HeadRequest(is_linearizable=is_linearizable)

@@ -23,7 +23,7 @@ def verify_reply(
     # 1. The reply answers exactly the requested queries.
     if sorted(outcome.query for outcome in reply.outcomes) != sorted(request.totals):
         raise VerificationError("release-reply", "the gate's reply does not list the requested queries")
-    acknowledged = [outcome for outcome in reply.outcomes if outcome.status in ("logged", "delivered")]
+    acknowledged = [outcome for outcome in reply.outcomes if outcome.status not in ("pending", "refused")]
     releases = {}
     if acknowledged:
         # 2. The owner's roster, a replica majority and a witness quorum signed the checkpoint.

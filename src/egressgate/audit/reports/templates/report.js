@@ -29,7 +29,7 @@ function createStatusTerm(status) {
   // A negative status says how many releases may have the positive one.
   const describe = () => {
     const [count, caveat] = {
-      "not delivered": [countStatus(matches, "no receipt"), "may have arrived without a receipt"],
+      "not delivered": [countStatus(matches, "not delivered"), "may have arrived without a receipt"],
       "not merged": [countStatus(releases, "use unknown"), "whose use is unknown are not listed"],
     }[status.match(/not \w+/)?.[0]] ?? [0];
     return `status ${status}` + (count ? ` (${formatCount(count)} ${caveat})` : "");
