@@ -1,7 +1,8 @@
 """The gate's endpoints that an owner reads before it signs a command."""
 
+from egressgate.api.gate import CommandRequest
 from egressgate.api.log import Empty, Message
-from egressgate.ledger.canonical import Name, Timestamp
+from egressgate.ledger.canonical import Count, Name, Timestamp
 from egressgate.transport.rpc import Endpoint
 
 
@@ -13,6 +14,11 @@ class QueryNames(Message, frozen=True, kw_only=True):
     names: list[Name]  # Of every plan that was approved, in each generation that the gate holds.
 
 
+class CommandQuery(Message, frozen=True, kw_only=True):
+    sequence: Count  # In the newest generation.
+
+
 # Role owner. Leader only.
 GET_TIME = Endpoint("/v1/time", Empty, TimeReply)
+READ_COMMAND = Endpoint("/v1/read-command", CommandQuery, CommandRequest)
 LIST_QUERY_NAMES = Endpoint("/v1/query-names", Empty, QueryNames)

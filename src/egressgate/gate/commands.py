@@ -6,6 +6,7 @@ from collections.abc import Callable
 import msgspec
 
 from egressgate.api.commands import TimeReply
+from egressgate.api.gate import CommandRequest
 from egressgate.api.log import Acknowledgement, Bootstrap
 from egressgate.api.policy_version import PolicyVersion
 from egressgate.errors import ConflictError, InputError, RefusedError, UnavailableError, UpgradeNeededError
@@ -91,6 +92,16 @@ async def submit_command(
             f"the withdrawal is logged, but the aggregator has not received it yet{detail}"
         )
     return await log.acknowledge_leaf(index)
+
+
+async def read_command(log: GateLog, sequence: int) -> CommandRequest:
+    await log.confirm_leadership()
+    if sequence >= log.store.state.next_sequence:
+        raise ConflictError(f"the log has no command {sequence}; run this command again")
+    leaf, _ = log.store.read_leaf(log.store.generation, find_command_index(log, sequence))
+    return CommandRequest(
+        command=msgspec.json.decode(leaf.entry, type=CommandEntry).command, payload=leaf.payload
+    )
 
 
 async def read_time(log: GateLog) -> TimeReply:

@@ -31,6 +31,7 @@ from egressgate.owner.files import hold_lock
 from egressgate.owner.limits import BuildChange, LimitChange, submit_activation, submit_limits
 from egressgate.owner.policy import Policy, summarize_policy
 from egressgate.owner.recovery import Recovery, recover_log, restore_stop_before_refill
+from egressgate.owner.repeated_commands import confirm_logged_action
 from egressgate.owner.session import (
     LogSession,
     fetch_policy,
@@ -177,7 +178,10 @@ class Owner(LogClient):
 
         async def submit_close(session: LogSession) -> Acknowledgement | None:
             ledger = await fetch_command_base(session)
-            return None if ledger.is_closed else await submit_action(session, ledger, Close())
+            if not ledger.is_closed:
+                return await submit_action(session, ledger, Close())
+            await confirm_logged_action(session, ledger, Close())
+            return None
 
         with contextlib.suppress(RefusedError):  # The site is closed already.
             self._stop_releases()

@@ -15,6 +15,7 @@ from egressgate.ledger.formats import FIRST_FORMATS, LOG_FORMAT, LogFeature, fin
 from egressgate.ledger.site_ledger import SiteLedger
 from egressgate.ledger.weakening import Limits, list_weakenings
 from egressgate.owner.policy import Policy, build_approval, summarize_policy
+from egressgate.owner.repeated_commands import confirm_logged_action
 from egressgate.owner.session import LogSession, fetch_policy, submit_action
 from egressgate.owner.stop import fetch_command_base
 from egressgate.privacy.plan import Plan
@@ -35,6 +36,7 @@ async def submit_activation(session: LogSession) -> Acknowledgement | None:
     """Activate the newest format. Return None if it is active already."""
     ledger = await fetch_command_base(session)
     if ledger.log_format >= LOG_FORMAT:
+        await confirm_logged_action(session, ledger, ActivateFormat(format=ledger.log_format))
         return None
     try:
         return await submit_action(session, ledger, ActivateFormat(format=LOG_FORMAT))
@@ -52,7 +54,13 @@ async def submit_limits(
     ledger = await fetch_command_base(session)
     policy = summarize_policy(PolicyReply(ledger=ledger, last_witnessed=None, halt_reason=None))
     logged_names: list[str] = []
-    for action, payload in _list_actions(ledger, build_change(policy), time_seconds):
+    actions = _list_actions(ledger, change := build_change(policy), time_seconds)
+    # With an offline key, a command runs once for each signature, and must skip what is logged.
+    if change.budget and change.lifetime_cap:
+        index = int(isinstance(actions[0][0], ActivateFormat))
+        if actions[index][0] in (ledger.lifetime_cap, ledger.next_budget or ledger.budget):
+            await confirm_logged_action(session, ledger, actions.pop(index)[0])
+    for action, payload in actions:
         try:
             acknowledgement = await submit_action(session, ledger, action, payload)
         except EgressGateError as error:
@@ -82,9 +90,6 @@ def _list_actions(ledger: SiteLedger, change: LimitChange, time_seconds: int) ->
         # An interruption leaves the stricter of the two lifetime caps.
         is_raised = list_weakenings(Limits(lifetime_cap=ledger.lifetime_cap), time_seconds, lifetime_cap=cap)
         actions = [*actions, cap] if is_raised else [cap, *actions]
-        # With an offline key, a command runs once for each signature, and must skip what is logged.
-        if len(actions) > 1 and actions[0] in (ledger.lifetime_cap, ledger.next_budget or ledger.budget):
-            del actions[0]
         if not ledger.supports_feature(LogFeature.LIFETIME_CAP):
             actions.insert(0, ActivateFormat(format=FIRST_FORMATS[LogFeature.LIFETIME_CAP]))
     return [*((action, b"") for action in actions), *([build_approval(plan)] if plan else [])]
