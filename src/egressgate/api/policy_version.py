@@ -27,6 +27,8 @@ RELEASE_PATHS = (GET_PLAN.path, GET_POLICY.path, RELEASE.path)
 UNCHECKED_HEADER = "egressgate-unchecked"
 # In a release request: admit nothing if the window has any release.
 NEW_WINDOW_HEADER = "egressgate-if-new-window"
+# In a release request: the releaser reads an entry whose payload is a file.
+PAYLOAD_FILES_HEADER = "egressgate-payload-files"
 _HEADER_PATTERN = re.compile(r"[0-9]{1,18}(,[0-9]{1,18}){4}")
 # One for each task, because concurrent releases can share a client.
 _pinned_position: ContextVar[tuple[int, int] | None] = ContextVar("pinned_position", default=None)
@@ -84,6 +86,8 @@ class PolicyVersionClient:
             if self._version is not None and self._version.is_paused:  # The reply keeps a lost pause.
                 request = _add_headers(request, self._version.build_headers())
             return await self._send_once(base_url, request, timeout_seconds)
+        if request.path == RELEASE.path:
+            request = _add_headers(request, {PAYLOAD_FILES_HEADER: "1"})
         if self.requires_new_window:
             request = _add_headers(request, {NEW_WINDOW_HEADER: "1"})
         pinned_position = _pinned_position.get()

@@ -36,6 +36,7 @@ from egressgate.gate.commands import (
 )
 from egressgate.gate.config import GateConfig
 from egressgate.gate.delivery import Deliverer
+from egressgate.gate.file_readers import check_requested_files, check_returned_files
 from egressgate.gate.late_entries import LateEntryCopier
 from egressgate.gate.missed_rosters import MissedRosters
 from egressgate.gate.noise_supply import NoiseSupply
@@ -243,7 +244,8 @@ class GateService:
                 f"upgrade needed: a release must have a valid {POLICY_VERSION_HEADER} header, which "
                 "releasers send from version 0.4.0 on. Nothing was charged"
             )
-        return await run_release(
+        check_requested_files(self.log.store.state, message, request)
+        reply = await run_release(
             self.log,
             self._uploads,
             self._sequencer,
@@ -253,6 +255,8 @@ class GateService:
             request.send_heartbeat,
             requires_new_window=NEW_WINDOW_HEADER in request.headers,
         )
+        check_returned_files(reply, request)
+        return reply
 
     async def _get_policy(self, message: Empty, _: Request) -> gate.PolicyReply:
         await self.log.confirm_leadership()
