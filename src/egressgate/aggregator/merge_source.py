@@ -59,6 +59,13 @@ async def read_new_releases(
             f"cannot exclude {site} while its releases cannot be read: {attempt.deferred_sites[site]}; "
             "merge again later, or omit this exclusion until the site is no longer deferred"
         )
+    for read in reads.values():
+        # If the shard has lost a file, the entries after it may even have receipts.
+        if read.releases is not None and read.unreceipted_heads:
+            attempt.deferred_sites[read.enrolment.site] = (
+                "its newest entries follow a payload file that its mirror lacks, and only the earlier ones "
+                "were read; the site's gate delivers that file, or logs its loss"
+            )
     return await _build_input(session, attempt, reads, reads, store, plans)
 
 
