@@ -68,6 +68,12 @@ def _apply_version(
     lineage.manifests[version] = manifest
     lineage.range_ends[version] = [usage.end for usage in ranges]
     withdrawals: list[tuple[tuple[int, int], schema.Withdraw]] = []
+    lost_positions = {
+        position
+        for log, usage in zip(history.logs, ranges, strict=False)
+        for position, index in log.lost_positions.items()
+        if index < usage.end
+    }
     for generation, usage in reversed(list(enumerate(ranges))):
         log, subject = history.logs[generation], f"range {usage.start}..{usage.end} of version {version}"
         cursor = previous_ends[generation] if generation < len(previous_ends) else 0
@@ -86,6 +92,9 @@ def _apply_version(
                 history.violations.add(
                     Kind.WRONG_LINEAGE, f"{subject} misstates a withdrawal: {release.index}"
                 )
+            is_lost = release.entry.file is not None and (generation, release.index) in lost_positions
+            if reason == (None if is_lost else "payload-lost"):
+                history.violations.add(Kind.WRONG_LINEAGE, f"{subject} misstates a loss: {release.index}")
             if reason is None:
                 lineage.versions_by_key[release.entry.key] = version
         if reasons:

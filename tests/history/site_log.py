@@ -96,7 +96,8 @@ class SiteLog(SignedLog):
         files: dict[int, bytes] | None = None,
     ) -> None:
         super().__init__(anchor, leaves)
-        self.lost_positions: set[tuple[int, int]] = set()  # Generations and indexes.
+        # The index of each `payload-lost` entry, by the generation and index that it names.
+        self.lost_positions: dict[tuple[int, int], int] = {}
         self.releases: list[LoggedRelease] = []
         self.periods: list[Period] = []
         self.withdrawals: dict[int, schema.Withdraw] = {}
@@ -154,7 +155,7 @@ class SiteLog(SignedLog):
                 or (entry.generation, entry.index) >= (self.rosters[-1].generation, index)
             ):
                 raise ValueError("a loss has a payload, precedes format 3 or names no earlier entry")
-            self.lost_positions.add((entry.generation, entry.index))
+            self.lost_positions.setdefault((entry.generation, entry.index), index)
         elif isinstance(entry, schema.BranchSpendEntry):
             if payload or self._format < 3 or entry.charge.generation >= self.rosters[-1].generation:
                 raise ValueError("a branch's spend has a payload, precedes format 3 or names no ended log")

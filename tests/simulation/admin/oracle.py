@@ -2,6 +2,7 @@
 
 import base64
 import datetime
+import hashlib
 import json
 import math
 import struct
@@ -51,6 +52,7 @@ class Oracle(FactTable):
         self._releases_by_position: dict[tuple[str, str, int], Fact] = {}  # By shard, origin and index.
         self._withdrawals_by_label: dict[str, list[Fact]] = {}
         self._revoked_requests: set[str] = set()  # The nonces of requests that must be refused.
+        self._files: dict[str, bytes] = {}  # The payloads that gates have stored as files, by digest.
         self.sent_site_entries: set[bytes] = set()
         self.withheld_windows: set[str] = set()  # `gate recover` has said that their releases never leave.
         self.current_shard = SHARDS[0]  # The last that received a withdrawal.
@@ -94,6 +96,9 @@ class Oracle(FactTable):
         )
         withdrawals = self.list_held_facts("withdrawal", "gate")
         return self.add_fact("release", Submission(window.isoformat(), prohibitions, withdrawals, charge))
+
+    def record_file(self, payload: bytes) -> None:
+        self._files[hashlib.sha256(payload).hexdigest()] = payload
 
     def begin_merge(self, label: str) -> None:
         self._withdrawals_by_label[label] = [
@@ -154,7 +159,7 @@ class Oracle(FactTable):
             key = base64.b64decode(request.headers["egressgate-signer"]).decode()
             if any(key in fact.value for fact in self.list_held_facts("keys", group)):
                 self._revoked_requests.add(request.headers["egressgate-nonce"])
-        if group in SHARDS and "deliver" in request.path:
+        if group in SHARDS and request.path == "/v1/deliver":
             delivery = msgspec.msgpack.decode(inflate_body(request.headers.items(), request.body))
             origin, size, *_ = delivery["checkpoint"].decode().split("\n")
             for fact in self._list_checkpoints(origin, int(size)):
@@ -176,8 +181,8 @@ class Oracle(FactTable):
         require(not is_revoked, "revoked-key-served", f"{group} served {request.path}")
         if request.path == "/add-checkpoint":
             self._record_checkpoint(request.body.split(b"\n\n")[1])
-        elif group in SHARDS and "deliver" in request.path:
-            self._record_receipt(group, msgspec.msgpack.decode(response.body).get("receipt"))
+        elif group in SHARDS and request.path == "/v1/deliver":
+            self._record_delivery(group, request, msgspec.msgpack.decode(response.body))
         elif request.path == "/v1/release":
             for outcome in msgspec.msgpack.decode(response.body)["outcomes"]:
                 if outcome["entry"] is not None:
@@ -221,8 +226,12 @@ class Oracle(FactTable):
                 self._checkpoints[text].confirm_holders("gate")
         self._checkpoints[text].holders.add("witnesses")
 
-    def _record_receipt(self, shard: str, note: str | None) -> None:
+    def _record_delivery(self, shard: str, request: Any, reply: dict[str, Any]) -> None:
+        note = reply.get("receipt")
         receipt = json.loads(note.split("\n")[1]) if note else {"origin": "", "size": 0}
+        if reply.get("receipted_size") is not None:  # It holds further entries, whose files have not arrived.
+            delivery = msgspec.msgpack.decode(inflate_body(request.headers.items(), request.body))
+            receipt = {"origin": delivery["checkpoint"].decode().split("\n")[0], "size": reply["size"]}
         for fact in self._list_checkpoints(receipt["origin"], receipt["size"]):
             fact.holders.add(shard)
         for index in range(receipt["size"]):
@@ -232,6 +241,7 @@ class Oracle(FactTable):
     def _check_admission(self, entry: bytes, payload: bytes) -> Fact:
         """Require that nothing forbade the witnessed release `entry`, and return its submission's fact."""
         fields = json.loads(entry)
+        payload = payload or self._files[fields["payload_sha256"]]
         fact = self.facts[round(struct.unpack_from("<q", payload)[0] / TOTAL_STEP)]
         if not fact.is_confirmed:
             fact.confirm_holders("gate", "witnesses")

@@ -1,5 +1,6 @@
 """Runs one sequence of administrative steps, heals the cluster, and checks the result."""
 
+import contextlib
 import tempfile
 from collections.abc import Sequence
 from pathlib import Path
@@ -11,10 +12,11 @@ from tests.simulation.admin.directories import Snapshot, read_snapshot, restore_
 from tests.simulation.admin.generator import draw_steps
 from tests.simulation.admin.healing import heal_and_check
 from tests.simulation.admin.simulation import Simulation
-from tests.simulation.admin.steps import Step
+from tests.simulation.admin.steps import Step, parse_steps
 from tests.simulation.outcome import RunSummary
 from tests.simulation.runtime.host import World
 from tests.simulation.runtime.loop import wait_until
+from tests.simulation.small_chunks import use_small_chunks
 from tests.simulation.system.restore_schedule import WITNESS_CONFLICT_TEXT
 from tests.simulation.system.schedule import forbid_error_logs
 
@@ -86,6 +88,7 @@ def run_steps(seed: int, steps: Sequence[Step]) -> RunSummary:
     with (
         tempfile.TemporaryDirectory() as directory,
         runner.replace_environment(),
+        use_small_chunks() if "files" in options else contextlib.nullcontext(),
         # A restored log may sign again a size that fewer than a quorum had cosigned.
         forbid_error_logs(lambda message: WITNESS_CONFLICT_TEXT in message),
     ):
@@ -108,3 +111,12 @@ def run_steps(seed: int, steps: Sequence[Step]) -> RunSummary:
 
 def run_admin_seed(seed: int) -> RunSummary:
     return run_steps(seed, draw_steps(seed))
+
+
+def run_admin_file_seed(seed: int) -> RunSummary:
+    """Run the steps of the `admin` seed, with a payload file in each release."""
+    return run_steps(seed, draw_file_steps(seed))
+
+
+def draw_file_steps(seed: int) -> list[Step]:
+    return [*parse_steps("deploy files"), *draw_steps(seed)]

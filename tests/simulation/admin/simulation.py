@@ -1,6 +1,7 @@
 """The state of one run: the cluster, the oracle that observes it, and the backups."""
 
 import datetime
+import functools
 from collections import Counter
 from pathlib import Path
 from typing import NamedTuple
@@ -18,6 +19,7 @@ from tests.simulation.admin.facts import Fact
 from tests.simulation.admin.oracle import TOTAL_STEP, Oracle
 from tests.simulation.admin.stale_reader import StaleReader
 from tests.simulation.runtime.disk import Backup
+from tests.simulation.runtime.host import Host
 from tests.simulation.system.checks import require
 
 # It outlasts an election and a rollback check. A command that waits for a stopped group uses all of it.
@@ -49,6 +51,8 @@ class Simulation:
         self.proposal_sha256: str | None = None
         self.world.network.request_observers.append(self._observe_request)
         self.world.network.response_observers.append(self._observe_response)
+        for host in cluster.list_hosts("gate"):
+            host.drive.observe_sync = functools.partial(self._observe_sync, host)
 
     def run_as(self, role: str, *arguments: object, directory: Path | None = None) -> CommandResult:
         """Run a command line with the configuration of `role`."""
@@ -98,6 +102,10 @@ class Simulation:
         is_accusation = result.exit_code == 1 and error.get("check") != "rollback"
         require(not is_accusation or self.oracle.may_fork, "false-accusation", description)
         return result
+
+    def _observe_sync(self, host: Host, path: str) -> None:
+        if path.startswith("payloads/") and path in host.drive.files:
+            self.oracle.record_file(bytes(host.drive.files[path].content))
 
     def _observe_request(self, source: str, destination: str, request) -> None:
         process, _ = self.world.network.services.get(destination, (None, None))
