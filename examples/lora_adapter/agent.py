@@ -34,7 +34,8 @@ def write_gradients(
             gradients = peft.get_peft_model_state_dict(model, gradients, save_embedding_layers=False)
             yield {"contract_id": contract.title, "gradient": gradients}
 
-    writer = OutcomeWriter(outcome_directory, window)
+    adapter = peft.get_peft_model_state_dict(model, save_embedding_layers=False)
+    writer = OutcomeWriter(outcome_directory, window, tables={"gradients": {"gradient": adapter}})
     writer.write_rows(generate_rows(), table_name="gradients")
     writer.mark_complete(base_version=base_version)
     return writer.directory

@@ -72,6 +72,10 @@ class Cause(Enum):
         "no value is usable, and some have other tensor names or shapes than the plan, or another length; "
         "write exactly the query's tensors, which peft names with get_peft_model_state_dict"
     )
+    UNKNOWN_TABLE = (
+        "a query's table has no file, and the day has a table that no query reads, so a name may be "
+        "misspelled; rename or remove that directory in _tables/, remove _SUCCESS, and seal the day again"
+    )
     MISSING_KEY = "no row of a JSON Lines file has a key that the plan reads; write null if it has no value"
     DUPLICATE_KEY = "a row has more than one key with the same name, ignoring letter case and spaces"
     HEADER_ROW = "a row has column names as its cells, so it may be another header; remove that row"

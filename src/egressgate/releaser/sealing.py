@@ -69,7 +69,8 @@ def seal_outcomes(
         if files is None:
             _check_copies(dict(zip(listing, digests, strict=True)))
 
-        manifest = build_manifest(lookup.path, dict(zip(entries, digests, strict=True)), base_version)
+        declaration = Marker(base_version=base_version, tables=previous.tables)
+        manifest = build_manifest(lookup.path, dict(zip(entries, digests, strict=True)), declaration)
         excluded_paths = sorted(lookup.outcome_entries.keys() - manifest.list_paths())
         if (manifest := msgspec.structs.replace(manifest, excluded_paths=tuple(excluded_paths))) != previous:
             _publish_manifest(lookup, manifest)

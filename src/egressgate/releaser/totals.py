@@ -27,7 +27,7 @@ from egressgate.releaser.results import Diagnostics, QueryDiagnostics, RowStatus
 from egressgate.releaser.sources.checksums import verify_while_reading
 from egressgate.releaser.sources.concurrency import check_cancellation
 from egressgate.releaser.sources.copies import find_copies
-from egressgate.releaser.sources.day_tables import split_files_by_table
+from egressgate.releaser.sources.day_tables import check_table_schemas, describe_table, split_files_by_table
 from egressgate.releaser.sources.files import (
     FileListing,
     Location,
@@ -123,7 +123,14 @@ def compute_file_totals(
     """Like `compute_totals`, for files that are already listed. Each query reads its own table."""
     layout = compile_layout(encoded_plan, frozenset(query_names), options)
     plan, causes = decode_plan(encoded_plan), CauseCounter(options.is_unattended)
+    check_table_schemas(files, layout.queries)
     files_by_table = split_files_by_table(files, plan, layout.queries)
+    if not files.table_schemas and (ignored_tables := _list_ignored_tables(files, plan)):
+        causes.add_anomalies(
+            Anomaly(Cause.UNKNOWN_TABLE, f"expected {describe_table(table)}, and found {ignored_tables}")
+            for table, table_files in files_by_table.items()
+            if not table_files
+        )
     register = (
         None
         if options.unit_register is None
@@ -143,6 +150,10 @@ def compute_file_totals(
         for table, table_files in files_by_table.items()
     }
     return _merge_totals(totals_by_table, plan, layout.queries, files, causes)
+
+
+def _list_ignored_tables(files: FileListing, plan: Plan) -> list[str]:
+    return sorted({file.table for file in files if file.table} - {query.table for query in plan.queries})
 
 
 def _encode_table_plan(encoded_plan: bytes, table: str | None) -> bytes:
@@ -169,12 +180,12 @@ def _merge_totals(
             is_table_empty=bool(files) and not totals.diagnostics.file_count,
         )
     tables = [totals.diagnostics for totals in totals_by_table.values()]
-    ignored_tables = {file.table for file in files if file.table} - {query.table for query in plan.queries}
+    ignored_tables = _list_ignored_tables(files, plan)
     ignored_paths = [file.path for file in files if file.table in ignored_tables]
     diagnostics = msgspec.structs.replace(
         tables[0],
         ignored_files=sorted(files.ignored_paths + ignored_paths),
-        ignored_tables=sorted(ignored_tables),
+        ignored_tables=ignored_tables,
         queries=query_diagnostics,
         causes=causes.get_counts(),
         **{field: sum(getattr(each, field) for each in tables) for field in _TABLE_COUNT_FIELDS},

@@ -9,6 +9,8 @@ from functools import partial
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, BinaryIO, cast
 
+from msgspec import UNSET
+
 from egressgate.errors import ConflictError, InputError
 from egressgate.releaser.parts.completion import build_completion_error
 from egressgate.releaser.parts.local_day import LocalDay
@@ -21,8 +23,15 @@ from egressgate.releaser.parts.part_format import (
 )
 from egressgate.releaser.parts.row_encoding import encode_row, encode_row_frames
 from egressgate.releaser.parts.store_day import StoreDay
+from egressgate.releaser.parts.table_schemas import convert_table_schemas, refuse_unreadable_columns
 from egressgate.releaser.sources.locations import check_location, has_url_component, is_url, resolve_location
-from egressgate.releaser.sources.marker import MARKER_FILE_NAME, check_base_version
+from egressgate.releaser.sources.marker import (
+    MARKER_FILE_NAME,
+    Marker,
+    TableSchema,
+    TableSchemas,
+    check_base_version,
+)
 from egressgate.releaser.sources.table_paths import TABLES_DIRECTORY_NAME, normalize_table_name
 
 if TYPE_CHECKING:
@@ -42,9 +51,19 @@ class OutcomeWriter:
     `directory` is a local path, or the URL of an object store. A part that is written again under the same
     `name` replaces the earlier one, so a retry adds no rows. Using one `name` for both `write_rows` and
     `write_table` raises ConflictError.
+
+    `tables` declares every named table that the agent writes, as {TABLE: {COLUMN: {NAME: tensor or shape}}},
+    with only the columns that have tensors. The releaser then holds back a day that contradicts its plan.
     """
 
-    def __init__(self, directory: str | os.PathLike[str], window: datetime.date) -> None:
+    def __init__(
+        self,
+        directory: str | os.PathLike[str],
+        window: datetime.date,
+        *,
+        tables: Mapping[str, Mapping[str, Mapping[str, Any]]] | None = None,
+    ) -> None:
+        self._tables: TableSchemas = UNSET if tables is None else convert_table_schemas(tables)
         self._day = _open_day(directory, f"{window:%Y-%m-%d}")
         self.directory: OutcomePath = self._day.directory
 
@@ -57,6 +76,7 @@ class OutcomeWriter:
         names to those. Each row is stored before the next is requested, so a generator may reuse its arrays.
         """
         _check_part_name(name)
+        rows = refuse_unreadable_columns(rows, self._get_schema(table_name))
         if table_name is not None:
             # An agent that writes only the main table need not load NumPy.
             from egressgate.releaser.parts.tensor_cells import write_tensor_rows
@@ -85,6 +105,7 @@ class OutcomeWriter:
         if table_name is not None:
             from egressgate.releaser.parts.tensor_columns import write_tensor_table
 
+            self._get_schema(table_name)
             return self._publish_part(name, TABLE_PART_SUFFIX, partial(write_tensor_table, table), table_name)
         if self._has_part(name, ".parquet"):
             import pyarrow.parquet as pq
@@ -101,8 +122,17 @@ class OutcomeWriter:
     def mark_complete(self, base_version: int | None = None) -> None:
         """Allow the day's release. `base_version` is the model version that its updates were computed on."""
         check_base_version(base_version)
-        if self._day.publish_marker(base_version).base_version != base_version:
+        marker = self._day.publish_marker(Marker(base_version=base_version, tables=self._tables))
+        if marker.base_version != base_version:
             raise build_completion_error(self.directory)
+
+    def _get_schema(self, table_name: str | None) -> TableSchema:
+        """Raise InputError if the agent has declared its tables, and `table_name` is not one of them."""
+        if table_name is None or self._tables is UNSET:
+            return {}
+        if (schema := self._tables.get(normalize_table_name(table_name))) is None:
+            raise InputError(f"table_name {table_name!r} is not in tables, which has {sorted(self._tables)}")
+        return schema
 
     def _has_part(self, name: str | None, suffix: str) -> bool:
         """A part that exists in a standard format keeps that format, so that one step replaces it."""

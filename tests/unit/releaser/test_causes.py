@@ -77,6 +77,7 @@ def test_every_cause_has_a_case() -> None:
         Cause.MISSING_ROW_ID,
         Cause.CONFLICTING_ROW_ID,
         Cause.NO_MATCHING_TENSORS,
+        Cause.UNKNOWN_TABLE,
     }
     assert {case[0] for case in CASES} == set(Cause) - other_causes
 

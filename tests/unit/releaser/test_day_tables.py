@@ -75,7 +75,8 @@ def test_part_of_a_table_in_a_store_is_replaced_and_listed(tmp_path: Path) -> No
 
 
 def test_table_without_parts_is_empty_only_in_a_completed_day(tmp_path: Path) -> None:
-    writer = write_day(tmp_path, table_name="other")
+    writer = OutcomeWriter(tmp_path, START_DATE)
+    writer.write_table(MAIN_COLUMNS)
     with pytest.raises(InputError, match="query 'updates' reads the table 'gradients', but no file"):
         compute_totals(PLAN, writer.directory)
     writer.mark_complete()
@@ -87,8 +88,12 @@ def test_table_without_parts_is_empty_only_in_a_completed_day(tmp_path: Path) ->
 
 def test_table_that_no_query_reads_is_named_and_listed_as_ignored(tmp_path: Path) -> None:
     (writer := write_day(tmp_path, table_name="gradient")).mark_complete()
-    diagnostics = compute_totals(PLAN, writer.directory).diagnostics
-    assert diagnostics.list_warnings()[0].endswith("; no query reads the table 'gradient'")
+    with pytest.raises(InputError, match=r"expected the table 'gradients', and found \['gradient'\]"):
+        compute_totals(PLAN, writer.directory)
+    assert count_used_rows(writer.directory, "tasks") == {"tasks": 3}
+    diagnostics = compute_totals(PLAN, writer.directory, is_unattended=True).diagnostics
+    assert diagnostics.causes == {"unknown_table": 1}
+    assert diagnostics.list_warnings()[1].endswith("; no query reads the table 'gradient'")
     assert f"{writer.directory}/_tables/gradient/part.egrows" in diagnostics.ignored_files
 
 
@@ -158,7 +163,7 @@ def test_scheduler_holds_back_and_reports_the_changes_of_a_table(tmp_path: Path)
     async def scenario(site: ClientSite) -> None:
         async with run_scheduler(site, tmp_path) as scheduler:
             assert await list_released_ages(site, 0) == [2, 3]
-            assert (scheduler.metrics.day_counts, scheduler.metrics.warning_count) == ({"held_back": 1}, 1)
+            assert (scheduler.metrics.day_counts, scheduler.metrics.warning_count) == ({"held_back": 1}, 2)
             delayed_path.rename(paths[0])
             paths[1].with_name("late.egrows").write_bytes(paths[1].read_bytes())
             assert await list_released_ages(site, 2) == [1, 2, 3]

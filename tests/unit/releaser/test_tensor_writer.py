@@ -13,7 +13,7 @@ import pytest
 
 from egressgate.errors import InputError
 from egressgate.privacy.plan import Query
-from egressgate.releaser.parts.part_format import add_nonce
+from egressgate.releaser.parts.part_spool import add_nonce
 from egressgate.releaser.parts.tensor_format import CellLayout, read_tensor_index
 from egressgate.releaser.writer import OutcomeWriter
 from tests.unit.releaser.outcomes import build_plan, compute_values
@@ -97,6 +97,7 @@ def test_torch_tensors_keep_their_type(writer: OutcomeWriter, dtype_name: str) -
         {"a": A, "\ud800": B},
         {"a": A, "b": np.ma.masked_equal(B, 80)},
         np.zeros(84),
+        np.zeros((83, 1)),
         np.zeros(0),
     ],
 )
@@ -106,13 +107,6 @@ def test_wrong_cell_affects_only_its_own_row(writer: OutcomeWriter, cell: Any) -
     assert [layout.matches_query(QUERY) for layout, _ in cells.values()] == [False, True]
     assert cells[1][1] == EXPECTED_VALUES
     assert compute_values(COUNT_PLAN, path) == {"n": [2]}
-
-
-@pytest.mark.parametrize("cell", [np.zeros((83, 1)), np.zeros((2, 2)), A.tolist(), [[0.5], [1.5]]])
-def test_matrix_without_a_name_is_refused_and_publishes_nothing(writer: OutcomeWriter, cell: Any) -> None:
-    with pytest.raises(InputError, match=r"column 'x' has an array of shape .* reshape\(-1\)"):
-        writer.write_rows([{"unit": "u", "x": B}, {"unit": "v", "x": cell}], table_name="gradients")
-    assert not list(writer.directory.iterdir())
 
 
 @pytest.mark.parametrize("table_name", [None, "gradients"])

@@ -34,18 +34,6 @@ def test_rows_and_tables_are_read_back_and_a_named_retry_adds_nothing(tmp_path: 
     assert parse_marker((writer.directory / MARKER_FILE_NAME).read_bytes()).base_version == 3
 
 
-@pytest.mark.parametrize("shape", [(2, 1), (2, 4), (1, 2, 2)])
-def test_array_of_several_rows_is_refused_and_publishes_nothing(
-    tmp_path: Path, shape: tuple[int, ...]
-) -> None:
-    writer = OutcomeWriter(tmp_path, WINDOW)
-    with pytest.raises(InputError, match=r"column 'x' has an array of shape .* reshape\(-1\)"):
-        writer.write_rows([{"unit": "a", "x": [4, 8]}, {"unit": "b", "x": np.ones(shape)}])
-    writer.write_rows([{"unit": "c", "x": np.ones((1, 2))}])
-    writer.mark_complete()
-    assert compute_values(PLAN, writer.directory) == {"q": [1, 1]}
-
-
 def test_unpaired_surrogate_does_not_fail_the_other_rows(tmp_path: Path) -> None:
     writer = OutcomeWriter(tmp_path, WINDOW)
     row = {"unit": "a", "x": np.float32([1, 2]), "note": "\ud83d", "\ud83d": [WINDOW, float("nan")]}

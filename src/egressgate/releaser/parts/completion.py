@@ -4,8 +4,10 @@ import hashlib
 from collections.abc import Callable, Mapping
 from pathlib import PurePath
 
+from msgspec.structs import replace
+
 from egressgate.errors import ConflictError
-from egressgate.releaser.parts.part_format import add_nonce
+from egressgate.releaser.parts.part_spool import PartData, add_nonce, download_part
 from egressgate.releaser.sources.checksums import compute_sha256_digests
 from egressgate.releaser.sources.file_names import is_ignored_path
 from egressgate.releaser.sources.marker import Marker
@@ -21,11 +23,11 @@ def get_replacement_flag_path(directory: str, name: str) -> str:
     return f"{parent}/._{file_name}.replaced"
 
 
-def build_manifest(directory: str, digests: Mapping[FileEntry, str], base_version: int | None) -> Marker:
-    """Return the marker that lists the files of `digests`, which are under `directory`."""
+def build_manifest(directory: str, digests: Mapping[FileEntry, str], declaration: Marker) -> Marker:
+    """Return `declaration` with the list of the files of `digests`, which are under `directory`."""
     entries = {entry.path.removeprefix(f"{directory}/"): entry for entry in sorted(digests)}
-    return Marker(
-        base_version=base_version,
+    return replace(
+        declaration,
         parts=tuple(entries),
         sizes_bytes={path: entry.size_bytes for path, entry in entries.items()},
         sha256_digests={path: digests[entry] for path, entry in entries.items()},
@@ -35,7 +37,7 @@ def build_manifest(directory: str, digests: Mapping[FileEntry, str], base_versio
 def build_marker(
     store: Store,
     directory: str,
-    base_version: int | None,
+    declaration: Marker,
     find_digests: Callable[[list[FileEntry]], dict[FileEntry, str]] = lambda _: {},
 ) -> Marker:
     """Return the manifest of the outcome files that are now under `directory`.
@@ -47,15 +49,15 @@ def build_marker(
     digests = find_digests(outcome_entries)
     other_entries = [entry for entry in outcome_entries if entry not in digests]
     digests.update(zip(other_entries, compute_sha256_digests(store, other_entries), strict=True))
-    manifest = build_manifest(directory, digests, base_version)
+    manifest = build_manifest(directory, digests, declaration)
     for name in manifest.sha256_digests:
         if get_replacement_flag_path(directory, name) in entries:
-            data = build_restored_part(name, store.read_file(entries[f"{directory}/{name}"]))
+            data = build_restored_part(name, download_part(store, entries[f"{directory}/{name}"]))
             manifest.restored_digests[name] = hashlib.sha256(data).hexdigest()
     return manifest
 
 
-def build_restored_part(name: str, data: bytes) -> bytes:
+def build_restored_part(name: str, data: PartData) -> PartData:
     """In S3, `data` itself would restore the version that a delayed upload names as its condition."""
     return add_nonce(data, PurePath(name).suffix, hashlib.sha256(data).digest()[:4])
 

@@ -57,10 +57,10 @@ class LocalDay:
         for parent in Path(name).parents:
             sync_directory(self.directory / parent)
 
-    def publish_marker(self, base_version: int | None) -> Marker:
+    def publish_marker(self, declaration: Marker) -> Marker:
         """Return the day's marker, which may be an earlier one."""
         while (marker := read_marker(LOCAL_STORE, str(self._marker_path))) is None:
-            self._attempt_completion(base_version)
+            self._attempt_completion(declaration)
         self._remove_pending_marker()
         return marker
 
@@ -85,9 +85,9 @@ class LocalDay:
         with suppress(OSError):
             self._pending_path.unlink()
 
-    def _attempt_completion(self, base_version: int | None) -> None:
+    def _attempt_completion(self, declaration: Marker) -> None:
         self._block_writers()
-        data = encode_marker(build_marker(LOCAL_STORE, str(self.directory), base_version))
+        data = encode_marker(build_marker(LOCAL_STORE, str(self.directory), declaration))
         with self._stage_file(lambda file: file.write(data)) as path:
             self._revoke_staged_files(own_path=path)  # A concurrent call must not replace this marker.
             if not self._marker_path.is_file():

@@ -46,15 +46,3 @@ def write_frames(file: BinaryIO, magic: bytes, frames: Iterable[tuple[FrameConte
         header = HEADER.pack(magic, PART_FORMAT, is_last, index, row_count, len(metadata), len(body))
         data = b"".join((header, metadata, bytes(-len(metadata) % 8), body, bytes(4)))
         file.write(data + zlib.crc32(data, CRC_RESIDUE).to_bytes(4, "little"))
-
-
-def add_nonce(part: bytes, suffix: str, nonce: bytes) -> bytes:
-    """Return a part with the same rows, and with the 4 bytes of `nonce`, which every reader skips."""
-    if suffix == ".jsonl":  # Spaces and tabs at the end of the last line.
-        whitespace = f"{int.from_bytes(nonce):032b}".replace("0", " ").replace("1", "\t")
-        return part.rstrip() + whitespace.encode() + b"\n"
-    if suffix == ".parquet":  # Before the footer, which is located from the end, and has absolute offsets.
-        footer_offset = len(part) - 8 - int.from_bytes(part[-8:-4], "little")
-        return part[:footer_offset] + nonce + part[footer_offset:]
-    data = part[:-TRAILER_SIZE_BYTES] + nonce  # The padding before the last checksum.
-    return data + zlib.crc32(data, CRC_RESIDUE).to_bytes(4, "little")

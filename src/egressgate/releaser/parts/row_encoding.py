@@ -50,12 +50,12 @@ def encode_row_frames(rows: Iterable[Mapping[str, Any]]) -> Iterator[tuple[Frame
 
 
 def encode_row(row: Mapping[str, Any]) -> bytes:
-    """Raise InputError for a value whose type JSON cannot represent, and for an array of several rows."""
+    """Raise InputError for a value whose type JSON cannot represent."""
     return _encode_value(_convert_cells(row))
 
 
 def _convert_cells(row: Mapping[str, Any]) -> dict[str, Any]:
-    return {key: cell if is_plain_json(cell) else _convert_cell(key, cell) for key, cell in row.items()}
+    return {key: cell if is_plain_json(cell) else _convert_cell(cell) for key, cell in row.items()}
 
 
 def _encode_value(value: Any) -> bytes:
@@ -94,19 +94,8 @@ def _encode_key(key: object) -> bytes:
     return json.dumps(key if isinstance(key, str) else spell_bytes(format_cell(key) or b"")).encode()
 
 
-def check_vector_shape(column_name: str, shape: tuple[int, ...]) -> None:
-    """Raise InputError for a matrix, which no query can read unless it has a tensor's name."""
-    if math.prod(shape[:-1]) > 1:
-        raise InputError(
-            f"column {column_name!r} has an array of shape {shape}, and a vector must have one dimension; "
-            "flatten it with reshape(-1)"
-        )
-
-
-def _convert_cell(column_name: str, cell: Any) -> Any:
+def _convert_cell(cell: Any) -> Any:
     """Spell a cell that JSON has no type for as the readers spell it in a typed column."""
-    if hasattr(cell, "tolist") and not isinstance(cell, memoryview):
-        check_vector_shape(column_name, tuple(getattr(cell, "shape", ())))
     cell = _convert_numpy_value(cell)
     if isinstance(cell, float) and not math.isfinite(cell):
         return msgspec.Raw(json.dumps(cell))  # msgspec would write null, on which nothing alerts.
@@ -130,6 +119,8 @@ def _is_exact_as_json_fraction(cell: Decimal) -> bool:
 def _convert_numpy_value(value: Any) -> Any:
     if not hasattr(value, "tolist") or isinstance(value, memoryview):
         return value
+    if hasattr(value, "to_dense"):  # A tensor of PyTorch may be sparse.
+        value = value.to_dense()
     dtype = getattr(value, "dtype", None)
     if getattr(dtype, "char", "") == "g" and not value.ndim:
         return float(value)  # `tolist` returns a longdouble unchanged.

@@ -2,7 +2,7 @@
 
 Completing a day takes four steps, which any writer may finish:
 
-1. Create the pending marker, which holds `base_version`.
+1. Create the pending marker, which holds `base_version` and `tables`.
 2. List the parts, with their sizes and digests.
 3. Create the marker with that list, unless it exists.
 4. Delete the pending marker.
@@ -16,7 +16,6 @@ the digest that it has once restored. The writer then restores those rows, and t
 """
 
 import hashlib
-import io
 import os
 from collections.abc import Callable
 from contextlib import suppress
@@ -31,7 +30,7 @@ from egressgate.releaser.parts.completion import (
     build_restored_part,
     get_replacement_flag_path,
 )
-from egressgate.releaser.parts.part_format import add_nonce
+from egressgate.releaser.parts.part_spool import PartData, add_nonce, download_part, spool_part
 from egressgate.releaser.sources.concurrency import map_requests
 from egressgate.releaser.sources.marker import MARKER_FILE_NAME, Marker, encode_marker, read_marker
 from egressgate.releaser.sources.store import (
@@ -50,8 +49,8 @@ _MAX_DOWNLOADED_SIZE_BYTES = 2**16  # Up to this size, a part takes no longer to
 
 class _Upload(NamedTuple):
     entry: FileEntry
-    data: bytes
-    replaced_data: bytes | None
+    data: PartData
+    replaced_data: PartData | None
 
 
 class StoreDay:
@@ -75,10 +74,10 @@ class StoreDay:
     def publish_part(
         self, name: str, write_content: Callable[[BinaryIO], object], check_conflicts: Callable[[], None]
     ) -> None:
-        write_content(buffer := io.BytesIO())
+        data = spool_part(write_content)
         check_conflicts()
         with convert_file_errors(path := f"{self.directory}/{name}"):
-            entry, data, replaced_data = self._upload_part(name, buffer.getvalue())
+            entry, data, replaced_data = self._upload_part(name, data)
             if (marker := self._finish_completion()) is None or _includes_part(marker, name, data):
                 return
         with suppress(OSError):  # Without this, the releaser leaves the part out, or refuses the day.
@@ -88,7 +87,7 @@ class StoreDay:
                 self._store.write_file(path, build_restored_part(name, replaced_data), entry)
         raise build_completion_error(self.directory)
 
-    def _upload_part(self, name: str, data: bytes) -> _Upload:
+    def _upload_part(self, name: str, data: PartData) -> _Upload:
         path, flag_path = f"{self.directory}/{name}", get_replacement_flag_path(str(self.directory), name)
         replaced_data = None
         for _ in range(_MAX_ATTEMPT_COUNT):
@@ -96,7 +95,7 @@ class StoreDay:
             with suppress(FileExistsError, FileChangedError):
                 if (entry := self._store.find_file(path)) is not None:
                     stored_data, has_flag = (
-                        self._store.read_file(entry),
+                        download_part(self._store, entry),
                         bool(self._store.find_file(flag_path)),
                     )
                     # With a flag, the upload of an earlier call that failed may still replace equal content.
@@ -112,10 +111,10 @@ class StoreDay:
                 return _Upload(self._store.write_file(path, data, entry), data, replaced_data)
         raise OSError(f"the store refused {_MAX_ATTEMPT_COUNT} conditional writes")
 
-    def publish_marker(self, base_version: int | None) -> Marker:
+    def publish_marker(self, declaration: Marker) -> Marker:
         """Return the day's marker, which may be an earlier one."""
         with convert_file_errors(self._marker_path):
-            data = encode_marker(Marker(base_version=base_version))
+            data = encode_marker(declaration)
             self._retry_after_denial(lambda: self._create_file(self._pending_path, data))
             if (marker := self._finish_completion()) is None:
                 raise build_change_error(self._marker_path)
@@ -124,7 +123,8 @@ class StoreDay:
     def replace_marker(self, marker: Marker, check_files: Callable[[], None]) -> None:
         """Complete the day with `check_files` as step 2. If it raises, completion stays pending."""
         store, path = self._store, self._marker_path
-        self._create_file(self._pending_path, encode_marker(Marker(base_version=marker.base_version)))
+        declaration = Marker(base_version=marker.base_version, tables=marker.tables)
+        self._create_file(self._pending_path, encode_marker(declaration))
         replaced_entry = store.find_file(path)  # A later marker may confirm a part that step 2 did not list.
         check_files()
         try:
@@ -154,7 +154,7 @@ class StoreDay:
         for _ in range(_MAX_ATTEMPT_COUNT):
             with suppress(FileChangedError):  # A flagged part was replaced after the listing.
                 own_marker = build_marker(
-                    self._store, str(self.directory), pending_marker.base_version, self._fetch_digests
+                    self._store, str(self.directory), pending_marker, self._fetch_digests
                 )
                 self._create_file(self._marker_path, encode_marker(own_marker))
             if (marker := read_marker(self._store, self._marker_path)) is not None:
@@ -167,7 +167,7 @@ class StoreDay:
             self._store.write_file(path, data)
 
 
-def _includes_part(marker: Marker, name: str, data: bytes) -> bool:
+def _includes_part(marker: Marker, name: str, data: PartData) -> bool:
     if name in marker.sha256_digests:
         return marker.sha256_digests[name] == hashlib.sha256(data).hexdigest()
     return marker.parts is None or name in marker.parts

@@ -13,7 +13,7 @@ from numpy.typing import NDArray
 
 from egressgate.privacy.plan import MAX_QUERY_VALUE_COUNT
 from egressgate.releaser.parts.part_format import ROW_PART_MAGIC
-from egressgate.releaser.parts.row_encoding import check_vector_shape, encode_row_frames
+from egressgate.releaser.parts.row_encoding import encode_row_frames
 from egressgate.releaser.parts.tensor_format import CellLayout, CellType, CellWriter, write_tensor_part
 
 # A cell of up to this many values also stays in the column part, because it may be a nested unit or a label.
@@ -53,8 +53,7 @@ def write_vector_cell(writer: CellWriter, row_index: int, column: str, cell: Any
         tensors = {name: tensor for name, value in cell.items() if (tensor := convert_tensor(value))}
         is_valid, is_flat = len(tensors) == len(cell) and all(map(_is_valid_name, tensors)), False
     elif (tensor := convert_tensor(cell)) and tensor.values.ndim:
-        check_vector_shape(column, tensor.values.shape)
-        tensors, is_valid, is_flat = {"": tensor}, True, True
+        tensors, is_valid, is_flat = {"": tensor}, tensor.values.size == tensor.values.shape[-1], True
     else:
         return False
     if not tensors:
@@ -67,7 +66,7 @@ def write_vector_cell(writer: CellWriter, row_index: int, column: str, cell: Any
         writer.write_cell(row_index, CellLayout(str(column), dtype, value_count, shapes), values.data)
     else:
         writer.write_cell(row_index, CellLayout(str(column), "float64", 0, ()), memoryview(b""))
-    return value_count > MAX_INLINE_VALUE_COUNT or not _has_json_form(cell)
+    return value_count > MAX_INLINE_VALUE_COUNT
 
 
 def convert_tensor(value: Any) -> TensorValues | None:
@@ -87,7 +86,11 @@ def convert_tensor(value: Any) -> TensorValues | None:
         return None
     try:
         array = np.asarray(value)
-    except ValueError:  # Nested lists differ in length.
+    except (
+        ValueError,
+        TypeError,
+        RuntimeError,
+    ):  # Ragged lists, or a list of tensors that NumPy cannot view.
         return None
     if array.dtype.kind not in "fiu":
         is_bfloat16 = array.dtype.name == "bfloat16"  # The type of ml_dtypes, which JAX uses.
@@ -95,13 +98,6 @@ def convert_tensor(value: Any) -> TensorValues | None:
     if array is not value and np.ma.isMaskedArray(value) and np.ma.is_masked(value):
         return None
     return TensorValues(array, _CELL_TYPES.get(array.dtype.char, "float64"), array.shape)
-
-
-def _has_json_form(cell: Any) -> bool:
-    """`encode_row_frames` accepts no sparse tensor."""
-    if isinstance(cell, Mapping):
-        return all(map(_has_json_form, cell.values()))
-    return not str(getattr(cell, "layout", "")).startswith("torch.sparse")
 
 
 def _is_valid_name(name: object) -> bool:

@@ -1,10 +1,11 @@
 """Assigns the listed files to the tables that a plan's queries read."""
 
 import copy
+import itertools
 from collections.abc import Collection
 
 from egressgate.errors import InputError
-from egressgate.privacy.plan import Plan, Query
+from egressgate.privacy.plan import Plan, Query, normalize_label
 from egressgate.releaser.sources.files import FileListing
 from egressgate.releaser.sources.table_paths import TABLES_DIRECTORY_NAME
 
@@ -31,6 +32,32 @@ def split_files_by_table(
                     "select its queries with --query"
                 )
     return {table: _select_table(files, table) for table in tables}
+
+
+def check_table_schemas(files: FileListing, queries: Collection[Query]) -> None:
+    """Raise InputError if a marker's declared tables contradict `queries`. No row affects this."""
+    for (path, schemas), query in itertools.product(files.table_schemas.items(), queries):
+        if query.table is None:
+            continue
+        if query.table not in schemas:
+            raise InputError(
+                f"{path}: query {query.name!r} reads the table {query.table!r}, but the producer declares "
+                f"only {sorted(schemas)}; correct the plan, or write the day again"
+            )
+        for column, shapes in schemas[query.table].items():
+            if normalize_label(column) == normalize_label(query.column or "") and (
+                differences := shapes.items() ^ (query.tensors or {}).items()
+            ):
+                name, _ = min(differences)
+                raise InputError(
+                    f"{path}: tensor {name!r} is {_describe_shape(shapes.get(name))} in the declared column "
+                    f"{column!r}, but {_describe_shape((query.tensors or {}).get(name))} in query "
+                    f"{query.name!r}; correct the plan, or write the day again"
+                )
+
+
+def _describe_shape(shape: tuple[int, ...] | None) -> str:
+    return "absent" if shape is None else str(list(shape))
 
 
 def describe_table(table: str | None) -> str:

@@ -19,6 +19,7 @@ from egressgate.releaser.sources.file_names import FileFormat
 from egressgate.releaser.sources.locations import Location
 from egressgate.releaser.sources.lookups import Lookup, create_lookups, run_lookups, select_day_directory
 from egressgate.releaser.sources.manifests import ManifestChecker
+from egressgate.releaser.sources.marker import TableSchema
 from egressgate.releaser.sources.outcome_file import MAX_SMALL_FILE_SIZE_BYTES, OutcomeFile
 from egressgate.releaser.sources.running_digest import RunningDigest
 from egressgate.releaser.sources.scopes import find_outer_scopes, list_inner_scopes
@@ -46,6 +47,7 @@ class FileListing(list[OutcomeFile]):
         self.ignored_paths: list[str] = []
         self.entries: list[FileEntry] = []  # Everything that was found, read or ignored.
         self.base_versions: dict[str, int | None] = {}  # By the path of each marker that covers a file.
+        self.table_schemas: dict[str, dict[str, TableSchema]] = {}  # Of those markers that declare tables.
         self.checksums: list[Checksum] = []
         self.warnings: list[str] = []  # About the arguments.
         self.unlisted_file_count = 0  # Ignored, because their manifest does not know them.
@@ -151,6 +153,7 @@ def build_listing(lookups: list[Lookup], checker: ManifestChecker) -> FileListin
         {entry.path for entry in listing.entries} - {file.path for file in listing}
     )
     listing.base_versions, listing.checksums = checker.base_versions, checker.checksums
+    listing.table_schemas = checker.table_schemas
     listing.unlisted_file_count = len(checker.unlisted_entries)
     listing.omitted_file_count = len(checker.omitted_paths)
     listing.has_only_named_files = not any(selected.relative_path for selected in selected_files)

@@ -11,7 +11,13 @@ from egressgate.releaser.parts.part_format import ROW_PART_SUFFIX, TABLE_PART_SU
 from egressgate.releaser.sources.checksums import Checksum, check_size
 from egressgate.releaser.sources.concurrency import map_requests
 from egressgate.releaser.sources.file_names import is_ignored_path
-from egressgate.releaser.sources.marker import MARKER_FILE_NAME, Marker, parse_marker, read_list_file
+from egressgate.releaser.sources.marker import (
+    MARKER_FILE_NAME,
+    Marker,
+    TableSchema,
+    parse_marker,
+    read_list_file,
+)
 from egressgate.releaser.sources.producer_lists import ProducerList, read_producer_list
 from egressgate.releaser.sources.scopes import DirectoryScope
 from egressgate.releaser.sources.store import FileEntry, convert_file_errors
@@ -28,6 +34,7 @@ class ManifestChecker:
     def __init__(self, allow_partial: bool = False) -> None:
         self._allow_partial = allow_partial
         self.base_versions: dict[str, int | None] = {}  # By the path of each marker.
+        self.table_schemas: dict[str, dict[str, TableSchema]] = {}  # By the path of each marker with any.
         self.checksums: list[Checksum] = []
         self.listed_entries: dict[FileEntry, str] = {}  # With the directory of the first marker to list each.
         self.sealed_entries: set[FileEntry] = set()
@@ -68,6 +75,8 @@ class ManifestChecker:
     def _apply_marker(self, scope: DirectoryScope, marker: Marker) -> None:
         source, listed_paths = scope.sidecars[MARKER_FILE_NAME], marker.list_paths()
         self.base_versions[source.path] = marker.base_version
+        if isinstance(marker.tables, dict):
+            self.table_schemas[source.path] = marker.tables
         if marker.parts is not None:
             self._exclude_files(scope, marker, scope.files.keys() - listed_paths)
             for listed_entry in scope.files.values():

@@ -18,6 +18,9 @@ MAX_LIST_SIZE_BYTES = 2**28  # Of a marker, or of any other list of files.
 # OutcomeWriter 0.3.0 and 0.4.0 stored a marker of more than this size after a padded head without the list.
 _HEAD_SIZE_BYTES, _HEAD_PREFIX = 2**20, b'{"egressgate_continued"'
 
+TableSchema = dict[str, dict[str, tuple[int, ...]]]  # Shapes, by column and then by tensor name.
+TableSchemas = dict[str, TableSchema] | msgspec.UnsetType  # By table name.
+
 
 class Marker(msgspec.Struct, frozen=True):
     """An empty file has the defaults. Unknown fields are ignored, because other tools write their own.
@@ -34,6 +37,8 @@ class Marker(msgspec.Struct, frozen=True):
     restored_digests: dict[str, str] = msgspec.field(default_factory=dict, name="egressgate_restored_sha256")
     # The files that `outcomes seal` found and left out.
     excluded_paths: tuple[str, ...] | None = msgspec.field(default=None, name="egressgate_excluded")
+    # Every named table that the producer writes, whether or not this day has rows in it.
+    tables: TableSchemas = msgspec.field(default=msgspec.UNSET, name="egressgate_tables")
 
     @property
     def is_manifest(self) -> bool:

@@ -158,7 +158,9 @@ class ObjectStore:
     def has_latency(self, entries: Sequence[FileEntry]) -> bool:
         return True
 
-    def write_file(self, path: str, data: bytes, replaced_entry: FileEntry | None = None) -> FileEntry:
+    def write_file(
+        self, path: str, data: bytes | memoryview, replaced_entry: FileEntry | None = None
+    ) -> FileEntry:
         """Publish `data` atomically. Raise FileExistsError unless `path` holds `replaced_entry`, or nothing.
 
         A request whose reply was lost is repeated, so the conflicting object can be from this call.

@@ -1,0 +1,80 @@
+"""The schemas that an agent declares, and the mistakes that OutcomeWriter refuses without a plan."""
+
+import itertools
+import math
+from collections.abc import Iterable, Iterator, Mapping
+from typing import Any
+
+import msgspec
+
+from egressgate.errors import InputError
+from egressgate.releaser.sources.marker import TableSchema
+from egressgate.releaser.sources.table_paths import normalize_table_name
+
+_MAX_DIMENSION_COUNT = 8
+
+
+def convert_table_schemas(tables: Mapping[str, Mapping[str, Mapping[str, Any]]]) -> dict[str, TableSchema]:
+    """Replace each tensor of OutcomeWriter's `tables` with its shape."""
+    try:
+        schemas = {
+            normalize_table_name(table): {
+                column: {name: tuple(getattr(value, "shape", value)) for name, value in tensors.items()}
+                for column, tensors in columns.items()
+            }
+            for table, columns in tables.items()
+        }
+        return msgspec.convert(schemas, dict[str, TableSchema])
+    except (AttributeError, TypeError, msgspec.ValidationError) as error:
+        raise InputError(
+            f"tables must be {{TABLE: {{COLUMN: {{NAME: tensor or shape}}}}}}: {error}"
+        ) from None
+
+
+def refuse_unreadable_columns(
+    rows: Iterable[Mapping[str, Any]], schema: TableSchema
+) -> Iterator[Mapping[str, Any]]:
+    """Yield `rows`, and then raise InputError if one column is unreadable in every row.
+
+    Beside readable cells, an unreadable one is stored, and the releaser skips only its row.
+    """
+    errors: dict[str, str] | None = None
+    for row in (iterator := iter(rows)):
+        errors = {
+            column: error
+            for column in errors or row.keys()
+            if (error := _find_cell_error(row.get(column), schema.get(column)))
+        }
+        yield row
+        if not errors:
+            yield from itertools.chain(iterator)  # After an error, the caller's iterator stays open.
+            return
+    for column, error in (errors or {}).items():
+        raise InputError(f"in every row, column {column!r} has {error}")
+
+
+def _find_cell_error(cell: Any, shapes: Mapping[str, object] | None) -> str | None:
+    if _is_matrix(cell):
+        return (
+            "a matrix or several arrays; write one flat vector, as from reshape(-1), or map names to tensors"
+        )
+    if shapes is not None and isinstance(cell, Mapping) and (names := cell.keys() - shapes.keys()):
+        return f"a tensor that tables does not declare, such as {min(map(repr, names))}"
+    return None
+
+
+def _is_matrix(cell: Any) -> bool:
+    """Nested lists of integers or texts do not count, because they are readable as a unit or a label."""
+    if isinstance(cell, list | tuple):
+        return len(cell) > 1 and all(map(_is_float_array, cell))
+    return math.prod(getattr(cell, "shape", ())[:-1]) > 1
+
+
+def _is_float_array(value: Any) -> bool:
+    """Judge nested lists by their first element."""
+    for depth in range(_MAX_DIMENSION_COUNT):
+        if not isinstance(value, list | tuple) or not value:
+            is_float = isinstance(value, float) or "float" in str(getattr(value, "dtype", ""))
+            return is_float and depth + getattr(value, "ndim", 0) > 0
+        value = value[0]
+    return False
