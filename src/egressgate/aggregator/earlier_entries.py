@@ -1,7 +1,9 @@
 """Reads the entries before a site's cursors that decide whether its new releases may be used.
 
 A gate releases each window once for each query name, so a renamed update can repeat one that is merged.
-And a predecessor log can be refilled after a version has read the withdrawals of its successor.
+A predecessor log can be refilled after a version has read the withdrawals of its successor. And a version can
+read a withdrawal in mid-week, before the weekly release that it covers. That search needs no predecessor
+log, because a successor's ledger rejects each week that has a day of one.
 """
 
 import datetime
@@ -16,10 +18,13 @@ from egressgate.aggregator.mirror_heads import SiteRead
 from egressgate.aggregator.model_log_client import ModelLogClient
 from egressgate.api.vendor import READ_RANGES, LeafRange, RangesRequest
 from egressgate.errors import FormatError, VerificationError
+from egressgate.ledger.cadence import compute_first_window
 from egressgate.ledger.log_state import Leaf
 from egressgate.ledger.period import convert_to_date
+from egressgate.ledger.site_ledger import SiteLedger
 from egressgate.lineage.model_ledger import LoggedVersion
 from egressgate.lineage.releases import EarlierUpdate, RangeVerifier, SiteReleases
+from egressgate.lineage.usage import list_withdrawals
 from egressgate.privacy.plan import Plan
 from egressgate.tlog.merkle import Frontier
 from egressgate.transport.group_client import ShardClient
@@ -43,7 +48,8 @@ class _Search:
     read: SiteRead
     generation: int
     digests: Mapping[datetime.date, set[str]]  # The definitions of the new updates, by window.
-    found: list[EarlierUpdate]
+    first_day: datetime.date  # Of those windows, and of the days that the new weekly releases cover.
+    releases: SiteReleases
     start: int  # Of the next page.
     end: int
     step: int  # The length of the page after it.
@@ -64,23 +70,27 @@ class EarlierEntryReader:
         self._timeout_seconds = timeout_seconds
 
     async def read_entries(self, sites: Sequence[tuple[SiteRead, RangeVerifier, SiteReleases]]) -> None:
-        """Fill each site's `earlier_withdrawals` and `earlier_updates`, or set the `error` of its read."""
+        """Fill each site's fields of entries before the ranges, or set the `error` of its read."""
         searches = []
         for read, verifier, releases in sites:
             digests: defaultdict[int, dict[datetime.date, set[str]]] = defaultdict(dict)
+            mondays: defaultdict[int, set[datetime.date]] = defaultdict(set)
             query_count = 0
             for (generation, window, plan_sha256, _), names in verifier.runs.items():
                 plan = await self._load_plan(plan_sha256)
-                if update_digests := list_update_digests(plan, names):
+                query_count = len(plan.queries)
+                if read.includes_earlier_entries and (update_digests := list_update_digests(plan, names)):
                     digests[generation].setdefault(window, set()).update(update_digests)
-                    query_count = len(plan.queries)
+                for query in filter(None, map(plan.queries_by_name.get, names)):
+                    if monday := compute_first_window(query.cadence, window):
+                        mondays[generation].add(monday)
             first_generation = min((run[0] for run in verifier.runs), default=len(read.cursors))
             for generation, cursor in enumerate(read.cursors):
-                if (end := cursor.size) and generation > first_generation:
+                if (end := cursor.size) and generation > first_generation and read.includes_earlier_entries:
                     await self._read_withdrawals(read, generation, releases)
-                if end and (new := digests[generation]):
+                if end and (days := [*(new := digests[generation]), *mondays[generation]]):
                     searches.append(
-                        _Search(read, generation, new, releases.earlier_updates, end - 1, end, query_count)
+                        _Search(read, generation, new, min(days), releases, end - 1, end, query_count)
                     )
         while searches := [search for search in searches if search.end and search.read.error is None]:
             await self._advance_searches(searches)
@@ -118,12 +128,17 @@ class EarlierEntryReader:
             except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
                 raise FormatError(f"entry {index} is invalid: {error}") from error
             # Times never decrease, and no window is released before its date.
-            if index == start and convert_to_date(entry.time) < min(search.digests):
+            if index == start and convert_to_date(entry.time) < search.first_day:
                 search.end = 0
-            if entry.window is not None and entry.window in search.digests:
+            if entry.window is None:
+                entries = [(search.generation, index, SiteLedger.decode_entry(leaf.entry))]
+                search.releases.week_withdrawals.extend(list_withdrawals(entries, is_before_ranges=True))
+            elif entry.window in search.digests:
                 digests = list_update_digests(await self._load_plan(entry.plan_sha256), [entry.query])
                 for digest in search.digests[entry.window].intersection(digests):
-                    search.found.append(EarlierUpdate(search.generation, index, digest, entry.window))
+                    search.releases.earlier_updates.append(
+                        EarlierUpdate(search.generation, index, digest, entry.window)
+                    )
 
     async def _read_ranges(
         self, ranges: Sequence[tuple[SiteRead, int, int, int]]

@@ -126,7 +126,7 @@ class _ShardReader:
             else:
                 sites.append((read, verifier, replace(releases, base_versions=frozenset(base_versions))))
         reader = EarlierEntryReader(self._group, self._load_plan, self._timeout_seconds)
-        await reader.read_entries([site for site in sites if site[0].includes_earlier_entries])
+        await reader.read_entries(sites)
         for read, verifier, releases in sites:
             try:
                 if read.error is None and read.unreceipted_heads:

@@ -13,9 +13,9 @@ from numpy.typing import NDArray
 from egressgate.errors import VerificationError
 from egressgate.ledger.cadence import compute_first_window
 from egressgate.lineage.matrices import PayloadMatrix
-from egressgate.lineage.releases import DecodedRelease, LoggedWithdrawal
+from egressgate.lineage.releases import DecodedRelease
 from egressgate.lineage.spool import Floats, Integers, Spool
-from egressgate.lineage.usage import ExclusionReason
+from egressgate.lineage.usage import ExclusionReason, LoggedWithdrawal
 from egressgate.privacy.accounting import GRID_BOUND
 from egressgate.privacy.encodings import INTEGER_SIZES_BYTES, Encoding
 from egressgate.privacy.plan import Plan, Query
@@ -134,15 +134,14 @@ class Definition:
         return np.where(own_keys[rows] == window_keys, rows, -1)
 
     def find_withdrawn(self, withdrawals: Mapping[int, Collection[LoggedWithdrawal]]) -> Mask:
-        """Return which releases match a later one of `withdrawals`, which are by slot."""
+        """Return which releases one of `withdrawals` covers. Those are by slot."""
         is_withdrawn, slots = np.zeros(len(self.rows), np.bool_), self.rows["slot"]
         indexes = np.flatnonzero(np.isin(slots, list(withdrawals)))
         columns = self.rows[indexes][["slot", "generation", "window", "index", "source"]].tolist()
         is_withdrawn[indexes] = [
             any(
-                (generation, index) < (item.generation, item.log_index)
-                and item.command.matches_release(
-                    compute_first_window(query.cadence, window), window, query.name
+                item.covers_release(
+                    (generation, index), compute_first_window(query.cadence, window), window, query.name
                 )
                 for item in withdrawals[slot]
             )

@@ -11,13 +11,11 @@ import msgspec
 
 from egressgate.errors import VerificationError
 from egressgate.ledger.canonical import Count
-from egressgate.ledger.commands import Withdraw
 from egressgate.ledger.entries import ModelVersion, PayloadLostEntry
 from egressgate.ledger.log_state import Leaf
 from egressgate.ledger.payload_file import ChunkList
-from egressgate.ledger.period import convert_to_date
 from egressgate.ledger.site_ledger import SiteLedger
-from egressgate.lineage.usage import find_withdrawal
+from egressgate.lineage.usage import LoggedWithdrawal, list_withdrawals
 from egressgate.tlog.merkle import Frontier
 
 
@@ -45,21 +43,6 @@ class DecodedRelease(msgspec.Struct, kw_only=True, eq=False, gc=False, tag_field
 _decode_release = msgspec.json.Decoder(DecodedRelease).decode
 
 
-class LoggedWithdrawal(NamedTuple):
-    generation: int
-    log_index: int
-    command: Withdraw
-    time_seconds: int  # Of its entry. It is 0 if a successor repeats the withdrawal, with a closed range.
-
-    def limit_range(self) -> Withdraw:
-        """Return `command` without the windows after the date on which it was first logged."""
-        return (
-            self.command.limit_range(convert_to_date(self.time_seconds))
-            if self.time_seconds
-            else self.command
-        )
-
-
 class EarlierUpdate(NamedTuple):
     generation: int
     log_index: int
@@ -79,6 +62,8 @@ class SiteReleases:
     lost_positions: set[tuple[int, int]] = field(default_factory=set)  # Generations and indexes of releases.
     # Before the ranges: a successor's withdrawals, if the ranges have releases of its predecessor.
     earlier_withdrawals: list[LoggedWithdrawal] = field(default_factory=list)
+    # Before the ranges: the withdrawals since the first Monday of each generation's weekly releases.
+    week_withdrawals: list[LoggedWithdrawal] = field(default_factory=list)
     # Before the ranges: the vector sums whose definition and window the ranges repeat.
     earlier_updates: list[EarlierUpdate] = field(default_factory=list)
 
@@ -135,11 +120,7 @@ class RangeVerifier:
             (generation, index, SiteLedger.decode_entry(data))
             for generation, index, data in self._other_entries
         ]
-        withdrawals = [
-            LoggedWithdrawal(generation, index, command, entry.time)
-            for generation, index, entry in entries
-            if (command := find_withdrawal(entry)) is not None
-        ]
+        withdrawals = list_withdrawals(entries)
         losses = {
             (entry.generation, entry.index) for _, _, entry in entries if type(entry) is PayloadLostEntry
         }

@@ -3,19 +3,18 @@
 import datetime
 import itertools
 from collections.abc import Iterable
-from typing import Literal, TypeVar
+from typing import Literal, NamedTuple
 
 import msgspec
 
 from egressgate.errors import VerificationError
 from egressgate.ledger.canonical import Count, Digest
 from egressgate.ledger.commands import Withdraw
-from egressgate.ledger.entries import CommandEntry, ModelVersion, ReleaseEntry
+from egressgate.ledger.entries import CommandEntry, ModelVersion
 from egressgate.ledger.log_state import Entry
+from egressgate.ledger.period import convert_to_date
 from egressgate.lineage.manifest import Manifest, decode_versioned
 from egressgate.tlog.merkle import EMPTY_ROOT
-
-Key = TypeVar("Key")
 
 ExclusionReason = Literal[
     "withdrawn", "excluded-site", "stale", "missing-denominator", "absurd", "model-full", "payload-lost"
@@ -96,16 +95,40 @@ def find_withdrawal(entry: Entry) -> Withdraw | None:
     return action if isinstance(action, Withdraw) else None
 
 
-def select_withdrawn(entries: Iterable[tuple[Key, Entry]]) -> set[Key]:
-    """Return the key of each release that a later entry withdraws.
+class LoggedWithdrawal(NamedTuple):
+    generation: int
+    log_index: int
+    command: Withdraw
+    time_seconds: int  # Of its entry. It is 0 if a successor repeats the withdrawal, with a closed range.
+    is_before_ranges: bool = False  # An earlier version read it, so it covers only the releases after it.
 
-    `entries` are those of one usage record, by generation and then by index.
-    """
-    releases: list[tuple[Key, tuple[datetime.date | None, datetime.date, str]]] = []
-    withdrawn: set[Key] = set()
-    for key, entry in entries:
-        if isinstance(entry, ReleaseEntry):
-            releases.append((key, (entry.get_first_window(), entry.window, entry.query)))
-        elif (action := find_withdrawal(entry)) is not None:
-            withdrawn.update(key for key, fields in releases if action.matches_release(*fields))
-    return withdrawn
+    def limit_range(self) -> Withdraw:
+        """Return `command` without the windows after the date on which it was first logged."""
+        return (
+            self.command.limit_range(convert_to_date(self.time_seconds))
+            if self.time_seconds
+            else self.command
+        )
+
+    def covers_release(
+        self, position: tuple[int, int], first_window: datetime.date | None, window: datetime.date, query: str
+    ) -> bool:
+        """The rule of merges and audits. `position` is the release's generation and index.
+
+        A later release is covered only if it is weekly: versions have merged such daily ones from old gates.
+        """
+        if position < (self.generation, self.log_index):
+            return not self.is_before_ranges and self.command.matches_release(first_window, window, query)
+        selection = self.command.limit_range(convert_to_date(self.time_seconds))
+        return first_window is not None and selection.matches_release(first_window, window, query)
+
+
+def list_withdrawals(
+    entries: Iterable[tuple[int, int, Entry]], *, is_before_ranges: bool = False
+) -> list[LoggedWithdrawal]:
+    """Each of `entries` has its generation and index."""
+    return [
+        LoggedWithdrawal(generation, index, command, entry.time, is_before_ranges)
+        for generation, index, entry in entries
+        if (command := find_withdrawal(entry)) is not None
+    ]

@@ -76,7 +76,11 @@ def build_merge(
 
     # 1. The owner's withdrawals, the operator's exclusions, and lost payloads.
     selection = Selection(dict(source.definitions))
-    withdrawals = {slot: site.withdrawals for slot, site in source.sites.items() if site.withdrawals}
+    withdrawals = {
+        slot: items
+        for slot, site in source.sites.items()
+        if (items := site.withdrawals + site.week_withdrawals)
+    }
     excluded_sites = set(header.excluded_sites)
     excluded_slots = [cursor.slot for cursor in source.cursors if cursor.site in excluded_sites]
     for definition in source.definitions.values():

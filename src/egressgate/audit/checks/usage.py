@@ -1,5 +1,6 @@
 """The site's copy of the model log, and the check of its usage records against the site log."""
 
+from collections.abc import Mapping
 from typing import Self
 
 import msgspec
@@ -9,10 +10,10 @@ from egressgate.audit.checks.periods import find_final_heads
 from egressgate.audit.findings import Assessment, Finding
 from egressgate.errors import FormatError, VerificationError
 from egressgate.ledger.chain import TrustAnchor
-from egressgate.ledger.entries import CommandEntry, ReleaseEntry
+from egressgate.ledger.entries import ReleaseEntry
 from egressgate.ledger.log_state import Entry, Leaf
 from egressgate.lineage.site_lineage import LineageItem, SiteLineage, VersionUsage
-from egressgate.lineage.usage import UsageRange, select_withdrawn
+from egressgate.lineage.usage import LoggedWithdrawal, UsageRange, list_withdrawals
 from egressgate.tlog.merkle import Frontier, hash_leaf
 
 
@@ -72,13 +73,40 @@ def find_pending_releases(site: SiteHistory, model: ModelHistory) -> dict[Positi
     """Map each release that no verified version has read to whether the owner has withdrawn it."""
     ranges = versions[-1].ranges if (versions := list_versions(model)) else ()
     cursors = {generation: span.end for generation, span in enumerate(ranges)}
-    entries = [
-        ((generation, index), entry)
+    spans = {
+        generation: range(cursors.get(generation, 0), log.size) for generation, log in site.copies.items()
+    }
+    return _match_releases(site, spans, _list_site_withdrawals(site))
+
+
+def _list_site_withdrawals(site: SiteHistory) -> list[LoggedWithdrawal]:
+    return list_withdrawals(
+        (generation, index, entry)
         for generation, log in site.copies.items()
-        for index, entry, _ in log.entries.read_entries(cursors.get(generation, 0), log.size)
+        for index, entry in log.control_entries.items()
+    )
+
+
+def _match_releases(
+    site: SiteHistory, spans: Mapping[int, range], withdrawals: list[LoggedWithdrawal]
+) -> dict[Position, bool]:
+    """Map each release in `spans`, which are by generation, to whether one of `withdrawals` covers it."""
+    withdrawals = [
+        each._replace(is_before_ranges=each.log_index < spans[each.generation].start)
+        for each in withdrawals
+        if each.log_index < spans.get(each.generation, range(0)).stop
     ]
-    withdrawn = select_withdrawn(entries)
-    return {position: position in withdrawn for position, entry in entries if isinstance(entry, ReleaseEntry)}
+    in_spans = [each for each in withdrawals if not each.is_before_ranges]
+    return {
+        (generation, index): any(
+            each.covers_release((generation, index), first_window, entry.window, entry.query)
+            for each in (withdrawals if first_window else in_spans)
+        )
+        for generation, span in spans.items()
+        for index, entry, _ in site.copies[generation].entries.read_entries(span.start, span.stop)
+        if isinstance(entry, ReleaseEntry)
+        for first_window in [entry.get_first_window()]
+    }
 
 
 def is_range_verified(site: SiteHistory, generation: int, span: UsageRange) -> bool:
@@ -94,7 +122,7 @@ def assess_usage(
     Both copies only grow, so a version that passes is added to `verified_versions` and not checked again.
     """
     assessment = Assessment()
-    final_heads = find_final_heads(site)
+    final_heads, withdrawals = find_final_heads(site), _list_site_withdrawals(site)
     for usage in list_versions(model):
         if (version := usage.manifest.version) in verified_versions:
             continue
@@ -115,7 +143,7 @@ def assess_usage(
                     findings.append(Finding("usage-range", detail))
             # A withdrawal can be in a part of the record's ranges that the copy lacks.
             if len(verified_ranges) == sum(span.start < span.end for span in usage.ranges):
-                _verify_withdrawals(site, verified_ranges)
+                _verify_withdrawals(site, verified_ranges, withdrawals)
                 verified_versions.add(version)
         except VerificationError as error:
             assessment.violations.append(Finding.from_error(error, f"version {version}"))
@@ -131,19 +159,13 @@ def _verify_range(site: SiteHistory, generation: int, span: UsageRange) -> None:
         raise VerificationError("usage-exclusion", "an excluded entry is not a release")
 
 
-def _verify_withdrawals(site: SiteHistory, ranges: dict[int, UsageRange]) -> None:
-    """Check that the releases listed as withdrawn are those that an entry within `ranges` withdraws."""
-    withdrawn: set[Position] = set()
-    if any(
-        span.start <= index < span.end and isinstance(entry, CommandEntry)
-        for generation, span in ranges.items()
-        for index, entry in site.copies[generation].control_entries.items()
-    ):
-        withdrawn = select_withdrawn(
-            ((generation, index), entry)
-            for generation, span in ranges.items()
-            for index, entry, _ in site.copies[generation].entries.read_entries(span.start, span.end)
-        )
+def _verify_withdrawals(
+    site: SiteHistory, ranges: dict[int, UsageRange], withdrawals: list[LoggedWithdrawal]
+) -> None:
+    """Check that the releases listed as withdrawn are those that a withdrawal covers."""
+    spans = {generation: range(span.start, span.end) for generation, span in ranges.items()}
+    matches = _match_releases(site, spans, withdrawals) if withdrawals else {}
+    withdrawn = {position for position, is_withdrawn in matches.items() if is_withdrawn}
     listed = {
         (generation, exclusion.index)
         for generation, span in ranges.items()
