@@ -99,7 +99,7 @@ class LogFollower(Generic[Copy]):
             if self._is_abandoned(generation, chain, unread.note):
                 self._store.delete_record(self._unread_kind, generation, size)
                 continue
-            self.history.add_chain(chain)
+            self._add_stored_chain(chain, unread.note)
             try:
                 if (position := (generation, self.compare_checkpoint(generation, unread.note).size)) > known:
                     known = position
@@ -110,6 +110,20 @@ class LogFollower(Generic[Copy]):
                 pass  # The copy has revoked the keys that signed it.
             self._store.delete_record(self._unread_kind, generation, size)
         return known
+
+    def _add_stored_chain(self, chain: RosterChain, note: bytes) -> None:
+        """Raise for a diverging `chain` only if a quorum cosigned `note`, and only that branch can sign it.
+
+        A checkpoint does not show its rosters, so it can be stored with a chain that ends in abandoned ones.
+        """
+        try:
+            self.history.add_chain(chain)
+        except VerificationError:
+            with suppress(VerificationError):
+                verify_log_signatures(self.history.chain or chain, note)
+                return
+            if has_quorum_cosignatures(chain, parse_note(note)):
+                raise
 
     def _is_abandoned(self, generation: int, chain: RosterChain, note_bytes: bytes) -> bool:
         note, newest_log = parse_note(note_bytes), self.history.newest_copy
