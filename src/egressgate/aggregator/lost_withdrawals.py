@@ -1,6 +1,7 @@
 """Defers a site whose log has lost a withdrawal that the model log registered.
 
-After a restore, the log can pass the withdrawal's position with other entries, or end without it.
+After a restore, the log can pass the withdrawal's position with other entries, end without it, or continue
+on another branch of its roster chain.
 """
 
 from collections.abc import Mapping
@@ -30,7 +31,7 @@ async def fail_lost_withdrawals(
         commands = [
             _format_command(each.selection)
             for each in ranges[read.enrolment.origin]
-            if reads[slot].cursor_position < each.position <= read.withdrawal_position
+            if reads[slot].cursor_position < each.position <= read.withdrawal.position
             and not any(selection.covers_range(each.selection) for selection in logged)
         ]
         if commands:

@@ -13,6 +13,7 @@ from egressgate.api.admission import SiteAdmission
 from egressgate.api.log import Empty
 from egressgate.api.rosters import ChainRequest
 from egressgate.errors import AuthorizationError, UnavailableError
+from egressgate.ledger.abandoned_branches import find_fork_epoch
 from egressgate.ledger.chain import RosterChain, RosterNotes, verify_chain
 from egressgate.lineage.model_ledger import ModelLedger
 from egressgate.modellog.mirrored_chains import MirroredChains
@@ -46,12 +47,12 @@ class SiteRosters:
         origin, notes = chain.enrolment.origin, chain.notes
         # Anyone can replay stored links, so a replay does not use the share of new ones.
         await self._share.wait_for_turn((origin, notes[-1] in self._read_notes(origin)[0]), len(request.body))
-        confirmed_count = await self.count_confirmed_links(chain)
+        confirmed_count = await self._count_confirmed_links(chain)
         async with self._commit_lock:
             await log.confirm_leadership()
             stored_notes, starts = self._read_notes(origin)
             start = len(stored_notes)
-            if (fork_epoch := _find_fork_epoch(stored_notes, notes)) is not None:
+            if (fork_epoch := find_fork_epoch(stored_notes, notes)) is not None:
                 if fork_epoch >= confirmed_count:
                     raise UnavailableError(_describe_fork(chain, fork_epoch))
                 while start > fork_epoch:  # A crash leaves a prefix of the other branch.
@@ -66,18 +67,25 @@ class SiteRosters:
         self._log.check_serving()
         notes = request.expand_notes(self.find_chain)
         slot, chain = self._authorize_site(notes, signer), verify_chain(notes)
-        confirmed_count = await self.count_confirmed_links(chain)
+        await self.confirm_branch(chain)
+        for known_chain in self._list_chains(chain.enrolment.origin):
+            if find_fork_epoch(known_chain.notes, notes) is None:
+                chain.select_longer(known_chain).authorize_reader(signer)
+        return slot
+
+    async def confirm_branch(self, chain: RosterChain) -> int:
+        """Like `_count_confirmed_links`, but also raise if the later links contradict the stored ones."""
+        confirmed_count = await self._count_confirmed_links(chain)
         if not self._mirrored_chains.is_answering(chain.enrolment.origin):
             # The stored links are then the only source of a revocation, and a follower may lag behind them.
             await self._log.catch_up_with_leader(STRAGGLER_SECONDS)
         for known_chain in self._list_chains(chain.enrolment.origin):
-            if (fork_epoch := _find_fork_epoch(known_chain.notes, notes)) is None:
-                chain.select_longer(known_chain).authorize_reader(signer)
-            elif fork_epoch >= confirmed_count:
+            fork_epoch = find_fork_epoch(known_chain.notes, chain.notes)
+            if fork_epoch is not None and fork_epoch >= confirmed_count:
                 raise AuthorizationError(_describe_fork(chain, fork_epoch))
-        return slot
+        return confirmed_count
 
-    async def count_confirmed_links(self, chain: RosterChain) -> int:
+    async def _count_confirmed_links(self, chain: RosterChain) -> int:
         """Return how many links of `chain` the site's shard or a merge has seen. Raise if it forks there."""
         merged_count = self._count_merged_links(chain)
         mirrored = await self._mirrored_chains.check_chain(chain)
@@ -120,7 +128,7 @@ class SiteRosters:
         """Return the shard's last answer, and the stored chain unless it contradicts that."""
         chains = [mirrored] if (mirrored := self._mirrored_chains.find_chain(origin)) else []
         notes = self._read_notes(origin)[0]
-        if notes and (mirrored is None or _find_fork_epoch(mirrored.notes, notes) is None):
+        if notes and (mirrored is None or find_fork_epoch(mirrored.notes, notes) is None):
             chains.append(verify_chain(notes))
         return chains
 
@@ -142,11 +150,6 @@ def _encode_links(notes: RosterNotes, start: int) -> bytes:
 def _decode_links(value: bytes, previous_note: str) -> RosterNotes:
     data = zlib.decompressobj(zdict=previous_note.encode()).decompress(value)
     return msgspec.msgpack.decode(data, type=RosterNotes)
-
-
-def _find_fork_epoch(notes: RosterNotes, other_notes: RosterNotes) -> int | None:
-    pairs = enumerate(zip(notes, other_notes, strict=False))
-    return next((epoch for epoch, (note, other_note) in pairs if note != other_note), None)
 
 
 def _describe_fork(chain: RosterChain, epoch: int) -> str:

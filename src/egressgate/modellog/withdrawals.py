@@ -20,7 +20,7 @@ from egressgate.api.merge_state import (
 )
 from egressgate.errors import ConflictError, InputError, RefusedError, UnavailableError
 from egressgate.ledger.chain import RosterChain
-from egressgate.ledger.period import convert_to_date
+from egressgate.ledger.period import SECONDS_PER_DAY, convert_to_date
 from egressgate.ledger.site_ledger import SiteLedger
 from egressgate.lineage.model_ledger import ModelLedger, SiteUsage
 from egressgate.lineage.usage import find_withdrawal
@@ -65,7 +65,11 @@ class WithdrawalRegistry:
             position=(chain.roster.generation, proof.index + 1),
             selection=selection.limit_range(convert_to_date(entry.time)),
         )
-        confirmed_link_count = await self._rosters.count_confirmed_links(chain)
+        confirmed_link_count = await self._rosters.confirm_branch(chain)
+        # An unconfirmed branch can name its own witnesses. No owner could repeat a withdrawal of later dates.
+        max_time_seconds = log.environment.get_time_seconds() + SECONDS_PER_DAY
+        if confirmed_link_count < len(chain.notes) and entry.time > max_time_seconds:
+            raise UnavailableError(f"entry {proof.index} is over a day ahead of the model log's clock")
 
         # 2. Every later version is checked against it. This needs neither the witnesses nor the mirror.
         async with self.commit_lock:
@@ -90,14 +94,17 @@ class WithdrawalRegistry:
         ranges_value = self._log.store.settings.get(
             ranges_name := _RANGES_SETTING_PREFIX + chain.enrolment.origin
         )
-        cursor, ranges = _get_cursor(self._log.store.state.find_site(chain.enrolment.slot or 0)), []
+        cursor = _get_cursor(self._log.store.state.find_site(chain.enrolment.slot or 0))
+        ranges = _select_unread(ranges_value, cursor)
         if not previous.is_forked_from(chain):
-            ranges = _select_unread(ranges_value, cursor)
             if position <= previous.position and (position <= cursor or new_range in ranges):
                 return
             position = max(position, previous.position)
             digests = max(digests, previous.roster_digests, key=len)
-        elif not previous.is_forked_from(chain, confirmed_link_count):
+        elif previous.is_forked_from(chain, confirmed_link_count):
+            # The other branch's withdrawals still bind, but this log may never reach their positions.
+            ranges = [msgspec.structs.replace(each, position=position) for each in ranges]
+        else:
             raise UnavailableError(
                 f"{site} has a withdrawal on another roster chain, and its shard has not confirmed this one"
             )

@@ -11,6 +11,7 @@ from egressgate.aggregator.inspection import list_versions
 from egressgate.aggregator.versions import merge_preview, merge_releases, preview_merge
 from egressgate.api.log import Acknowledgement
 from egressgate.api.merge_state import REGISTER_WITHDRAWAL, STORE_MERGE_REPORT
+from egressgate.api.rosters import ADD_ROSTER, ChainRequest
 from egressgate.errors import (
     AuthorizationError,
     InputError,
@@ -166,7 +167,7 @@ async def test_earlier_open_range_does_not_replace_a_lost_withdrawal(vendor: Sim
 
 
 @simulate_vendor()
-async def test_withdrawal_on_a_forked_roster_chain_neither_defers_the_site_nor_hides_a_later_one(
+async def test_withdrawal_on_another_roster_branch_defers_the_site_until_it_is_repeated(
     vendor: SimulatedVendor,
 ) -> None:
     site = vendor.sites[0]
@@ -176,12 +177,48 @@ async def test_withdrawal_on_a_forked_roster_chain_neither_defers_the_site_nor_h
     await register_proof(vendor, prove_last_entry(fork))
     site.append_roster()
     site.append_handover()
+    await vendor.deliver_updates()
+    expected_text = f"egressgate policy withdraw --to {START_DATE}`"
+    assert expected_text in (await merge_releases(vendor.session, "first")).deferred_sites["site-0000"]
+    await withdraw_releases(vendor, Withdraw(queries=("other",)))
+    with pytest.raises(UnavailableError, match=expected_text):  # No other site has a new release.
+        await merge_releases(vendor.session, "second")
+
+    await withdraw_releases(vendor, Withdraw())
+    assert (await merge_releases(vendor.session, "third")).exclusion_counts == {"withdrawn": 2}
+    assert (await merge_releases(vendor.session, "fourth")).deferred_sites == {}
+
+
+@simulate_vendor()
+async def test_rotated_owner_key_neither_defers_the_site_nor_hides_a_later_withdrawal(
+    vendor: SimulatedVendor,
+) -> None:
+    site = vendor.sites[0]
+    fork = copy.copy(site)
+    start_successor(fork)
+    fork.append_command(Withdraw())
+    site.append_roster()
+    site.append_handover()
+    client = GroupClient(vendor.world.create_client("owner"), vendor.session.model_log_urls)
+    await client.call(ADD_ROSTER, ChainRequest(roster_notes=site.ledger.roster_notes), TIMEOUT_SECONDS)
+    with pytest.raises(AuthorizationError, match="another roster 1"):
+        await register_proof(vendor, prove_last_entry(fork))
     await vendor.deliver_updates(1)
     result = await merge_releases(vendor.session, "first")
     assert (result.release_count, result.deferred_sites) == (4, {})
     await vendor.deliver_updates()
     withdraw_before_submissions(vendor, [Withdraw()])
     assert (await merge_releases(vendor.session, "second")).exclusion_counts == {"withdrawn": 2}
+
+
+@simulate_vendor()
+async def test_unconfirmed_roster_branch_cannot_withdraw_future_windows(vendor: SimulatedVendor) -> None:
+    start_successor(fork := copy.copy(vendor.sites[0]))
+    fork.time_seconds += 3 * SECONDS_PER_DAY
+    fork.append_command(Withdraw())
+    with pytest.raises(UnavailableError, match="over a day ahead"):
+        await register_proof(vendor, prove_last_entry(fork))
+    assert await vendor.session.model_log_client.fetch_withdrawal_ranges() == {}
 
 
 @simulate_vendor()
