@@ -45,9 +45,8 @@ def test_former_failure_passes(seed, steps):
     [
         "backup a; rotate-owner; down shard-0; restore a gate witnesses owner; rotate-owner",
         "backup a; rotate-auditor; merge; restore a owner gate witnesses shard-0",
-        "release 0; backup a; rotate-auditor; withdraw 2 0; restore a gate witnesses shard-0 owner",
     ],
-    ids=["shard-has-the-lost-roster", "model-log-has-the-lost-roster", "withdrawal-is-on-the-lost-branch"],
+    ids=["shard-has-the-lost-roster", "model-log-has-the-lost-roster"],
 )
 def test_site_works_after_its_roster_chain_has_forked(steps):
     assert run_steps(0, parse_steps(steps)).counts["restores of owner"] == 1

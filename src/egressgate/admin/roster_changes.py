@@ -348,6 +348,7 @@ class RosterEditor:
     ) -> RosterResult:
         # A recovery may need any other change.
         aborts_on_halt = request.description.startswith(_KEY_CHANGES) and not self._is_model_log
+        is_revocation = request.creates_keys or request.description.startswith(_KEY_CHANGES)
         with self.organisation.hold_lock(self._timeout_seconds):
             deadline = time.monotonic() + self._timeout_seconds
             # 1. Write the new keys and the roster, unless the request continues the pending change.
@@ -373,7 +374,7 @@ class RosterEditor:
                 if request.description == "revoke-certificate operator":
                     config = load_config(self._config_file, OperatorConfig)
                     asyncio.run(confirm_vendor_roster(config, witnessed, deadline))
-                elif request.creates_keys and not self._is_model_log:  # Its mirror precedes its witnesses.
+                elif is_revocation and not self._is_model_log:  # Its mirror precedes its witnesses.
                     asyncio.run(confirm_revocation(self._config_file, witnessed, deadline))
                 check_result()
             except UnavailableError as error:
@@ -528,7 +529,9 @@ class RosterEditor:
 async def _check_no_command_is_lost(session: LogSession) -> None:
     """New witnesses would accept a restored log that lacks an undelivered command, such as a pause."""
     archive, ledger = session.archive, (await fetch_policy(session)).ledger
-    if files := archive.list_lost_command_files(ledger) + archive.list_lost_closure_files(ledger):
+    # `gate recover` stops a gate that lacks a closure, and no resume is signed until the closure is repeated.
+    closure_files = [] if ledger.is_paused else archive.list_lost_closure_files(ledger)
+    if files := archive.list_lost_command_files(ledger) + closure_files:
         raise RefusedError(
             "the gate has lost commands that it acknowledged; run `egressgate gate recover` first. "
             f"If the mirror lacks them too, move away {', '.join(map(str, files))}, "

@@ -1,6 +1,7 @@
 """What a halted gate tells its owner about the log that a successor replaces."""
 
 from egressgate.api.log import Empty, Message
+from egressgate.ledger.chain import RosterNotes
 from egressgate.ledger.commands import Action, BranchCharge, Withdraw
 from egressgate.ledger.site_ledger import SiteLedger
 from egressgate.transport.rpc import Endpoint
@@ -20,6 +21,7 @@ class Predecessor(Message, frozen=True, kw_only=True):
     receipted_ledger: SiteLedger | None
     later_actions: list[Action]  # Of every branch's commands after that receipt.
     branch_charges: list[BranchCharge] = []  # noqa: RUF012 (msgspec copies it). One for each known copy.
+    blocking_chains: tuple[RosterNotes, ...] = ()  # Witnesses' branches that the successor must supersede.
 
 
 # Role owner. Leader only.

@@ -68,7 +68,9 @@ async def recover_from_chain(log: GateLog, request: ChainRecoveryRequest) -> Cha
             await log.commit_setting(SKIPPED_SHARD_SETTING.format(key), b"")
     reports, failure = await refiller.survey_witnesses(archived)  # The mirror may have shown a longer chain.
     await refiller.check_lost_rosters(archived)
-    if are_witnesses_lost and not _can_override_follow(log, archived):
+    # The log's own check also needs the witnesses that a lost roster has replaced.
+    is_check_blocked = are_witnesses_lost or (request.skips_lost_witnesses and not log.is_checked)
+    if is_check_blocked and not _can_override_follow(log, archived):
         refiller.add_archive(ARCHIVE_SOURCE, archived)
     rollback = await refiller.recheck_log()
     if rollback is not None and failure is not None and not request.skips_lost_witnesses:
@@ -127,8 +129,10 @@ def _accept_archive(log: GateLog, roster_notes: RosterNotes) -> RosterChain:
     own_chain = log.store.state.chain
     with refuse_invalid_entry():
         archived = verify_chain(roster_notes or own_chain.notes[:1]).verify_anchor(own_chain.anchor)
-    if find_fork_epoch(log.store.get_witnessed_chain().notes, archived.notes) is not None:
-        return log.store.get_witnessed_chain()  # A witnessed roster has replaced one of the archive.
+    if (epoch := find_fork_epoch(log.store.get_witnessed_chain().notes, archived.notes)) is not None:
+        return verify_chain(
+            own_chain.notes[: max(epoch, 1)]
+        )  # A witnessed roster has replaced one of the archive.
     if archived.roster.generation > own_chain.roster.generation:
         log.refiller.add_archive(ARCHIVE_SOURCE, archived)
     return archived

@@ -41,6 +41,7 @@ async def read_predecessor(log: GateLog) -> Predecessor:
     return Predecessor(
         branches=[own_branch, *(_summarize_branch(each.state, each.command_entries) for each in branches)],
         receipted_ledger=receipted,
+        blocking_chains=tuple(chain.notes for chain in log.refiller.list_blocking_chains()),
         later_actions=later_actions + _list_actions(later_entries),
         branch_charges=await list_successor_charges(log, receipted, fork),
     )

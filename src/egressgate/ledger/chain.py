@@ -1,5 +1,6 @@
 """Verification of a log's chain of owner-signed rosters."""
 
+import contextlib
 import sys
 from dataclasses import dataclass
 
@@ -8,7 +9,7 @@ import msgspec
 from egressgate.caching import cache_by_size
 from egressgate.errors import AuthorizationError, SequenceError, SignatureError, VerificationError
 from egressgate.ledger.commands import Receipt
-from egressgate.ledger.roster import Enrolment, Mirror, Roster
+from egressgate.ledger.roster import Enrolment, Mirror, Roster, Supersession
 from egressgate.ledger.statement import parse_statement
 from egressgate.tlog.keys import VerifierKey, parse_verifier_key
 
@@ -84,6 +85,17 @@ class RosterChain:
             raise VerificationError("roster-fork", f"two roster chains of {self.enrolment.origin} diverge")
         return longer
 
+    def supersedes_branch(self, other: "RosterChain") -> bool:
+        """Return whether the newest owner key of `other`, which could extend it at will, has ended it."""
+        for roster in self.rosters:
+            for note in roster.supersessions or ():
+                signed = parse_statement(note, Supersession)
+                if signed.body.superseded_sha256 == other.head_sha256:
+                    with contextlib.suppress(VerificationError):
+                        signed.verify_signer(other.roster.owner_key)
+                        return True
+        return False
+
     def authorize_replica(self, signer: VerifierKey) -> None:
         if signer not in self.roster.list_replica_keys():
             raise AuthorizationError(f"{signer.name} is not a current replica key of {self.enrolment.site}")
@@ -124,6 +136,11 @@ def _extend_chain(previous: RosterChain | None, notes: RosterNotes) -> RosterCha
 
     # 3. The quorums exclude a fork, and nothing permanent changed.
     roster.verify_structure()
+    for note in roster.supersessions or ():
+        starts_successor = previous is not None and roster.generation > previous.roster.generation
+        supersession = parse_statement(note, Supersession).body
+        if not starts_successor or supersession.previous_sha256 != roster.previous_sha256:
+            raise VerificationError("roster", f"epoch {roster.epoch} has a supersession for another link")
     if previous is not None:
         _verify_continuity(previous, roster, enrolment)
     elif roster.generation != 0 or roster.last_witnessed is not None:

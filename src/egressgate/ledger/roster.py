@@ -43,6 +43,15 @@ class TreeHead(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     root: Digest
 
 
+class Supersession(Statement, frozen=True, kw_only=True):
+    """Ends one branch of a roster chain in favour of another. That branch's newest owner key signs it."""
+
+    kind = "supersession"
+
+    superseded_sha256: Digest  # Of the ended branch's last link.
+    previous_sha256: Digest  # As in the roster that holds this statement.
+
+
 class Roster(Statement, frozen=True, kw_only=True, dict=True):
     """One link of a log's chain of owner-signed key and witness changes."""
 
@@ -62,6 +71,11 @@ class Roster(Statement, frozen=True, kw_only=True, dict=True):
     # The last witnessed checkpoint. It is named when this link takes effect without the previous link's
     # quorum: in an override, and in the first link of a successor log.
     last_witnessed: TreeHead | None = None
+    # Signed `Supersession` statements. Only the first link of a successor log has any.
+    supersessions: (
+        Annotated[tuple[str, ...], msgspec.Meta(min_length=1, max_length=MAX_WITNESS_COUNT)]
+        | msgspec.UnsetType
+    ) = msgspec.UNSET
 
     @functools.cached_property
     def origin(self) -> str:

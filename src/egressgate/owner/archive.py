@@ -57,6 +57,7 @@ class CommandCopy(msgspec.Struct, frozen=True, kw_only=True):
 class _ChainCopy(msgspec.Struct, frozen=True, kw_only=True):
     format: Literal[1] = 1
     roster_notes: RosterNotes
+    unconfirmed_count: int = 0  # Of the last links, which the owner has not seen witnessed.
 
 
 class _StopCopy(msgspec.Struct, frozen=True, kw_only=True):
@@ -81,23 +82,37 @@ class Archive:
         """Like `read_chain`, but return None if the archive has no chain."""
         return self.read_chain() if (self.directory / "rosters.json").exists() else None
 
-    def extend_chain(self, roster_notes: RosterNotes) -> RosterChain:
-        """Store `roster_notes` if it extends the stored chain, and return the longer of the two."""
-        path = self.directory / "rosters.json"
+    def extend_chain(self, roster_notes: RosterNotes, witnessed_count: int | None = None) -> RosterChain:
+        """Store `roster_notes` if it extends the stored chain, and return the longer of the two.
+
+        Its first `witnessed_count` links, by default all, are known to be witnessed.
+        """
         chain = verify_chain(roster_notes).verify_anchor(self.anchor)
-        stored_chain = self.find_chain()
+        stored_chain, stored_count = self.find_chain(), 0
         if stored_chain is not None:
-            chain = stored_chain.select_longer(chain)
-        if chain != stored_chain:
-            write_json_file(path, _ChainCopy(roster_notes=chain.notes))
+            chain, stored_count = stored_chain.select_longer(chain), self._count_witnessed_links()
+        count = max(stored_count, len(roster_notes) if witnessed_count is None else witnessed_count)
+        if (chain, count) != (stored_chain, stored_count):
+            copy = _ChainCopy(roster_notes=chain.notes, unconfirmed_count=len(chain.notes) - count)
+            write_json_file(self.directory / "rosters.json", copy)
         return chain
+
+    def add_ledger_chain(self, ledger: SiteLedger) -> RosterChain:
+        """Like `extend_chain`, for a gate's committed state. Its last change may still await a handover."""
+        notes = ledger.roster_notes
+        return self.extend_chain(notes, len(notes) - (ledger.outgoing_epoch is not None))
+
+    def _count_witnessed_links(self) -> int:
+        copy = read_json_file(self.directory / "rosters.json", _ChainCopy)
+        return len(copy.roster_notes) - copy.unconfirmed_count
 
     def discard_abandoned_rosters(self, roster_notes: RosterNotes) -> int:
         """Adopt `roster_notes` if the stored chain diverges from it. Return how many rosters that drops."""
         stored_chain = self.find_chain()
         if stored_chain is None or not (epoch := find_fork_epoch(stored_chain.notes, roster_notes)):
             return 0
-        if stored_chain.roster.owner_key != stored_chain.rosters[epoch - 1].owner_key:
+        witnessed_rosters = stored_chain.rosters[epoch - 1 : max(epoch, self._count_witnessed_links())]
+        if witnessed_rosters[-1].owner_key != witnessed_rosters[0].owner_key:
             raise VerificationError(
                 "roster-fork",
                 f"the gate's roster {epoch} was signed by an owner key that {self.directory} has replaced; "
@@ -106,7 +121,8 @@ class Archive:
         chain = verify_chain(roster_notes).verify_anchor(self.anchor)
         abandoned_file = self.directory / f"rosters-abandoned-{stored_chain.head_sha256[:16]}.json"
         write_json_file(abandoned_file, _ChainCopy(roster_notes=stored_chain.notes))
-        write_json_file(self.directory / "rosters.json", _ChainCopy(roster_notes=chain.notes))
+        copy = _ChainCopy(roster_notes=chain.notes, unconfirmed_count=len(chain.notes) - epoch)
+        write_json_file(self.directory / "rosters.json", copy)
         return len(stored_chain.notes) - epoch
 
     def store_command(self, generation: int, copy: CommandCopy) -> None:
@@ -138,7 +154,7 @@ class Archive:
 
     def has_lost_pause(self, ledger: SiteLedger, *, is_diverged: bool = False) -> bool:
         """Return whether `ledger` lacks a confirmed pause or closure that no confirmed resume follows."""
-        generation = self.extend_chain(ledger.roster_notes).roster.generation
+        generation = self.add_ledger_chain(ledger).roster.generation
         if self.list_lost_closure_files(ledger):
             return True
         is_same_log = generation == ledger.chain.roster.generation and not is_diverged

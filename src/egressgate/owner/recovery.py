@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import datetime
+from collections.abc import Sequence
 
 import msgspec
 
@@ -11,9 +12,9 @@ from egressgate.api.log import Empty
 from egressgate.api.successor import GET_PREDECESSOR
 from egressgate.errors import ConflictError, NotFoundError, RefusedError, UpgradeNeededError
 from egressgate.ledger.abandoned_branches import find_fork_epoch
-from egressgate.ledger.chain import RosterChain
+from egressgate.ledger.chain import RosterChain, RosterNotes, verify_chain
 from egressgate.ledger.commands import SUCCESSOR_START_SEQUENCE
-from egressgate.ledger.roster import Roster, TreeHead
+from egressgate.ledger.roster import Roster, Supersession, TreeHead
 from egressgate.owner.acknowledgement import verify_acknowledgement
 from egressgate.owner.bootstrap import sign_bootstrap
 from egressgate.owner.legacy_recovery import submit_deferred_budget
@@ -88,9 +89,8 @@ async def _attempt_recovery(
     started = None
     if refill.last_witnessed is None:
         # The gate can lose a roster that it committed before any witness saw it, and still be consistent.
-        for roster_note in session.archive.extend_chain(refill.roster_notes).notes[
-            len(refill.roster_notes) :
-        ]:
+        chain = session.archive.extend_chain(refill.roster_notes, witnessed_count=0)
+        for roster_note in chain.notes[len(refill.roster_notes) :]:
             await session.submit_roster(roster_note)
     else:
         started = await _start_successor(session, refill)
@@ -132,14 +132,15 @@ async def _find_lost_checkpoint(session: LogSession) -> bytes | None:
 
 async def _start_successor(session: LogSession, refill: gate.RecoveryReply) -> Successor:
     halt_reason = (await fetch_policy(session)).halt_reason
-    chain = session.archive.extend_chain(refill.roster_notes)
-    roster = _build_successor_roster(chain, refill.last_witnessed)
+    chain = session.archive.extend_chain(refill.roster_notes, witnessed_count=0)
     try:
         predecessor = await session.call_endpoint(GET_PREDECESSOR, Empty())
     except NotFoundError as error:
         raise UpgradeNeededError(
             "a successor log needs every replica to be upgraded, and the leader is older than 0.5.0"
         ) from error
+    supersessions = [_sign_supersession(session, chain, notes) for notes in predecessor.blocking_chains]
+    roster = _build_successor_roster(chain, refill.last_witnessed, supersessions)
     draft = draft_successor(session.archive, predecessor, roster.generation)
     bootstrap = sign_bootstrap(session.signer, session.archive, chain.notes, roster, draft.actions)
     # An interruption leaves either the halted log or the complete successor.
@@ -152,6 +153,12 @@ async def _start_successor(session: LogSession, refill: gate.RecoveryReply) -> S
         unacknowledged_commands=draft.list_unacknowledged_types(),
         differing_settings=draft.differing_settings,
     )
+
+
+def _sign_supersession(session: LogSession, chain: RosterChain, superseded_notes: RosterNotes) -> str:
+    superseded = verify_chain(superseded_notes).verify_anchor(chain.anchor)
+    statement = Supersession(superseded_sha256=superseded.head_sha256, previous_sha256=chain.head_sha256)
+    return session.signer.sign_statements([statement], superseded.roster.owner_key)[0]
 
 
 async def _report_successor(session: LogSession, started: Successor | None) -> Successor | None:
@@ -190,13 +197,19 @@ async def _count_lost_entries(session: LogSession, chain: RosterChain) -> int:
 def build_next_roster(chain: RosterChain, **changes: object) -> Roster:
     """Return the unsigned link that follows `chain` and differs from its newest roster by `changes`."""
     fields = {"epoch": len(chain.notes), "previous_sha256": chain.head_sha256, "last_witnessed": None}
-    return msgspec.structs.replace(chain.roster, **(fields | changes))
+    return msgspec.structs.replace(chain.roster, **(fields | {"supersessions": msgspec.UNSET} | changes))
 
 
-def _build_successor_roster(chain: RosterChain, last_witnessed: TreeHead | None) -> Roster:
+def _build_successor_roster(
+    chain: RosterChain, last_witnessed: TreeHead | None, supersessions: Sequence[str] = ()
+) -> Roster:
     generation = chain.roster.generation + 1
     origin = chain.enrolment.format_origin(generation)
     log_key = msgspec.structs.replace(parse_verifier_key(chain.roster.log_key), name=origin)
     return build_next_roster(
-        chain, generation=generation, log_key=log_key.encode(), last_witnessed=last_witnessed
+        chain,
+        generation=generation,
+        log_key=log_key.encode(),
+        last_witnessed=last_witnessed,
+        supersessions=tuple(supersessions) or msgspec.UNSET,
     )

@@ -65,7 +65,7 @@ async def fetch_policy(session: LogSession) -> gate.PolicyReply:
             f"the gate and the owner's archive have different rosters of epoch {epoch}, so one of them was "
             "restored from a backup; run `egressgate gate recover`"
         )
-    session.archive.extend_chain(reply.ledger.roster_notes)
+    session.archive.add_ledger_chain(reply.ledger)
     if reply.ledger.is_closed:
         session.archive.confirm_closure(reply.ledger.chain.roster.generation)
     return reply

@@ -11,7 +11,7 @@ from msgspec.structs import replace
 from egressgate.errors import FormatError, InputError, UpgradeNeededError, VerificationError
 from egressgate.ledger.canonical import compute_digest
 from egressgate.ledger.commands import Command, GapAcknowledgement, Resume
-from egressgate.ledger.roster import Roster
+from egressgate.ledger.roster import Roster, Supersession
 from egressgate.ledger.statement import Statement, parse_statement, parse_statement_text
 from egressgate.owner.files import read_text_file, reserve_key_file
 from egressgate.owner.token_key import TOKEN_KEY_SUFFIX, TokenKey, load_message_signer
@@ -133,12 +133,14 @@ def _attach_signature(statement: Statement, signature_file: Path, owner_key: str
     return note
 
 
-def read_unsigned_statement(statement_file: Path) -> Command | Roster | GapAcknowledgement:
+def read_unsigned_statement(statement_file: Path) -> Command | Roster | Supersession | GapAcknowledgement:
     """Parse a file that awaits a detached signature. Only statements that an owner makes are accepted."""
     text = read_text_file(statement_file).encode()
     try:
         if text.startswith(b"egressgate/roster/"):
             return parse_statement_text(text, Roster)
+        if text.startswith(b"egressgate/supersession/"):
+            return parse_statement_text(text, Supersession)
         if text.startswith(b"egressgate/gap-acknowledgement/"):
             return parse_statement_text(text, GapAcknowledgement)
         return parse_statement_text(text, Command)

@@ -23,7 +23,13 @@ from egressgate.ledger.log_state import GenesisEntry, Leaf, LogState, RosterEntr
 from egressgate.signedlog.publisher import Publisher
 from egressgate.signedlog.records import AppendLeaves, StoreSetting, decode_record
 from egressgate.signedlog.replica import LogReplica
-from egressgate.signedlog.rollback_check import MIRROR_SOURCE, Report, describe_recovery, find_own_checkpoint
+from egressgate.signedlog.rollback_check import (
+    MIRROR_SOURCE,
+    SHARD_SOURCE,
+    Report,
+    describe_recovery,
+    find_own_checkpoint,
+)
 from egressgate.signedlog.store import LogStore
 from egressgate.tlog.checkpoint import Checkpoint, parse_checkpoint
 from egressgate.tlog.merkle import compute_root
@@ -148,7 +154,7 @@ class MirrorCheck:
         if head.later_roster_notes:
             longer_chain = verify_chain(chain.notes + head.later_roster_notes)
             await self._replica.node.confirm_leadership()
-            self._publisher.keep_report(Report("the shard", longer_chain, None))
+            self._publisher.keep_report(Report(SHARD_SOURCE, longer_chain, None))
 
     async def _accept_prefix(self, generation: int, head: MirrorHead, chain: RosterChain) -> bool:
         replica = self._replica

@@ -20,6 +20,7 @@ from egressgate.ledger.canonical import MAX_COUNT
 from egressgate.ledger.chain import RosterChain, RosterNotes, verify_chain
 from egressgate.ledger.log_state import LogState
 from egressgate.ledger.roster import Mirror, Witness
+from egressgate.signedlog.chain_selection import list_blocking_chains, read_final_chain, select_chain
 from egressgate.signedlog.features import FeatureNegotiator
 from egressgate.signedlog.mirror_copy import Branch, MirrorCopier
 from egressgate.signedlog.mirror_link import MirrorLink
@@ -29,15 +30,14 @@ from egressgate.signedlog.publisher import Publisher
 from egressgate.signedlog.replica import LogReplica
 from egressgate.signedlog.rollback_check import (
     ARCHIVE_SOURCE,
-    MIN_CLAIM_COUNT,
     MIRROR_SOURCE,
+    SHARD_SOURCE,
     Report,
     Rollback,
     collect_chain_reports,
     describe_difference,
     drop_stale_reports,
     has_current_signatures,
-    is_overtaken,
 )
 from egressgate.tlog.checkpoint import Checkpoint
 from egressgate.tlog.keys import VerifierKey, parse_verifier_key
@@ -109,8 +109,11 @@ class Refiller:
             probe_note = await self._build_probe_note(chain)
             reports, failure = await collect_chain_reports(replica.store, replica.outbound, chain, probe_note)
             await replica.node.confirm_leadership()
-            for report in drop_stale_reports(replica.store, reports):
-                if describe_difference(report, replica.store) is not None:
+            current_reports = drop_stale_reports(replica.store, reports)
+            # Between two branches, the witnesses that agree with the log count too.
+            has_fork = any(find_fork_epoch(chain.notes, each.chain.notes) for each in current_reports)
+            for report in current_reports:
+                if describe_difference(report, replica.store) or (has_fork and report.witness_key):
                     # Under its own source, a kept report would hide the witness's later ones.
                     publisher.keep_report(dataclasses.replace(report, source=f"the {report.source}"))
                 elif report.claimed_size > replica.store.state.size:
@@ -148,13 +151,7 @@ class Refiller:
         """Truncate the log before its first roster that `chain` has replaced."""
         store = self._replica.store
         while (epoch := find_fork_epoch(chain.notes, store.state.roster_notes)) is not None:
-            if (index := store.find_roster_index(epoch) or 0) < store.head.delivered_size:
-                raise VerificationError(
-                    "roster-fork",
-                    f"the witnesses hold another roster of epoch {epoch} than the one that this log has "
-                    "delivered; empty the data_directory of every replica and try again",
-                )
-            await self.copier.discard_leaves(store.generation, index)
+            await self.copier.discard_leaves(store.generation, store.find_roster_index(epoch) or 0)
 
     async def discard_abandoned_successor(self, state: LogState) -> None:
         """Remove an unwitnessed successor, and raise, if the witnesses have followed its predecessor."""
@@ -216,11 +213,12 @@ class Refiller:
             while True:  # Each pass has added a roster, which can name other witnesses or another shard.
                 await publisher.request_round()
                 await self.discard_abandoned_rosters(self.select_chain(archived))
-                own_chain, refusal = store.state.chain, await self._find_refusal(archived)
+                own_chain = store.state.chain
+                refusal = await self._find_refusal(self.select_chain(archived))
                 chain = selected_chain = self.select_chain(archived)
-                if isinstance(refusal, VerificationError):  # Its leaves decide between the chains.
-                    is_archive_other = archived and find_fork_epoch(archived.notes, chain.notes) is not None
-                    chain = archived if archived and is_archive_other else store.get_witnessed_chain()
+                if isinstance(refusal, VerificationError):
+                    chain = await self._find_accepted_chain(selected_chain, archived, refusal)
+                refill.conflicting_branches = []  # The log may have adopted one since the last pass.
                 await self._copy_shards(chain, refill)
                 if (store.state.chain, self.select_chain(archived)) == (own_chain, selected_chain):
                     if refusal is not None:
@@ -229,12 +227,22 @@ class Refiller:
                     self._refill_publisher = self._get_publisher()
                     return refill
 
-    async def _find_refusal(
-        self, archived: RosterChain | None
-    ) -> AuthorizationError | VerificationError | None:
+    async def _find_accepted_chain(
+        self, refused: RosterChain, archived: RosterChain | None, refusal: VerificationError
+    ) -> RosterChain:
+        """Return `archived` or a prefix of `refused`, under which the shard shows its own branch."""
+        final_count = len(read_final_chain(self._replica.store, archived).notes)
+        prefixes = (refused.notes[:count] for count in reversed(range(final_count, len(refused.notes))))
+        is_archive_other = archived is not None and find_fork_epoch(archived.notes, refused.notes)
+        for notes in itertools.chain([archived.notes] if archived and is_archive_other else [], prefixes):
+            if not isinstance(await self._find_refusal(chain := verify_chain(notes)), VerificationError):
+                return chain
+        raise refusal
+
+    async def _find_refusal(self, chain: RosterChain) -> AuthorizationError | VerificationError | None:
         """Inspect the mirror, and return a refusal that a refill can end: the shard has other rosters."""
         try:
-            await self.inspect_mirror(archived)
+            await self._inspect_chain_mirror(chain)
         except (AuthorizationError, VerificationError) as error:
             if isinstance(error, VerificationError) and error.check != "roster-fork":
                 raise
@@ -244,13 +252,15 @@ class Refiller:
     async def _copy_shards(self, chain: RosterChain, refill: Refill) -> None:
         replica, mirrors = self._replica, list_shards(chain)
 
+        async def keep_chain(mirror: Mirror, mirrored: RosterChain) -> None:
+            await replica.node.confirm_leadership()
+            self._get_publisher().keep_report(Report(f"{SHARD_SOURCE} {mirror.shard}", mirrored, None))
+
         async def probe_shard(mirror: Mirror) -> None:
             with _record_shard_error(chain, mirror, refill):
                 page = await replica.outbound.fetch_mirror_page(chain, 0, MAX_COUNT, mirror)
                 if page.later_roster_notes:  # Even a former shard gets each witnessed roster.
-                    report = Report(mirror.shard, verify_chain(chain.notes + page.later_roster_notes), None)
-                    await replica.node.confirm_leadership()
-                    self._get_publisher().keep_report(report)
+                    await keep_chain(mirror, verify_chain(chain.notes + page.later_roster_notes))
 
         def list_readable_shards() -> list[Mirror]:
             return [mirror for mirror in mirrors if mirror.key not in refill.shard_errors]
@@ -273,6 +283,12 @@ class Refiller:
                     )
                     if result.conflicting_branch is not None:
                         branches.append(result.conflicting_branch)
+                        mirrored = result.conflicting_branch.state.chain
+                        if (
+                            mirror == mirrors[0]
+                            and mirrored.notes[-1] not in replica.store.state.roster_notes
+                        ):
+                            await keep_chain(mirror, mirrored)
             refill.conflicting_branches += branches
             if branches and generation == replica.store.generation:
                 await replica.node.confirm_leadership()
@@ -281,7 +297,9 @@ class Refiller:
 
     async def inspect_mirror(self, archived: RosterChain | None = None) -> bool:
         """Return False, with the log halted, if its mirror holds entries that it lacks."""
-        chain = self.select_chain(archived)
+        return await self._inspect_chain_mirror(self.select_chain(archived))
+
+    async def _inspect_chain_mirror(self, chain: RosterChain) -> bool:
         return chain.enrolment.mirror is None or await self._get_mirror().inspect_mirror(
             chain, accepts_revoked_keys=True
         )
@@ -298,32 +316,15 @@ class Refiller:
         return publisher.rollback
 
     def select_chain(self, archived: RosterChain | None = None) -> RosterChain:
-        """Return the longest of the log's chain, those in the proof of its rollback, and `archived`.
-
-        Where they diverge, the chain of several witnesses precedes the log's, which precedes the others.
-        """
-        own_chain: RosterChain = self._replica.store.state.chain
+        """Choose among the log's chain, those in the proof of its rollback, and `archived`."""
         rollback = self._get_publisher().rollback
-        reports = rollback.reports if rollback else []
+        return select_chain(self._replica.store, rollback.reports if rollback else [], archived)
 
-        def count_holders(chain: RosterChain) -> int:
-            keys = {
-                each.witness_key for each in reports if each.chain.notes[: len(chain.notes)] == chain.notes
-            }
-            return len(keys - {None})
-
-        reported = sorted(
-            (report.chain for report in reports if not is_overtaken(report, reports)),
-            key=count_holders,
-            reverse=True,
-        )
-        shared = [chain for chain in reported if count_holders(chain) >= MIN_CLAIM_COUNT]
-        selected = shared[0] if shared else own_chain
-        for chain in (*shared, own_chain, archived or own_chain, *reported):
-            # The model log discards nothing, because its mirror holds unwitnessed leaves too.
-            if own_chain.enrolment.is_model_log or find_fork_epoch(selected.notes, chain.notes) is None:
-                selected = selected.select_longer(chain)
-        return selected
+    def list_blocking_chains(self) -> list[RosterChain]:
+        """After a refill, return the witnesses' branches that a successor must supersede."""
+        rollback = self._get_publisher().rollback
+        chain = self.select_chain(verify_chain(self.archived_notes) if self.archived_notes else None)
+        return list_blocking_chains(chain, rollback.reports if rollback else [])
 
 
 @contextlib.contextmanager

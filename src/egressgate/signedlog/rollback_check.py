@@ -10,6 +10,7 @@ from collections.abc import Mapping
 from dataclasses import dataclass
 from typing import Any
 
+from egressgate.api.witness import LogReport
 from egressgate.errors import UnavailableError, VerificationError
 from egressgate.ledger.abandoned_branches import (
     find_fork_epoch,
@@ -31,6 +32,7 @@ from egressgate.transport.timing import ROLLBACK_STRAGGLER_SECONDS
 # One witness may be faulty, so this many must claim a larger tree before a claim without a proof counts.
 MIN_CLAIM_COUNT = 2
 MIRROR_SOURCE = "the mirror"
+SHARD_SOURCE = "the shard"  # Its report has the rosters that a shard stores. The shard's name may follow.
 ARCHIVE_SOURCE = "the owner's archive"
 
 
@@ -211,7 +213,8 @@ def find_forked_mirror(rollback: Rollback, store: LogView[Any]) -> Checkpoint | 
 
 
 def drop_stale_reports(store: LogStore[Any], reports: list[Report]) -> list[Report]:
-    """Return `reports` without those of a minority of witnesses that holds an abandoned branch."""
+    """Return `reports` without those of a superseded branch, or of a minority with an abandoned one."""
+    reports = [report for report in reports if not store.state.chain.supersedes_branch(report.chain)]
     differing = [report for report in reports if describe_difference(report, store) is not None]
     if not differing:
         return reports
@@ -242,7 +245,8 @@ def is_overtaken(report: Report, reports: list[Report]) -> bool:
     An emptied log has no checkpoint of its own by which to recognise an abandoned roster.
     """
     holder_keys = [each.witness_key for each in reports if report.chain.notes[-1] in each.chain.notes]
-    if report.witness_key is None or intersects_every_quorum(report.chain.roster, holder_keys):
+    rosters = report.chain.rosters[-2:]  # Its handover needs the quorums of both.
+    if report.witness_key is None or any(intersects_every_quorum(each, holder_keys) for each in rosters):
         return False
     position = (report.generation, report.checkpoint.size if report.checkpoint else 0)
     others = [
@@ -284,6 +288,9 @@ async def _fetch_report(
 ) -> Report:
     own_chain, source = store.state.chain, f"witness {witness.url}"
     reply = await outbound.fetch_report(attempt, witness, roster)
+    if roster is not None and roster.generation and not reply.roster_notes:  # It may hold another branch.
+        first_reply = await outbound.fetch_report(attempt, witness, own_chain.rosters[0])
+        reply = LogReport(roster_notes=first_reply.roster_notes, checkpoint=None)
     chain = (
         verify_chain(reply.roster_notes).verify_anchor(own_chain.anchor) if reply.roster_notes else own_chain
     )

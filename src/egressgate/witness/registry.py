@@ -100,7 +100,7 @@ class LogRegistry:
         return own_chain if is_replaced else None
 
     def add_chain(self, roster_notes: RosterNotes, abandoned_chain: RosterChain | None = None) -> RosterChain:
-        """Keep the longer of `roster_notes` and the site's stored chain, unless that is `abandoned_chain`."""
+        """Keep the longer of `roster_notes` and the stored chain, unless that is abandoned or superseded."""
         chain = self.verify_admitted_chain(roster_notes)
         enrolment = chain.enrolment
         site = self.sites.get(enrolment.origin)
@@ -108,7 +108,11 @@ class LogRegistry:
             raise VerificationError("roster", f"an origin of site {enrolment.site} belongs to another site")
         if site is None:
             site = Site(chain)
-        elif site.chain is not abandoned_chain and site.chain.select_longer(chain).notes == site.chain.notes:
+        elif (
+            site.chain is not abandoned_chain
+            and not chain.supersedes_branch(site.chain)
+            and site.chain.select_longer(chain).notes == site.chain.notes
+        ):
             return site.chain
         site.chain = chain
         site.sequence_number = self.store.put_record(

@@ -50,9 +50,8 @@ class CommandResult(NamedTuple):
     output: dict[str, Any]
 
     def __str__(self) -> str:
-        return (
-            f"exit code {self.exit_code}: {self.output.get('error') or self.output.get('violations') or ''}"
-        )
+        details = (self.output.get(name) for name in ("error", "violations", "warnings"))
+        return f"exit code {self.exit_code}: {next(filter(None, details), '')}"
 
 
 class _InlineExecutorLoop(VirtualLoop):

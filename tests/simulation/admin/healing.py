@@ -33,8 +33,7 @@ def heal_and_check(simulation: Simulation) -> None:
     if not simulation.cluster.groups["witnesses-0"]:
         _override_lost_witnesses(simulation)
     has_model_log = _recover_model_log(simulation)
-    if simulation.oracle.list_facts("owner-certificate") and simulation.counts["restores of owner"]:
-        _recover_owner_access(simulation)
+    _recover_owner_access(simulation)
     _repeat_command("recover", lambda: _recover_gate(simulation))
     actions.restart_hosts(simulation, "gate")  # A new leader asks the witnesses and the mirror again.
     _finish_roster_changes(simulation, has_model_log)
@@ -101,6 +100,7 @@ def _override_lost_witnesses(simulation: Simulation) -> None:
     if simulation.counts["restores of model-log"]:
         actions.recover_model_log(simulation)
     actions.set_witnesses(simulation, "1", "override", "operator")
+    _recover_owner_access(simulation)
     if simulation.counts["restores of gate"]:
         actions.recover_gate(simulation, "skip-lost-witnesses")
     for _ in range(_ATTEMPT_COUNT):
@@ -141,7 +141,10 @@ def _has_entry(hosts: list[Host], entry: bytes) -> bool:
 
 def _recover_owner_access(simulation: Simulation) -> None:
     """A restored directory may have a revoked certificate, which a refill can reveal too."""
-    if "revoked" in str(actions.recover_gate(simulation)):
+    may_be_revoked = (
+        simulation.oracle.list_facts("owner-certificate") and simulation.counts["restores of owner"]
+    )
+    if may_be_revoked and "revoked" in str(actions.recover_gate(simulation)):
         actions.cancel_roster_change(simulation)
         actions.revoke_owner_certificate(simulation)
 

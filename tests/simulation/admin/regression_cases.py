@@ -116,6 +116,44 @@ REGRESSION_CASES = [
         "deploy format-1; backup b2; down witnesses 123; activate-format; partition gate witnesses; pause; "
         "restore b2 gate; recover; resume",
     ),
+    (
+        90424,
+        "backup b0; release 0; backup b1; down witnesses 123; revoke-owner; restore b0 gate shard-0; up "
+        "witnesses; down witnesses 0; recover; restore b1 gate; up witnesses; audit",
+    ),
+    (
+        1100117,
+        "backup b1; down witnesses; rotate-owner; backup b2; restore b1 gate; up witnesses; wait 1; "
+        "interrupt@27; rotate-owner; restore b2 gate",
+    ),
+    (
+        1100173,
+        "backup b1; down witnesses; set-witnesses 0; backup b2; restore b1 gate; up witnesses; "
+        "set-witnesses 1 override; set-witnesses 1; restore b2 gate",
+    ),
+    (
+        90599,
+        "backup a; down shard-0; release 0; down witnesses; rotate-auditor; backup b; restore a gate; up; "
+        "recover; destroy-witnesses; restore b gate owner",
+    ),
+    (
+        201026,
+        "deploy own-witness; backup b0; down shard-0; release 0; down witnesses 123; rotate-log; restore b0"
+        " gate; up shard-0; up witnesses; down witnesses 0; recover skip-lost-witnesses",
+    ),
+    (
+        1101035,
+        "backup a; destroy-witnesses@37; revoke-releaser; set-witnesses 1; revoke-owner; restore a gate",
+    ),
+    (0, "release 0; backup a; rotate-auditor; withdraw 2 0; restore a gate witnesses shard-0 owner"),
+    (1000658, "backup b0; destroy-witnesses; close; close; restore b0 gate"),
+    (1106747, "destroy-witnesses; backup b2; revoke-owner; restore b2 owner"),
+    (2001240, "backup b0; interrupt@65; set-witnesses 1; restore b0 gate"),
+    (
+        2003479,
+        "deploy format-1; backup b1; down witnesses; set-witnesses 1 override; backup b2; restore b1 gate; "
+        "up witnesses; set-witnesses 0 override; restore b2 gate",
+    ),
 ]
 
 # These still fail, and the README lists them.
@@ -124,11 +162,6 @@ KNOWN_FAILURES = {
         1101852,
         "backup b2; down witnesses 123; release 4; restore b2 gate; wait 1; up witnesses; down witnesses 0; "
         "partition@46 gate witnesses; recover",
-    ),
-    "audit-accuses-over-an-abandoned-roster": (
-        90424,
-        "backup b0; release 0; backup b1; down witnesses 123; revoke-owner; restore b0 gate shard-0; "
-        "up witnesses; down witnesses 0; recover; restore b1 gate; up witnesses; audit",
     ),
     "repeated-closure-is-lost": (
         1103214,
@@ -142,29 +175,5 @@ KNOWN_FAILURES = {
         91540,
         "release 6; backup b0; rotate-owner; down shard-0; plan tasks; rotate-owner; up shard-0; recover; "
         "down shard-0; rotate-owner; restore b0 gate witnesses owner",
-    ),
-    "abandoned-owner-rotation": (
-        1100117,
-        "backup b1; down witnesses; rotate-owner; backup b2; restore b1 gate; up witnesses; wait 1; "
-        "interrupt@27; rotate-owner; restore b2 gate",
-    ),
-    "override-replaced-the-roster": (
-        1100173,
-        "backup b1; down witnesses; set-witnesses 0; backup b2; restore b1 gate; up witnesses; "
-        "set-witnesses 1 override; set-witnesses 1; restore b2 gate",
-    ),
-    "abandoned-roster-without-witnesses": (
-        90599,
-        "backup a; down shard-0; release 0; down witnesses; rotate-auditor; backup b; restore a gate; up; "
-        "recover; destroy-witnesses; restore b gate owner",
-    ),
-    "own-witness-has-an-abandoned-roster": (
-        201026,
-        "deploy own-witness; backup b0; down shard-0; release 0; down witnesses 123; rotate-log; "
-        "restore b0 gate; up shard-0; up witnesses; down witnesses 0; recover skip-lost-witnesses",
-    ),
-    "lost-change-of-lost-witnesses": (
-        1101035,
-        "backup a; destroy-witnesses@37; revoke-releaser; set-witnesses 1; revoke-owner; restore a gate",
     ),
 }
