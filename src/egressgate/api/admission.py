@@ -22,10 +22,10 @@ from egressgate.transport.content_coding import (
     inflate_body,
 )
 from egressgate.transport.error_body import OverloadedError
-from egressgate.transport.fair_share import SMALL_BODY_BYTES, FairShare
+from egressgate.transport.fair_share import CHUNK_BYTES_PER_SECOND, SMALL_BODY_BYTES, FairShare
 from egressgate.transport.interfaces import Request, Response
 from egressgate.transport.router import Handler, has_json_body
-from egressgate.transport.rpc import Endpoint, check_request_size, decode_body
+from egressgate.transport.rpc import Endpoint, check_request_size, decode_body, is_chunk_path
 from egressgate.transport.signed import LARGE_BODY_BYTES
 
 MAX_KNOWN_SIGNER_COUNT = 2**17
@@ -55,6 +55,7 @@ class SiteAdmission:
         self._authorize_signer = authorize_signer
         self._find_chain = find_chain
         self._share = FairShare(environment.get_cpu_seconds)
+        self._chunk_share = FairShare(environment.get_cpu_seconds, CHUNK_BYTES_PER_SECOND)
         self._sites: dict[VerifierKey, Hashable] = {}  # By each signer whose last request was authorised.
 
     def add_signers(self, signers: Iterable[VerifierKey], site: Hashable) -> None:
@@ -92,23 +93,24 @@ class SiteAdmission:
                 )
             request = await self._admit_request(endpoint, request, signer)
         client = (self._sites[signer], endpoint.path)
+        share = self._chunk_share if is_chunk_path(endpoint.path) else self._share
 
         async def decode_and_handle() -> Response:
             admitted = request
             if CONTENT_ENCODING_HEADER in request.headers:
                 admitted = replace(request, body=inflate_body(request))
-                self._share.charge_client(client, len(admitted.body))
+                share.charge_client(client, len(admitted.body))
             # A known signer has paid for the decoding of a small body, so the handler's own check suffices.
             if is_known and len(admitted.body) > SMALL_BODY_BYTES:
                 admitted = await self._admit_request(endpoint, admitted, signer)
             return await handler(admitted)
 
         try:
-            response = await self._share.run_in_turn(client, size_bytes, decode_and_handle)
+            response = await share.run_in_turn(client, size_bytes, decode_and_handle)
         except (InputError, VerificationError):
             self._sites.pop(signer, None)  # A revoked key must not use its former site's share.
             raise
-        self._share.charge_client(client, len(response.body))
+        share.charge_client(client, len(response.body))
         return replace(response, headers={**response.headers, ACCEPT_ENCODING_HEADER: DEFLATE_CODING})
 
     async def _admit_request(

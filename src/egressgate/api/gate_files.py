@@ -30,7 +30,7 @@ class TotalsChunks(Message, frozen=True, kw_only=True):
 
 
 # Role releaser. Leader only.
-UPLOAD_TOTALS = Endpoint("/v1/totals", TotalsChunks, MissingChunks, MAX_CHUNK_REQUEST_BYTES)
+UPLOAD_TOTALS = Endpoint("/v1/totals-chunks", TotalsChunks, MissingChunks, MAX_CHUNK_REQUEST_BYTES)
 # Roles releaser, auditor and owner. Any verified replica, for a witnessed index. NotFoundError if it is lost.
 READ_RELEASE_CHUNKS = Endpoint("/v1/release-chunks", ReleaseChunksRequest, Chunks)
 

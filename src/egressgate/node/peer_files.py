@@ -10,15 +10,16 @@ import msgspec
 from egressgate.errors import FormatError, NotFoundError, UnavailableError, VerificationError
 from egressgate.ledger.payload_file import PayloadFile
 from egressgate.node.payload_store import PayloadStore
+from egressgate.transport.call_history import ChunkLatency
 from egressgate.transport.chunk_transfer import download_chunks, require_chunk_count
 from egressgate.transport.interfaces import PeerNetwork
-from egressgate.transport.timing import MAX_CALL_SECONDS, MIN_REPEAT_SECONDS
+from egressgate.transport.timing import MAX_CALL_SECONDS
 
-# Two followers, with 1 MiB in flight each, share a leader's link of 1 Mbit/s.
+# Four followers, with two chunks in flight each, share a leader's link of 0.5 Mbit/s.
 REQUEST_TIMEOUT_SECONDS = 20.0
 
 
-class _ChunkRequest(msgspec.Struct, frozen=True, array_like=True, tag="chunks/1"):
+class PeerChunksRequest(msgspec.Struct, frozen=True, array_like=True, tag="chunks/1"):
     directory_name: str
     file: PayloadFile
     start: int
@@ -31,12 +32,12 @@ class PeerFiles:
     def __init__(self, peers: PeerNetwork, find_store: Callable[[str], PayloadStore | None]) -> None:
         self._peers = peers
         self._find_store = find_store
-        self._latency_seconds = 0.0  # Of the last range that arrived.
+        self._latency = ChunkLatency()
         # By directory name and file, so that concurrent callers cause one transfer.
         self._locks: weakref.WeakValueDictionary[tuple[str, PayloadFile], asyncio.Lock] = (
             weakref.WeakValueDictionary()
         )
-        peers.set_bulk_handler(self.serve_chunks)
+        peers.set_bulk_handler(self._handle_call)
 
     async def fetch_file(self, store: PayloadStore, file: PayloadFile, member_ids: Sequence[int]) -> bool:
         """Copy the chunks that `store` lacks, from `member_ids` in that order of preference.
@@ -64,12 +65,15 @@ class PeerFiles:
                 raise UnavailableError(f"payload {file.sha256} was damaged while it was copied")
         return True
 
-    async def serve_chunks(self, _sender_id: int, data: bytes) -> bytes:
-        """Return the requested chunks, or nothing if this member lacks one of them."""
+    async def _handle_call(self, sender_id: int, data: bytes) -> bytes:
         try:
-            request = msgspec.msgpack.decode(data, type=_ChunkRequest)
+            request = msgspec.msgpack.decode(data, type=PeerChunksRequest)
         except msgspec.DecodeError:
             raise FormatError("the call is not a request for chunks") from None
+        return await self.serve_chunks(sender_id, request)
+
+    async def serve_chunks(self, _sender_id: int, request: PeerChunksRequest) -> bytes:
+        """Return the requested chunks, or nothing if this member lacks one of them."""
         store = self._find_store(request.directory_name)
         try:
             return await store.read_chunks(request.file, range(request.start, request.end)) if store else b""
@@ -79,7 +83,9 @@ class PeerFiles:
     async def _copy_range(
         self, store: PayloadStore, file: PayloadFile, member_ids: list[int], chunks: range
     ) -> None:
-        request = msgspec.msgpack.encode(_ChunkRequest(store.directory_name, file, chunks.start, chunks.stop))
+        request = msgspec.msgpack.encode(
+            PeerChunksRequest(store.directory_name, file, chunks.start, chunks.stop)
+        )
         if data := await self._fetch_first_copy(request, member_ids):
             await store.write_chunks(file, chunks.start, require_chunk_count(chunks, data))
         elif len(chunks) == 1:
@@ -98,14 +104,14 @@ class PeerFiles:
                 if unasked_ids:
                     member_id = unasked_ids.pop(0)
                     calls[loop.create_task(self._call_member(member_id, request))] = member_id, loop.time()
-                hedge_seconds = max(MIN_REPEAT_SECONDS, 2 * self._latency_seconds) if unasked_ids else None
+                hedge_seconds = self._latency.get_overdue_seconds(loop.time()) if unasked_ids else None
                 await asyncio.wait(calls, timeout=hedge_seconds, return_when=asyncio.FIRST_COMPLETED)
                 for call in [call for call in calls if call.done()]:
                     member_id, start_time = calls.pop(call)
                     if isinstance(outcome := call.result(), UnavailableError):
                         failure = outcome
                     elif outcome:
-                        self._latency_seconds = loop.time() - start_time
+                        self._latency.record_reply(loop.time() - start_time, loop.time())
                         member_ids.insert(0, member_ids.pop(member_ids.index(member_id)))
                         return outcome
         finally:

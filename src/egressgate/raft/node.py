@@ -246,6 +246,10 @@ class RaftNode:
             member_id, CallKind.APPLICATION, request, timeout_seconds, self._create_commit_notice()
         )
 
+    async def call_bulk(self, member_id: int, request: bytes, timeout_seconds: float) -> bytes:
+        """Like `call_member`, on a connection that carries no consensus."""
+        return await self._peers.call_bulk(member_id, request, timeout_seconds)
+
     def notify_member(self, member_id: int, request: bytes) -> None:
         """Like `call_member`, for a hint: it may be lost, and nothing waits for the reply."""
         with contextlib.suppress(UnavailableError):
@@ -256,7 +260,9 @@ class RaftNode:
         if (notice := self._create_commit_notice()) is not None:
             self._peers.send_frame(member_id, encode_frame(notice))
 
-    async def call_leader(self, request: bytes, timeout_seconds: float, minimum_serial: int) -> bytes | None:
+    async def call_leader(
+        self, request: bytes, timeout_seconds: float, minimum_serial: int, *, is_bulk: bool = False
+    ) -> bytes | None:
         """Call the leader, if its certificate has `minimum_serial` or a higher one.
 
         Return None if that leader is lost or replaced first. Any other failure is an `UnavailableError`.
@@ -266,14 +272,18 @@ class RaftNode:
             return None
         if serial < minimum_serial:
             raise UnavailableError(f"member {leader_id} has serial {serial}; the minimum is {minimum_serial}")
-        # Nothing is awaited between the check and the send, so both use the same link.
-        reply = self._calls.call_member(leader_id, CallKind.APPLICATION, request, timeout_seconds, None)
+        # Nothing is awaited between the check and the send on that link. A bulk connection has its own check.
+        reply: asyncio.Future[bytes] = (
+            asyncio.create_task(self._peers.call_bulk(leader_id, request, timeout_seconds, minimum_serial))
+            if is_bulk
+            else self._calls.call_member(leader_id, CallKind.APPLICATION, request, timeout_seconds, None)
+        )
         reply.add_done_callback(lambda _: changes.notify_waiters())
         try:
             await changes.wait_until(lambda: reply.done() or self.term != term)
         finally:
-            reply.cancel()
-        is_lost = reply.cancelled() or (reply.exception() and self._get_trusted_leader() != leader_id)
+            is_cancelled = reply.cancel()
+        is_lost = is_cancelled or (reply.exception() and self._get_trusted_leader() != leader_id)
         return None if is_lost else reply.result()
 
     def list_current_followers(self) -> list[int]:

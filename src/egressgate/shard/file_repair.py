@@ -6,7 +6,6 @@ import random
 from collections.abc import Callable
 
 from egressgate.errors import EgressGateError, NotFoundError, UnavailableError
-from egressgate.limits import MAX_RANGE_CHUNK_COUNT
 from egressgate.node.peer_files import PeerFiles
 from egressgate.node.waiting import Spawn
 from egressgate.shard.file_quorum import COPY_WAIT_SECONDS, FileQuorum
@@ -14,10 +13,8 @@ from egressgate.shard.quorum import CONFIRM_TIMEOUT_SECONDS, Quorum
 from egressgate.shard.record_log import SCRUB_INTERVAL_SECONDS
 from egressgate.shard.repair import REPAIR_INTERVAL_SECONDS, URGENT_INTERVAL_SECONDS
 from egressgate.shard.segments import LoggedFile
-from egressgate.transport.chunk_transfer import CONCURRENT_REQUEST_COUNT
 
 SCRUB_BYTES_PER_SECOND = 4e6
-MAX_REORDERED_CHUNK_COUNT = (CONCURRENT_REQUEST_COUNT - 1) * MAX_RANGE_CHUNK_COUNT
 
 
 class ShardFileRepairer:
@@ -78,12 +75,8 @@ class ShardFileRepairer:
         store = self._files.open_store(logged.key)
         try:
             missing = await store.write_chunks(logged.file, start, data)
-            # After a failure, the sender probes or continues here, and the earlier chunks are on a peer.
-            if (
-                missing
-                and (not data or missing[0] < start - MAX_REORDERED_CHUNK_COUNT)
-                and logged not in self._searches
-            ):
+            # After a failure, the sender probes before it repeats the chunks that a peer has accepted.
+            if missing and not data:
                 await self._search_peers(logged)
                 missing = await store.list_missing_chunks(logged.file)
         except OSError as error:

@@ -21,7 +21,7 @@ from egressgate.node.waiting import open_task_scope
 from egressgate.signedlog.replica import LogReplica
 from egressgate.transport.error_body import OverloadedError, encode_error
 from egressgate.transport.interfaces import PeerIdentity, Request, Response
-from egressgate.transport.rpc import Endpoint
+from egressgate.transport.rpc import Endpoint, is_chunk_path
 from egressgate.transport.timing import LIVE_SERVER_OVERDUE_SECONDS, MAX_CALL_SECONDS, MIN_OVERDUE_SECONDS
 
 # A copy of a larger request would cross the links that replicate it, and delay it further.
@@ -140,7 +140,12 @@ class Forwarder:
             node.applied_index,
         )
         # 2. The leader's certificate on the link must meet the serial that the client requires.
-        data = await node.call_leader(msgspec.msgpack.encode(message), MAX_CALL_SECONDS, minimum_serial)
+        data = await node.call_leader(
+            msgspec.msgpack.encode(message),
+            MAX_CALL_SECONDS,
+            minimum_serial,
+            is_bulk=is_chunk_path(request.path),
+        )
         if data is None:
             return None
         applied_index, response = msgspec.msgpack.decode(data, type=tuple[int, Response])

@@ -25,9 +25,10 @@ from egressgate.transport.interfaces import (
     Response,
     StaleConnectionError,
 )
+from egressgate.transport.rpc import is_chunk_path
 from egressgate.transport.timing import MIN_BYTES_PER_SECOND, MIN_OVERDUE_SECONDS
 
-# Relayed requests share a link with replication. Beyond this size, a follower gets no further one.
+# Requests without chunks share a link with replication. Beyond this size, a follower gets no further one.
 MAX_PENDING_BYTES = 4 * 2**20
 
 
@@ -60,7 +61,7 @@ class _CancelNotice(msgspec.Struct, frozen=True, array_like=True, tag="relay-can
 @dataclass(slots=True)
 class _PendingRelay:
     follower_id: int
-    size_bytes: int
+    size_bytes: int  # On the link that carries replication.
     progress: RequestProgress
     monitor: RequestMonitor
 
@@ -110,7 +111,9 @@ class RelayClient:
             None, pending_step=f"member {follower_id} did not answer", loss_time=loss_time
         )
         monitor = request.monitor or RequestMonitor()
-        pending = self._pending[request_id] = _PendingRelay(follower_id, len(request.body), progress, monitor)
+        has_chunks = is_chunk_path(request.path)
+        pending = _PendingRelay(follower_id, 0 if has_chunks else len(request.body), progress, monitor)
+        self._pending[request_id] = pending
         monitor.read_progress = lambda: pending.progress
         message = _RelayRequest(
             term,
@@ -124,10 +127,9 @@ class RelayClient:
             timeout_seconds,
             description,
         )
+        call_member = self._node.call_bulk if has_chunks else self._node.call_member
         try:
-            reply = await self._node.call_member(
-                follower_id, msgspec.msgpack.encode(message), timeout_seconds
-            )
+            reply = await call_member(follower_id, msgspec.msgpack.encode(message), timeout_seconds)
         except asyncio.CancelledError:
             notice = _CancelNotice(request_id, monitor.closes_on_cancel)
             self._node.notify_member(follower_id, msgspec.msgpack.encode(notice))
@@ -176,7 +178,8 @@ class RelayServer:
         calls.add_handler(_CancelNotice, self._cancel_request)
 
     async def _relay_request(self, sender_id: int, message: _RelayRequest) -> bytes:
-        node, monitor = self._node, RequestMonitor()
+        # The end of a bulk connection cancels this call, and may precede the leader's notice.
+        node, monitor = self._node, RequestMonitor(closes_on_cancel=is_chunk_path(message.path))
         if not node.is_verified or message.term != node.term:
             raise UnavailableError(f"member {node.member_id} is unverified or not in term {message.term}")
         via = None if message.relay_id == node.member_id else message.relay_id

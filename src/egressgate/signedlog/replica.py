@@ -12,7 +12,7 @@ from egressgate.ledger.formats import LogFeature
 from egressgate.ledger.site_ledger import SiteLedger
 from egressgate.node.environment import Environment
 from egressgate.node.payload_store import PayloadStore
-from egressgate.node.peer_files import PeerFiles
+from egressgate.node.peer_files import PeerChunksRequest, PeerFiles
 from egressgate.node.waiting import ChangeSignal
 from egressgate.raft.node import RaftNode, RaftTiming
 from egressgate.raft.proposals import propose_record, schedule_rebuild
@@ -93,6 +93,7 @@ class LogReplica(Generic[State]):
         self.signer = ReplicaSigner(member_id, self.node, self.store, keyring, environment)
         self.calls = CallDispatcher()
         self.calls.add_handler(CosignRequest, self.signer.handle_cosign_request)
+        self.calls.add_handler(PeerChunksRequest, self.peer_files.serve_chunks)
         self.prefetcher = FilePrefetcher(self.node, record_files, self.calls)
         self.key_check = KeyCheck(self.node, self.store, keyring, self.calls)
         self.connection_check = ConnectionCheck(self.node, self.store, environment, self.outbound, self.calls)
@@ -100,6 +101,7 @@ class LogReplica(Generic[State]):
         self.outbound.relays = RelayClient(self.node, self.calls, environment.random)
         self.relay_server = RelayServer(self.node, self.calls, self.outbound)
         self.node.set_call_handler(self.calls.handle_call)
+        peers.set_bulk_handler(self.calls.handle_call)  # Chunks are also forwarded and relayed.
         self._was_verified, self._witnessed_size = False, 0  # At the previous change.
         self._checkpoint_time_seconds = environment.get_time_seconds()  # When the witnessed size changed.
         self._weak_quorum_count: int | None = None  # When this process last saw a new checkpoint commit.

@@ -13,7 +13,7 @@ from egressgate.transport.frame_parser import encode_frame_header
 from egressgate.transport.interfaces import BulkHandler
 from egressgate.transport.sliced_write import write_message
 
-MAX_CONNECTION_COUNT = 16  # To each member. Further calls wait.
+MAX_CONNECTION_COUNT = 32  # To each member. Further calls wait.
 IDLE_TIMEOUT_SECONDS = 30.0
 # A reply is two frames: the text of an error, which is empty on success, and the body.
 _REPLY_FRAME_COUNT = 2
@@ -79,11 +79,17 @@ class BulkCalls:
         if (timer := self._idle_timers.pop(connection, None)) is not None:
             timer.cancel()
 
-    async def call_member(self, member_id: int, request: bytes, timeout_seconds: float) -> bytes:
+    async def call_member(
+        self, member_id: int, request: bytes, timeout_seconds: float, minimum_serial: int
+    ) -> bytes:
         connection = None
         try:
             async with asyncio.timeout(timeout_seconds), self._semaphores[member_id]:
                 connection = self._take_idle_connection(member_id) or await self._dial_member(member_id)
+                if connection.serial < minimum_serial:
+                    raise ConnectionError(
+                        f"it has serial {connection.serial}; the minimum is {minimum_serial}"
+                    )
                 connection.send_frame(request)
                 error_text, body = await connection.read_frame(), await connection.read_frame()
         except BaseException as error:

@@ -1,6 +1,7 @@
 """What a client remembers between calls. It changes the order and the time of attempts, never a result."""
 
 import itertools
+import math
 import random
 from collections import Counter, defaultdict
 from collections.abc import Hashable, Iterable
@@ -8,6 +9,11 @@ from typing import Any, Generic, NamedTuple, TypeVar
 from urllib.parse import urlsplit
 
 from egressgate.transport.throttling import Throttle
+from egressgate.transport.timing import (
+    CHUNK_LATENCY_FACTOR,
+    MAX_CHUNK_OVERDUE_SECONDS,
+    MIN_CHUNK_OVERDUE_SECONDS,
+)
 
 Target = TypeVar("Target", bound=Hashable)
 
@@ -20,6 +26,24 @@ class Candidate(NamedTuple, Generic[Target]):
 
     target: Target
     via: int | None = None  # The ID of the replica that relays the request; None is the direct path.
+
+
+class ChunkLatency:
+    """The latency of the last request with chunks, which decides when the next one is overdue."""
+
+    def __init__(self) -> None:
+        self._latency_seconds = 0.0
+        self._reply_time = -math.inf
+
+    def record_reply(self, latency_seconds: float, now: float) -> None:
+        self._latency_seconds, self._reply_time = latency_seconds, now
+
+    def get_overdue_seconds(self, now: float) -> float:
+        """Only a running transfer's latency counts, because the link may have changed since another."""
+        if now > self._reply_time + MIN_CHUNK_OVERDUE_SECONDS:
+            return MAX_CHUNK_OVERDUE_SECONDS
+        seconds = min(CHUNK_LATENCY_FACTOR * self._latency_seconds, MAX_CHUNK_OVERDUE_SECONDS)
+        return max(MIN_CHUNK_OVERDUE_SECONDS, seconds, 2 * self._latency_seconds)
 
 
 class CallHistory:
@@ -40,6 +64,7 @@ class CallHistory:
         self._latencies_seconds: dict[Hashable, tuple[float, float]] = {}
         self._sort_keys: dict[Hashable, float] = defaultdict(random_source.random)
         self._lost_hosts: set[str] = set()  # Since the last reply of a shuffled target.
+        self.chunk_latency = ChunkLatency()
 
     def shuffle_targets(self, targets: Iterable[Target]) -> list[Target]:
         """Return `targets` in this client's own constant order, which spreads a fleet over them.

@@ -10,6 +10,7 @@
 5. An attempt is timely while it gets heartbeats, so a request waits in a server's queue without a copy.
 6. A second slow server shows an overload. The delay is then long, because a copy only adds to the load.
 7. A transfer that keeps moving gets at most one copy. Copies share a link, and make each other slow or lost.
+8. An attempt with chunks is neither slow nor lost for `chunk_seconds`, and then gets one copy at a time.
 
 Safety depends on none of this, because every request is idempotent.
 """
@@ -110,6 +111,7 @@ class CallSchedule(Generic[Target]):
         fan_out: FanOut = "needed",
         first_index: int = 0,
         operation: Hashable = None,
+        chunk_seconds: float = 0.0,
     ) -> None:
         self.running: list[ScheduledAttempt[Target]] = []
         self.has_live_server = False  # A server has shown that it is alive, but slow or busy.
@@ -122,7 +124,8 @@ class CallSchedule(Generic[Target]):
         self._needed_count = needed_count
         self._fan_out = fan_out
         self._first_index = first_index
-        self._operation = operation
+        self._operation = None if chunk_seconds else operation
+        self._chunk_seconds = chunk_seconds
         self._latencies_seconds = history.get_latencies_seconds(operation)
         # The smaller of two latencies counts, so that the end of an outage does not become the usual one.
         self._delay_seconds = max(MIN_OVERDUE_SECONDS, 2 * min(self._latencies_seconds or [0.0]))
@@ -204,7 +207,7 @@ class CallSchedule(Generic[Target]):
             return
         if progress.send_time is not None:
             last_progress_time = progress.send_time + progress.transfer_seconds
-            self.has_live_server |= progress.heartbeat_seconds > 0
+            self.has_live_server |= progress.heartbeat_seconds > 0 or self._chunk_seconds > 0
             self.has_live_server |= last_progress_time > attempt.start_time + MIN_OVERDUE_SECONDS
         self.has_live_server |= attempt.needs_new_connection  # It accepted one after the call had stalled.
         attempt.has_connected = True
@@ -220,7 +223,7 @@ class CallSchedule(Generic[Target]):
                 self._record_silence(attempt.candidate)
                 if is_lost:
                     self._delay_relay(attempt, now)
-                if self._fan_out == "leader":
+                if self._fan_out == "leader" and not self._chunk_seconds:
                     self._needed_count = len(self._candidates) - 1
 
     def record_reply(self, attempt: ScheduledAttempt[Target], now: float) -> None:
@@ -237,6 +240,8 @@ class CallSchedule(Generic[Target]):
         self._end_time = now
         if self._operation is not None:
             self._history.record_latency(self._operation, latency_seconds)
+        if self._chunk_seconds:
+            self._history.chunk_latency.record_reply(latency_seconds, now)
 
     def record_failure(self, attempt: ScheduledAttempt[Target], error: EgressGateError, now: float) -> None:
         self.running.remove(attempt)
@@ -374,6 +379,8 @@ class CallSchedule(Generic[Target]):
             attempt.min_loss_time = now + min(
                 max(loss_seconds, self._queue_seconds), LIVE_SERVER_OVERDUE_SECONDS
             )
+        if self._chunk_seconds:
+            attempt.min_loss_time = now + self._chunk_seconds
         self.running.append(attempt)
         return attempt
 
@@ -402,10 +409,14 @@ class CallSchedule(Generic[Target]):
             delay_seconds = max(delay_seconds, self._delay_seconds)
             if attempt.needs_new_connection and any(each.is_slow(now) for each in self.running):
                 delay_seconds = max(delay_seconds, LIVE_SERVER_OVERDUE_SECONDS) + attempt.backoff_seconds
+        delay_seconds = max(delay_seconds, self._chunk_seconds)
         if (progress := attempt.progress) is None or progress.send_time is None:
             return attempt.start_time + delay_seconds
         if progress.heartbeat_seconds:
-            return self._get_heartbeat_deadline(attempt) + MIN_OVERDUE_SECONDS
+            due_time = self._get_heartbeat_deadline(attempt) + MIN_OVERDUE_SECONDS
+            return (
+                max(due_time, attempt.start_time + self._chunk_seconds) if self._chunk_seconds else due_time
+            )
         # A copy would take as long again to get as far.
         extension_seconds = 2 * progress.transfer_seconds
         if self._latencies_seconds is not None and not self._has_overdue_attempt:

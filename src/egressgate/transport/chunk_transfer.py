@@ -1,12 +1,14 @@
 """The one resumable transfer of bulk bytes, in either direction.
 
 The caller supplies the request for one range of chunks. This module chooses the ranges, repeats failed
-requests, and restarts the timeout whenever a chunk arrives.
+requests, and restarts the timeout whenever a chunk arrives. journal/chunk-transfer.md has the measurements.
 """
 
 import asyncio
+import math
 import random
 from collections.abc import Awaitable, Callable, Iterable
+from typing import NamedTuple
 
 from egressgate.errors import NotLeaderError, UnavailableError, VerificationError
 from egressgate.ledger.payload_file import ChunkBuffer, PayloadFile, count_chunks
@@ -14,9 +16,13 @@ from egressgate.limits import MAX_RANGE_CHUNK_COUNT
 from egressgate.transport.timing import draw_backoff_seconds
 
 # The second request keeps the link busy while the reply to the first one returns.
-CONCURRENT_REQUEST_COUNT = 2
-# A reset loses the requests in flight. With this many ranges, they are at most a quarter of the file.
-MIN_RANGE_COUNT = 4 * CONCURRENT_REQUEST_COUNT
+INITIAL_REQUEST_COUNT = 2
+# The chunks in flight take this long at the measured rate, so a request ends well within a proxy's timeout.
+WINDOW_SECONDS = 3.0
+# A reset loses the chunks in flight, so they are at most this fraction of the file.
+MAX_WINDOW_FRACTION = 0.2
+# Bounds one transfer's memory and connections.
+MAX_REQUEST_COUNT = 32
 # Bounds a transfer to receivers that keep losing chunks: further copies do not count as progress.
 MAX_COPY_COUNT = 8
 
@@ -34,7 +40,8 @@ async def upload_chunks(
     """Send chunks until the receiver lacks none, or raise after `timeout_seconds` without progress.
 
     `send_range` makes one request, and returns the indexes that the receiver still lacks. It gets an empty
-    range when only that answer is needed. `missing` is the initial estimate, by default every chunk.
+    range, a probe, when only that answer is needed. An accepted chunk is sent again only after a probe, at
+    which a receiver can collect it from its peers. `missing` is the initial estimate, by default every chunk.
     An `UnavailableError` is retried, unless it is a `NotLeaderError` or `fails_fast` is set.
     """
     await _Transfer(file, send_range, missing, fails_fast).run(timeout_seconds)
@@ -80,6 +87,35 @@ def require_chunk_count(chunks: range, data: bytes) -> bytes:
     return data
 
 
+class _Window:
+    """The number of chunks that may be in flight."""
+
+    def __init__(self, file_chunk_count: int) -> None:
+        self.chunk_count = INITIAL_REQUEST_COUNT
+        self._max_chunk_count = min(
+            max(INITIAL_REQUEST_COUNT, int(MAX_WINDOW_FRACTION * file_chunk_count)),
+            MAX_REQUEST_COUNT * MAX_RANGE_CHUNK_COUNT,
+        )
+
+    @property
+    def range_length(self) -> int:
+        return max(1, min(self.chunk_count // INITIAL_REQUEST_COUNT, MAX_RANGE_CHUNK_COUNT))
+
+    def record_reply(self, accepted_count: int, latency_seconds: float) -> None:
+        """`accepted_count` chunks, of any request, were accepted during this request's `latency_seconds`."""
+        # A traffic shaper's burst overstates the rate, so a short sample is extrapolated only fourfold.
+        limit = min(self._max_chunk_count, max(self.chunk_count, 4 * accepted_count))
+        if accepted_count * WINDOW_SECONDS < limit * latency_seconds:
+            limit = math.ceil(accepted_count * WINDOW_SECONDS / latency_seconds)
+        self.chunk_count = limit
+
+
+class _RangeRequest(NamedTuple):
+    chunks: range
+    start_time: float
+    accepted_count: int  # The transfer's, at `start_time`.
+
+
 class _Transfer:
     def __init__(
         self, file: PayloadFile, send_range: SendRange, missing: Iterable[int] | None, fails_fast: bool
@@ -87,10 +123,10 @@ class _Transfer:
         self._all_chunks = range(file.chunk_count)
         self._send_range = send_range
         self._fails_fast = fails_fast
-        self._range_length = max(1, min(file.chunk_count // MIN_RANGE_COUNT, MAX_RANGE_CHUNK_COUNT))
+        self._window = _Window(file.chunk_count)
         self._unsent = set(self._all_chunks if missing is None else missing)
-        # Each request's range, and the chunks of concurrent requests, which its reply may predate.
-        self._requests: dict[asyncio.Task[Iterable[int]], tuple[range, set[int]]] = {}
+        self._accepted: set[int] = set()  # Since the last probe.
+        self._requests: dict[asyncio.Task[Iterable[int]], _RangeRequest] = {}
         self._random = random.Random(file.sha256)
         self._failure_count = 0  # Since the last progress.
         self._last_error: UnavailableError | None = None
@@ -119,21 +155,21 @@ class _Transfer:
         ) from self._last_error
 
     def _start_requests(self) -> None:
-        while self._unsent and len(self._requests) < CONCURRENT_REQUEST_COUNT:
+        window = self._window
+        free_count = window.chunk_count - sum(len(each.chunks) for each in self._requests.values())
+        while self._unsent and free_count >= min(window.range_length, len(self._unsent)):
             start = end = min(self._unsent)
-            while end in self._unsent and end - start < self._range_length:
+            while end in self._unsent and end - start < window.range_length:
                 self._unsent.remove(end)
                 end += 1
             self._start_request(range(start, end))
+            free_count -= end - start
         if not self._requests:
             self._start_request(range(0))
 
     def _start_request(self, chunks: range) -> None:
-        concurrent_chunks: set[int] = set()
-        for other_chunks, other_concurrent_chunks in self._requests.values():
-            concurrent_chunks.update(other_chunks)
-            other_concurrent_chunks.update(chunks)
-        self._requests[asyncio.create_task(self._send_request(chunks))] = chunks, concurrent_chunks
+        request = _RangeRequest(chunks, asyncio.get_running_loop().time(), self._accepted_count)
+        self._requests[asyncio.create_task(self._send_request(chunks))] = request
 
     async def _send_request(self, chunks: range) -> Iterable[int]:
         if self._failure_count and not chunks:
@@ -142,7 +178,7 @@ class _Transfer:
 
     def _finish_request(self, task: asyncio.Task[Iterable[int]]) -> bool:
         """Return whether the transfer is complete."""
-        chunks, concurrent_chunks = self._requests.pop(task)
+        chunks, start_time, earlier_count = self._requests.pop(task)
         try:
             missing = set(task.result())
             if not missing.isdisjoint(chunks) or not all(index in self._all_chunks for index in missing):
@@ -152,9 +188,15 @@ class _Transfer:
                 raise
             # The chunks may have arrived, so only a later reply decides what is sent again.
             self._failure_count, self._last_error, self._unsent = self._failure_count + 1, error, set()
+            self._window = _Window(len(self._all_chunks))
             return False
         if chunks:
             self._failure_count, self._last_error = 0, None
+            self._accepted.update(chunks)
             self._accepted_count += len(chunks)
-        self._unsent = missing - concurrent_chunks
+            latency_seconds = asyncio.get_running_loop().time() - start_time
+            self._window.record_reply(self._accepted_count - earlier_count, latency_seconds)
+        else:
+            self._accepted.clear()
+        self._unsent = missing.difference(self._accepted, *(each.chunks for each in self._requests.values()))
         return not missing

@@ -12,6 +12,8 @@ from egressgate.transport.error_body import OverloadedError
 # A client earns one second of credit per second. Both prices are several times the server's real cost.
 REQUEST_COST_SECONDS = 0.002
 BYTES_PER_SECOND = 16 << 20
+# Chunks cost less, because they are neither decoded nor replayed, and worker threads hash them.
+CHUNK_BYTES_PER_SECOND = 128 << 20
 MAX_CREDIT_SECONDS = 0.5
 MAX_DELAY_SECONDS = 1.0
 # The refusal of a body up to this size is delayed too, so that a connection cannot repeat it at once.
@@ -34,7 +36,10 @@ class FairShare:
     Callers bound the set of clients, by naming only those that they have authorised.
     """
 
-    def __init__(self, get_cpu_seconds: Callable[[], float] = lambda: 0.0) -> None:
+    def __init__(
+        self, get_cpu_seconds: Callable[[], float] = lambda: 0.0, bytes_per_second: int = BYTES_PER_SECOND
+    ) -> None:
+        self._bytes_per_second = bytes_per_second
         self._get_cpu_seconds = get_cpu_seconds
         self._unpaid_counts: collections.Counter[Hashable] = collections.Counter()
         self._semaphores: dict[Hashable, asyncio.Semaphore] = collections.defaultdict(
@@ -46,7 +51,7 @@ class FairShare:
         return max(0.0, self._repayment_times.get(client, 0.0) - asyncio.get_running_loop().time())
 
     def charge_client(self, client: Hashable, size_bytes: int, request_count: int = 0) -> None:
-        self._add_debt(client, request_count * REQUEST_COST_SECONDS + size_bytes / BYTES_PER_SECOND)
+        self._add_debt(client, request_count * REQUEST_COST_SECONDS + size_bytes / self._bytes_per_second)
 
     def refuse_debtor(self, client: Hashable) -> None:
         """For a caller that cannot wait."""

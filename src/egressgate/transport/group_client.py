@@ -17,7 +17,7 @@ from egressgate.transport.call_history import CallHistory, Candidate
 from egressgate.transport.calls import Answers, Attempt, run_call
 from egressgate.transport.coding_negotiation import CodingNegotiator
 from egressgate.transport.interfaces import HttpClient
-from egressgate.transport.rpc import Call, Endpoint, Message, Reply
+from egressgate.transport.rpc import Call, Endpoint, Message, Reply, is_chunk_path
 from egressgate.transport.signed import Credentials, ReplyKeyError
 from egressgate.transport.throttling import RequestTooLargeError
 from egressgate.transport.timing import MAX_CALL_SECONDS, MAX_DOWNLOAD_SECONDS, MIN_BYTES_PER_SECOND
@@ -200,6 +200,7 @@ async def _call_group(
         send_request,
         timeout_seconds,
         is_enough=is_enough,
+        has_chunks=is_chunk_path(path),
         **options,
     )
     for url, reply in answers.replies.items():

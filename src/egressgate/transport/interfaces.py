@@ -43,8 +43,13 @@ class PeerNetwork(Protocol):
 
     def set_bulk_handler(self, handler: BulkHandler) -> None: ...
 
-    async def call_bulk(self, member_id: int, request: bytes, timeout_seconds: float) -> bytes:
-        """Call a member's bulk handler on a separate connection, or raise `UnavailableError`."""
+    async def call_bulk(
+        self, member_id: int, request: bytes, timeout_seconds: float, minimum_serial: int = 0
+    ) -> bytes:
+        """Call a member's bulk handler on a separate connection, or raise `UnavailableError`.
+
+        Nothing is sent to a certificate whose serial is below `minimum_serial`.
+        """
 
     def repair_link(self, member_id: int) -> bool:
         """Dial now if the link has unacknowledged data. Return whether a dial has just been accepted."""

@@ -280,8 +280,10 @@ class TlsPeerNetwork:
     def set_bulk_handler(self, handler: BulkHandler) -> None:
         self.bulk_calls.handler = handler
 
-    async def call_bulk(self, member_id: int, request: bytes, timeout_seconds: float) -> bytes:
-        return await self.bulk_calls.call_member(member_id, request, timeout_seconds)
+    async def call_bulk(
+        self, member_id: int, request: bytes, timeout_seconds: float, minimum_serial: int = 0
+    ) -> bytes:
+        return await self.bulk_calls.call_member(member_id, request, timeout_seconds, minimum_serial)
 
     def repair_link(self, member_id: int) -> bool:
         peer = self._peers[member_id]

@@ -40,6 +40,11 @@ class Endpoint(Generic[Message, Reply]):
     max_request_bytes: int = DEFAULT_MAX_REQUEST_BYTES
 
 
+def is_chunk_path(path: str) -> bool:
+    """Return whether the endpoint carries chunks, which are hedged later and avoid the consensus links."""
+    return path.endswith("-chunks")
+
+
 def check_request_size(size_bytes: int, max_request_bytes: int) -> None:
     if size_bytes > max_request_bytes:
         raise InputError(f"the request body exceeds the endpoint's limit of {max_request_bytes} bytes")

@@ -8,6 +8,12 @@ MIN_OVERDUE_SECONDS = 0.2
 MIN_REPEAT_SECONDS = 0.6
 # A server that is known to be alive gets this long, which exceeds its queue and its wait for its own peers.
 LIVE_SERVER_OVERDUE_SECONDS = 3.0
+# A proxy's buffer hides the progress of a request with chunks, so it is overdue only after this multiple of
+# the previous one's latency. A new connection takes eight round trips where a used one takes one.
+CHUNK_LATENCY_FACTOR = 10
+# That time is between these. The second is twice the time for which a transfer sizes its requests.
+MIN_CHUNK_OVERDUE_SECONDS = 1.0
+MAX_CHUNK_OVERDUE_SECONDS = 6.0
 # A transfer counts as progress at this rate. A slower one earns only its share of the time.
 MIN_BYTES_PER_SECOND = 100e3
 # While a transfer and its copy together have this rate, a further copy would only take a share of their link.

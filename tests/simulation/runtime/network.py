@@ -130,7 +130,9 @@ class FakePeerNetwork:
     def set_bulk_handler(self, handler: BulkHandler) -> None:
         self._bulk_handler = handler
 
-    async def call_bulk(self, member_id: int, request: bytes, timeout_seconds: float) -> bytes:
+    async def call_bulk(
+        self, member_id: int, request: bytes, timeout_seconds: float, minimum_serial: int = 0
+    ) -> bytes:
         own_name, name = self._process.name, self._member_names[member_id]
         try:
             async with asyncio.timeout(timeout_seconds):
@@ -138,6 +140,8 @@ class FakePeerNetwork:
                 endpoint = self._network.peer_endpoints.get(name)
                 if endpoint is None or not endpoint._process.is_alive or endpoint._bulk_handler is None:
                     raise UnavailableError(f"member {member_id} refused the connection")
+                if (self.get_link_serial(member_id) or 0) < minimum_serial:
+                    raise UnavailableError(f"member {member_id} has a serial below {minimum_serial}")
                 task = endpoint._process.create_task(endpoint._serve_bulk(self._member_id, request))
                 await asyncio.wait([task])
                 if task.cancelled() or not endpoint._process.is_alive or (reply := task.result()) is None:

@@ -8,7 +8,7 @@ import pytest
 from egressgate.api import shard
 from egressgate.errors import UnavailableError
 from egressgate.ledger.commands import Withdraw
-from egressgate.limits import MAX_CHUNK_REQUEST_BYTES
+from egressgate.limits import CHUNK_SIZE_BYTES, MAX_CHUNK_REQUEST_BYTES
 from egressgate.signedlog.outbound import Outbound
 from tests.simulation.runtime.disk import EMPTY_BACKUP
 from tests.simulation.runtime.loop import wait_until
@@ -16,23 +16,36 @@ from tests.unit.gate.test_owner_recovery import change_roster, open_session, sta
 from tests.unit.gate.test_payload_replication import (
     PAYLOAD_SIZE_BYTES,
     commit_release,
-    enable_files,  # noqa: F401
     simulate_wide_site,
     start_release,
 )
 
 
 def record_uploads(site, inject_fault=lambda _: None):
-    """Return the list of the requests' sizes. `inject_fault` gets the destination of range 7 of 8."""
+    """Return the list of the requests' sizes. `inject_fault` gets the destination of the range at 90%."""
     sizes = []
 
     def observe_request(source, destination, request):
         if request.path == shard.DELIVER_CHUNKS.path:
             sizes.append(len(request.body))
-            if len(sizes) == 7:
+            if sum(sizes[:-1]) < 0.9 * PAYLOAD_SIZE_BYTES <= sum(sizes):
                 inject_fault(destination)
 
     site.world.network.request_observers.append(observe_request)
+    return sizes
+
+
+def record_frame_sizes(site):
+    """Return the growing list of the sizes of the frames on the gates' consensus links."""
+    sizes = []
+    for host in site.gates:
+        endpoint = site.world.network.peer_endpoints[host.name]
+
+        def receive_frame(sender_id, frame, receive=endpoint._receive):
+            sizes.append(len(frame or b""))
+            receive(sender_id, frame)
+
+        endpoint._receive = receive_frame
     return sizes
 
 
@@ -84,7 +97,7 @@ def test_upload_resumes_after_a_fault_at_nine_tenths(fault):
         sizes = record_uploads(site, inject_fault)
         start_release(site)
         assert count_holders(site.shards, await wait_for_receipt(site)) >= 2
-        assert len(sizes) > 8 and sum(sizes) < 1.25 * PAYLOAD_SIZE_BYTES
+        assert PAYLOAD_SIZE_BYTES < sum(sizes) < 1.25 * PAYLOAD_SIZE_BYTES
 
     resume_upload()
 
@@ -93,9 +106,11 @@ def test_upload_resumes_after_a_fault_at_nine_tenths(fault):
 async def test_relay_journals_the_chunks_that_it_sends(site):
     leader = site.find_leader()
     site.world.network.refused_links |= {(leader.name, host.name) for host in site.shards}
+    frame_sizes = record_frame_sizes(site)
     await commit_release(site)
     file, followers = await wait_for_receipt(site), [host for host in site.gates if host is not leader]
     assert set(list_journalled_chunks(followers, file)) == set(range(file.chunk_count))
+    assert max(frame_sizes) < CHUNK_SIZE_BYTES
 
 
 @simulate_wide_site

@@ -1,6 +1,7 @@
 """Totals that travel in chunks, between the production sender and a simulated gate."""
 
 import asyncio
+from unittest import mock
 
 import msgspec
 import pytest
@@ -9,6 +10,7 @@ from egressgate.api.gate import RELEASE, TotalsUpload
 from egressgate.api.gate_files import READ_RELEASE_CHUNKS, UPLOAD_TOTALS, ReleaseChunksRequest, TotalsChunks
 from egressgate.errors import AuthorizationError, NotFoundError, UnavailableError, VerificationError
 from egressgate.ledger.payload_file import describe_payload
+from egressgate.limits import CHUNK_SIZE_BYTES
 from egressgate.privacy.noise import SAMPLERS
 from egressgate.releaser.sending.totals_sender import TotalsSender
 from egressgate.transport.group_client import GroupClient
@@ -16,6 +18,7 @@ from egressgate.transport.interfaces import PeerIdentity
 from tests.simulation.runtime.loop import get_loop_seconds, wait_until
 from tests.support.policy_version import FixedVersionClient
 from tests.unit.gate.site import list_statuses, simulate_site
+from tests.unit.gate.test_file_delivery import record_frame_sizes
 from tests.unit.gate.test_payload_replication import PAYLOAD_SIZE_BYTES, simulate_wide_site, start_release
 
 TOTAL = (123_456_789_012).to_bytes(8, "little")
@@ -60,6 +63,24 @@ async def test_upload_continues_at_the_next_leader(site):
     sizes.clear()  # During the election, the two requests in flight were redirected.
     assert list_statuses((await release).outcomes) == ["delivered"] * 2
     assert sum(sizes) < 1.3 * PAYLOAD_SIZE_BYTES
+
+
+@simulate_wide_site
+async def test_follower_forwards_no_chunk_over_a_consensus_link(site):
+    site.world.network.refused_links.add(("releaser", site.find_leader().name))
+    frame_sizes = record_frame_sizes(site)
+    with mock.patch("egressgate.signedlog.forwarding.parse_minimum_serials", return_value=[0, 0, 0]):
+        release, _ = start_upload(site)
+        assert list_statuses((await release).outcomes) == ["delivered"] * 2
+    assert max(frame_sizes) < CHUNK_SIZE_BYTES
+
+
+@simulate_wide_site
+async def test_upload_leaves_a_paused_leader_within_three_seconds(site):
+    release, sizes = start_upload(site)
+    await wait_until(lambda: sum(sizes) > PAYLOAD_SIZE_BYTES / 2)
+    site.find_leader().process.pause()
+    assert list_statuses((await asyncio.wait_for(release, 3)).outcomes) == ["delivered"] * 2
 
 
 @simulate_site()

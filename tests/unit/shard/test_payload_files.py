@@ -152,6 +152,7 @@ async def test_lost_payload_gets_a_receipt_and_is_excluded_once_the_loss_is_in_t
     with pytest.raises(UnavailableError, match="logged loss"):
         await merge_releases(vendor.session, "first")
     await upload_file(vendor, site, index)
+    assert (await vendor.deliver_log(site)).receipted_size is None
     await restart_shard(vendor)
     result = await merge_releases(vendor.session, "first")
     assert (result.release_count, result.exclusion_counts) == (3, {"payload-lost": 1})

@@ -31,6 +31,8 @@ def test_bulk_connection_is_reused_is_no_link_and_obeys_revocation(configs):
             await wait_until(lambda: first.count_peers() == second.count_peers() == 1)
             second.network.set_bulk_handler(reverse_request)
             assert await first.network.call_bulk(1, PAYLOAD, 60) == PAYLOAD[::-1]
+            with pytest.raises(UnavailableError, match="the minimum is 9"):
+                await first.network.call_bulk(1, PAYLOAD, 60, minimum_serial=9)
             with pytest.raises(UnavailableError, match="member 0 sent nothing"):
                 await first.network.call_bulk(1, b"", 60)
             assert len(second.network.bulk_calls.connections) == 1

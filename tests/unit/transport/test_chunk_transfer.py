@@ -6,8 +6,9 @@ import random
 import pytest
 
 from egressgate.errors import UnavailableError, VerificationError
-from egressgate.ledger.payload_file import ChunkBuffer, describe_payload
-from egressgate.transport.chunk_transfer import download_payload, upload_chunks
+from egressgate.ledger.payload_file import ChunkBuffer, PayloadFile, count_chunks, describe_payload
+from egressgate.limits import CHUNK_SIZE_BYTES
+from egressgate.transport.chunk_transfer import download_chunks, download_payload, upload_chunks
 from tests.simulation.runtime.loop import get_loop_seconds, run_simulation
 
 PAYLOAD = random.Random(0).randbytes(4 * 2**20)
@@ -56,6 +57,39 @@ def test_reset_at_90_percent_costs_at_most_a_quarter_of_a_copy(seed):
     run_simulation(upload_chunks(FILE, receiver.send_range, 10))
     assert receiver.buffer.build_payload() == PAYLOAD
     assert len(PAYLOAD) < receiver.sent_bytes <= 1.25 * len(PAYLOAD)
+
+
+def download_over_link(size_bytes, bytes_per_second, round_trip_seconds):
+    """Return the total time, the longest request's time, and the most bytes in flight."""
+    file = PayloadFile(
+        size_bytes=size_bytes, chunk_digests=bytes(32 * count_chunks(size_bytes)), sha256=FILE.sha256
+    )
+    idle_time, sizes, samples = 0.0, {}, []
+
+    async def copy_range(chunks):
+        nonlocal idle_time
+        sizes[chunks] = len(chunks) * CHUNK_SIZE_BYTES
+        idle_time = max(idle_time, now := get_loop_seconds()) + sizes[chunks] / bytes_per_second
+        samples.append((seconds := idle_time + round_trip_seconds - now, sum(sizes.values())))
+        await asyncio.sleep(seconds)
+        del sizes[chunks]
+
+    async def run():
+        await download_chunks(file, copy_range, 15)
+        return get_loop_seconds()
+
+    return run_simulation(run()), *map(max, zip(*samples, strict=True))
+
+
+def test_window_grows_on_a_fast_distant_link_up_to_its_bound():
+    seconds, _, window_bytes = download_over_link(128 * 2**20, 125e6, 0.25)
+    assert seconds < 12 * 0.25 and window_bytes <= 16 * 2**20
+
+
+@pytest.mark.parametrize("bytes_per_second", [30e3, 125e3, 1e6])
+def test_slow_link_is_kept_busy_with_short_requests(bytes_per_second):
+    seconds, request_seconds, _ = download_over_link(32 * 2**20, bytes_per_second, 0.25)
+    assert seconds < 1.1 * 32 * 2**20 / bytes_per_second and request_seconds < 10
 
 
 def test_new_receiver_gets_the_chunks_that_it_lacks():
