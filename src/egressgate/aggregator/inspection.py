@@ -9,6 +9,7 @@ from msgspec.structs import asdict, replace
 
 from egressgate.aggregator.earlier_entries import drop_excluded_updates
 from egressgate.aggregator.inventory import SiteLocations, locate_sites
+from egressgate.aggregator.lost_payloads import check_lost_payloads
 from egressgate.aggregator.mirror_heads import HeadReader, SiteRead
 from egressgate.aggregator.model_download import download_model
 from egressgate.aggregator.model_log_client import History
@@ -200,6 +201,7 @@ async def _read_listed_ranges(
             raise VerificationError(read.error.check, f"{read.enrolment.site}: {read.error.detail}")
         if read.error is not None:
             await _check_lost_entries(session, read)
+            await check_lost_payloads(session, payload, read)
             raise UnavailableError(f"{read.enrolment.site}: {read.error}")
     sites = {slot: read.releases for slot, read in completed.items() if read.releases}
     return MergeInput(cursors, sites, store.take_definitions(plans, sites))

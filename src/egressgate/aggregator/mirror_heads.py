@@ -42,6 +42,7 @@ class SiteRead:
     releases: SiteReleases | None = None
     error: EgressGateError | None = None  # Set exactly when `releases` is not.
     missing_position: LogPosition | None = None  # The end of a range that the mirror could not return.
+    is_file_missing: bool = False  # Whether `error` is a payload file that no replica has.
     mirrored: LogPosition = field(default_factory=LogPosition)
     roster: Roster | None = None  # The mirror's newest.
     unavailable_reason: str | None = None  # From the shard.

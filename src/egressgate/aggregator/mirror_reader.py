@@ -136,6 +136,7 @@ class _ShardReader:
             except VerificationError as error:
                 read.error = error
             except NotFoundError as error:
+                read.is_file_missing = True
                 read.error = UnavailableError(f"{error}; the site's gate refills it, or logs its loss")
             read.releases = releases if read.error is None else None
 

@@ -1,0 +1,24 @@
+"""Detects that a version can never be recomputed, because a payload that it used was lost afterwards."""
+
+from egressgate.aggregator.mirror_heads import SiteRead
+from egressgate.aggregator.release_reader import open_release_store, read_releases
+from egressgate.aggregator.session import Session
+from egressgate.errors import NotFoundError
+from egressgate.lineage.model_ledger import VersionPayload
+
+
+async def check_lost_payloads(session: Session, payload: VersionPayload, read: SiteRead) -> None:
+    """Raise `NotFoundError` if an entry after the site's ranges in `payload` logs a loss inside them."""
+    if not read.is_file_missing:
+        return
+    usage = next(each for each in payload.sites if each.slot == read.slot)
+    later_read = SiteRead(read.slot, read.enrolment, list(usage.frontiers), includes_files=False)
+    with open_release_store() as store:
+        later_reads, _ = await read_releases(session, [later_read], store)
+    releases = later_reads[read.slot].releases
+    for generation, index in sorted(releases.lost_positions) if releases else ():
+        if any(item.start <= index < item.end for item in usage.ranges[generation : generation + 1]):
+            raise NotFoundError(
+                f"{read.enrolment.site}: this version needs the payload of entry {index} of generation "
+                f"{generation}, and the site has since logged its loss"
+            )
