@@ -30,6 +30,8 @@ class FileRepairer:
         self._present_files: set[PayloadFile] = set()  # As of the last look at each.
         self._damage_count = 0
         self.missing_count = 0  # Of the leaves whose files this replica lacks, and that are not lost.
+        # By generation and index, why the leader's last search for a file was inconclusive.
+        self.search_failures: dict[tuple[int, int], str] = {}
         self._payloads.on_damage = self._handle_damage
 
     @contextlib.contextmanager

@@ -14,12 +14,17 @@ from egressgate.ledger.roster import Mirror
 from egressgate.signedlog.file_index import LeafFiles
 from egressgate.signedlog.file_repair import FileRepairer
 from egressgate.signedlog.mirror_link import list_move_epochs
+from egressgate.signedlog.outbound import get_mirror
 from egressgate.signedlog.replica import LogReplica
 from egressgate.transport.chunk_transfer import download_chunks, require_chunk_count
 from egressgate.transport.timing import MAX_CALL_SECONDS
 
 # By the key of a former shard that the owner has skipped in a recovery. Its value is empty.
 SKIPPED_SHARD_SETTING = "skipped-shard/1/{}"
+_FORMER_SHARD_MESSAGE = (
+    "{}, a shard that the site left, may hold it; if the vendor has removed that shard, the owner runs "
+    "`gate recover --skip-former-shard`: {}"
+)
 
 LogLoss = Callable[[int, int], Awaitable[None]]  # Gets the generation and the index of a leaf.
 
@@ -34,8 +39,15 @@ class FileSearch:
     async def search_forever(self, may_send: Callable[[], bool], log_loss: LogLoss) -> None:
         async def repair_leaf(leaf: LeafFiles) -> None:
             await self._replica.wait_as_leader(may_send)
-            if not await self._copy_from_any_source(leaf):
-                await log_loss(leaf.generation, leaf.leaf_index)
+            position, failures = (leaf.generation, leaf.leaf_index), self._repairer.search_failures
+            try:
+                is_found = await self._copy_from_any_source(leaf)
+            except EgressGateError as error:
+                failures[position] = str(error)
+                raise
+            failures.pop(position, None)
+            if not is_found:
+                await log_loss(*position)
 
         await self._repairer.repair_forever(repair_leaf)
 
@@ -55,8 +67,10 @@ class FileSearch:
                         else self._repairer.copy_from_peers(file)
                     )
                 except EgressGateError as error:
-                    if mirror is None or not self._is_skipped(mirror):
+                    if mirror is None or mirror.key == get_mirror(store.state.chain).key:
                         errors.append(error)
+                    elif SKIPPED_SHARD_SETTING.format(mirror.key) not in store.settings:
+                        errors.append(UnavailableError(_FORMER_SHARD_MESSAGE.format(mirror.shard, error)))
             if remaining := await self._payloads.list_missing_chunks(file):
                 if errors:
                     raise errors[0]
@@ -75,10 +89,6 @@ class FileSearch:
             if (leaf.generation, leaf.leaf_index) < (generation, move_index):
                 mirrors.append(chain.rosters[epoch - 1].mirror)
         return [mirror for mirror in mirrors if mirror is not None]
-
-    def _is_skipped(self, mirror: Mirror) -> bool:
-        is_former = mirror != self._store.state.chain.roster.mirror
-        return is_former and SKIPPED_SHARD_SETTING.format(mirror.key) in self._store.settings
 
     async def _copy_from_mirror(self, mirror: Mirror, leaf: LeafFiles, file_index: int) -> None:
         file, chain = leaf.files[file_index], self._store.state.chain

@@ -39,4 +39,6 @@ async def upload_missing_files(
                 await upload_chunks(file, send, MAX_CALL_SECONDS, missing, fails_fast=True)
                 uploaded_count += 1
     if head.missing_indexes and not uploaded_count:
-        raise UnavailableError(f"the payload file of entry {head.missing_indexes[0]} is lost or under repair")
+        message = f"the payload file of entry {head.missing_indexes[0]} is lost or under repair"
+        failure = log.file_repairer.search_failures.get((generation, head.missing_indexes[0]))
+        raise UnavailableError(f"{message}: {failure}" if failure else message)
