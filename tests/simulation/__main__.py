@@ -19,7 +19,7 @@ from concurrent.futures import ProcessPoolExecutor
 
 from tests.simulation.admin import mutations as admin_mutations
 from tests.simulation.admin.generator import draw_steps
-from tests.simulation.admin.schedule import run_admin_seed, run_steps
+from tests.simulation.admin.schedule import draw_file_steps, run_admin_file_seed, run_admin_seed, run_steps
 from tests.simulation.admin.shrinking import find_failure, shrink_failure
 from tests.simulation.admin.steps import format_steps, parse_steps
 from tests.simulation.outcome import RunSummary
@@ -32,7 +32,7 @@ from tests.simulation.shard.roster_schedule import run_roster_seed
 from tests.simulation.shard.schedule import run_shard_seed
 from tests.simulation.system import file_mutations, mirror_mutations
 from tests.simulation.system import mutations as system_mutations
-from tests.simulation.system.file_schedule import run_file_seed
+from tests.simulation.system.file_schedule import FileRestoreSchedule, run_file_seed
 from tests.simulation.system.path_schedule import run_path_seed
 from tests.simulation.system.restore_schedule import run_restore_seed
 from tests.simulation.system.schedule import Format3Schedule, run_system_seed
@@ -43,7 +43,9 @@ SIMULATORS = {
     "files": run_file_seed,
     "paths": run_path_seed,
     "restore": run_restore_seed,
+    "restore-files": functools.partial(run_file_seed, schedule_type=FileRestoreSchedule),
     "admin": run_admin_seed,
+    "admin-files": run_admin_file_seed,
     "shard": run_shard_seed,
     "rosters": run_roster_seed,
     "node": run_node_seed,
@@ -110,7 +112,8 @@ def replay_seed(arguments: argparse.Namespace) -> int:
 
 def shrink_seed(arguments: argparse.Namespace) -> int:
     logging.disable(logging.WARNING)
-    seed, steps = arguments.seed, draw_steps(arguments.seed)
+    seed = arguments.seed
+    steps = draw_file_steps(seed) if arguments.simulator == "admin-files" else draw_steps(seed)
     with apply_mutation(arguments.mutation):
         if (error := find_failure(seed, steps)) is None:
             print(f"admin seed {seed} passes")

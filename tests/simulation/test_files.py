@@ -1,5 +1,7 @@
 """The whole system with payload files under seeded faults, with and without mutations."""
 
+import re
+
 import pytest
 
 from tests.simulation.outcome import ViolationError
@@ -7,10 +9,22 @@ from tests.simulation.system.file_mutations import CHECK_BY_MUTATION, MUTATIONS
 from tests.simulation.system.file_schedule import run_file_seed
 from tests.simulation.test_system import JOB_COUNT, SEEDS_PER_TEST, run_simulator_command
 
+RESTORE_SEED_COUNT = 12
+
 
 def test_promises_hold_for_payload_files_under_random_faults():
     output = run_simulator_command("run", 0, SEEDS_PER_TEST, "--simulator", "files", "--jobs", JOB_COUNT)
-    assert f"{SEEDS_PER_TEST} seeds, 0 failed" in output and "payload-lost entries" in output
+    assert f"{SEEDS_PER_TEST} seeds, 0 failed" in output
+    for name in ("payload-lost entries", "aborted uploads", "unlogged files"):
+        assert re.search(rf"\b[1-9]\d* {name}", output)
+
+
+@pytest.mark.parametrize("simulator", ["restore-files"])
+def test_promises_hold_for_payload_files_after_restores(simulator):
+    output = run_simulator_command(
+        "run", 0, RESTORE_SEED_COUNT, "--simulator", simulator, "--jobs", JOB_COUNT
+    )
+    assert f"{RESTORE_SEED_COUNT} seeds, 0 failed" in output and "successors" in output
 
 
 @pytest.mark.parametrize("name", MUTATIONS)

@@ -53,6 +53,7 @@ class Oracle(FactTable):
         self._withdrawals_by_label: dict[str, list[Fact]] = {}
         self._revoked_requests: set[str] = set()  # The nonces of requests that must be refused.
         self._files: dict[str, bytes] = {}  # The payloads that gates have stored as files, by digest.
+        self.destroyed_digests: set[str] = set()  # Of the files that at some time no source had.
         self.sent_site_entries: set[bytes] = set()
         self.withheld_windows: set[str] = set()  # `gate recover` has said that their releases never leave.
         self.current_shard = SHARDS[0]  # The last that received a withdrawal.
@@ -99,6 +100,9 @@ class Oracle(FactTable):
 
     def record_file(self, payload: bytes) -> None:
         self._files[hashlib.sha256(payload).hexdigest()] = payload
+
+    def record_remaining_files(self, payloads: set[bytes]) -> None:
+        self.destroyed_digests |= {digest for digest, each in self._files.items() if each not in payloads}
 
     def begin_merge(self, label: str) -> None:
         self._withdrawals_by_label[label] = [

@@ -75,7 +75,9 @@ class _StepRunner:
 
     def _run_step(self, step: Step) -> None:
         self._simulation.world.trace_event(f"step: {step}")
+        self._simulation.has_skipped_shard |= "skip-former-shard" in step.arguments
         ACTIONS[step.action].run(self._simulation, *step.arguments)
+        self._simulation.record_destroyed_files()
 
 
 def run_steps(seed: int, steps: Sequence[Step]) -> RunSummary:

@@ -48,6 +48,7 @@ class Simulation:
         self.revoked_readers: list[StaleReader] = []
         self.unfinished_replacement: str | None = None  # A member ID.
         self.last_roster_change: tuple[object, ...] = ()  # The arguments of a command that can be resumed.
+        self.has_skipped_shard = False
         self.proposal_sha256: str | None = None
         self.world.network.request_observers.append(self._observe_request)
         self.world.network.response_observers.append(self._observe_response)
@@ -90,6 +91,19 @@ class Simulation:
         except EgressGateError as error:
             result = CommandResult(error.exit_code, {"error": {"message": str(error)}})
         return self._check_result(("release",), result)
+
+    def record_destroyed_files(self) -> None:
+        hosts = self.cluster.list_hosts("gate") + self.cluster.list_hosts("shard") * (
+            not self.has_skipped_shard
+        )
+        self.oracle.record_remaining_files(
+            {
+                bytes(file.content)
+                for host in hosts
+                for path, file in host.drive.files.items()
+                if "payloads" in path
+            }
+        )
 
     def _check_result(self, arguments: tuple[object, ...], result: CommandResult) -> CommandResult:
         description = f"`{' '.join(map(str, arguments))}` ended with {result}"

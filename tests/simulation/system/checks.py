@@ -204,7 +204,7 @@ def check_usage(
     require(max(listed.values(), default=1) == 1, "P4-used-twice", f"{site.name}: {listed.most_common(1)}")
     require(all(a <= b for a, b in itertools.pairwise(ends)), "P4-used-twice", f"cursors {ends} go back")
     require(set(listed) == release_indexes, "P4-release-skipped", f"{release_indexes - set(listed)}")
-    for result, start_seconds in () if deployment.has_shard_lost_file else history.merges:
+    for result, start_seconds in history.merges:
         if not result.duplicate and site.name not in result.deferred_sites:
             for claim, signed_seconds in recorder.receipts.items():
                 is_missed = claim.origin == site.origin and claim.size > ends[result.version - 1]

@@ -148,8 +148,6 @@ class Deployment:
         )
         self._noise_random = world.create_generator()
         self.file_payloads: dict[str, bytes] = {}  # By digest.
-        # A fault beyond the bound has deleted a file from every replica of the shard.
-        self.has_shard_lost_file = False
         self.sigmas_by_draw: dict[tuple[int, ...], int] = {}
         self.submitted_totals: defaultdict[tuple[str, str], list[bytes]] = defaultdict(
             list

@@ -1,19 +1,37 @@
-"""Defects in a gate's handling of payload files. The `files` simulator must catch each of them."""
+"""Defects in the handling of payload files. The `files` simulator must catch each of them."""
 
+import contextlib
+
+from egressgate.aggregator.mirror_reader import _ShardReader
+from egressgate.errors import EgressGateError, UnavailableError
+from egressgate.gate.delivery import Deliverer
+from egressgate.gate.totals_uploads import TotalsUploads
 from egressgate.raft.file_barrier import FileBarrier
+from egressgate.shard import file_quorum
+from egressgate.shard.file_quorum import select_sizes
 from egressgate.signedlog.file_search import FileSearch
 from egressgate.signedlog.orphan_files import OrphanCollector
 from egressgate.signedlog.store import LogStore
 from tests.simulation.mutation_registry import MutationRegistry
+from tests.simulation.runtime.disk import FakeDirectory
+from tests.simulation.small_chunks import CHUNK_SIZE_BYTES
 
 MUTATIONS = MutationRegistry()
 CHECK_BY_MUTATION = {
     "replay-needs-payload": "spend-refunded",
     "files-only-on-a-majority": "entry-without-file",
+    "directory-not-synced": "entry-without-file",
+    "chunks-sent-before-entries": "chunk-before-entry",
     "loss-without-asking-shards": "needless-loss",
+    "entries-wait-for-files": "P7-undelivered",
+    "receipt-for-one-copy": "receipt-without-file",
+    "merge-hides-unread-entries": "P4-stale-merge",
+    "totals-stored-in-a-file": "totals-on-disk",
     "uncommitted-file-deleted": "logged-file-deleted",
 }
 _append_leaves = LogStore._append_leaves
+_send_range = Deliverer._send_range
+_receive_chunks = TotalsUploads.receive_chunks
 
 
 def charge_only_with_payloads(store, record_index, record):
@@ -31,6 +49,48 @@ async def delete_unapplied_files(collector):
         await replica.payloads.delete_files(sorted(set(replica.payloads.list_names()) - names))
 
 
+async def skip_sync(_directory):
+    pass
+
+
+async def send_chunks_first(deliverer, generation, start):
+    log = deliverer._log
+    for leaf in log.store.files.leaves:
+        if start <= leaf.leaf_index < log.store.head.witnessed_size:
+            with contextlib.suppress(EgressGateError):
+                data, mirror = await log.read_chunks(leaf.files[0], range(1)), deliverer._sized_mirror
+                await log.get_mirror().send_chunks(mirror, generation, leaf.leaf_index, 0, 0, data)
+    return await _send_range(deliverer, generation, start)
+
+
+async def send_range_only_with_files(deliverer, generation, start):
+    log = deliverer._log
+    if not all(log.payloads.has_file(leaf.files[0]) for leaf in log.store.files.leaves):
+        raise UnavailableError("a payload file is missing")
+    return await _send_range(deliverer, generation, start)
+
+
+async def forget_unreceipted_entries(_reader, read, _verifier):
+    read.unreceipted_heads.clear()
+
+
+async def store_received_totals(uploads, message):
+    await uploads._log.environment.disk.open_directory("uploads").write_range(
+        message.reading_id.hex(), message.start * CHUNK_SIZE_BYTES, message.data
+    )
+    return await _receive_chunks(uploads, message)
+
+
+MUTATIONS.add_mutation("directory-not-synced", (FakeDirectory, "sync_names", skip_sync))
+MUTATIONS.add_mutation("chunks-sent-before-entries", (Deliverer, "_send_range", send_chunks_first))
+MUTATIONS.add_mutation("entries-wait-for-files", (Deliverer, "_send_range", send_range_only_with_files))
+MUTATIONS.add_mutation(
+    "receipt-for-one-copy", (file_quorum, "select_sizes", lambda votes, _: select_sizes(votes, 1))
+)
+MUTATIONS.add_mutation(
+    "merge-hides-unread-entries", (_ShardReader, "_check_unreceipted_entries", forget_unreceipted_entries)
+)
+MUTATIONS.add_mutation("totals-stored-in-a-file", (TotalsUploads, "receive_chunks", store_received_totals))
 MUTATIONS.add_mutation("replay-needs-payload", (LogStore, "_append_leaves", charge_only_with_payloads))
 MUTATIONS.add_mutation(
     "files-only-on-a-majority", (FileBarrier, "filter_request", lambda _, __, request: request)

@@ -13,6 +13,7 @@ from egressgate.api import gate, vendor
 from egressgate.api.log import Empty, LeavesRequest
 from egressgate.errors import UnavailableError
 from egressgate.ledger.log_state import Leaf
+from egressgate.lineage.model_ledger import VersionPayload
 from egressgate.transport.group_client import GroupClient
 from tests.simulation.nemesis import Nemesis
 from tests.simulation.outcome import RunSummary, ViolationError
@@ -205,9 +206,12 @@ class SystemSchedule:
             checks.check_usage(deployment, site, leaves, versions, recorder, history)
             await clients.require_clean_audit(len(leaves), len(versions))
             counts.update(f"{msgspec.json.decode(leaf.entry)['type']} entries" for leaf in leaves)
-        if not counts["payload-lost entries"]:  # A version may have merged the payload before its loss.
-            await recompute_version(session, self._random.randint(1, len(versions)))
+        await self._check_versions(versions)
         return RunSummary(self.world.compute_run_digest(), counts)
+
+    async def _check_versions(self, versions: list[VersionPayload]) -> None:
+        session = self._operator.open_session(HEALED_TIMEOUT_SECONDS)
+        await recompute_version(session, self._random.randint(1, len(versions)))
 
 
 class Format3Schedule(SystemSchedule):
