@@ -79,6 +79,9 @@ manifests on a cluster, or `OutcomeWriter` on real NFS. The leads on overload an
 - `gate recover --skip-lost-witnesses` waits for its whole timeout. Discarding a stale tail replays its generation on the event loop.
 - Replies still carry the whole roster chain: after 1,100 revocations, an audit took 14 s.
 - Only the vendor's merge reports a withdrawal that a restored log has lost. The loss of service proposals is not detected if the model log and the first shard lose them together.
+- A closed site still pulls later models (`closed_site_pulls_later_model`), until offboarding exists. `recovery_widens_withdrawal` cannot set up.
+- Sites on 0.5.0 could sign a proposal's acceptance, so that `fleet proposals` says `unknown` less often.
+- The docs are about 20,000 words over their aim of 40,000.
 - Earlier reproductions that expect replaced behaviour now fail or cannot set up:
 
   | Scripts | Changed behaviour |
