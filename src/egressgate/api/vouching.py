@@ -23,7 +23,7 @@ from egressgate.api.replica_serials import (
 )
 from egressgate.api.serial_reports import REPORT_SERIALS, StoredSerials
 from egressgate.errors import EgressGateError, UnavailableError
-from egressgate.ledger.chain import TrustAnchor, verify_chain
+from egressgate.ledger.chain import RosterChain, RosterNotes, TrustAnchor, verify_chain
 from egressgate.node.waiting import ChangeSignal
 from egressgate.transport.call_history import CallHistory, Candidate
 from egressgate.transport.calls import Answers, Attempt, run_call
@@ -114,6 +114,13 @@ class VouchedGroupClient:
             await self._poll_ends.wait_until(lambda: base_url not in self._poll_times, wait_seconds)
         return await self._checked_http.send_request(base_url, request, timeout_seconds)
 
+    def add_chain(self, roster_notes: RosterNotes) -> RosterChain:
+        """Verify the chain, and from now on refuse the replicas that it has replaced."""
+        chain = verify_chain(roster_notes).verify_anchor(self._anchor)
+        self._serials.add_roster(chain.roster)
+        self._majority_count = chain.roster.replica_majority
+        return chain
+
     async def cancel_polls(self) -> None:
         """End the requests to members that have not answered. Call it before closing the connections."""
         await asyncio.sleep(0)  # A task that has not started would not cancel its attempts.
@@ -203,7 +210,5 @@ class VouchedGroupClient:
         view = await self._fetch_view(http, attempt.target, attempt.timeout_seconds)
         if identity is None:
             raise UnavailableError("the HTTP client did not apply Request.check_server")
-        roster = verify_chain(view.roster_notes).verify_anchor(self._anchor).roster
-        self._serials.add_roster(roster)
-        self._majority_count = roster.replica_majority
+        self.add_chain(view.roster_notes)
         return _Voucher(identity, view.leader_id, request_time)

@@ -181,6 +181,10 @@ class Sequencer:
         )
         if submission.requires_new_window and request.window.toordinal() in draft.state.released_queries:
             charges, refusals = {}, refusals | dict.fromkeys(charges, _PARTIAL_WINDOW_REFUSAL)
+        # Only an admitted query needs its totals, so a request without them gets every refusal.
+        for query, charge in charges.items():
+            if len(request.totals[query]) != charge.value_count * VALUE_SIZE_BYTES:
+                raise InputError(f"the totals of query {query} do not have the size that the plan fixes")
         submission.refusals = withdrawn | refusals
         await self._add_noise(draft.state, submission, charges)
         leaves = []
@@ -256,8 +260,6 @@ def _list_new_queries(draft: Draft[SiteLedger], submission: _Submission) -> list
         for query in queries:
             if query not in schedule.charges:
                 raise InputError(f"the approved plan has no query {query}")
-            if len(request.totals[query]) != schedule.charges[query].value_count * VALUE_SIZE_BYTES:
-                raise InputError(f"the totals of query {query} do not have the size that the plan fixes")
         queries = list(filter(set(queries).__contains__, schedule.charges))
     if request.window > (today := convert_to_date(draft.time_seconds)):
         raise InputError(f"window {request.window} is in the future: today is {today} (UTC)")

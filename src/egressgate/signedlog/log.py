@@ -46,6 +46,7 @@ from egressgate.signedlog.refill import Refiller
 from egressgate.signedlog.replica import LogReplica, ReplicaSettings
 from egressgate.signedlog.rollback_check import describe_recovery
 from egressgate.signedlog.roster_check import changes_only_witness_urls
+from egressgate.signedlog.roster_prover import prove_roster
 from egressgate.signedlog.view import LogView
 from egressgate.tlog.keys import SigningKey, VerifierKey, parse_verifier_key
 from egressgate.tlog.merkle import build_inclusion_proof
@@ -84,6 +85,7 @@ class SignedLog(Generic[State]):
         self.catch_up_with_leader = ReadIndex(replica.node, replica.calls).catch_up_with_leader
         self.refiller = Refiller(replica, self.features, self._get_publisher, self.get_mirror)
         self.fresh_cosignatures = FreshCosignatures(replica, self._get_publisher)
+        self.prove_roster = functools.partial(prove_roster, replica, self._get_publisher)
         self.create_forwarder = functools.partial(Forwarder, replica)
         self._bootstrap = settings.bootstrap
         self._publisher: Publisher[State] | None = None

@@ -6,6 +6,7 @@ checkpoint.
 """
 
 import contextlib
+import dataclasses
 import functools
 import hashlib
 from collections.abc import Awaitable, Callable, Iterator, Sequence
@@ -13,6 +14,7 @@ from typing import Any, Protocol
 
 from egressgate.api import shard, witness
 from egressgate.api.gate import SendRecord
+from egressgate.api.roster_proof import SignedReport
 from egressgate.api.rosters import ADD_ROSTER, ChainRequest, add_rosters, call_with_chain, select_first_epoch
 from egressgate.errors import (
     AuthorizationError,
@@ -41,8 +43,8 @@ from egressgate.transport.coding_negotiation import CodingNegotiator
 from egressgate.transport.content_coding import inflate_body
 from egressgate.transport.group_client import ShardClient
 from egressgate.transport.interfaces import HttpClient, Request, Response
-from egressgate.transport.rpc import Endpoint, Reply, call_endpoint
-from egressgate.transport.signed import Credentials
+from egressgate.transport.rpc import Call, Endpoint, Reply, call_endpoint
+from egressgate.transport.signed import SIGNER_HEADER, Credentials
 from egressgate.transport.timing import CALL_TIMEOUT_SECONDS, MAX_CALL_SECONDS, MAX_SYNC_SECONDS
 
 WitnessAttempt = Attempt[str]  # Its target is the URL of a witness.
@@ -284,6 +286,25 @@ class Outbound:
             attempt.timeout_seconds,
             self._create_credentials(self._get_chain(), parse_verifier_key(target.key).name, target.key),
         )
+
+    async def fetch_signed_report(
+        self, attempt: WitnessAttempt, target: Witness, roster: Roster, nonce: bytes
+    ) -> tuple[witness.LogReport, SignedReport]:
+        """Like `fetch_report`, and return the reply for a third party to verify too."""
+        client = self._create_client(attempt.via, generation=roster.generation, epoch=roster.epoch)
+        credentials = self._create_credentials(
+            self._get_chain(), parse_verifier_key(target.key).name, target.key
+        )
+        call = Call(
+            witness.REPORT_LOG,
+            witness.LogQuery(origin=roster.origin),
+            dataclasses.replace(credentials, nonce=nonce),
+        )
+        response = await attempt.bind_client(client).send_request(
+            attempt.target, call.request, attempt.timeout_seconds
+        )
+        signed = SignedReport(signer=call.request.headers[SIGNER_HEADER], response=response)
+        return call.decode_reply(response), signed
 
     async def fetch_mirror_head(self, generation: int, chain: RosterChain) -> shard.MirrorHead:
         message = shard.MirrorRequest(roster_notes=chain.notes, generation=generation)

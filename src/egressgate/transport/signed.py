@@ -40,6 +40,7 @@ class Credentials:
     audience: str
     reply_key: VerifierKey
     random: random.Random
+    nonce: bytes | None = None  # By default, each request draws its own.
 
 
 def sign_request(request: Request, credentials: Credentials) -> tuple[Request, bytes]:
@@ -47,7 +48,7 @@ def sign_request(request: Request, credentials: Credentials) -> tuple[Request, b
     headers = {
         **request.headers,
         SIGNER_HEADER: base64.b64encode(credentials.signing_key.verifier.encode().encode()).decode(),
-        NONCE_HEADER: credentials.random.randbytes(NONCE_SIZE_BYTES).hex(),
+        NONCE_HEADER: (credentials.nonce or credentials.random.randbytes(NONCE_SIZE_BYTES)).hex(),
     }
     digest = _hash_request(credentials.audience, request.path, headers, request.body)
     headers[SIGNATURE_HEADER] = _encode_signature(credentials.signing_key, _REQUEST_DOMAIN + digest)
@@ -86,13 +87,25 @@ class ReplyKeyError(UnreachableError):
 
 def verify_reply(response: Response, request_digest: bytes, credentials: Credentials) -> None:
     """Raise `UnreachableError` unless the audience signed `response`: any intermediary could have sent it."""
+    _verify_reply_signature(response, request_digest, credentials.reply_key, credentials.audience)
+
+
+def verify_relayed_reply(request: Request, response: Response, reply_key: VerifierKey) -> None:
+    """Like `verify_reply`, for another party's `request` to the audience that `reply_key` names."""
+    digest = _hash_request(reply_key.name, request.path, request.headers, request.body)
+    _verify_reply_signature(response, digest, reply_key, reply_key.name)
+
+
+def _verify_reply_signature(
+    response: Response, request_digest: bytes, reply_key: VerifierKey, audience: str
+) -> None:
     try:
         signature = _decode_signature(response.headers)
-        credentials.reply_key.verify_message(_create_reply_message(response, request_digest), signature)
+        reply_key.verify_message(_create_reply_message(response, request_digest), signature)
     except (KeyError, ValueError, VerificationError, UpgradeNeededError):
         error_type = ReplyKeyError if SIGNATURE_HEADER in response.headers else UnreachableError
         raise error_type(
-            f"the reply with HTTP status {response.status} has no valid signature of {credentials.audience}"
+            f"the reply with HTTP status {response.status} has no valid signature of {audience}"
         ) from None
 
 

@@ -1,0 +1,65 @@
+"""Proves to a releaser, which reaches no witness itself, that the replicas which it trusts are not replaced.
+
+A witness signs each report together with the request's nonce. The gate derives that nonce from the releaser's
+challenge, so it cannot replay an earlier report. It adds its own salt, so the releaser chooses no bit that
+crosses the boundary.
+"""
+
+import hashlib
+from collections.abc import Collection
+from typing import Annotated
+
+import msgspec
+
+from egressgate.api.log import Message
+from egressgate.api.witness import LogReport
+from egressgate.ledger.chain import RosterChain, RosterNotes, verify_chain
+from egressgate.ledger.roster import Roster
+from egressgate.tlog.keys import parse_verifier_key
+from egressgate.transport.interfaces import Response
+from egressgate.transport.rpc import Endpoint
+from egressgate.transport.signed import NONCE_SIZE_BYTES
+
+_Nonce = Annotated[bytes, msgspec.Meta(min_length=NONCE_SIZE_BYTES, max_length=NONCE_SIZE_BYTES)]
+
+
+class RosterChallenge(Message, frozen=True, kw_only=True):
+    challenge: _Nonce
+
+
+class SignedReport(Message, frozen=True, kw_only=True):
+    signer: str  # The request's `SIGNER_HEADER`.
+    response: Response  # To `REPORT_LOG`, for the newest origin of the chain.
+
+
+class RosterProof(Message, frozen=True, kw_only=True):
+    roster_notes: RosterNotes
+    salt: _Nonce
+    reports: dict[str, SignedReport]  # By witness key.
+
+
+def derive_nonce(challenge: bytes, salt: bytes) -> bytes:
+    return hashlib.sha256(b"egressgate/roster-proof/v1" + challenge + salt).digest()[:NONCE_SIZE_BYTES]
+
+
+# Role releaser. Leader only.
+PROVE_ROSTER = Endpoint("/v1/prove-roster", RosterChallenge, RosterProof)
+
+
+def confirms_roster(report: LogReport, chain: RosterChain) -> bool:
+    """Return whether a witness knows the log, and no replacement or witness change that `chain` lacks."""
+    notes, roster = report.roster_notes, chain.roster
+    if notes == chain.notes[: len(notes)]:
+        return bool(notes)
+    reported = verify_chain(notes).verify_anchor(chain.anchor).roster
+    # A former witness learns of no later replacement.
+    return {each.key for each in reported.witnesses} == {each.key for each in roster.witnesses} and all(
+        other.serial <= own.serial for other, own in zip(reported.replicas, roster.replicas, strict=False)
+    )
+
+
+def has_confirming_quorum(roster: Roster, keys: Collection[str]) -> bool:
+    """A standard witness holds no roster, so it counts without a report."""
+    return roster.has_witness_quorum(
+        [parse_verifier_key(each.key) for each in roster.witnesses if each.is_standard or each.key in keys]
+    )

@@ -1,0 +1,69 @@
+"""Keeps totals from replaced replicas that pose as a majority. See journal/roster-proof.md."""
+
+import asyncio
+import math
+import random
+
+import msgspec
+
+from egressgate.api.roster_proof import (
+    PROVE_ROSTER,
+    RosterChallenge,
+    RosterProof,
+    confirms_roster,
+    derive_nonce,
+    has_confirming_quorum,
+)
+from egressgate.api.vouching import VOUCHER_LIFETIME_SECONDS, VouchedGroupClient
+from egressgate.api.witness import REPORT_LOG, LogQuery, LogReport
+from egressgate.errors import NotFoundError, UnavailableError, VerificationError
+from egressgate.ledger.chain import RosterChain
+from egressgate.tlog.keys import parse_verifier_key
+from egressgate.transport.interfaces import Request
+from egressgate.transport.rpc import MSGPACK_CONTENT_TYPE, decode_body
+from egressgate.transport.signed import NONCE_HEADER, NONCE_SIZE_BYTES, SIGNER_HEADER, verify_relayed_reply
+
+
+class RosterConfirmation:
+    """A proof lasts as long as a voucher, so none outlasts `roster replace-replica`."""
+
+    def __init__(self, gate: VouchedGroupClient, random_source: random.Random) -> None:
+        self._gate = gate
+        self._random = random_source
+        self._expiry_time = -math.inf
+
+    def is_valid(self) -> bool:
+        return asyncio.get_running_loop().time() < self._expiry_time
+
+    async def confirm_roster(self, timeout_seconds: float) -> None:
+        """Raise `UnavailableError` unless the client now refuses every replica that was replaced."""
+        start_time = asyncio.get_running_loop().time()
+        request = RosterChallenge(challenge=self._random.randbytes(NONCE_SIZE_BYTES))
+        try:
+            proof = await self._gate.call(PROVE_ROSTER, request, timeout_seconds)
+        except NotFoundError:
+            raise UnavailableError(
+                "no totals were sent, because the gate cannot prove its roster; upgrade its replicas"
+            ) from None
+        verify_roster_proof(proof, self._gate.add_chain(proof.roster_notes), request.challenge)
+        self._expiry_time = start_time + VOUCHER_LIFETIME_SECONDS
+
+    async def renew_if_expired(self, timeout_seconds: float) -> None:
+        if not self.is_valid():
+            await self.confirm_roster(timeout_seconds)
+
+
+def verify_roster_proof(proof: RosterProof, chain: RosterChain, challenge: bytes) -> None:
+    body, keys = msgspec.msgpack.encode(LogQuery(origin=chain.roster.origin)), []
+    headers = {NONCE_HEADER: derive_nonce(challenge, proof.salt).hex(), "content-type": MSGPACK_CONTENT_TYPE}
+    for witness in chain.roster.witnesses:
+        if (signed := proof.reports.get(witness.key)) is not None:
+            # 1. The witness signed the report after the challenge was drawn.
+            request = Request("POST", REPORT_LOG.path, body, headers | {SIGNER_HEADER: signed.signer})
+            verify_relayed_reply(request, signed.response, parse_verifier_key(witness.key))
+            # 2. It knows of no further replacement.
+            if confirms_roster(decode_body(signed.response.body, LogReport, is_json=False), chain):
+                keys.append(witness.key)
+    # 3. They form a quorum, which shares a witness with the one that cosigned any replacement.
+    if not has_confirming_quorum(chain.roster, keys):
+        raise VerificationError("roster-rollback", "no witness quorum confirms the roster that the gate has")

@@ -1,0 +1,44 @@
+"""Collects the witnesses' signed reports that a releaser needs before it sends totals."""
+
+from collections.abc import Callable
+from typing import Any
+
+from egressgate.api.roster_proof import (
+    RosterProof,
+    SignedReport,
+    confirms_roster,
+    derive_nonce,
+    has_confirming_quorum,
+)
+from egressgate.errors import UnavailableError
+from egressgate.ledger.roster import Witness
+from egressgate.signedlog.outbound import WitnessAttempt
+from egressgate.signedlog.publisher import Publisher
+from egressgate.signedlog.replica import LogReplica
+from egressgate.transport.signed import NONCE_SIZE_BYTES
+
+
+async def prove_roster(
+    replica: LogReplica[Any], get_publisher: Callable[[], Publisher[Any]], challenge: bytes
+) -> RosterProof:
+    publisher, chain = get_publisher(), replica.store.state.chain
+    salt = replica.environment.random.randbytes(NONCE_SIZE_BYTES)
+    nonce, reports = derive_nonce(challenge, salt), dict[str, SignedReport]()
+
+    async def request_report(witness: Witness, attempt: WitnessAttempt) -> None:
+        if not witness.is_standard:
+            report, signed = await replica.outbound.fetch_signed_report(attempt, witness, chain.roster, nonce)
+            if not confirms_roster(report, chain):
+                publisher.start_round()  # It gives the witness the chain, or halts the log.
+                raise UnavailableError("it does not hold this log's roster")
+            reports[witness.key] = signed
+
+    def has_quorum() -> bool:
+        return has_confirming_quorum(chain.roster, reports)
+
+    answers = await replica.outbound.call_witnesses(
+        [chain.roster], request_report, has_quorum, publisher.spawn, operation="report"
+    )
+    if not has_quorum():
+        raise UnavailableError(f"no witness quorum confirmed the roster: {answers.describe_errors()}")
+    return RosterProof(roster_notes=chain.notes, salt=salt, reports=reports)
