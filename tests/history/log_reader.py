@@ -67,6 +67,11 @@ def record_final_state(recorder: Recorder, auditor_file: Path, timeout_seconds: 
     recorder.write_event(reader.list_dependencies(ledger["roster_notes"], lineage))
 
 
+def read_journals(auditor_file: Path, timeout_seconds: float = 60) -> list[Any]:
+    """Return the send journal records of every gate replica."""
+    return _LogReader(auditor_file, timeout_seconds).read_journals()
+
+
 class _LogReader:
     def __init__(self, auditor_file: Path, timeout_seconds: float) -> None:
         self._config = config = tomllib.loads(auditor_file.read_text())
@@ -116,6 +121,14 @@ class _LogReader:
                     b"".join(self._call_gate("/v1/release-chunks", each)["data"] for each in requests)
                 )
         return files
+
+    def read_journals(self) -> list[Any]:
+        records = []
+        for url in self._config["gate_urls"]:
+            offset = 0
+            while (page := self._call_group([url], "/v1/journal", {"offset": offset}, None))["records"]:
+                records, offset = records + page["records"], page["next_offset"]
+        return records
 
     def read_mirror(self, roster_notes: list[str], generation: int, size: int) -> tuple[bytes | None, Leaves]:
         """Read the whole mirror. One that has lost some of its `size` delivered entries may be refilled."""
