@@ -161,6 +161,13 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The shard refuses {{ $value }} sites for their quota or its free space. egressgate fleet status names them."
+      - alert: EgressgatePayloadFilesMissing
+        # A shard also counts the files that are still being uploaded.
+        expr: egressgate_shard_missing_files > 0 or egressgate_log_missing_payloads > 0
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} lacks {{ $value }} payload files. Start its peers, and check its free space."
       - alert: EgressgateMergeOverdue
         expr: time() - (egressgate_model_version_timestamp_seconds > 0) > 8 * 86400
         labels: {severity: warning}

@@ -256,6 +256,15 @@ tests:
       - expr: count by (alertname, group) (ALERTS{alertstate="firing"})
         eval_time: 20m
         exp_samples: [{labels: '{alertname="EgressgateSitesMissing",group="shard-0"}', value: 1}]
+  - name: a missing payload file alerts, but an upload does not
+    interval: 1m
+    input_series:
+      - {series: 'egressgate_shard_missing_files{instance="stuck"}', values: "1x70"}
+      - {series: 'egressgate_shard_missing_files{instance="uploading"}', values: "0x60 1x9"}
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 70m
+        exp_samples: [{labels: '{alertname="EgressgatePayloadFilesMissing",instance="stuck"}', value: 1}]
   - name: refused sites alert, even if a restarted replica counts none
     interval: 1m
     input_series:
