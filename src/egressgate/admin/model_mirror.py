@@ -62,7 +62,9 @@ def add_missing_mirror(config_file: Path, timeout_seconds: float = DEFAULT_TIMEO
         )
     config = load_config(config_file, OperatorConfig)
     mirror = list_enrolled_mirrors(load_vendor_record(config_file.parent).layout, config.shards)[0]
-    enrolment_note = replace(chain.enrolment, mirror=mirror).sign_note(load_vendor_key(config))
+    enrolment_note = replace(chain.enrolment, mirror=mirror).sign_note(
+        load_vendor_key(config, chain.enrolment.vendor_key)
+    )
     editor = RosterEditor(config_file, timeout_seconds)
     if editor.get_chain().enrolment.mirror is None:  # An earlier call may have timed out after its commit.
         editor.set_enrolment(enrolment_note)
@@ -71,7 +73,7 @@ def add_missing_mirror(config_file: Path, timeout_seconds: float = DEFAULT_TIMEO
 
 async def _restore_reservations(session: Session, config: OperatorConfig) -> None:
     """Reservations are outside the tree, so the mirror has none."""
-    enrolments = read_verified_files(config.registry_directory, config.vendor_key).values()
+    enrolments = read_verified_files(config.registry_directory, *config.vendor_keys).values()
     next_slot = max((enrolment.slot or 0 for enrolment in enrolments), default=-1) + 1
     await session.model_log_client.call_leader(vendor.RECORD_SLOTS, vendor.AssignedSlots(next_slot=next_slot))
 

@@ -83,7 +83,7 @@ def list_direct_sites(config: OperatorConfig, node: NodeLayout) -> list[str]:
     """Return the sites that may use `node`, and that were enrolled with addresses instead of a public URL."""
     return [
         enrolment.site
-        for enrolment in load_enrolments(config.registry_directory, config.vendor_key).values()
+        for enrolment in load_enrolments(config.registry_directory, *config.vendor_keys).values()
         if (mirror := enrolment.mirror) is not None
         and (node.role != "shard" or mirror.shard == node.group)
         and not (node.public_url and mirror.urls[0].startswith(f"{node.public_url}/"))

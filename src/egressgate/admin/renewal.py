@@ -18,7 +18,7 @@ def renew_certificates(organisation: Organisation) -> list[Path]:
     with organisation.hold_lock():
         configs = [
             tls
-            for tls in _list_tls_configs(organisation)
+            for tls in list_tls_configs(organisation)
             if certificates.is_issued_by(organisation.authority, tls.certificate_file)
         ]
         if not configs:
@@ -45,7 +45,7 @@ def _issue_under_new_authority(organisation: Organisation) -> list[Path]:
     )
     authority = certificates.create_authority(organisation.layout.name)
     hosts = {node.directory_name: [node.address.host] for node in organisation.layout.list_nodes()}
-    certificate_files = [tls.certificate_file for tls in _list_tls_configs(organisation)]
+    certificate_files = [tls.certificate_file for tls in list_tls_configs(organisation)]
     other_authorities = {
         ca_file: read_bounded_file(ca_file, "certificate").replace(old_authority, b"")
         for ca_file in organisation.directory.glob(f"*/{OUTBOUND_CA_FILE_NAME}")
@@ -61,7 +61,7 @@ def _issue_under_new_authority(organisation: Organisation) -> list[Path]:
     return certificate_files
 
 
-def _list_tls_configs(organisation: Organisation) -> list[TlsConfig]:
+def list_tls_configs(organisation: Organisation) -> list[TlsConfig]:
     """Return the TLS files of the current nodes and clients, without those of replaced replicas."""
     nodes = organisation.layout.list_nodes()
     names = [*(node.directory_name for node in nodes), *organisation.client_roles]

@@ -509,9 +509,12 @@ class RosterEditor:
                     key_file.unlink()
         organisation.write_policy_file(chain)
         if serial := compute_minimum_serials(chain.notes).get("operator"):
-            organisation.write_revocations(
-                replace(organisation.read_revocations(), minimum_operator_serial=serial)
-            )
+            if (revocations := organisation.read_revocations()).has_newest_key(chain):
+                organisation.write_revocations(replace(revocations, minimum_operator_serial=serial))
+            else:
+                logger.warning(
+                    "this directory predates `vendor rotate-key`; copy no revocations.json from it"
+                )
         try:
             organisation.write_replica_serials(chain)
         except OSError as error:  # The directory may be the client's own, and the roster is logged.

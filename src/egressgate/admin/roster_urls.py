@@ -21,7 +21,7 @@ def update_roster_urls(config_file: Path, timeout_seconds: float) -> Roster:
     layout, chain = editor.organisation.layout, editor.get_chain()
     roster = chain.roster
     if (enrolment := _update_enrolment(layout, chain)) != chain.enrolment:
-        vendor_key = load_vendor_key(load_config(config_file, OperatorConfig))
+        vendor_key = load_vendor_key(load_config(config_file, OperatorConfig), enrolment.vendor_key)
         roster = editor.set_enrolment(enrolment.sign_note(vendor_key)).roster
     witnesses = _update_witnesses(layout, chain)
     if isinstance(layout, VendorLayout):  # `vendor replace-witness` changes a key.

@@ -13,6 +13,7 @@ import msgspec
 from egressgate.admin.config_editor import ConfigEditor
 from egressgate.admin.owner_audit import load_auditor_config
 from egressgate.admin.roster_changes import RosterEditor
+from egressgate.admin.site_trust import accept_authority, accept_vendor_key
 from egressgate.api import shard
 from egressgate.api.log import Empty
 from egressgate.api.model_log import READ_MODEL_HEAD, ModelHeadRequest
@@ -26,9 +27,11 @@ from egressgate.audit.sources.peers import Peers
 from egressgate.errors import (
     ConflictError,
     EgressGateError,
+    InputError,
     NotFoundError,
     UnavailableError,
 )
+from egressgate.ledger.canonical import compute_digest
 from egressgate.ledger.chain import RosterChain, Trust
 from egressgate.ledger.roster import Roster, Witness
 from egressgate.ledger.service_proposal import (
@@ -38,6 +41,7 @@ from egressgate.ledger.service_proposal import (
     substitute_witnesses,
     verify_service_proposal,
 )
+from egressgate.ledger.vendor_trust import list_authorities, list_vendor_keys
 from egressgate.owner.client import Owner
 from egressgate.owner.policy import Policy
 from egressgate.provision.layout import SiteLayout
@@ -74,13 +78,51 @@ def fetch_pending_proposals(
         ),
     )
     plan_digests = (policy.plan_sha256, policy.next_plan_sha256)
-    return proposal_reader.list_pending_proposals(proposals, chain, plan_digests, config.model_log_urls)
+    pending = proposal_reader.list_pending_proposals(proposals, chain, plan_digests, config.model_log_urls)
+    model_chain = _fetch_model_chain(config, min(timeout_seconds, CALL_TIMEOUT_SECONDS))
+    return pending + proposal_reader.list_trust_proposals(model_chain, chain)
 
 
-def accept_proposal(config_file: Path, sha256: str, timeout_seconds: float) -> AcceptedProposal:
-    """Apply the service proposal with the digest `sha256`. The same call resumes after any failure."""
+def accept_proposal(
+    config_file: Path, sha256: str, timeout_seconds: float, vendor_key: str | None = None
+) -> AcceptedProposal:
+    """Apply the proposal with the digest `sha256`. The same call resumes after any failure."""
     config, editor = load_auditor_config(config_file), RosterEditor(config_file, timeout_seconds)
-    chain = editor.get_chain()
+    chain, model_chain = editor.get_chain(), _fetch_model_chain(config, timeout_seconds)
+    pending = proposal_reader.list_trust_proposals(model_chain, chain)
+    changes = [change for each in pending if each.sha256 == sha256 for change in each.changes]
+    keys, authorities = list_vendor_keys(model_chain), list_authorities(model_chain)
+    if sha256 == compute_digest(keys[-1].encode()) and list_vendor_keys(chain)[-1] in keys:
+        if keys[-1] == chain.enrolment.vendor_key:
+            return AcceptedProposal(roster=chain.roster, changes=[], changed_files=[])
+        result, files = accept_vendor_key(editor, keys[-1], vendor_key), list[Path]()
+    elif vendor_key is not None:
+        raise InputError(
+            f"{sha256} is not the proposal of the newest vendor key; see `egressgate policy show`"
+        )
+    elif authorities and sha256 == authorities[-1].sha256:
+        result, files = accept_authority(editor, Owner(config_file, timeout_seconds), config, authorities[-1])
+    else:
+        return _accept_services(config_file, editor, chain, sha256, timeout_seconds)
+    new_chain = editor.read_archived_chain()
+    _call_vendor(config, lambda peers: _wait_for_mirror(peers, new_chain, result.index or 0, timeout_seconds))
+    return AcceptedProposal(roster=result.roster, changes=changes, changed_files=files)
+
+
+def _fetch_model_chain(config: AuditorConfig, timeout_seconds: float) -> RosterChain:
+    anchor = load_config(config.trust_file, Trust).model_log
+    return _call_vendor(
+        config,
+        lambda peers: proposal_reader.fetch_model_chain(
+            GroupClient(peers.outbound_http, config.model_log_urls), anchor, timeout_seconds
+        ),
+    )
+
+
+def _accept_services(
+    config_file: Path, editor: RosterEditor, chain: RosterChain, sha256: str, timeout_seconds: float
+) -> AcceptedProposal:
+    config = load_auditor_config(config_file)
 
     # 1. The vendor's newest proposal is the one that the owner reviewed.
     note = _call_vendor(

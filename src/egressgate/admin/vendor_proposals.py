@@ -1,5 +1,6 @@
 """Proposes the vendor's present shards, witnesses and URLs to sites that are already enrolled."""
 
+import functools
 from collections.abc import Collection, Sequence
 from pathlib import Path
 
@@ -21,6 +22,8 @@ from egressgate.ledger.canonical import compute_digest
 from egressgate.ledger.chain import RosterChain
 from egressgate.ledger.roster import Witness
 from egressgate.ledger.service_proposal import ServiceProposal, describe_roster_changes, get_key_name
+from egressgate.ledger.statement import select_signature
+from egressgate.ledger.vendor_trust import list_vendor_keys
 from egressgate.owner.files import hold_lock
 from egressgate.provision.vendor import (
     list_enrolled_mirrors,
@@ -61,7 +64,8 @@ class _ServiceProposer:
     def __init__(self, config_file: Path, shard: str | None, group_index: int | None) -> None:
         record = load_vendor_record(config_file.parent)
         self._config = config = load_config(config_file, OperatorConfig)
-        self._key = load_vendor_key(config)
+        self._load_key = functools.cache(functools.partial(load_vendor_key, config))
+        self._load_key(config.vendor_key)
         self._mirrors = {each.shard: each for each in list_enrolled_mirrors(record.layout, config.shards)}
         self._model_log_urls = list_model_log_urls(record.layout, config)
         self._first_model_log_urls = record.first_model_log_urls
@@ -104,7 +108,14 @@ class _ServiceProposer:
     ) -> ArchivedServiceProposal:
         previous_proposal = previous.parse_proposal() if previous else None
         proposal = self._build_proposal(chain, previous_proposal)
-        note = previous.note if previous and proposal == previous_proposal else proposal.sign_note(self._key)
+        # An owner can log any key, and that must not stop the proposals to other sites.
+        known_keys = [key for key in list_vendor_keys(chain) if key in self._config.vendor_keys]
+        note = (
+            select_signature(previous.note, known_keys[-1])
+            if previous and proposal == previous_proposal
+            else None
+        )
+        note = note or proposal.sign_note(self._load_key(known_keys[-1]))
         known_urls, digests = self._first_model_log_urls, set[str]()
         if previous is not None:
             is_known = previous.site_has_model_log_urls or judge_services(previous, chain) == "accepted"
@@ -138,7 +149,7 @@ class _ServiceProposer:
         return ServiceProposal(
             enrolment=chain.roster.enrolment
             if enrolment == chain.enrolment
-            else enrolment.sign_note(self._key),
+            else enrolment.sign_note(self._load_key(enrolment.vendor_key)),
             witnesses=witnesses,
             model_log_urls=self._model_log_urls,
         )

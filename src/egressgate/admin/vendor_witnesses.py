@@ -40,7 +40,7 @@ def add_witness_group(config_file: Path, addresses: Sequence[Address]) -> tuple[
                     f"{directory / node.directory_name} exists, but {VENDOR_FILE_NAME} has no such witness; "
                     "if an interrupted call created it, delete it"
                 )
-        group = create_witness_group(vendor, layout, index, config.vendor_key)
+        group = create_witness_group(vendor, layout, index, config.vendor_keys[0])
         editor = ConfigEditor()
         operator = editor.open_document(config_file, OperatorConfig)
         for witness in group:

@@ -7,6 +7,11 @@ from egressgate.ledger.roster import Mirror
 from egressgate.transport.config import Config, OutboundConfig, TlsConfig
 
 
+class FormerVendorKey(Config, frozen=True, kw_only=True):
+    key: str
+    key_file: Path  # It signs for the logs that it enrolled, and for sites that still trust it.
+
+
 class OperatorConfig(Config, frozen=True, kw_only=True):
     """`operator.toml`."""
 
@@ -21,5 +26,11 @@ class OperatorConfig(Config, frozen=True, kw_only=True):
     vendor_key: str
     # The signing key of `vendor_key`. It signs enrolments and plan proposals; a merge does not need it.
     vendor_key_file: Path
+    former_vendor_keys: tuple[FormerVendorKey, ...] | None = None  # Oldest first.
     # Set by a local cluster only: a text file with the offset of simulated time, in seconds.
     clock_file: Path | None = None
+
+    @property
+    def vendor_keys(self) -> tuple[str, ...]:
+        """From the first, which identifies the vendor in its nodes' settings, to the present one."""
+        return (*(each.key for each in self.former_vendor_keys or ()), self.vendor_key)

@@ -214,11 +214,17 @@ async def check_log_formats(session: Session, plan: Plan, today: datetime.date) 
 
 
 async def propose_plan(
-    session: Session, shards: Sequence[Mirror], plan: Plan, vendor_key: MessageSigner, time_seconds: int
+    session: Session,
+    shards: Sequence[Mirror],
+    plan: Plan,
+    vendor_key: MessageSigner,
+    time_seconds: int,
+    former_keys: Sequence[MessageSigner] = (),
 ) -> PlanProposal:
     """Publish `plan` on every shard, in place of any earlier proposal. It waits there for each owner.
 
     Times order proposals, so this one's is later than any earlier one's, even if `time_seconds` is not.
+    `former_keys` sign it for the sites that have not accepted `vendor_key`.
     """
     if not shards:
         raise InputError("the operator's configuration lists no shard")
@@ -227,7 +233,7 @@ async def propose_plan(
     if (newest := find_newest_proposal(inventories, archive.read_plan())) is not None:
         time_seconds = max(time_seconds, get_proposal_time(newest) + 1)
     proposal = PlanProposal(plan_sha256=compute_digest(plan_bytes), time=time_seconds)
-    request = vendor.ProposalRequest(proposal=proposal.sign_note(vendor_key), plan=plan_bytes)
+    request = vendor.ProposalRequest(proposal=proposal.sign_note(vendor_key, *former_keys), plan=plan_bytes)
     await publish_proposal(session, shards, request)
     archive.write_plan(request)
     return proposal

@@ -15,7 +15,8 @@ from egressgate.errors import EgressGateError, UnavailableError
 from egressgate.ledger.chain import RosterChain, verify_chain
 from egressgate.ledger.commands import PlanProposal
 from egressgate.ledger.roster import Enrolment, Mirror
-from egressgate.ledger.statement import parse_statement
+from egressgate.ledger.statement import parse_statement, parse_statement_text
+from egressgate.tlog.note import parse_note
 from egressgate.transport.call_history import CallHistory, Candidate
 from egressgate.transport.calls import Attempt, run_call
 from egressgate.transport.group_client import ShardClient
@@ -125,7 +126,7 @@ async def fetch_chains(
 
 
 def get_proposal_time(request: vendor.ProposalRequest) -> int:
-    return parse_statement(request.proposal, PlanProposal).body.time
+    return parse_statement_text(parse_note(request.proposal.encode()).text, PlanProposal).time
 
 
 def find_newest_proposal(

@@ -21,7 +21,7 @@ from egressgate.api.replica_serials import ReplicaSerials
 from egressgate.api.vouching import VouchedGroupClient
 from egressgate.errors import InputError, NotFoundError, VerificationError
 from egressgate.ledger.canonical import compute_digest, decode_canonical
-from egressgate.ledger.chain import TrustAnchor
+from egressgate.ledger.chain import RosterChain, TrustAnchor, verify_chain
 from egressgate.lineage.manifest import Manifest, VersionEntry
 from egressgate.lineage.model_ledger import (
     MAX_SLOT_COUNT,
@@ -83,6 +83,12 @@ class ModelLogClient:
         request = model_log.ModelHeadRequest(origin=self._anchor.origin)
         head = await call_endpoint(http, url, model_log.READ_MODEL_HEAD, request, timeout_seconds)
         return RosterView(roster_notes=head.roster_notes, leader_id=None)
+
+    async def fetch_chain(self) -> RosterChain:
+        """Return the witnessed rosters."""
+        request = model_log.ModelHeadRequest(origin=self._anchor.origin, is_linearizable=True)
+        head = await self.call_leader(model_log.READ_MODEL_HEAD, request)
+        return verify_chain(head.roster_notes).verify_anchor(self._anchor)
 
     async def fetch_history(self) -> History:
         """Return every version that was committed before the call."""

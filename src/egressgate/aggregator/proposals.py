@@ -28,6 +28,8 @@ from egressgate.ledger.canonical import compute_digest
 from egressgate.ledger.chain import RosterChain
 from egressgate.ledger.roster import Enrolment, Mirror
 from egressgate.ledger.service_proposal import ServiceProposal, describe_roster_changes
+from egressgate.ledger.statement import select_signature
+from egressgate.ledger.vendor_trust import find_pending_authority, list_authorities, list_vendor_keys
 
 AcceptanceState = Literal["accepted", "pending", "not-proposed", "unknown"]
 
@@ -42,6 +44,8 @@ class SiteAcceptance(msgspec.Struct, frozen=True, kw_only=True):
     shard: str
     plan: AcceptanceState
     services: AcceptanceState
+    vendor_key: AcceptanceState = "not-proposed"
+    authority: AcceptanceState = "not-proposed"
 
 
 async def fetch_site_chains(session: Session, enrolments: Mapping[int, Enrolment]) -> dict[int, RosterChain]:
@@ -142,11 +146,12 @@ async def fetch_acceptances(
 ) -> list[SiteAcceptance]:
     """Compare each site's mirrored log with the plan proposal and with its service proposal."""
     enrolments = (await locate_sites(session)).enrolments
-    statuses, chains, service_proposals, inventories = await asyncio.gather(
+    statuses, chains, service_proposals, inventories, model_chain = await asyncio.gather(
         fetch_fleet_status(session, today),
         fetch_site_chains(session, enrolments),
         fetch_service_proposals(session, enrolments),
         fetch_reachable_inventories(session, shards, session.shard_timeout_seconds),
+        session.model_log_client.fetch_chain(),
     )
     plan_proposal = find_newest_proposal(inventories, ProposalArchive(session.config).read_plan())
     plan_sha256 = plan_proposal and compute_digest(plan_proposal.plan)
@@ -161,9 +166,33 @@ async def fetch_acceptances(
         if (slot := slots.get(status.site)) is not None:
             services = judge_services(service_proposals.get(slot), chains.get(slot), unchanged_model_log_urls)
             acceptances.append(
-                SiteAcceptance(site=status.site, shard=status.shard, plan=plan, services=services)
+                SiteAcceptance(
+                    site=status.site,
+                    shard=status.shard,
+                    plan=plan,
+                    services=services,
+                    vendor_key=_judge_vendor_key(model_chain, chains.get(slot)),
+                    authority=judge_authority(model_chain, slot, chains.get(slot)),
+                )
             )
     return acceptances
+
+
+def _judge_vendor_key(model_chain: RosterChain, chain: RosterChain | None) -> AcceptanceState:
+    *former_keys, key = list_vendor_keys(model_chain)
+    if not former_keys:
+        return "not-proposed"
+    if chain is None:
+        return "unknown"
+    return "accepted" if list_vendor_keys(chain)[-1] == key else "pending"
+
+
+def judge_authority(model_chain: RosterChain, slot: int, chain: RosterChain | None) -> AcceptanceState:
+    if not (authorities := list_authorities(model_chain)):
+        return "not-proposed"
+    if chain is None:
+        return "unknown" if slot < authorities[-1].first_slot else "accepted"
+    return "pending" if find_pending_authority(model_chain, chain) else "accepted"
 
 
 def judge_services(
@@ -181,7 +210,7 @@ def judge_services(
             return (
                 "accepted" if is_known or proposal.model_log_urls == unchanged_model_log_urls else "unknown"
             )
-    return "pending"
+    return "pending" if select_signature(record.note, list_vendor_keys(chain)[-1]) else "not-proposed"
 
 
 def _uses_public_url(proposal: ServiceProposal) -> bool:

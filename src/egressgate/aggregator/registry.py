@@ -21,12 +21,12 @@ def get_enrolment_path(registry_directory: Path, site: str) -> Path:
     return registry_directory / f"{site}{ENROLMENT_SUFFIX}"
 
 
-def load_enrolments(registry_directory: Path, vendor_key: str) -> dict[int, Enrolment]:
+def load_enrolments(registry_directory: Path, *vendor_keys: str) -> dict[int, Enrolment]:
     """Return every enrolment, by increasing slot."""
     if not registry_directory.is_dir():
         raise InputError(f"registry_directory {registry_directory} is not a directory")
     enrolments: dict[int, Enrolment] = {}
-    for path, enrolment in read_verified_files(registry_directory, vendor_key).items():
+    for path, enrolment in read_verified_files(registry_directory, *vendor_keys).items():
         if enrolment.slot is None or enrolment.slot >= MAX_SLOT_COUNT or enrolment.mirror is None:
             raise InputError(f"enrolment {path} needs a mirror and a slot below {MAX_SLOT_COUNT}")
         if (other := enrolments.setdefault(enrolment.slot, enrolment)) is not enrolment:
@@ -36,7 +36,7 @@ def load_enrolments(registry_directory: Path, vendor_key: str) -> dict[int, Enro
     return dict(sorted(enrolments.items()))
 
 
-def read_verified_files(registry_directory: Path, vendor_key: str) -> dict[Path, Enrolment]:
+def read_verified_files(registry_directory: Path, *vendor_keys: str) -> dict[Path, Enrolment]:
     statements = []
     for path in sorted(registry_directory.glob(f"*{ENROLMENT_SUFFIX}"), key=str):
         with _explain_invalid_file(path):
@@ -45,7 +45,8 @@ def read_verified_files(registry_directory: Path, vendor_key: str) -> dict[Path,
     def verify_signatures(thread_index: int) -> None:
         for path, statement in statements[thread_index::_THREAD_COUNT]:
             with _explain_invalid_file(path):
-                statement.verify_signer(vendor_key)
+                key = statement.body.vendor_key
+                statement.verify_signer(key if key in vendor_keys else vendor_keys[-1])
 
     with ThreadPoolExecutor(_THREAD_COUNT, "registry") as executor:
         list(executor.map(verify_signatures, range(_THREAD_COUNT)))

@@ -18,7 +18,7 @@ from egressgate.aggregator.session import Session
 from egressgate.api import vendor
 from egressgate.errors import UnavailableError
 from egressgate.ledger.roster import Enrolment, Mirror
-from egressgate.ledger.statement import parse_statement
+from egressgate.ledger.statement import parse_statement, verify_any_signer
 from egressgate.lineage.model_ledger import SiteUsage
 from egressgate.storage.files import write_file
 from egressgate.transport.timing import CALL_TIMEOUT_SECONDS
@@ -45,7 +45,7 @@ async def rebuild_registry(
     Without `requires_unused_shards`, an added shard on which the registry has no site need not reply.
     """
     config.registry_directory.mkdir(exist_ok=True)
-    files = read_verified_files(config.registry_directory, config.vendor_key)
+    files = read_verified_files(config.registry_directory, *config.vendor_keys)
     registered = {enrolment.origin: enrolment for enrolment in files.values()}
     used_shards = {enrolment.mirror.shard for enrolment in files.values() if enrolment.mirror}
     unused_shards = [shard for shard in config.shards[1:] if shard.shard not in used_shards]
@@ -62,7 +62,7 @@ async def rebuild_registry(
         parse_statement(note, Enrolment).body.origin: note for note in sorted(epochs, key=epochs.__getitem__)
     }
     lost = [
-        parse_statement(note, Enrolment).verify_signer(config.vendor_key)
+        verify_any_signer(note, Enrolment, config.vendor_keys)
         for origin, note in notes.items()
         if origin not in registered
     ]
@@ -76,7 +76,7 @@ async def rebuild_registry(
         enrolment
         for enrolment in selected.values()
         if epochs.get(note := notes.get(enrolment.origin, ""))
-        and parse_statement(note, Enrolment).verify_signer(config.vendor_key) != enrolment
+        and verify_any_signer(note, Enrolment, config.vendor_keys) != enrolment
     ]
     for enrolment in (*restored, *moved):
         write_file(

@@ -98,7 +98,7 @@ async def open_session(
         create_internal_client(config.tls, ["shard", "model-log"]) as http,
         create_outbound_client(config.outbound) as outbound_http,
     ):
-        load_registry = functools.partial(load_enrolments, config.registry_directory, config.vendor_key)
+        load_registry = functools.partial(load_enrolments, config.registry_directory, *config.vendor_keys)
         serials = ReplicaSerials(get_serials_file(config.tls), config.model_log.origin)
         session = Session(
             http,

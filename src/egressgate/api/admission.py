@@ -11,6 +11,7 @@ from egressgate.api.log import MAX_ROSTER_CHAIN_BYTES
 from egressgate.api.rosters import ChainRequest
 from egressgate.errors import AuthorizationError, InputError, VerificationError
 from egressgate.ledger.chain import RosterChain, RosterNotes, verify_chain
+from egressgate.ledger.roster import Enrolment
 from egressgate.ledger.unverified import parse_unverified_enrolment
 from egressgate.node.environment import Environment
 from egressgate.tlog.keys import VerifierKey
@@ -51,6 +52,7 @@ class SiteAdmission:
     ) -> None:
         self.run_in_worker = environment.run_in_worker
         self._vendor_key = vendor_key
+        self._get_revocations = environment.get_revocations
         self._require_service = require_service
         self._authorize_signer = authorize_signer
         self._find_chain = find_chain
@@ -65,13 +67,13 @@ class SiteAdmission:
             if len(self._sites) > MAX_KNOWN_SIGNER_COUNT:
                 del self._sites[next(iter(self._sites))]
 
+    def is_enrolled(self, enrolment: Enrolment) -> bool:
+        return self._get_revocations().is_enrolled(enrolment, self._vendor_key)
+
     def verify_site_chain(self, roster_notes: RosterNotes) -> RosterChain:
         """Verify a chain from any sender. Its first link names the site that pays for the other links."""
         # Anyone can sign a long chain under another vendor's key.
-        if (
-            roster_notes
-            and (claim := parse_unverified_enrolment(roster_notes[0])).vendor_key != self._vendor_key
-        ):
+        if roster_notes and not self.is_enrolled(claim := parse_unverified_enrolment(roster_notes[0])):
             raise AuthorizationError(f"the vendor of this service did not enrol {claim.site}")
         if (roster_notes,) in verify_chain.results:
             return verify_chain(roster_notes)

@@ -53,6 +53,12 @@ class ProbeFailures(Message, frozen=True, kw_only=True):
     failures: list[str]
 
 
+class OutboundAuthorities(Message, frozen=True, kw_only=True):
+    certificates: list[bytes]  # DER.
+
+
+# A gate. Role owner. Each replica answers with the authorities that it has loaded.
+LIST_OUTBOUND_AUTHORITIES = Endpoint("/v1/outbound-authorities", Empty, OutboundAuthorities)
 # A gate. Role owner.
 PROBE_PROPOSAL = Endpoint("/v1/probe-proposal", ProbeRequest, ProbeFailures)
 

@@ -104,7 +104,9 @@ class Auditor:
         self._model = ModelReader(trust.model_log, site, self._store, self._peers, config.model_log_urls)
         self._journals = JournalReader(self._site, self._store, self._peers, config.gate_urls)
         self._payloads = PayloadReader(site, self._peers, config.gate_urls)
-        self._proposals = ProposalReader(site, self._peers, self._model.client)
+        self._proposals = ProposalReader(
+            site, self._peers, self._model.client, lambda: self._model.history.chain
+        )
         self._records = VerifiedRecords(site, receipts, self._model.history)
         self._verified_versions: set[int] = set()
         self._compared_position = (0, 0)  # The merged position for which the site log was last read again.

@@ -35,7 +35,7 @@ class View(msgspec.Struct, frozen=True, kw_only=True):
 class PendingProposal(msgspec.Struct, frozen=True):
     """A proposal of the vendor that the site has not accepted. It is not a finding."""
 
-    kind: Literal["plan", "services"]
+    kind: Literal["plan", "services", "vendor-key", "authority"]
     sha256: str
     changes: list[str]
     command: str  # The owner's next step.

@@ -107,7 +107,7 @@ def show_proposals(
     timeout_seconds: TimeoutOption = DEFAULT_TIMEOUT_SECONDS,
     is_json: JsonOption = False,
 ) -> None:
-    """Show which sites have accepted `plan propose` and `vendor propose`, according to their logs."""
+    """Show which sites have accepted each kind of proposal, according to their logs."""
     operator_config = load_config(config, OperatorConfig)
     today = convert_to_date(int(read_time_seconds(operator_config.clock_file)))
     unchanged_urls = find_unchanged_model_log_urls(config.parent)
@@ -116,8 +116,11 @@ def show_proposals(
         lambda session: fetch_acceptances(session, operator_config.shards, today, unchanged_urls),
         timeout_seconds,
     )
-    rows = [(site.site, site.shard, site.plan, site.services) for site in sites]
-    print_result({"sites": sites}, format_table(("SITE", "SHARD", "PLAN", "SERVICES"), rows), is_json)
+    rows = [
+        (site.site, site.shard, site.plan, site.services, site.vendor_key, site.authority) for site in sites
+    ]
+    header = ("SITE", "SHARD", "PLAN", "SERVICES", "VENDOR KEY", "AUTHORITY")
+    print_result({"sites": sites}, format_table(header, rows), is_json)
 
 
 def warn_unchecked_sites(sites: list[str]) -> None:

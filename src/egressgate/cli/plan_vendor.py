@@ -136,10 +136,13 @@ def publish_proposal(
         load_message_signer(operator.vendor_key_file),
         int(read_time_seconds(operator.clock_file)),
     )
+    key_files = (each.key_file for each in operator.former_vendor_keys or ())
+    former_keys = list(map(load_message_signer, filter(Path.exists, key_files)))
 
     async def check_and_propose(session: Session) -> tuple[str, list[str]]:
         warnings = await check_log_formats(session, plan, convert_to_date(time_seconds))
-        return (await propose_plan(session, operator.shards, plan, key, time_seconds)).plan_sha256, warnings
+        proposal = await propose_plan(session, operator.shards, plan, key, time_seconds, former_keys)
+        return proposal.plan_sha256, warnings
 
     plan_sha256, warnings = run_operation(config, check_and_propose, timeout_seconds)
     shards = [shard.shard for shard in operator.shards]

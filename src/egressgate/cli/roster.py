@@ -212,14 +212,19 @@ def set_witnesses(
 def accept_proposal(
     sha256: Annotated[str, typer.Argument(metavar="SHA256", help="The digest from `policy show`.")],
     config: ConfigOption,
+    vendor_key: Annotated[
+        str | None,
+        typer.Option(metavar="KEY", help="For a new vendor key: the one that the vendor publishes."),
+    ] = None,
     timeout_seconds: TimeoutOption = DEFAULT_TIMEOUT_SECONDS,
     is_json: JsonOption = False,
 ) -> None:
     """Use the shard, witnesses and URLs that the vendor proposes, if each new one answers a probe.
 
-    The site's own witnesses and its threshold stay as they are.
+    The site's own witnesses and its threshold stay as they are. It also accepts the vendor's new key, or its
+    new certificate authority.
     """
-    result = site_proposals.accept_proposal(config, sha256, timeout_seconds)
+    result = site_proposals.accept_proposal(config, sha256, timeout_seconds, vendor_key)
     lines = [*result.changes, f"Roster {result.roster.epoch} is in force, and its shard holds the log."]
     lines += [f"Copy {path} to its machine, and restart what reads it." for path in result.changed_files]
     print_result(result, "\n".join(lines), is_json)

@@ -8,6 +8,8 @@ import typer
 from egressgate.admin import renewal, vendor_proposals, vendor_witnesses
 from egressgate.admin.public_url import set_public_url
 from egressgate.admin.replacement import describe_needed_certificate, is_authority_external
+from egressgate.admin.vendor_authority import AuthorityEditor, OverlapChange
+from egressgate.admin.vendor_key import rotate_vendor_key
 from egressgate.aggregator.config import OperatorConfig
 from egressgate.aggregator.registry_repair import RegistryRepair
 from egressgate.cli import node_options as options
@@ -23,6 +25,7 @@ from egressgate.cli.common import (
 )
 from egressgate.cli.node import describe_steps
 from egressgate.cli.option_groups import expand_option_groups
+from egressgate.errors import InputError
 from egressgate.owner.files import read_json_file
 from egressgate.owner.token_key import load_token_key
 from egressgate.provision import vendor
@@ -41,6 +44,10 @@ app = create_app(
 
 _CONFIG = "--config vendor/operator.toml"
 _ADDRESSES = "HOST:PORT,..."
+
+ResumeOption = Annotated[
+    bool, typer.Option("--resume", help="Finish the interrupted change, instead of making a new one.")
+]
 
 
 @app.command(
@@ -298,8 +305,84 @@ def write_balancer(
 
 
 @app.command("renew-certificates", epilog=format_example(f"egressgate vendor renew-certificates {_CONFIG}"))
-def renew_certificates(config: ConfigOption, is_json: JsonOption = False) -> None:
+def renew_certificates(
+    config: ConfigOption,
+    has_new_authority: Annotated[
+        bool, typer.Option("--new-authority", help="Replace the authority and all TLS keys, with an overlap.")
+    ] = False,
+    is_resume: ResumeOption = False,
+    timeout_seconds: TimeoutOption = DEFAULT_TIMEOUT_SECONDS,
+    is_json: JsonOption = False,
+) -> None:
     """Extend the TLS certificate of every node and of the operator by a year from now."""
+    if has_new_authority:
+        result = AuthorityEditor(config, timeout_seconds).replace_authority(is_resume=is_resume)
+        text = (
+            f"The authority {result.authority_sha256} is proposed to every site. Publish that digest.\n"
+            "Copy each tls directory and outbound-ca.pem to its machine, and send SIGHUP to each node.\n"
+            "Then run `egressgate vendor distrust-authority`."
+        )
+        print_result(result, text, is_json)
+        return
+    if is_resume:
+        raise InputError("--resume needs --new-authority")
     layout, tls = vendor.load_vendor_record(config.parent).layout, load_config(config, OperatorConfig).tls
     files = renewal.renew_certificates(Organisation(config.parent, layout, administrator_tls=tls))
     print_result({"certificate_files": files}, options.describe_renewal(files), is_json)
+
+
+@app.command("distrust-authority", epilog=format_example(f"egressgate vendor distrust-authority {_CONFIG}"))
+def distrust_authority(config: ConfigOption, is_json: JsonOption = False) -> None:
+    """Make the vendor's nodes refuse the certificates of the former authority. Sites are unaffected."""
+    _print_overlap_change(AuthorityEditor(config, DEFAULT_TIMEOUT_SECONDS).distrust_predecessors(), is_json)
+
+
+@app.command("end-overlap", epilog=format_example(f"egressgate vendor end-overlap {_CONFIG}"))
+def end_overlap(
+    config: ConfigOption,
+    cuts_off_sites: Annotated[
+        bool, typer.Option("--cut-off-sites", help="Although some sites have not accepted the new authority.")
+    ] = False,
+    timeout_seconds: TimeoutOption = DEFAULT_TIMEOUT_SECONDS,
+    is_json: JsonOption = False,
+) -> None:
+    """Stop serving sites that trust only the former authority. It names any, and exits with 3."""
+    editor = AuthorityEditor(config, timeout_seconds)
+    _print_overlap_change(editor.end_overlap(cuts_off_sites=cuts_off_sites), is_json)
+
+
+def _print_overlap_change(change: OverlapChange, is_json: bool) -> None:
+    if change.unchecked_urls:
+        print_progress(
+            f"warning: these did not answer, and need their files too: {', '.join(change.unchecked_urls)}"
+        )
+    if change.cut_off_sites:
+        print_progress(f"warning: these sites need authority/ca.pem: {', '.join(change.cut_off_sites)}")
+    text = options.describe_renewal(change.changed_files) if change.changed_files else "No file has changed."
+    print_result(change, text, is_json)
+
+
+@app.command("rotate-key", epilog=format_example(f"egressgate vendor rotate-key {_CONFIG}"))
+def rotate_key(
+    config: ConfigOption,
+    key_file: Annotated[
+        Path | None, typer.Option("--new-key", metavar="FILE.pkcs11", help="A key in a token.")
+    ] = None,
+    drops_unregistered: Annotated[
+        bool, typer.Option("--drop-unregistered", help="Stop serving the sites that the registry lacks.")
+    ] = False,
+    is_resume: ResumeOption = False,
+    timeout_seconds: TimeoutOption = DEFAULT_TIMEOUT_SECONDS,
+    is_json: JsonOption = False,
+) -> None:
+    """Replace the vendor key, and propose the new one to every site. The old one enrols no further site."""
+    token_key = load_token_key(key_file) if key_file else None
+    result = rotate_vendor_key(
+        config, token_key, timeout_seconds, is_resume=is_resume, drops_unregistered=drops_unregistered
+    )
+    text = (
+        f"Publish the vendor key: {result.vendor_key}\n"
+        f"Copy each witness's tls/revocations.json to its machine, and {config} to the machine that merges.\n"
+        "If a plan is proposed, run `egressgate plan propose` again."
+    )
+    print_result(result, text, is_json)

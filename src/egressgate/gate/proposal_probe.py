@@ -2,11 +2,15 @@
 
 import asyncio
 
-from egressgate.api.proposals import ProbeFailures, ProbeRequest
+from egressgate.api.proposals import OutboundAuthorities, ProbeFailures, ProbeRequest
 from egressgate.errors import EgressGateError
 from egressgate.gate.periods import GateLog
 from egressgate.ledger.service_proposal import substitute_witnesses, verify_service_proposal
 from egressgate.transport.timing import CALL_TIMEOUT_SECONDS
+
+
+async def list_outbound_authorities(log: GateLog) -> OutboundAuthorities:
+    return OutboundAuthorities(certificates=log.environment.list_outbound_authorities())
 
 
 async def probe_proposal(log: GateLog, request: ProbeRequest) -> ProbeFailures:

@@ -17,7 +17,7 @@ from egressgate.api.policy_version import (
     UNCHECKED_HEADER,
     parse_policy_version,
 )
-from egressgate.api.proposals import PROBE_PROPOSAL
+from egressgate.api.proposals import LIST_OUTBOUND_AUTHORITIES, PROBE_PROPOSAL
 from egressgate.api.serial_reports import REPORT_SERIALS
 from egressgate.api.shard import Proposal
 from egressgate.api.stop import GET_STOP, STOP, StopReply
@@ -45,7 +45,7 @@ from egressgate.gate.payload_loss import log_payload_loss
 from egressgate.gate.pending_stop import get_pending_stop
 from egressgate.gate.periods import GateLog, estimate_time
 from egressgate.gate.policy_version import build_reply_version
-from egressgate.gate.proposal_probe import probe_proposal
+from egressgate.gate.proposal_probe import list_outbound_authorities, probe_proposal
 from egressgate.gate.query_names import list_query_names
 from egressgate.gate.reads import READER_ROLES, ReadEndpoints, is_read_path
 from egressgate.gate.release import find_released_queries, run_release
@@ -128,6 +128,7 @@ class GateService:
         router.add_endpoint(GET_STOP, lambda *_: read_stop_state(log), ("auditor", "owner"))
         router.add_endpoint(CHANGE_ROSTER, lambda message, _: log.change_roster(message.roster), owner)
         router.add_endpoint(gate.GET_PROPOSAL, self._get_proposal, owner)
+        router.add_endpoint(LIST_OUTBOUND_AUTHORITIES, lambda *_: list_outbound_authorities(log), owner)
         router.add_endpoint(PROBE_PROPOSAL, lambda message, _: probe_proposal(log, message), owner)
         router.add_endpoint(
             gate.RECOVER_FROM_CHAIN, lambda message, _: recovery.recover_from_chain(log, message), owner

@@ -12,6 +12,7 @@ from egressgate.ledger.canonical import compute_digest
 from egressgate.ledger.chain import RosterChain
 from egressgate.ledger.roster import MAX_WITNESS_COUNT, Enrolment, Mirror, Url, Witness
 from egressgate.ledger.statement import Statement, parse_statement
+from egressgate.ledger.vendor_trust import list_vendor_keys
 from egressgate.tlog.keys import parse_verifier_key
 
 
@@ -37,10 +38,9 @@ class ServiceProposal(Statement, frozen=True, kw_only=True):
 
 
 def verify_service_proposal(note: str, chain: RosterChain) -> ServiceProposal:
-    # 1. The site's vendor signed the proposal and its enrolment.
-    vendor_key = chain.enrolment.vendor_key
-    proposal = parse_statement(note, ServiceProposal).verify_signer(vendor_key)
-    enrolment = parse_statement(proposal.enrolment, Enrolment).verify_signer(vendor_key)
+    # 1. The vendor key that the owner accepted last signed the proposal. An enrolment's key never changes.
+    proposal = parse_statement(note, ServiceProposal).verify_signer(list_vendor_keys(chain)[-1])
+    enrolment = parse_statement(proposal.enrolment, Enrolment).verify_signer(chain.enrolment.vendor_key)
     # 2. The enrolment is this site's, apart from its mirror.
     if enrolment != replace(chain.enrolment, mirror=proposal.parse_mirror()):
         raise VerificationError("service-proposal", f"the proposal is not for {chain.enrolment.site}")
@@ -55,10 +55,13 @@ def get_key_name(witness: Witness) -> str:
     return parse_verifier_key(witness.key).name
 
 
-def is_vendor_witness(witness: Witness, enrolment: Enrolment) -> bool:
+def get_vendor_name(enrolment: Enrolment) -> str:
     """An origin is `<vendor>/<site>/<suffix>`. The vendor's key can have any name, if it is in a token."""
-    vendor_name = enrolment.origin.rsplit("/", 2)[0]
-    pattern = rf"{re.escape(vendor_name)}/witness-[0-9]+"
+    return enrolment.origin.rsplit("/", 2)[0]
+
+
+def is_vendor_witness(witness: Witness, enrolment: Enrolment) -> bool:
+    pattern = rf"{re.escape(get_vendor_name(enrolment))}/witness-[0-9]+"
     return re.fullmatch(pattern, get_key_name(witness)) is not None
 
 

@@ -1,6 +1,7 @@
 """Signed statements: one canonical JSON value inside a C2SP signed note."""
 
 import re
+from collections.abc import Sequence
 from dataclasses import dataclass
 from typing import ClassVar, Generic, TypeVar
 
@@ -24,10 +25,10 @@ class Statement(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields
         """Return the exact bytes that a signer signs."""
         return b"egressgate/%s/v%d\n%s\n" % (self.kind.encode(), STATEMENT_VERSION, encode_canonical(self))
 
-    def sign_note(self, key: MessageSigner) -> str:
-        """Return the statement as a signed note."""
+    def sign_note(self, key: MessageSigner, *other_keys: MessageSigner) -> str:
+        """Return the statement as a signed note. With `other_keys`, readers need `select_signature`."""
         text = self.encode_text()
-        return Note(text, (sign_text(text, key),)).encode().decode()
+        return Note(text, tuple(sign_text(text, each) for each in (key, *other_keys))).encode().decode()
 
 
 Body = TypeVar("Body", bound=Statement)
@@ -60,6 +61,21 @@ def parse_statement_text(text: bytes, body_type: type[Body]) -> Body:
         raise UpgradeNeededError(f"upgrade needed: the {body_type.kind} statement has format {int(match[2])}")
     body: Body = decode_canonical(match[3], body_type)
     return body
+
+
+def select_signature(note_text: str, key: str) -> str | None:
+    """Return the note with only the unverified signature that names `key`, or None without one."""
+    note = parse_note(note_text.encode())
+    lines = [line for line in note.signatures if key.startswith(f"{line.name}+{line.key_id.hex()}+")]
+    return Note(note.text, (lines[0],)).encode().decode() if lines else None
+
+
+def verify_any_signer(note_text: str, body_type: type[Body], keys: Sequence[str]) -> Body:
+    """Verify the signature of the last of `keys` that the note names, and return the body."""
+    for key in reversed(keys):
+        if (note := select_signature(note_text, key)) is not None:
+            return parse_statement(note, body_type).verify_signer(key)
+    return parse_statement(note_text, body_type).verify_signer(keys[-1])
 
 
 def parse_statement(note_text: str, body_type: type[Body]) -> SignedStatement[Body]:

@@ -40,6 +40,7 @@ class ModelLogAccess:
     async def add_rosters(self, message: ChainRequest, _: Request) -> Empty:
         chain = self._get_chain()
         self._add_chain(chain.select_longer(verify_chain(message.expand_notes(lambda _: chain))).notes)
+        self._log.environment.get_revocations().require_newest_key(self._get_chain())
         return Empty()
 
     def _get_chain(self) -> RosterChain:

@@ -10,7 +10,8 @@ from egressgate.api.proposals import PAGE_SLOT_COUNT, ProposalPage, ProposalPage
 from egressgate.api.vendor import OPERATOR_ROLES
 from egressgate.errors import InputError
 from egressgate.ledger.service_proposal import ServiceProposal
-from egressgate.ledger.statement import parse_statement
+from egressgate.ledger.statement import parse_statement, verify_any_signer
+from egressgate.ledger.vendor_trust import list_vendor_keys
 from egressgate.lineage.model_ledger import ModelLedger
 from egressgate.modellog.mirror import ModelMirror
 from egressgate.modellog.operator_settings import list_setting_names
@@ -50,9 +51,10 @@ class ProposalEndpoints:
 
     async def _update_page(self, page: ProposalPage, _: Request) -> Empty:
         notes = await self._load_notes(page.index, accepts_loss=True)
-        vendor_key = self._log.store.state.chain.enrolment.vendor_key
+        vendor_keys = list_vendor_keys(self._log.store.state.chain)
         for slot, note in page.proposals.items():
-            enrolment = parse_statement(note, ServiceProposal).verify_signer(vendor_key).parse_enrolment()
+            verify_any_signer(note, ServiceProposal, vendor_keys)
+            enrolment = parse_statement(note, ServiceProposal).body.parse_enrolment()
             if (enrolment.slot, slot // PAGE_SLOT_COUNT) != (slot, page.index):
                 raise InputError(
                     f"the proposal for {enrolment.site} is not for slot {slot} of page {page.index}"

@@ -22,6 +22,7 @@ from egressgate.ledger.commands import Action, Close, Command, Pause, PlanPropos
 from egressgate.ledger.period import SECONDS_PER_DAY
 from egressgate.ledger.site_ledger import SiteLedger
 from egressgate.ledger.statement import parse_statement
+from egressgate.ledger.vendor_trust import list_vendor_keys
 from egressgate.owner.acknowledgement import verify_acknowledgement
 from egressgate.owner.archive import Archive, CommandCopy
 from egressgate.owner.signer import Signer
@@ -173,11 +174,12 @@ async def submit_note(
 
 
 async def fetch_proposal(session: LogSession) -> Plan | None:
-    """Return the vendor's newest proposed plan, if the vendor that enrolled this site signed it."""
+    """Return the vendor's newest proposed plan, if the vendor key that the site trusts signed it."""
+    await fetch_policy(session)  # A restored archive may lack the acceptance of a key.
     reply = await session.call_endpoint(gate.GET_PROPOSAL, Empty())
     if reply.proposal is None or reply.plan is None:
         return None
-    vendor_key = session.archive.read_chain().enrolment.vendor_key
+    vendor_key = list_vendor_keys(session.archive.read_chain())[-1]
     proposal = parse_statement(reply.proposal, PlanProposal).verify_signer(vendor_key)
     if proposal.plan_sha256 != compute_digest(reply.plan):
         raise VerificationError("plan-proposal", "the plan is not the one that the vendor signed")

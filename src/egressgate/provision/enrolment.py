@@ -42,7 +42,8 @@ def verify_response(response_note: str, vendor_key: str) -> tuple[EnrolmentRespo
     check_note_key("vendor_key", vendor_key)
     try:
         response = parse_statement(response_note.strip() + "\n", EnrolmentResponse).verify_signer(vendor_key)
-        return response, parse_statement(response.enrolment, Enrolment).verify_signer(vendor_key)
+        enrolment = parse_statement(response.enrolment, Enrolment)  # It may precede a rotation of the key.
+        return response, enrolment.verify_signer(enrolment.body.vendor_key)
     except VerificationError as error:
         raise InputError(f"the file is not an enrolment response signed by {vendor_key}: {error}") from error
 

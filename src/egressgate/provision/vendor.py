@@ -32,6 +32,8 @@ from egressgate.provision.organisation import Organisation, build_first_roster, 
 from egressgate.shard.config import ShardConfig
 from egressgate.storage.files import read_bounded_text, write_file
 from egressgate.tlog.keys import KeyType, MessageSigner, generate_signing_key
+from egressgate.transport import certificates
+from egressgate.transport.authority_overlap import replace_predecessors
 from egressgate.transport.config import load_config, load_signing_key, write_config
 from egressgate.transport.rpc import call_endpoint
 
@@ -78,11 +80,23 @@ def list_model_log_urls(layout: VendorLayout, config: OperatorConfig) -> tuple[s
     return tuple(node.url for node in layout.list_replicas() if node.public_url) or config.model_log_urls
 
 
-def load_vendor_key(config: OperatorConfig) -> MessageSigner:
-    key = load_message_signer(config.vendor_key_file)
-    if key.verifier.encode() != config.vendor_key:
-        raise InputError(f"{config.vendor_key_file} is not the key of vendor_key {config.vendor_key}")
+def load_vendor_key(config: OperatorConfig, vendor_key: str | None = None) -> MessageSigner:
+    """Return the signer of `vendor_key`, which is the present key by default."""
+    vendor_key = vendor_key or config.vendor_key
+    key_files = {each.key: each.key_file for each in config.former_vendor_keys or ()}
+    key = load_message_signer(key_file := key_files.get(vendor_key, config.vendor_key_file))
+    if key.verifier.encode() != vendor_key:
+        raise InputError(f"{key_file} is not the key of vendor_key {vendor_key}")
     return key
+
+
+def _read_site_authorities(directory: Path, config: OperatorConfig) -> str:
+    """Return the authorities that a new site trusts. During an overlap, they exclude the former ones."""
+    text = read_bounded_text(config.tls.ca_file, "certificate")
+    if not (directory / "authority" / certificates.CROSS_CERTIFICATES_FILE_NAME).exists():
+        return text
+    path = directory / "authority" / certificates.AUTHORITY_CERTIFICATE_FILE_NAME
+    return replace_predecessors(text.encode(), certificates.load_certificates(path)[0]).decode()
 
 
 def initialize_vendor(
@@ -169,7 +183,7 @@ def add_shard(
                 f"{config_file} lists {name}, which {VENDOR_FILE_NAME} lacks; restore a newer copy"
             )
         vendor = Organisation(directory, layout, config.tls.ca_file)
-        mirror = _create_shard(vendor, layout, len(shards) - 1, config.vendor_key)
+        mirror = _create_shard(vendor, layout, len(shards) - 1, config.vendor_keys[0])
         write_vendor_record(directory, msgspec.structs.replace(record, layout=layout))
         update_witnesses(vendor, mirror.shard)
         write_config(config_file, msgspec.structs.replace(config, shards=(*config.shards, mirror)))
@@ -250,14 +264,15 @@ def enrol_sites(
         registry = _Registry(config, record.layout, shard)
         for request in requests:
             enrolment = registry.assign_enrolment(request, reserve_slot, unreachable_shards)
-            note = enrolment.sign_note(key)
+            is_earlier = enrolment.vendor_key != config.vendor_key
+            note = enrolment.sign_note(load_vendor_key(config, enrolment.vendor_key) if is_earlier else key)
             write_file(get_enrolment_path(config.registry_directory, request.site), note.encode())
             response = EnrolmentResponse(
                 enrolment=note,
                 witnesses=groups[(enrolment.slot or 0) % len(groups)],
                 model_log=config.model_log,
                 model_log_urls=model_log_urls,
-                ca_certificate=read_bounded_text(config.tls.ca_file, "certificate"),
+                ca_certificate=_read_site_authorities(config_file.parent, config),
             )
             responses.append(response.sign_note(key))
     return responses
@@ -267,7 +282,7 @@ class _Registry:
     """Assigns slots in order, and each new site to the reachable shard with the fewest sites."""
 
     def __init__(self, config: OperatorConfig, layout: VendorLayout, shard: str | None) -> None:
-        enrolments = load_enrolments(config.registry_directory, config.vendor_key)
+        enrolments = load_enrolments(config.registry_directory, *config.vendor_keys)
         self._vendor_name = layout.name
         self._vendor_key = config.vendor_key
         self._enrolments = {enrolment.site: enrolment for enrolment in enrolments.values()}

@@ -45,4 +45,5 @@ class ShardAccess:
             stored = (await replica.confirm_state(VENDOR_CHAIN_KEY, record)).chain
         if stored is None or stored.notes[: len(notes)] != notes:
             raise UnavailableError(f"no majority of the shard has stored roster epoch {len(notes) - 1}")
+        replica.environment.get_revocations().require_newest_key(chain)
         return Empty()

@@ -12,7 +12,7 @@ from egressgate.errors import ConflictError, UnavailableError, VerificationError
 from egressgate.ledger.canonical import compute_digest
 from egressgate.ledger.commands import PlanProposal
 from egressgate.ledger.log_state import Leaf
-from egressgate.ledger.statement import parse_statement
+from egressgate.ledger.statement import verify_any_signer
 from egressgate.privacy.plan import decode_plan
 from egressgate.shard.quorum import DIVERGENCE_REASON, DivergedError
 from egressgate.shard.receipts import find_receipted_prefix
@@ -50,7 +50,12 @@ class OperatorEndpoints:
         if not self._replica.verification.is_caught_up():
             raise UnavailableError("this replica is catching up, so it may lack sites")
         chains = filter(None, (snapshot.chain for snapshot in self._store.list_changed_snapshots(0)))
-        rosters = [chain.roster for chain in chains if not chain.enrolment.is_model_log]
+        revocations, key = self._replica.environment.get_revocations(), self._replica.settings.vendor_key
+        rosters = [
+            chain.roster
+            for chain in chains
+            if not chain.enrolment.is_model_log and revocations.is_enrolled(chain.enrolment, key)
+        ]
         return vendor.Inventory(
             enrolments={roster.enrolment: roster.epoch for roster in rosters},
             proposal=vendor.ProposalRequest(proposal=stored.proposal, plan=stored.plan) if stored else None,
@@ -169,8 +174,8 @@ class OperatorEndpoints:
         ]
 
     async def _publish_proposal(self, request: vendor.ProposalRequest, _: Request) -> Empty:
-        vendor_key = self._replica.settings.vendor_key
-        proposal = parse_statement(request.proposal, PlanProposal).verify_signer(vendor_key)
+        keys = self._replica.environment.get_revocations().list_vendor_keys(self._replica.settings.vendor_key)
+        proposal = verify_any_signer(request.proposal, PlanProposal, keys)
         if proposal.plan_sha256 != compute_digest(request.plan):
             raise VerificationError("plan", "the plan is not the one that the proposal names")
         decode_plan(request.plan)

@@ -31,6 +31,8 @@ from egressgate.ledger.chain import RosterChain, RosterNotes, verify_chain
 from egressgate.ledger.commands import Receipt
 from egressgate.ledger.formats import LOG_FORMAT
 from egressgate.ledger.log_state import Leaf, LogState
+from egressgate.ledger.statement import select_signature
+from egressgate.ledger.vendor_trust import list_vendor_keys
 from egressgate.shard.log_kinds import (
     MirroredLedger,
     authorize_reader,
@@ -281,10 +283,12 @@ class SiteEndpoints:
         )
 
     async def _read_proposal(self, request: shard.MirrorRequest, signer: VerifierKey) -> shard.Proposal:
-        await self._read_mirror(request, signer)
-        if (record := (await self._replica.confirm_state(PROPOSAL_KEY)).proposal) is None:
+        """The site gets only the signature of the vendor key that it trusts."""
+        vendor_key = list_vendor_keys((await self._read_mirror(request, signer)).request_chain)[-1]
+        record = (await self._replica.confirm_state(PROPOSAL_KEY)).proposal
+        if record is None or (note := select_signature(record.proposal, vendor_key)) is None:
             return shard.Proposal(proposal=None, plan=None)
-        return shard.Proposal(proposal=record.proposal, plan=record.plan)
+        return shard.Proposal(proposal=note, plan=record.plan)
 
     async def _raise_revision(
         self, request: shard.RevisionRequest, signer: VerifierKey
@@ -365,7 +369,7 @@ class SiteEndpoints:
     ) -> RosterChain:
         settings = self._replica.settings
         chain = verify_chain(roster_notes)
-        if chain.enrolment.vendor_key != settings.vendor_key:
+        if not self._replica.environment.get_revocations().is_enrolled(chain.enrolment, settings.vendor_key):
             raise AuthorizationError(f"the vendor of {settings.shard} did not enrol {chain.enrolment.site}")
         chain = chain.select_longer(snapshot.chain or chain)
         # A site is served until this shard has stored its move, so that a later replica key can deliver it.

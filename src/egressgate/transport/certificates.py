@@ -33,6 +33,7 @@ ROLES = ("gate", "releaser", "auditor", "owner", "shard", "model-log", "witness"
 
 AUTHORITY_CERTIFICATE_FILE_NAME = "ca.pem"
 AUTHORITY_KEY_FILE_NAME = "ca-key.pem"
+CROSS_CERTIFICATES_FILE_NAME = "cross-certificates.pem"
 CERTIFICATE_FILE_NAME = "certificate.pem"
 KEY_FILE_NAME = "key.pem"
 
@@ -47,6 +48,7 @@ _SUBJECT_ATTRIBUTES = {
 class Authority:
     certificate: x509.Certificate
     key: ec.EllipticCurvePrivateKey
+    cross_certificates: bytes = b""  # PEM. During an overlap, they link it to its predecessors.
 
     def encode_certificate(self) -> bytes:
         return self.certificate.public_bytes(serialization.Encoding.PEM)
@@ -61,6 +63,8 @@ def create_authority(name: str) -> Authority:
 
 
 def write_authority(authority: Authority, directory: Path) -> None:
+    if authority.cross_certificates:
+        write_file(directory / CROSS_CERTIFICATES_FILE_NAME, authority.cross_certificates, is_secret=True)
     write_file(directory / AUTHORITY_KEY_FILE_NAME, _encode_private_key(authority.key), is_secret=True)
     write_file(directory / AUTHORITY_CERTIFICATE_FILE_NAME, authority.encode_certificate(), is_secret=True)
 
@@ -76,7 +80,7 @@ def load_authority(directory: Path) -> Authority:
         raise InputError(f"cannot load the authority's key {key_file}: {error}") from error
     if not isinstance(key, ec.EllipticCurvePrivateKey) or key.public_key() != certificate.public_key():
         raise InputError(f"{key_file} is not the key of {AUTHORITY_CERTIFICATE_FILE_NAME}")
-    return Authority(certificate, key)
+    return Authority(certificate, key, read_optional_file(directory / CROSS_CERTIFICATES_FILE_NAME))
 
 
 def build_tls_config(directory: Path) -> TlsConfig:
@@ -109,7 +113,7 @@ def issue_tls_files(
     for tls in (config, *copies):
         # After a crash between any two writes, the key matches the certificate or the staged one.
         finish_interrupted_issue(tls)
-        write_file(get_staged_file(tls), certificate, is_secret=True)
+        write_file(get_staged_file(tls), certificate + authority.cross_certificates, is_secret=True)
         write_file(tls.key_file, _encode_private_key(key), is_secret=True)
         finish_interrupted_issue(tls)
         if read_optional_file(tls.ca_file) != trusted_pem:
@@ -227,8 +231,7 @@ def _sign_certificate(
     if (expiry_time := authority.certificate.not_valid_after_utc) <= datetime.now(UTC):
         raise InputError(
             f"the certificate authority expired on {expiry_time:%Y-%m-%d}, so no certificate that it signs "
-            "would verify; a site replaces it with `egressgate site renew-certificates --new-authority`, "
-            "and a vendor issues certificates from another authority (docs/configuration.md)"
+            "would verify; replace it with `renew-certificates --new-authority`"
         )
     try:
         values = zip(_SUBJECT_ATTRIBUTES, (identity.role, identity.name, str(identity.serial)), strict=True)

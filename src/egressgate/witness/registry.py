@@ -169,8 +169,9 @@ class LogRegistry:
             task.cancel()
 
     def _check_admission(self, enrolment: Enrolment) -> None:
-        config = self._config
-        if enrolment.vendor_key not in config.vendor_keys and enrolment.owner_key not in config.owner_keys:
+        config, revocations = self._config, self._environment.get_revocations()
+        is_enrolled = any(revocations.is_enrolled(enrolment, key) for key in config.vendor_keys)
+        if not is_enrolled and enrolment.owner_key not in config.owner_keys:
             raise AuthorizationError(f"neither vendor_keys nor owner_keys admit site {enrolment.site}")
 
     def _index_site(self, site: Site) -> None:

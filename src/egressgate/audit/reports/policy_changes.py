@@ -16,6 +16,7 @@ from egressgate.ledger.plan_text import describe_query, list_columns, list_plan_
 from egressgate.ledger.revocation import compute_minimum_serials, list_auditor_keys
 from egressgate.ledger.roster import Roster
 from egressgate.ledger.site_ledger import SiteLedger
+from egressgate.ledger.vendor_trust import parse_value
 from egressgate.ledger.weakening import Limits, list_weakenings
 from egressgate.privacy.plan import decode_plan, encode_plan
 
@@ -268,6 +269,10 @@ def _describe_roster(chain: RosterChain) -> tuple[str, str]:
         for role, serial in compute_minimum_serials(chain.notes).items()
         if serial != earlier_serials.get(role)
     ]
+    if vendor_key := parse_value(roster, "vendor-key"):
+        changes.append(f"Accepted the vendor key {_format_key(vendor_key.decode(errors='replace'))!r}")
+    if digest := parse_value(roster, "accepted-authority"):
+        changes.append(f"Accepted the vendor's certificate authority {digest.hex()[:12]}")
     description = "; ".join(changes) or "Changed no key"
     if roster.last_witnessed is not None:
         return "override", f"{description}, without the previous quorums"

@@ -1,10 +1,11 @@
 """Reads what the vendor proposes to a site. A proposal is no evidence, so it never affects a verdict."""
 
 import functools
-from collections.abc import Collection
+from collections.abc import Callable, Collection
 from contextlib import suppress
 
 from egressgate.api import shard
+from egressgate.api.model_log import READ_MODEL_HEAD, ModelHeadRequest
 from egressgate.api.proposals import READ_SERVICE_PROPOSAL, SiteProposalRequest
 from egressgate.api.rosters import call_with_chain
 from egressgate.audit.checks.log_copy import SiteHistory
@@ -13,10 +14,12 @@ from egressgate.audit.sources.peers import Peers
 from egressgate.audit.sources.site_calls import count_omitted_links
 from egressgate.errors import EgressGateError, VerificationError
 from egressgate.ledger.canonical import compute_digest
-from egressgate.ledger.chain import RosterChain
+from egressgate.ledger.chain import RosterChain, TrustAnchor, verify_chain
 from egressgate.ledger.commands import PlanProposal
 from egressgate.ledger.service_proposal import ServiceProposal, describe_changes, verify_service_proposal
-from egressgate.ledger.statement import parse_statement
+from egressgate.ledger.statement import parse_statement, select_signature
+from egressgate.ledger.vendor_trust import find_pending_authority, find_pending_key, list_vendor_keys
+from egressgate.tlog.note import parse_note
 from egressgate.transport.group_client import GroupClient, ShardClient
 from egressgate.transport.timing import CALL_TIMEOUT_SECONDS
 
@@ -29,7 +32,14 @@ CROSS_CHECKS_PER_READ = 14
 class ProposalReader:
     """Reads during a cross-check, on the connections that it has just used."""
 
-    def __init__(self, site: SiteHistory, peers: Peers, model_log: GroupClient) -> None:
+    def __init__(
+        self,
+        site: SiteHistory,
+        peers: Peers,
+        model_log: GroupClient,
+        get_model_chain: Callable[[], RosterChain | None],
+    ) -> None:
+        self._get_model_chain = get_model_chain
         self._site = site
         self._peers = peers
         self._model_log = model_log
@@ -61,7 +71,9 @@ class ProposalReader:
             return None
         digests = [compute_digest(plan) for plan in (log.state.plan, log.state.next_plan) if plan]
         try:
-            return list_pending_proposals(self._proposals, log.state.chain, digests, self._model_log.urls)
+            return list_pending_proposals(
+                self._proposals, log.state.chain, digests, self._model_log.urls
+            ) + list_trust_proposals(self._get_model_chain(), log.state.chain)
         except VerificationError:  # `policy show` gives the reason.
             return None
 
@@ -69,9 +81,37 @@ class ProposalReader:
 async def fetch_service_note(
     model_log: GroupClient, chain: RosterChain, timeout_seconds: float
 ) -> str | None:
-    """Return the site's signed `ServiceProposal`, which the caller must verify."""
+    """Return the site's `ServiceProposal`, which the caller must verify, unless a former key signed it."""
     request = SiteProposalRequest(slot=chain.enrolment.slot or 0, origin=chain.enrolment.origin)
-    return (await model_log.call(READ_SERVICE_PROPOSAL, request, timeout_seconds)).proposal
+    note = (await model_log.call(READ_SERVICE_PROPOSAL, request, timeout_seconds)).proposal
+    return None if note and any(select_signature(note, key) for key in list_vendor_keys(chain)[:-1]) else note
+
+
+async def fetch_model_chain(
+    model_log: GroupClient, anchor: TrustAnchor, timeout_seconds: float
+) -> RosterChain:
+    request = ModelHeadRequest(origin=anchor.origin, is_linearizable=True)
+    head = await model_log.call(READ_MODEL_HEAD, request, timeout_seconds)
+    chain = verify_chain(head.roster_notes).verify_anchor(anchor)
+    chain.roster.verify_checkpoint(parse_note(head.checkpoint))
+    return chain
+
+
+def list_trust_proposals(model_chain: RosterChain | None, chain: RosterChain) -> list[PendingProposal]:
+    """Return the vendor key and the authority that the model log announces, unless the site has them."""
+    pending, command = [], "egressgate roster accept-proposal"
+    if model_chain and (key := find_pending_key(model_chain, chain)):
+        sha256, change = (
+            compute_digest(key.encode()),
+            "New vendor key. Take it from the vendor's publication.",
+        )
+        pending.append(
+            PendingProposal("vendor-key", sha256, [change], f"{command} {sha256} --vendor-key KEY")
+        )
+    if model_chain and (authority := find_pending_authority(model_chain, chain)):
+        sha256, change = authority.sha256, "New certificate authority of the vendor's servers."
+        pending.append(PendingProposal("authority", sha256, [change], f"{command} {sha256}"))
+    return pending
 
 
 async def fetch_proposals(

@@ -1,0 +1,106 @@
+"""The owner's acceptance of the vendor's new key or certificate authority."""
+
+import asyncio
+import contextlib
+import dataclasses
+import functools
+from collections.abc import Collection
+from pathlib import Path
+
+from cryptography import x509
+from cryptography.x509.oid import NameOID
+
+from egressgate.admin.roster_changes import RosterEditor, RosterResult
+from egressgate.admin.trust_files import edit_pem_files, probe_edit
+from egressgate.api.log import Empty
+from egressgate.api.proposals import LIST_OUTBOUND_AUTHORITIES
+from egressgate.audit.config import AuditorConfig
+from egressgate.errors import InputError, NotFoundError, UnavailableError, VerificationError
+from egressgate.ledger.canonical import compute_digest
+from egressgate.ledger.roster import Enrolment
+from egressgate.ledger.service_proposal import get_vendor_name, is_vendor_witness
+from egressgate.ledger.vendor_trust import AuthorityAnnouncement, encode_value
+from egressgate.owner.client import Owner
+from egressgate.owner.session import LogSession
+from egressgate.provision.enrolment import check_note_key
+from egressgate.provision.organisation import OUTBOUND_CA_FILE_NAME
+from egressgate.transport.authority_overlap import is_predecessor, replace_predecessors
+from egressgate.transport.certificates import load_certificates
+from egressgate.transport.group_client import GroupClient
+
+
+def accept_vendor_key(editor: RosterEditor, key: str, published_key: str | None) -> RosterResult:
+    """The old key may have leaked, so only the vendor's publication can vouch for the new one."""
+    if published_key is None:
+        raise InputError(
+            "this proposal is a new vendor key; pass the one that the vendor publishes as --vendor-key"
+        )
+    check_note_key("--vendor-key", published_key := published_key.strip())
+    if published_key != key:
+        raise InputError("nothing was changed: --vendor-key is not the proposed key; ask the vendor")
+    description = f"accept-proposal {compute_digest(key.encode())}"
+    return editor.add_annotations(encode_value("vendor-key", key.encode()), description)
+
+
+def accept_authority(
+    editor: RosterEditor, owner: Owner, config: AuditorConfig, announcement: AuthorityAnnouncement
+) -> tuple[RosterResult, list[Path]]:
+    """Replace the vendor's authority in the site's files. Return the roster, and the files to copy."""
+    chain, own_authorities = editor.read_archived_chain(), load_certificates(owner.config.tls.ca_file)
+    authority = _parse_authority(announcement, chain.enrolment)
+    edit_pem = functools.partial(replace_predecessors, authority=authority, kept_certificates=own_authorities)
+
+    # 1. No server of the vendor needs the former authority.
+    urls = [each.url for each in chain.roster.witnesses if is_vendor_witness(each, chain.enrolment)]
+    urls += [*chain.list_mirrors()[-1].urls, *config.model_log_urls]
+    if errors := probe_edit(config.outbound, edit_pem, urls):
+        raise UnavailableError(
+            f"nothing was changed, because {len(errors)} of the vendor's URLs failed a probe under the new "
+            f"authority; ask the vendor: {'; '.join(map(str, errors.values()))}"
+        )
+
+    # 2. Every replica has loaded the edited file. Old and new files both work during the overlap.
+    paths = sorted(editor.organisation.directory.glob(f"*/{OUTBOUND_CA_FILE_NAME}"))
+    edit_pem_files([*paths, *filter(None, [config.outbound.ca_file])], edit_pem)
+    if failures := owner.run_operation(functools.partial(_check_replicas, authority, own_authorities)):
+        raise UnavailableError(
+            f"copy each {editor.organisation.directory}/*/{OUTBOUND_CA_FILE_NAME} to its machine, send "
+            f"SIGHUP to each node, restart `audit --watch`, and run this again: {'; '.join(failures)}"
+        )
+
+    # 3. The roster tells the vendor that the site no longer needs the overlap.
+    annotations = encode_value("accepted-authority", bytes.fromhex(announcement.sha256))
+    result = editor.add_annotations(annotations, f"accept-proposal {announcement.sha256}")
+    return result, [path for path in paths if not path.parent.name.startswith(("gate-", "log"))]
+
+
+def _parse_authority(announcement: AuthorityAnnouncement, enrolment: Enrolment) -> x509.Certificate:
+    """The subject selects the certificates to replace, so it must be the vendor's."""
+    name = get_vendor_name(enrolment)
+    with contextlib.suppress(ValueError):
+        authority = x509.load_der_x509_certificate(announcement.certificate)
+        if authority.subject == x509.Name([x509.NameAttribute(NameOID.ORGANIZATION_NAME, name)]):
+            return authority
+    raise VerificationError("service-proposal", f"the proposed authority is not a certificate of {name}")
+
+
+async def _check_replicas(
+    authority: x509.Certificate, own_authorities: Collection[x509.Certificate], session: LogSession
+) -> list[str]:
+    def is_former(der: bytes) -> bool:
+        with contextlib.suppress(ValueError):
+            certificate = x509.load_der_x509_certificate(der)
+            return is_predecessor(certificate, authority) and certificate not in own_authorities
+        return False
+
+    async def find_failure(url: str) -> str | None:
+        member = dataclasses.replace(session, client=GroupClient(session.client.http, [url]))
+        try:
+            reply = await member.call_endpoint(LIST_OUTBOUND_AUTHORITIES, Empty())
+        except NotFoundError:
+            return f"{url} needs an upgrade"
+        except UnavailableError as error:
+            return str(error)
+        return f"{url} still trusts the former authority" if any(map(is_former, reply.certificates)) else None
+
+    return list(filter(None, await asyncio.gather(*map(find_failure, session.client.urls))))
