@@ -12,7 +12,7 @@ and its frames mix units with vectors, so a reader cannot learn where a unit's r
 | Checking names and shapes | The part records each distinct layout, and the releaser compares it with the query | Checking in the writer, which has no plan. Taking the first row as the schema, which lets one unit decide the others' rows |
 | Several types in one cell | Widened exactly to one | A type for each tensor, which complicates the reader's inner loop |
 | A short list, which may be a nested unit | Stored both as a cell and as a column | Guessing from the column's name |
-| A table without files | Empty in a completed day, with a warning if the day has other files. Otherwise an error | Silence, under which a misspelled `table_name` spends the budget on noise |
+| A table without files | Empty in a completed day, with a warning if the day has other files; a misspelled name [needs a declaration](undecidable-rows.md#wrong-table-and-tensor-names). Otherwise an error | Silence, under which a misspelled `table_name` spends the budget on noise |
 
 ## Writing speed
 
@@ -28,4 +28,12 @@ Milliseconds for a row of 299,008 values, including the sync, in three alternati
 | One array in the main table, in format 1 | 14 to 21 |
 | 73 tensors in the main table | 57 to 66 |
 
-**Not done.** A part for an object store is still encoded in memory, because a conditional upload is one request.
+## Unreadable cells
+
+Refusing any matrix let one row fail a whole part, and accepting nested lists confirmed a column that no query can read. `write_rows` now refuses a column only if every row of the call
+is unreadable. The check ends at the first readable row. Nested integers pass, because they can be a unit.
+
+## Object stores
+
+A conditional upload is one request. So a part of over 16 MiB is a mapped temporary file, whose pages the kernel can evict.
+Splitting a call into several parts would make the replacement of a named part non-atomic, so a part is limited to one request's 5,000 MiB.

@@ -22,3 +22,14 @@ A noised threshold would itself spend budget. So `releaser serve` sends the day 
 
 **A struct beside its CSV text.** A second independent reviewer (a model) agrees that this needs a declaration. The text is a valid label of its own, and the rule of 0.4.0, which skipped typed rows in a day with a
 text file, let one unit's file remove other units' rows. Skipping every struct would be consistent too, but would drop rows that `write_rows` has always accepted.
+
+## Wrong table and tensor names
+
+| Day | One input | The other |
+| --- | --- | --- |
+| Parts in a table that no query reads, and none in the plan's | A misspelled `table_name`: hold it back | An agent with a table for another plan, on a day without a gradient. With one gradient it would leave, so it must leave |
+| Every row has other tensor names | A wrong agent: hold it back | The empty day plus units with a bad cell: send it |
+
+`OutcomeWriter(tables=...)` separates them: the marker records a schema that exists before any row, and only its comparison with the plan holds a day back.
+Without it, `release` refuses both days, and `releaser serve` alerts. Holding back every unknown table was rejected: an agent's upgrade would stop each site that has not approved the new plan,
+and a table that only one unit fills would reveal that unit.

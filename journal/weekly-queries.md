@@ -20,8 +20,17 @@ at least 1. A `runs_per_period` below that number replaces it, since no query ca
 
 ## Withdrawals
 
-`Withdraw.matches_release` is the only comparison, and tests whether two ranges overlap. A withdrawal before the release is enforced by the gate's refusal, and a later one
-by merges and audits, as for daily queries. The entry has `first_window`, so an audit needs no plan to match it.
+`Withdraw.matches_release` is the only comparison, and tests whether two ranges overlap. The entry has `first_window`, so an audit needs no plan to match it.
+
+At first, only the gate applied a withdrawal from before the release, so a faulty gate's week was merged, and its audit passed.
+
+| Option | Outcome |
+| --- | --- |
+| The ledger rejects the release | Snapshots stored by 0.4.0 have no withdrawals, so replicas would disagree. One such entry would also stop the mirror for good |
+| Match earlier withdrawals within a version's ranges | A merge in mid-week consumes the withdrawal |
+| Also search back to the Monday | Chosen. It extends the search for repeated updates, under every algorithm. `LoggedWithdrawal.covers_release` is the rule of merges and audits |
+
+Daily releases keep the old rule, because logged versions may have used some that old gates admitted after a withdrawal.
 
 The gate indexes only its newest generation's withdrawals. That sufficed while a recovery closed every earlier window, but the following Sunday covers closed days, and a lost
 branch can hold a withdrawal of one. Reading the predecessors would miss that branch. So the ledger refuses a week that has a closed day. That costs one release, and only if the
@@ -30,6 +39,7 @@ recovery is in the last week of its forfeited period.
 ## Other days
 
 The releaser reads a day by a plan that has only the due queries. Selecting them by name would not suffice: with `row_id_column`, every column of the plan is read.
+An agent that kept writing gradients nightly lost six days of seven without a message, so such a day now warns.
 
 ## Forecasts
 

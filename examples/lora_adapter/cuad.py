@@ -39,8 +39,8 @@ class Dataset:
     test_clauses: list[Clause]
 
 
-def download_dataset(data_directory: Path) -> Path:
-    with urllib.request.urlopen(ARCHIVE_URL, timeout=60) as response:
+def download_dataset(data_directory: Path, url: str = ARCHIVE_URL) -> Path:
+    with urllib.request.urlopen(url, timeout=60) as response:
         zipfile.ZipFile(io.BytesIO(response.read())).extractall(data_directory, FILE_NAMES)
     return data_directory
 

@@ -3,8 +3,13 @@
 import importlib.util
 import json
 import random
+import runpy
+import shutil
 import subprocess
 import sys
+import threading
+from functools import partial
+from http.server import HTTPServer, SimpleHTTPRequestHandler
 from pathlib import Path
 
 import pytest
@@ -48,3 +53,18 @@ def test_adapter_learns_from_releases_and_no_process_remains(tmp_path: Path) -> 
     tensors = load_file(tmp_path / "run/adapter/adapter_model.safetensors")
     assert len(tensors) == 24 and all(tensor.any() for tensor in tensors.values())
     assert all(node.pid is None for node in Cluster(tmp_path / "run/cluster").get_status())
+
+
+def test_download_extracts_only_the_dataset(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    (source_directory := tmp_path / "source").mkdir()
+    write_dataset(source_directory, contract_count=40, test_contract_count=16)
+    (source_directory / "train_separate_questions.json").write_text("{}")
+    shutil.make_archive(str(tmp_path / "data"), "zip", source_directory)
+    monkeypatch.setenv("no_proxy", "127.0.0.1")
+    cuad = runpy.run_path(str(SCRIPT.with_name("cuad.py")))
+    with HTTPServer(("127.0.0.1", 0), partial(SimpleHTTPRequestHandler, directory=tmp_path)) as server:
+        threading.Thread(target=server.handle_request, daemon=True).start()
+        url = f"http://127.0.0.1:{server.server_port}/data.zip"
+        data_directory = cuad["download_dataset"](tmp_path / "run/data", url)
+    assert sorted(path.name for path in data_directory.iterdir()) == ["CUADv1.json", "test.json"]
+    assert len(cuad["read_dataset"](data_directory).training_contracts) == 24

@@ -7,6 +7,7 @@ from egressgate.admin.withdrawal import WithdrawalEffect
 from egressgate.api.log import Acknowledgement
 from egressgate.api.stop import Stop, StopReply
 from egressgate.cli.common import escape_text, format_table, print_result
+from egressgate.ledger.cadence import is_due
 from egressgate.ledger.commands import SetBudget
 from egressgate.ledger.formats import FIRST_FORMATS, LogFeature
 from egressgate.ledger.remaining_runs import CAP_NAMES
@@ -37,6 +38,8 @@ def describe_change(
 def format_effect(effect: WithdrawalEffect, last_window: datetime.date | None) -> str:
     count = "an unknown number of" if effect.matched_count is None else effect.matched_count
     lines = [f"It matches {count} logged releases. The gate refuses matching windows up to {last_window}."]
+    if last_window is not None and not is_due("week", last_window):
+        lines.append("It also refuses a matching weekly query for the Sunday that follows.")
     if merged := effect.merged_releases:
         rows = [(row.index, row.window, row.query, row.model_version) for row in merged]
         lines.append(f"{len(merged)} of them are already merged, and stay in these model versions:")

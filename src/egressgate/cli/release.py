@@ -144,7 +144,9 @@ def _format_releases(report: ReleaseReport) -> str:
     ]
     lines = [
         f"{report.site}, window {report.window}",
-        format_table(("query", "status", "index", "sigma", "result"), rows),
+        format_table(("query", "status", "index", "sigma", "result"), rows)
+        if rows or report.diagnostics
+        else "No query is due: the window of a weekly query is a Sunday.",
     ]
     if any(release.duplicate for release in report.releases):
         lines.append("A duplicate shows the original release; the new input was not used.")

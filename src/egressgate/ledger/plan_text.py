@@ -273,7 +273,8 @@ def describe_query(query: Query) -> str:
         case "sum":
             text = f"the sum of {column}"
         case "vector_sum" if query.tensors:
-            text = f"the sum of the {len(query.tensors):,} tensors in {column}"
+            noun = f"{len(query.tensors):,} tensors" if len(query.tensors) > 1 else "tensor"
+            text = f"the sum of the {noun} in {column}"
         case "vector_sum":
             text = f"the sum of the {query.dimension}-element vectors in {column}"
     text += f" of the table {_quote_value(query.table)}" if query.table else ""

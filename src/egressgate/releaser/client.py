@@ -46,7 +46,7 @@ from egressgate.privacy.plan import decode_plan
 from egressgate.releaser.config import ReleaserConfig
 from egressgate.releaser.reports import DryRunReport, Release, ReleaseReport
 from egressgate.releaser.results import Diagnostics, Totals
-from egressgate.releaser.sending.due_queries import encode_due_plan
+from egressgate.releaser.sending.due_queries import encode_due_plan, list_cadence_warnings
 from egressgate.releaser.sending.estimates import advance_ledger, estimate_charges
 from egressgate.releaser.sending.file_values import add_file_values
 from egressgate.releaser.sending.manual_days import (
@@ -326,8 +326,9 @@ class ReleaseClient:
             if dropped and not planned_names:
                 request = _build_request(encoded_plan, dropped, window, base_version, wait_for, attempt_id)
                 return await self._submit_request(request, encoded_plan, deadline)
+            warnings = list_cadence_warnings(encoded_plan, window, (file.table for file in files))
             if (due_plan := encode_due_plan(encoded_plan, window, planned_names)) is None:
-                return ReleaseReport(site=self.config.site, window=window, releases=[])
+                return ReleaseReport(site=self.config.site, window=window, releases=[], warnings=warnings)
             policy_scope: contextlib.AbstractContextManager[None] = contextlib.nullcontext()
             ledger = None
             if self._read_options.unit_register or self.config.schedule:
@@ -356,7 +357,9 @@ class ReleaseClient:
             await self._record_first_release(report, attempt_id)
             diagnostics = totals.diagnostics
             return msgspec.structs.replace(
-                report, warnings=files.warnings + diagnostics.list_warnings(), diagnostics=diagnostics
+                report,
+                warnings=files.warnings + warnings + diagnostics.list_warnings(),
+                diagnostics=diagnostics,
             )
         raise UnavailableError(f"the plan or policy changed {_MAX_PLAN_ATTEMPT_COUNT} times during the run")
 
@@ -431,13 +434,14 @@ class ReleaseClient:
         refusals = await self.fetch_withdrawn_queries(window, totals.payloads, timeout_seconds)
         released_names = await self.fetch_released_queries(ledger, window, timeout_seconds)
         estimates = estimate_charges(ledger, queries, window, time_seconds, refusals, released_names)
+        warnings = list_cadence_warnings(encoded_plan, window, (file.table for file in files))
         return DryRunReport(
             site=self.config.site,
             window=window,
             estimates=estimates,
             rho=sum(estimate.rho or 0 for estimate in estimates),
             rho_remaining=ledger.period.rho_cap - ledger.period.rho_spent if ledger.period else 0,
-            warnings=files.warnings + totals.diagnostics.list_warnings(),
+            warnings=files.warnings + warnings + totals.diagnostics.list_warnings(),
             diagnostics=totals.diagnostics,
         )
 

@@ -8,6 +8,7 @@ import pytest
 from egressgate.errors import InputError
 from egressgate.ledger.commands import Withdraw
 from egressgate.ledger.period import SECONDS_PER_DAY
+from egressgate.releaser import OutcomeWriter
 from tests.support.site_log import MIXED_PLAN_TOML, START_DATE, WEEKLY_PLAN_TOML
 from tests.unit.releaser.site import CSV, ClientSite, run_scenario
 from tests.unit.releaser.test_scheduler import list_released_ages, publish_day, run_scheduler
@@ -65,3 +66,24 @@ def test_withdrawal_before_a_sunday_refuses_that_week_alone(tmp_path: Path) -> N
             assert [each.status for each in estimates] == ["refused", "refused", "duplicate"]
 
     run_scenario(check_sundays, plan_toml=MIXED_PLAN_TOML, log_format=3)
+
+
+@pytest.mark.parametrize("plan_toml", [WEEKLY_PLAN_TOML, MIXED_PLAN_TOML], ids=["weekly", "mixed"])
+def test_weekday_with_rows_of_a_weekly_table_is_reported(tmp_path: Path, plan_toml: bytes) -> None:
+    async def check_warnings(site: ClientSite) -> None:
+        for age_days in (1, 2):
+            writer = OutcomeWriter(tmp_path, START_DATE - age_days * DAY)
+            writer.write_rows([{"contract_id": "a"}])
+            if age_days == 2:
+                writer.write_rows([{"contract_id": "a"}], table_name="gradients")
+            writer.mark_complete()
+        async with run_scheduler(site, tmp_path) as scheduler:
+            assert await list_released_ages(site, 2) == []
+        assert scheduler.metrics.warning_count == 1
+        async with site.create_client() as client:
+            for run_command in (client.dry_run, client.release):
+                (warning,) = (await run_command(writer.directory, START_DATE - 2 * DAY)).warnings
+                assert warning.startswith("weekly_table: ") and "'gradients'" in warning
+
+    plan_toml = plan_toml.replace(b"cadence", b'table = "gradients"\ncadence')
+    run_scenario(check_warnings, plan_toml=plan_toml, log_format=3)

@@ -24,3 +24,20 @@ def encode_due_plan(
     if len(queries) == len(plan.queries):
         return encoded_plan
     return encode_plan(Plan(privacy_unit=plan.privacy_unit, queries=queries)) if queries else None
+
+
+def list_unread_tables(encoded_plan: bytes, window: datetime.date) -> set[str]:
+    """Return the named tables that only weekly queries read, unless `window` is a Sunday."""
+    queries = decode_plan(encoded_plan).queries
+    due_tables = {query.table for query in queries if is_due(query.cadence, window)}
+    return {query.table for query in queries if query.table} - due_tables
+
+
+def list_cadence_warnings(
+    encoded_plan: bytes, window: datetime.date, present_tables: Iterable[str | None]
+) -> list[str]:
+    return [
+        f"weekly_table: no release will include this day's rows of the table {table!r}, because its queries "
+        "are weekly; write the whole week's rows to its Sunday"
+        for table in sorted(list_unread_tables(encoded_plan, window).intersection(present_tables))
+    ]

@@ -27,7 +27,7 @@ from egressgate.releaser.client import ReleaseClient
 from egressgate.releaser.config import ScheduleConfig
 from egressgate.releaser.options import DEFAULT_READ_OPTIONS, ReadOptions
 from egressgate.releaser.results import Diagnostics, Totals
-from egressgate.releaser.sending.due_queries import encode_due_plan
+from egressgate.releaser.sending.due_queries import encode_due_plan, list_cadence_warnings, list_unread_tables
 from egressgate.releaser.sending.estimates import advance_ledger, estimate_charges
 from egressgate.releaser.sending.past_days import (
     PastDayMonitor,
@@ -42,6 +42,7 @@ from egressgate.releaser.sources.day_directories import DayDirectories, DayVersi
 from egressgate.releaser.sources.file_names import redact_partition_values
 from egressgate.releaser.sources.marker import MARKER_FILE_NAME, Marker
 from egressgate.releaser.sources.store import FileEntry
+from egressgate.releaser.sources.table_paths import find_table_name
 from egressgate.releaser.sums.register import is_current_entry, list_register_entries
 from egressgate.releaser.totals import compute_totals_in_thread
 
@@ -92,6 +93,7 @@ class Scheduler:
         self._is_check_requested = asyncio.Event()
         # Both hold only windows that are still due.
         self._withdrawn_windows: set[datetime.date] = set()
+        self._cadence_checked_windows: set[datetime.date] = set()
         self._reported_diagnostics: dict[datetime.date, Diagnostics] = {}
         self.metrics = ScheduleMetrics(config.retry_interval_seconds, self._lead_seconds)
         self._past_days = PastDayMonitor(self._directories, self._sent_days, self.metrics, manual_days_file)
@@ -333,14 +335,16 @@ class Scheduler:
         ledger = advance_ledger(ledger, time_seconds)
         windows = self._list_windows(send_time_seconds, self._config.catch_up_days)
         self._withdrawn_windows.intersection_update(windows)
+        self._cadence_checked_windows.intersection_update(windows)
         for window in self._reported_diagnostics.keys() - windows:
             del self._reported_diagnostics[window]
         days = []
         day_counts: Counter[DayState] = Counter()
         for window in sorted(set(windows) - self._withdrawn_windows):
-            if has_no_due_query(ledger, window) or await has_release(client, ledger, window):
+            if await has_release(client, ledger, window):
                 continue
-            if await self._record_withdrawal(client, ledger, window):
+            await self._report_weekly_tables(ledger.plan, window)
+            if has_no_due_query(ledger, window) or await self._record_withdrawal(client, ledger, window):
                 continue
             result: _PreparedDay | DayState | None = "held_back"
             with self.metrics.report_errors(f"window {window} is held back"):
@@ -353,6 +357,18 @@ class Scheduler:
                 day_counts[result] += 1
         self.metrics.day_counts = day_counts
         return days
+
+    async def _report_weekly_tables(self, encoded_plan: bytes | None, window: datetime.date) -> None:
+        """Warn once if a day's marker lists a table that is read only on Sundays."""
+        if window in self._cadence_checked_windows or not (
+            encoded_plan and list_unread_tables(encoded_plan, window)
+        ):
+            return
+        with suppress(EgressGateError):  # If a query is due, `_prepare_day` reports it.
+            if (marker := await asyncio.to_thread(self._directories.read_marker, window)) is not None:
+                self._cadence_checked_windows.add(window)
+                tables = (find_table_name(path.rpartition("/")[0], True) for path in marker.list_paths())
+                self._report_warnings(window, list_cadence_warnings(encoded_plan, window, tables))
 
     async def _prepare_day(
         self,
@@ -407,7 +423,10 @@ class Scheduler:
         if skip_counts := count_skips(diagnostics):
             self.metrics.skip_counts += skip_counts
             logger.warning("window %s has skipped rows or cells: %s", window, ", ".join(sorted(skip_counts)))
-        for warning in diagnostics.list_warnings():
+        self._report_warnings(window, diagnostics.list_warnings())
+
+    def _report_warnings(self, window: datetime.date, warnings: list[str]) -> None:
+        for warning in warnings:
             self.metrics.warning_count += 1
             logger.error("window %s: %s", window, warning)
 
