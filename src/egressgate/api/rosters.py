@@ -12,7 +12,7 @@ import msgspec
 from msgspec.structs import replace
 
 from egressgate.api.log import MAX_ROSTER_CHAIN_BYTES, Empty, Message
-from egressgate.errors import FormatError, UnavailableError, UnknownRosterError
+from egressgate.errors import ConflictError, FormatError, UnavailableError, UnknownRosterError
 from egressgate.ledger.canonical import Count, Digest
 from egressgate.ledger.chain import MAX_FORMAT_2_LINK_COUNT, RosterChain, RosterNotes, verify_chain
 from egressgate.transport.rpc import Endpoint, Reply
@@ -112,5 +112,8 @@ async def call_with_chain(
         if not stores_links:
             first_epoch = select_first_epoch(notes, link_count)
         if link_count < first_epoch:
-            await add_rosters(functools.partial(call, ADD_ROSTER), notes[:first_epoch], link_count)
+            try:
+                await add_rosters(functools.partial(call, ADD_ROSTER), notes[:first_epoch], link_count)
+            except ConflictError:  # A shard leaves a superseded branch only for the successor's entries.
+                first_epoch, stores_links = select_first_epoch(notes, link_count), False
     raise UnavailableError(f"{endpoint.path} failed: the server lacks roster epoch {first_epoch - 1}")

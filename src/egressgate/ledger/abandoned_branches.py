@@ -21,6 +21,12 @@ def find_fork_epoch(notes: RosterNotes, other_notes: RosterNotes) -> int | None:
     return next((epoch for epoch, (note, other_note) in pairs if note != other_note), None)
 
 
+def list_revoked_readers(chain: RosterChain) -> set[str]:
+    """Return the auditor and replica keys that an earlier roster of `chain` lists, and its newest omits."""
+    keys = [{*roster.auditor_keys, *(each.key for each in roster.replicas)} for roster in chain.rosters]
+    return set[str]().union(*keys) - keys[-1]
+
+
 def map_final_heads(chain: RosterChain) -> dict[int, TreeHead]:
     """Return the checkpoint at which the owner ended each generation that has a successor."""
     return {

@@ -16,6 +16,7 @@ from egressgate.tlog.note import Note, verify_signatures
 CLOCK_TOLERANCE_SECONDS = 300
 MAX_WITNESS_COUNT = 8
 MAX_AUDITOR_KEY_COUNT = 8
+MAX_SUPERSESSION_COUNT = 16
 
 Url = Annotated[str, msgspec.Meta(pattern=r"\Ahttps?://[!-~]{1,200}\Z")]
 Cosignatures = Mapping[VerifierKey, int]  # Each verified key, with its cosignature timestamp.
@@ -73,7 +74,7 @@ class Roster(Statement, frozen=True, kw_only=True, dict=True):
     last_witnessed: TreeHead | None = None
     # Signed `Supersession` statements. Only the first link of a successor log has any.
     supersessions: (
-        Annotated[tuple[str, ...], msgspec.Meta(min_length=1, max_length=MAX_WITNESS_COUNT)]
+        Annotated[tuple[str, ...], msgspec.Meta(min_length=1, max_length=MAX_SUPERSESSION_COUNT)]
         | msgspec.UnsetType
     ) = msgspec.UNSET
 

@@ -3,7 +3,6 @@
 import asyncio
 import contextlib
 import datetime
-from collections.abc import Sequence
 
 import msgspec
 
@@ -12,9 +11,9 @@ from egressgate.api.log import Empty
 from egressgate.api.successor import GET_PREDECESSOR
 from egressgate.errors import ConflictError, NotFoundError, RefusedError, UpgradeNeededError
 from egressgate.ledger.abandoned_branches import find_fork_epoch
-from egressgate.ledger.chain import RosterChain, RosterNotes, verify_chain
+from egressgate.ledger.chain import RosterChain
 from egressgate.ledger.commands import SUCCESSOR_START_SEQUENCE
-from egressgate.ledger.roster import Roster, Supersession, TreeHead
+from egressgate.ledger.roster import Roster, TreeHead
 from egressgate.owner.acknowledgement import verify_acknowledgement
 from egressgate.owner.bootstrap import sign_bootstrap
 from egressgate.owner.legacy_recovery import submit_deferred_budget
@@ -22,6 +21,7 @@ from egressgate.owner.policy import summarize_policy
 from egressgate.owner.session import LogSession, fetch_policy, submit_note
 from egressgate.owner.stop import restore_stop, submit_stop
 from egressgate.owner.successor import draft_successor
+from egressgate.owner.supersession import supersede_branches
 from egressgate.tlog.checkpoint import parse_checkpoint
 from egressgate.tlog.keys import parse_verifier_key
 from egressgate.tlog.note import parse_note
@@ -139,8 +139,8 @@ async def _start_successor(session: LogSession, refill: gate.RecoveryReply) -> S
         raise UpgradeNeededError(
             "a successor log needs every replica to be upgraded, and the leader is older than 0.5.0"
         ) from error
-    supersessions = [_sign_supersession(session, chain, notes) for notes in predecessor.blocking_chains]
-    roster = _build_successor_roster(chain, refill.last_witnessed, supersessions)
+    roster = _build_successor_roster(chain, refill.last_witnessed)
+    roster = supersede_branches(session.signer, chain, roster, predecessor.blocking_chains)
     draft = draft_successor(session.archive, predecessor, roster.generation)
     bootstrap = sign_bootstrap(session.signer, session.archive, chain.notes, roster, draft.actions)
     # An interruption leaves either the halted log or the complete successor.
@@ -153,12 +153,6 @@ async def _start_successor(session: LogSession, refill: gate.RecoveryReply) -> S
         unacknowledged_commands=draft.list_unacknowledged_types(),
         differing_settings=draft.differing_settings,
     )
-
-
-def _sign_supersession(session: LogSession, chain: RosterChain, superseded_notes: RosterNotes) -> str:
-    superseded = verify_chain(superseded_notes).verify_anchor(chain.anchor)
-    statement = Supersession(superseded_sha256=superseded.head_sha256, previous_sha256=chain.head_sha256)
-    return session.signer.sign_statements([statement], superseded.roster.owner_key)[0]
 
 
 async def _report_successor(session: LogSession, started: Successor | None) -> Successor | None:
@@ -200,16 +194,10 @@ def build_next_roster(chain: RosterChain, **changes: object) -> Roster:
     return msgspec.structs.replace(chain.roster, **(fields | {"supersessions": msgspec.UNSET} | changes))
 
 
-def _build_successor_roster(
-    chain: RosterChain, last_witnessed: TreeHead | None, supersessions: Sequence[str] = ()
-) -> Roster:
+def _build_successor_roster(chain: RosterChain, last_witnessed: TreeHead | None) -> Roster:
     generation = chain.roster.generation + 1
     origin = chain.enrolment.format_origin(generation)
     log_key = msgspec.structs.replace(parse_verifier_key(chain.roster.log_key), name=origin)
     return build_next_roster(
-        chain,
-        generation=generation,
-        log_key=log_key.encode(),
-        last_witnessed=last_witnessed,
-        supersessions=tuple(supersessions) or msgspec.UNSET,
+        chain, generation=generation, log_key=log_key.encode(), last_witnessed=last_witnessed
     )

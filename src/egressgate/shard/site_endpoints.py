@@ -120,7 +120,9 @@ class SiteEndpoints:
         # Anyone can replay stored links, so a replay does not use the share of new ones.
         size_bytes = sum(map(len, message.roster_notes))
         await self._roster_share.wait_for_turn((key, len(notes) > _count_links(snapshot)), size_bytes)
-        snapshot, _ = await self._confirm_site(notes, None, accepts_former_site=True)
+        snapshot, chain = await self._confirm_site(notes, None, accepts_former_site=True)
+        if snapshot.chain is not None and chain.supersedes_branch(snapshot.chain):
+            raise ConflictError("the shard keeps its roster branch until the successor log delivers an entry")
         if (start := _count_links(snapshot)) < len(notes):
             self._replica.require_feature(ROSTERS_FEATURE)
             record = self._replica.store_record(StoreRosters(key, start, notes[start:]))
@@ -371,7 +373,8 @@ class SiteEndpoints:
         chain = verify_chain(roster_notes)
         if not self._replica.environment.get_revocations().is_enrolled(chain.enrolment, settings.vendor_key):
             raise AuthorizationError(f"the vendor of {settings.shard} did not enrol {chain.enrolment.site}")
-        chain = chain.select_longer(snapshot.chain or chain)
+        if snapshot.chain is not None and not chain.supersedes_branch(snapshot.chain):
+            chain = chain.select_longer(snapshot.chain)
         # A site is served until this shard has stored its move, so that a later replica key can deliver it.
         mirrors = [chain.enrolment.mirror, (snapshot.chain or chain).enrolment.mirror]
         if accepts_former_site:

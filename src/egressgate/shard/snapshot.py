@@ -96,6 +96,8 @@ class Snapshot(msgspec.Struct, frozen=True, gc=False):
         """Return a record with the next links of `advance_chain` for a peer that has the same leaves."""
         if self.advance_chain is None or self.heads[-1] in peer_heads:
             return []
+        if any(head.origin != ROSTERS_ORIGIN and not self.find_mirror(head.origin) for head in peer_heads):
+            return []  # The peer's successor log may supersede them.
         notes, start = self.advance_chain.notes, len(self.mirrored_chain.notes) if self.mirrored_chain else 0
         start = next((head.size for head in peer_heads if head.origin == ROSTERS_ORIGIN), start)
         start = min(start, len(notes) - 1)  # The last link shows a peer on another branch that they differ.

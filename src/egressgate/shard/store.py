@@ -261,7 +261,8 @@ class ShardStore:
         if not record.checkpoint.startswith(checkpoint.encode() + b"\n"):
             raise VerificationError("checkpoint-root", f"the checkpoint is not that of {ledger.size} entries")
         # A rotated owner key can sign another branch of the rosters that precede their entries.
-        if (advance_chain := self.get_snapshot(ledger.chain.enrolment.origin).advance_chain) is not None:
+        advance_chain = self.get_snapshot(ledger.chain.enrolment.origin).advance_chain
+        if advance_chain is not None and not ledger.chain.supersedes_branch(advance_chain):
             advance_chain.select_longer(ledger.chain)
         plans = {
             entry.payload_sha256: leaf.payload
@@ -353,7 +354,10 @@ class ShardStore:
         """Once the leaves have all of `chain`, the heads equal those of a replica that never stored it."""
         previous = self.get_snapshot(key)
         mirrors, heads = previous.mirrors, previous.heads[: len(previous.mirrors)]
-        if chain is None or (mirrors and len(chain.notes) <= len(mirrors[-1].ledger.roster_notes)):
+        mirrored = previous.mirrored_chain
+        if chain is None or (
+            mirrored and (len(chain.notes) <= len(mirrored.notes) or mirrored.supersedes_branch(chain))
+        ):
             chain = None
             self.totals.advance_link_counts.pop(key, None)
         else:

@@ -39,7 +39,7 @@ def select_chain(store: LogStore[Any], reports: list[Report], archived: RosterCh
         reverse=True,
     )
     shared = [chain for chain in reported if count_holders(chain) >= MIN_CLAIM_COUNT]
-    selected = read_final_chain(store, archived)
+    selected = _read_final_chain(store, archived)
     for chain in (*mirrored, *shared, own_chain, archived or own_chain, *reported):
         # The model log discards nothing, because its mirror holds unwitnessed leaves too.
         if own_chain.enrolment.is_model_log or find_fork_epoch(selected.notes, chain.notes) is None:
@@ -47,7 +47,7 @@ def select_chain(store: LogStore[Any], reports: list[Report], archived: RosterCh
     return selected
 
 
-def read_final_chain(store: LogStore[Any], archived: RosterChain | None) -> RosterChain:
+def _read_final_chain(store: LogStore[Any], archived: RosterChain | None) -> RosterChain:
     """Return the log's rosters up to the last with a receipt, or the last witnessed change of owner key.
 
     That change is final unless `archived` lacks it, because the former key can sign another branch.
@@ -65,14 +65,14 @@ def read_final_chain(store: LogStore[Any], archived: RosterChain | None) -> Rost
 
 
 def list_blocking_chains(chain: RosterChain, reports: Sequence[Report]) -> list[RosterChain]:
-    """Return the witnesses' other branches, if too few witnesses could cosign a successor of `chain`."""
+    """Return the branches that would keep a successor of `chain` from a shard or from a witness quorum."""
     diverged = [
         report
         for report in reports
-        if report.witness_key in chain.roster.list_witness_keys()
-        and report.chain.notes[-1] not in chain.notes
-        and not chain.supersedes_branch(report.chain)
+        if report.chain.notes[-1] not in chain.notes and not chain.supersedes_branch(report.chain)
     ]
-    if not intersects_every_quorum(chain.roster, [report.witness_key for report in diverged]):
-        return []
-    return [verify_chain(notes) for notes in sorted({report.chain.notes for report in diverged})]
+    blocking = [report for report in diverged if report.witness_key in chain.roster.list_witness_keys()]
+    if not intersects_every_quorum(chain.roster, [report.witness_key for report in blocking]):
+        blocking = []
+    blocking += (report for report in diverged if report.source.startswith(SHARD_SOURCE))
+    return [verify_chain(notes) for notes in sorted({report.chain.notes for report in blocking})]

@@ -173,6 +173,10 @@ class MirrorCopier:
         store, generation = self._store, draft.state.chain.roster.generation
         if find_fork_epoch(chain.notes, draft.state.roster_notes) is not None:
             return False
+        if generation != store.generation and find_fork_epoch(
+            store.state.roster_notes, draft.state.roster_notes
+        ):
+            return False
         if generation > store.generation:
             return True
         head = store.heads[generation]

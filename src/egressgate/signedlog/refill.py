@@ -20,7 +20,7 @@ from egressgate.ledger.canonical import MAX_COUNT
 from egressgate.ledger.chain import RosterChain, RosterNotes, verify_chain
 from egressgate.ledger.log_state import LogState
 from egressgate.ledger.roster import Mirror, Witness
-from egressgate.signedlog.chain_selection import list_blocking_chains, read_final_chain, select_chain
+from egressgate.signedlog.chain_selection import list_blocking_chains, select_chain
 from egressgate.signedlog.features import FeatureNegotiator
 from egressgate.signedlog.mirror_copy import Branch, MirrorCopier
 from egressgate.signedlog.mirror_link import MirrorLink
@@ -213,26 +213,40 @@ class Refiller:
             while True:  # Each pass has added a roster, which can name other witnesses or another shard.
                 await publisher.request_round()
                 await self.discard_abandoned_rosters(self.select_chain(archived))
-                own_chain = store.state.chain
-                refusal = await self._find_refusal(self.select_chain(archived))
-                chain = selected_chain = self.select_chain(archived)
+                own_chain, other_branch = store.state.chain, self._find_shard_branch(archived)
+                refusal = await self._find_refusal(other_branch or self.select_chain(archived))
+                selected_chain = self.select_chain(archived)
+                chain = other_branch or selected_chain
                 if isinstance(refusal, VerificationError):
-                    chain = await self._find_accepted_chain(selected_chain, archived, refusal)
+                    chain = await self._find_accepted_chain(chain, archived, refusal)
                 refill.conflicting_branches = []  # The log may have adopted one since the last pass.
                 await self._copy_shards(chain, refill)
-                if (store.state.chain, self.select_chain(archived)) == (own_chain, selected_chain):
+                chains = (store.state.chain, self.select_chain(archived), self._find_shard_branch(archived))
+                if chains == (own_chain, selected_chain, other_branch):
                     if refusal is not None:
                         raise refusal
                     self.conflicting_branches = refill.conflicting_branches
                     self._refill_publisher = self._get_publisher()
                     return refill
 
+    def _find_shard_branch(self, archived: RosterChain | None) -> RosterChain | None:
+        """Return the present shard's chain, if a successor must supersede it. Only that one is served."""
+        chain, rollback = self.select_chain(archived), self._get_publisher().rollback
+        branches = (
+            report.chain
+            for report in (rollback.reports if rollback else ())
+            if report.source.startswith(SHARD_SOURCE)
+            and find_fork_epoch(chain.notes, report.chain.notes)
+            and report.chain.roster.mirror == chain.roster.mirror
+            and report.chain.roster.generation <= chain.roster.generation
+        )
+        return max(branches, key=lambda branch: len(branch.notes), default=None)
+
     async def _find_accepted_chain(
         self, refused: RosterChain, archived: RosterChain | None, refusal: VerificationError
     ) -> RosterChain:
         """Return `archived` or a prefix of `refused`, under which the shard shows its own branch."""
-        final_count = len(read_final_chain(self._replica.store, archived).notes)
-        prefixes = (refused.notes[:count] for count in reversed(range(final_count, len(refused.notes))))
+        prefixes = (refused.notes[:count] for count in reversed(range(1, len(refused.notes))))
         is_archive_other = archived is not None and find_fork_epoch(archived.notes, refused.notes)
         for notes in itertools.chain([archived.notes] if archived and is_archive_other else [], prefixes):
             if not isinstance(await self._find_refusal(chain := verify_chain(notes)), VerificationError):
@@ -254,7 +268,11 @@ class Refiller:
 
         async def keep_chain(mirror: Mirror, mirrored: RosterChain) -> None:
             await replica.node.confirm_leadership()
-            self._get_publisher().keep_report(Report(f"{SHARD_SOURCE} {mirror.shard}", mirrored, None))
+            source = f"{SHARD_SOURCE} {mirror.shard}"
+            reports = rollback.reports if (rollback := self._get_publisher().rollback) else []
+            # The rosters that a shard stores can be ahead of those in its entries.
+            if not any(each.source == source and mirrored.notes[-1] in each.chain.notes for each in reports):
+                self._get_publisher().keep_report(Report(source, mirrored, None))
 
         async def probe_shard(mirror: Mirror) -> None:
             with _record_shard_error(chain, mirror, refill):
@@ -297,7 +315,9 @@ class Refiller:
 
     async def inspect_mirror(self, archived: RosterChain | None = None) -> bool:
         """Return False, with the log halted, if its mirror holds entries that it lacks."""
-        return await self._inspect_chain_mirror(self.select_chain(archived))
+        return await self._inspect_chain_mirror(
+            self._find_shard_branch(archived) or self.select_chain(archived)
+        )
 
     async def _inspect_chain_mirror(self, chain: RosterChain) -> bool:
         return chain.enrolment.mirror is None or await self._get_mirror().inspect_mirror(

@@ -1,0 +1,39 @@
+# Which branch of a roster chain continues
+
+**Problem.** After a restore, the owner can sign a second roster for an epoch. Each party kept the first branch that it saw, and answered the other with `roster-fork`.
+If the gate, the shard and enough witnesses disagreed, no command worked again. About half of the failing `admin` seeds were of this kind, and each patch covered one pair of holders.
+
+**Rule.** A recovery continues one branch, and its successor log ends each other branch that is in the way.
+
+1. `signedlog/chain_selection.py` has the order: the log's rosters with a receipt and its witnessed changes of owner key, the shards, several witnesses, the log, the archive, one witness.
+2. The successor's roster holds a `supersession` for each branch that a shard holds, or that witnesses in every quorum hold. It names that branch's last link, and that link's owner key signs it.
+3. A witness or a shard leaves a branch for a chain that supersedes it. That gives nobody a new power, because the same key could have extended the branch with any roster.
+4. The successor keeps the branch's revocations of auditor keys, replica keys and certificates.
+
+| Option | Result |
+| --- | --- |
+| Any successor supersedes every branch of an earlier generation | Rejected on paper. A rotated owner key can sign one, and anyone can replay an abandoned one from a backup, which undoes later revocations |
+| Order the branches by the signer's clock | Rejected on paper, for the first reason, and because one wrong clock would win for good |
+| The gate always adopts the shard's branch | Kept for rosters without a receipt, where it needs no successor by itself. Otherwise it would delete delivered releases, or obey a rotated owner key |
+| A shard stores a superseding chain from `/v1/add-roster` | Rejected on paper. Replicas compare stored rosters by length, and the new chain can be shorter. It arrives with the successor's first entry instead |
+
+A minority of witnesses still [follows the quorum](abandoned-branches.md) without a successor, which would cost a period's budget. The model log follows the shard, now also against the last merge.
+
+**The owner's archive** refused any branch without its owner rotation, even one that it had only seen committed in a restored gate. It now records how many links it has not seen witnessed.
+
+**Audits.** A checkpoint beyond the auditor's copy is stored with the longest known chain, which can end in one witness's abandoned roster. A later audit took that chain for a fork.
+It now does so only if a quorum cosigned the checkpoint, and only that branch's keys verify it.
+
+## Withdrawals
+
+A merge ignored a registered withdrawal whose chain contradicted the mirror's, [because a rotated owner key can sign one](bug-rotated_owner_key_defers_site_permanently.md). An honest restore gives the same two chains.
+The recorded fact that separates them is the order of arrival: a rotation succeeds only once the model log stores it. So the model log refuses a withdrawal that contradicts its stored rosters,
+and every registered one binds. The site is deferred until its owner repeats it. The cost is that a thief's withdrawal from before the rotation binds too, as it does in the site's own log.
+
+## What remains
+
+- A rotation of the log key on a superseded branch is not kept, because a successor without that key file could sign nothing. Repeat it.
+- If the shard's branch has a later generation than a conflicting one for which the gate has receipts, `gate recover` exits with 1.
+- A witness or a shard of 0.4.0 rejects a roster with a supersession.
+
+**Removed.** The advice to empty every replica after a conflict with the witnesses, and the refill's own ranking. The code grew nevertheless.

@@ -1,0 +1,55 @@
+"""Adds to a successor's roster the end of each other branch that the witnesses or a shard hold."""
+
+import logging
+from collections.abc import Sequence
+
+from msgspec.structs import replace
+
+from egressgate.ledger.abandoned_branches import list_revoked_readers
+from egressgate.ledger.chain import RosterChain, RosterNotes, verify_chain
+from egressgate.ledger.revocation import (
+    compute_minimum_serials,
+    encode_revocation,
+    list_auditor_keys,
+)
+from egressgate.ledger.roster import Replica, Roster, Supersession
+from egressgate.owner.signer import Signer
+
+logger = logging.getLogger(__name__)
+
+
+def supersede_branches(
+    signer: Signer, chain: RosterChain, roster: Roster, branches: Sequence[RosterNotes]
+) -> Roster:
+    """Return `roster`, which follows `chain`, with a supersession and the revocations of each branch."""
+    for notes in branches:
+        branch = verify_chain(notes).verify_anchor(chain.anchor)
+        owner_key = branch.roster.owner_key
+        if owner_key != roster.owner_key and signer.find_key(owner_key) is None:
+            logger.warning(
+                "another branch of the roster chain ends with the owner key %s, which must sign its end; "
+                "if you never had that key, a former owner key is stolen",
+                owner_key,
+            )
+        statement = Supersession(superseded_sha256=branch.head_sha256, previous_sha256=chain.head_sha256)
+        supersessions = (*(roster.supersessions or ()), *signer.sign_statements([statement], owner_key))
+        roster = _keep_revocations(chain, replace(roster, supersessions=supersessions), branch)
+    return roster
+
+
+def _keep_revocations(chain: RosterChain, roster: Roster, branch: RosterChain) -> Roster:
+    """Replace each reader's key that `branch` has revoked, and take the higher of each certificate serial."""
+    revoked_keys = list_revoked_readers(branch)
+    replicas = tuple(
+        Replica(other.key if own.key in revoked_keys else own.key, max(own.serial, other.serial))
+        for own, other in zip(roster.replicas, branch.roster.replicas, strict=True)
+    )
+    revoked_auditor_keys = revoked_keys.intersection(list_auditor_keys(roster))
+    keys = [key for key in roster.auditor_keys if key not in revoked_auditor_keys]
+    keys += list_auditor_keys(branch.roster) if revoked_auditor_keys else ()
+    keys += (
+        encode_revocation(role, serial)
+        for role, serial in compute_minimum_serials(branch.notes).items()
+        if serial > compute_minimum_serials(chain.notes).get(role, 0)
+    )
+    return replace(roster, replicas=replicas, auditor_keys=tuple(dict.fromkeys(keys)))

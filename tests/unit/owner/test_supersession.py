@@ -1,0 +1,103 @@
+"""Only a branch's newest owner key can end it, and the successor keeps its revocations."""
+
+import copy
+from pathlib import Path
+
+import pytest
+
+from egressgate.api import shard
+from egressgate.errors import AuthorizationError, VerificationError
+from egressgate.ledger.chain import RosterChain, verify_chain
+from egressgate.ledger.revocation import encode_revocation
+from egressgate.ledger.roster import Replica, Supersession, TreeHead
+from egressgate.owner.recovery import build_next_roster
+from egressgate.owner.signer import (
+    SignatureNeededError,
+    Signer,
+    read_unsigned_statement,
+    write_detached_signature,
+)
+from egressgate.owner.supersession import supersede_branches
+from egressgate.tlog.keys import KeyType, SigningKey
+from tests.simulation.runtime.loop import wait_until
+from tests.support.site_log import SiteLogBuilder, derive_key
+from tests.unit.aggregator.test_site_rosters import (
+    NEW_KEY,
+    list_stored_notes,
+    restart_hosts,
+    send_chain,
+    sign_rotation,
+)
+from tests.unit.aggregator.vendor import SimulatedVendor, simulate_vendor
+
+NEXT_OWNER_KEY = derive_key("next-owner")
+
+
+def sign_supersession(site: SiteLogBuilder, branch: RosterChain, key: SigningKey) -> str:
+    previous_sha256 = site.ledger.chain.head_sha256
+    return Supersession(superseded_sha256=branch.head_sha256, previous_sha256=previous_sha256).sign_note(key)
+
+
+def build_successor(site: SiteLogBuilder, supersession: str) -> SiteLogBuilder:
+    successor = copy.copy(site)
+    successor.log_key = site.log_key.rename_key(site.ledger.chain.enrolment.format_origin(1))
+    note = site.sign_roster(
+        generation=1,
+        log_key=successor.log_key.verifier.encode(),
+        last_witnessed=TreeHead(site.tree.size, site.tree.compute_root().hex()),
+        supersessions=(supersession,),
+    )
+    successor.start_log((*site.ledger.roster_notes, note))
+    return successor
+
+
+def test_supersession_does_not_cover_a_later_link_of_the_branch() -> None:
+    branch = sign_rotation(site := SiteLogBuilder())
+    chain = build_successor(site, sign_supersession(site, branch, NEXT_OWNER_KEY)).ledger.chain
+    longer_branch = verify_chain((*branch.notes, build_next_roster(branch).sign_note(NEXT_OWNER_KEY)))
+    assert chain.supersedes_branch(branch) and not chain.supersedes_branch(longer_branch)
+
+
+def test_supersession_is_valid_only_in_the_successor_that_it_names() -> None:
+    site = SiteLogBuilder()
+    supersession = sign_supersession(site, sign_rotation(site), NEXT_OWNER_KEY)
+    with pytest.raises(VerificationError, match="supersession for another link"):
+        site.append_roster(supersessions=(supersession,))
+    site.append_roster()
+    with pytest.raises(VerificationError, match="supersession for another link"):
+        build_successor(site, supersession)
+
+
+def test_successor_keeps_the_revocations_of_a_branch_that_an_offline_key_ends(tmp_path: Path) -> None:
+    site, signer = SiteLogBuilder(), Signer(tmp_path, tmp_path)
+    chain, replica = site.ledger.chain, Replica(derive_key("new", KeyType.COSIGNATURE).verifier.encode(), 1)
+    auditor_keys = (NEW_KEY.verifier.encode(), encode_revocation("releaser", 3))
+    replicas = (replica, *chain.roster.replicas[1:])
+    branches = [(*chain.notes, site.sign_roster(auditor_keys=auditor_keys, replicas=replicas))]
+    with pytest.raises(SignatureNeededError) as error:
+        supersede_branches(signer, chain, build_next_roster(chain), branches)
+    (file,) = error.value.statement_files
+    write_detached_signature(read_unsigned_statement(file), file, site.owner_key)
+    roster = supersede_branches(signer, chain, build_next_roster(chain), branches)
+    assert (roster.auditor_keys, roster.replicas) == (auditor_keys, replicas)
+
+
+@simulate_vendor()
+async def test_shard_leaves_a_branch_only_for_its_newest_owner_key(vendor: SimulatedVendor) -> None:
+    await vendor.deliver_log(site := vendor.sites[0])
+    branch = sign_rotation(site)
+    assert await send_chain(vendor, branch) == []
+    await wait_until(lambda: list_stored_notes(vendor) == [branch.notes] * 3)
+    with pytest.raises(VerificationError, match="roster-fork"):
+        await vendor.deliver_log(build_successor(site, sign_supersession(site, branch, site.owner_key)))
+
+    vendor.shards[0][2].kill_process()
+    await vendor.deliver_log(
+        successor := build_successor(site, sign_supersession(site, branch, NEXT_OWNER_KEY))
+    )
+    await restart_hosts(vendor, vendor.shards[0])
+    await wait_until(lambda: list_stored_notes(vendor) == [successor.ledger.roster_notes] * 3)
+    assert len(await send_chain(vendor, branch)) == 2
+    request = shard.MirrorRequest(roster_notes=site.ledger.roster_notes, generation=0)
+    with pytest.raises(AuthorizationError, match="not a current key"):
+        await vendor.call_shard(site, shard.READ_MIRROR_HEAD, request, NEW_KEY)
