@@ -126,7 +126,7 @@ async def fetch_proposals(
     note = (
         await call_with_chain(call, shard.READ_PROPOSAL, request, omitted_link_count, stores_links=False)
     ).proposal
-    plan = parse_statement(note, PlanProposal).verify_signer(chain.enrolment.vendor_key) if note else None
+    plan = parse_statement(note, PlanProposal).verify_signer(list_vendor_keys(chain)[-1]) if note else None
     note = await fetch_service_note(model_log, chain, timeout_seconds)
     return plan, verify_service_proposal(note, chain) if note else None
 
