@@ -3,7 +3,7 @@
 import pytest
 
 from tests.simulation.admin.mutations import MUTATIONS
-from tests.simulation.admin.regression_cases import KNOWN_FAILURES, REGRESSION_CASES
+from tests.simulation.admin.regression_cases import REGRESSION_CASES
 from tests.simulation.admin.schedule import run_steps
 from tests.simulation.admin.shrinking import find_failure, get_check_name, shrink_steps
 from tests.simulation.admin.steps import format_steps, parse_steps
@@ -19,6 +19,33 @@ CASES_BY_MUTATION = {
     "successor-drops-withdrawals": (
         "merged-after-withdrawal",
         "release 0; backup a; withdraw 2 0; restore a gate shard-0 model-log",
+    ),
+    "late-branch-is-not-charged": (
+        "spend-omitted",
+        "backup a; release 0; release 1; backup b; restore a gate witnesses shard-0; release 3; release 4; "
+        "backup c; release 5; restore c gate shard-0; recover; restore b shard-0",
+    ),
+    "witnessed-fork-is-ignored": (
+        "spend-omitted",
+        "backup a; release 0; backup b; restore a gate witnesses shard-0; release 3; release 4; release 5; "
+        "restore a gate; restore b shard-0",
+    ),
+    "repeated-command-is-not-archived": (
+        "closure-lost",
+        "backup a; close; restore a owner; close; restore empty gate witnesses shard-0",
+    ),
+    "late-entries-are-not-copied": (
+        "release-lost",
+        "release 6; backup a; release 0; backup b; restore a gate shard-0; recover; restore b shard-0; "
+        "propose shard-1; accept",
+    ),
+    "recovery-starts-no-successor": (
+        "healed-release-fails",
+        "backup a; down shard-0; release 0; restore a gate",
+    ),
+    "successor-names-no-checkpoint": (
+        "false-accusation",
+        "release 6; audit; backup a; down shard-0; release 0; restore a gate",
     ),
     "recovery-drops-stop": ("stop-lost", "backup a; down witnesses; pause; restore a gate"),
     "revocation-is-not-confirmed": (
@@ -43,22 +70,12 @@ def test_former_failure_passes(seed, steps):
 @pytest.mark.parametrize(
     "steps",
     [
-        "backup a; rotate-owner; down shard-0; restore a gate witnesses owner; rotate-owner",
         "backup a; rotate-auditor; merge; restore a owner gate witnesses shard-0",
     ],
-    ids=["shard-has-the-lost-roster", "model-log-has-the-lost-roster"],
+    ids=["model-log-has-the-lost-roster"],
 )
 def test_site_works_after_its_roster_chain_has_forked(steps):
     assert run_steps(0, parse_steps(steps)).counts["restores of owner"] == 1
-
-
-@pytest.mark.xfail(
-    strict=True, raises=(ViolationError, ExceptionGroup), reason="see the README's known issues"
-)
-@pytest.mark.parametrize("name", KNOWN_FAILURES)
-def test_site_recovers_from_a_rare_sequence(name):
-    seed, steps = KNOWN_FAILURES[name]
-    assert run_steps(seed, parse_steps(steps)).counts["restores of gate"] > 0
 
 
 @pytest.mark.parametrize("mutation", MUTATIONS)

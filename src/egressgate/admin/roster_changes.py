@@ -367,7 +367,7 @@ class RosterEditor:
                     ),
                     aborts_on_halt=aborts_on_halt,
                 )
-                # 3. Delete the replaced keys. The pending file remains until the change is confirmed.
+                # 3. Confirm the change. The pending file remains until then.
                 self._install_keys(self.read_archived_chain())
                 write_json_file(self._pending_file, replace(pending, is_submitted=False))
                 witnessed = verify_chain(self.read_archived_chain().notes[: pending.roster.epoch + 1])
@@ -381,6 +381,8 @@ class RosterEditor:
                 if request.creates_keys:
                     error.args = (f"{error}. {_RESUME_ADVICE}",)
                 raise
+            # 4. Until the vendor has the roster, a restore can put the replaced keys in force again.
+            self._delete_retired_keys(self.read_archived_chain())
             self._remove_pending_change()
         return replace(
             result, index=index, is_check_only=pending.roster in chain.rosters and not pending.is_submitted
@@ -483,14 +485,8 @@ class RosterEditor:
                     new_key.check_signing(len(roster.encode_text()) + _ROSTER_GROWTH_BYTES)
                 return roster
 
-    def _install_keys(self, chain: RosterChain) -> None:
-        """Put the auditor's new key in use, and delete each key file that the chain has retired."""
+    def _delete_retired_keys(self, chain: RosterChain) -> None:
         organisation = self.organisation
-        for key_file in organisation.log_directory.glob("auditor-*.key"):
-            if (key := load_signing_key(key_file).verifier.encode()) in chain.roster.auditor_keys:
-                write_file(organisation.directory / AUDITOR_KEY_PATH, key_file.read_bytes(), is_secret=True)
-            if any(key in roster.auditor_keys for roster in chain.rosters):
-                key_file.unlink()
         retired_keys = set().union(*map(_list_public_keys, chain.rosters)) - _list_public_keys(chain.roster)
         # A cancelled or interrupted rotation has lost its epoch, and its key must reach no further replica.
         unused_files = organisation.log_directory.glob(f"log-{chain.roster.epoch}[-.]*key")
@@ -507,6 +503,15 @@ class RosterEditor:
                     continue
                 if public_key in retired_keys:
                     key_file.unlink()
+
+    def _install_keys(self, chain: RosterChain) -> None:
+        """Put the auditor's new key in use, and write the files that derive from `chain`."""
+        organisation = self.organisation
+        for key_file in organisation.log_directory.glob("auditor-*.key"):
+            if (key := load_signing_key(key_file).verifier.encode()) in chain.roster.auditor_keys:
+                write_file(organisation.directory / AUDITOR_KEY_PATH, key_file.read_bytes(), is_secret=True)
+            if any(key in roster.auditor_keys for roster in chain.rosters):
+                key_file.unlink()
         organisation.write_policy_file(chain)
         if serial := compute_minimum_serials(chain.notes).get("operator"):
             if (revocations := organisation.read_revocations()).has_newest_key(chain):

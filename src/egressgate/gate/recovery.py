@@ -72,7 +72,10 @@ async def recover_from_chain(log: GateLog, request: ChainRecoveryRequest) -> Cha
     is_check_blocked = are_witnesses_lost or (request.skips_lost_witnesses and not log.is_checked)
     if is_check_blocked and not _can_override_follow(log, archived):
         refiller.add_archive(ARCHIVE_SOURCE, archived)
-    rollback = await refiller.recheck_log()
+    if (rollback := await refiller.recheck_log()) is None:
+        # That may have outlasted an outage, after which a witness returns that would halt the next leader.
+        reports, failure = await refiller.survey_witnesses(archived)
+        rollback = await refiller.recheck_log() if log.halt_reason else None
     if rollback is not None and failure is not None and not request.skips_lost_witnesses:
         raise UnavailableError(
             "a successor must name the last witnessed checkpoint; retry when a witness quorum answers, "

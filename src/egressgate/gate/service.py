@@ -7,7 +7,7 @@ import msgspec
 
 from egressgate.api import gate
 from egressgate.api.announcement import ANNOUNCE, CHECK_PATHS
-from egressgate.api.commands import GET_TIME, LIST_QUERY_NAMES
+from egressgate.api.commands import GET_TIME, LIST_QUERY_NAMES, READ_COMMAND
 from egressgate.api.gate_files import UPLOAD_TOTALS
 from egressgate.api.log import CHANGE_ROSTER, Acknowledgement, Empty
 from egressgate.api.policy_version import (
@@ -18,6 +18,7 @@ from egressgate.api.policy_version import (
     parse_policy_version,
 )
 from egressgate.api.proposals import LIST_OUTBOUND_AUTHORITIES, PROBE_PROPOSAL
+from egressgate.api.roster_proof import PROVE_ROSTER
 from egressgate.api.serial_reports import REPORT_SERIALS
 from egressgate.api.shard import Proposal
 from egressgate.api.stop import GET_STOP, STOP, StopReply
@@ -29,6 +30,7 @@ from egressgate.gate.access import check_client_certificate, get_roster_view
 from egressgate.gate.commands import (
     FORMAT_FEATURES,
     check_bootstrap,
+    read_command,
     read_time,
     submit_bootstrap,
     submit_command,
@@ -112,11 +114,15 @@ class GateService:
         )
         router.add_endpoint(CHECK_PATHS, lambda *_: self._path_checker.request_check(), ("releaser",))
         router.add_endpoint(UPLOAD_TOTALS, lambda message, _: uploads.receive_chunks(message), ("releaser",))
+        router.add_endpoint(
+            PROVE_ROSTER, lambda message, _: log.prove_roster(message.challenge), ("releaser",)
+        )
         router.add_endpoint(gate.RELEASE, self._run_release, ("releaser",))
         router.add_endpoint(
             gate.FIND_RELEASED, lambda message, _: find_released_queries(log, message), ("releaser",)
         )
         router.add_endpoint(gate.SUBMIT_COMMAND, self._submit_command, owner)
+        router.add_endpoint(READ_COMMAND, lambda message, _: read_command(log, message.sequence), owner)
         router.add_endpoint(GET_TIME, lambda *_: read_time(log), owner)
         router.add_endpoint(LIST_QUERY_NAMES, lambda *_: list_query_names(log), owner)
         router.add_endpoint(STOP, self._stop_releases, owner)

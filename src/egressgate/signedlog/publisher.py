@@ -1,12 +1,13 @@
 """The leader's task that turns committed leaves into a witnessed checkpoint, with no client to prompt it."""
 
+import contextlib
 import logging
 from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
 from typing import Generic
 
 from egressgate.api.shard import MAX_RANGE_BYTES
-from egressgate.errors import NotLeaderError, UnavailableError
+from egressgate.errors import NotLeaderError, UnavailableError, VerificationError
 from egressgate.ledger.log_state import HandoverEntry, LogState
 from egressgate.ledger.roster import CLOCK_TOLERANCE_SECONDS
 from egressgate.node.backoff import Backoff
@@ -142,6 +143,7 @@ class Publisher(Generic[State]):
         if self.rollback is None:
             await replica.key_check.transfer_if_key_is_missing()
         await self._check_rollback()
+        await self._complete_witnessed_handover()
 
         # `store.state` holds committed leaves only, and nothing is awaited between the check and this read.
         state = replica.store.state
@@ -185,6 +187,16 @@ class Publisher(Generic[State]):
             draft.add_entry(HandoverEntry(time=state.time, checkpoint=result.note.decode()))
             await replica.commit_draft(draft)
         return result
+
+    async def _complete_witnessed_handover(self) -> None:
+        """A refill can end just before a handover entry, when the former keys are deleted already."""
+        state, checkpoint = self._replica.store.state, self._replica.store.head.checkpoint
+        if state.outgoing_epoch is not None and checkpoint is not None and checkpoint.size == state.size:
+            draft = Draft(state)
+            with contextlib.suppress(VerificationError):  # The note lacks the former roster's quorums.
+                draft.add_entry(HandoverEntry(time=state.time, checkpoint=checkpoint.note.decode()))
+            if draft.leaves:
+                await self._replica.commit_draft(draft)
 
     def _choose_step_size(self, state: LogState) -> int:
         """Return the next size to witness. A delivery ends at a checkpoint, so a backlog needs several."""

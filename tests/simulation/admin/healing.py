@@ -11,6 +11,7 @@ from tests.simulation.admin.cluster import RECHECK_INTERVAL_SECONDS
 from tests.simulation.admin.command_runner import CommandResult
 from tests.simulation.admin.facts import Fact
 from tests.simulation.admin.simulation import Simulation
+from tests.simulation.admin.spend_check import check_lifetime_spend, compute_known_rho
 from tests.simulation.runtime.disk import EMPTY_BACKUP
 from tests.simulation.runtime.host import Host
 from tests.simulation.system.checks import require
@@ -28,6 +29,7 @@ def heal_and_check(simulation: Simulation) -> None:
     actions.start_hosts(simulation)
     simulation.cluster.copy_gate_keys()  # If every party lost a replacement, the former key applies again.
     stored_digests, logged_releases = _list_stored_digests(simulation), _list_kept_releases(simulation)
+    known_rho = compute_known_rho(simulation)
 
     # 1. The runbook recovers both logs, and finishes or cancels a roster change.
     if not simulation.cluster.groups["witnesses-0"]:
@@ -49,6 +51,7 @@ def heal_and_check(simulation: Simulation) -> None:
     actions.use_revoked_credentials(simulation)
 
     # 3. The releaser takes all the budget that it can get, and a new period has some.
+    check_lifetime_spend(simulation, known_rho)
     _exhaust_budget(simulation)
     if not is_closed:
         _release_in_new_period(simulation)

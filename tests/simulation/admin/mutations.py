@@ -5,15 +5,25 @@ from unittest.mock import AsyncMock
 from msgspec.structs import replace
 
 from egressgate.admin import roster_changes
+from egressgate.gate import late_entries, successor
+from egressgate.gate import recovery as gate_recovery
 from egressgate.ledger import site_ledger
 from egressgate.ledger.commands import Withdraw
 from egressgate.ledger.forfeit import build_forfeited_period
 from egressgate.ledger.period import SECONDS_PER_DAY
+from egressgate.ledger.roster import TreeHead
 from egressgate.owner import client, recovery
 from egressgate.owner.successor import draft_successor
+from egressgate.signedlog.mirror_copy import CopyResult, MirrorCopier
+from egressgate.tlog.merkle import EMPTY_ROOT
 from tests.simulation.mutation_registry import MutationRegistry
 
 MUTATIONS = MutationRegistry()
+
+
+async def _copy_no_ended_generation(copier, chain, generation, mirror, copy=MirrorCopier.copy_generation):
+    has_ended = generation < copier._store.generation
+    return CopyResult() if has_ended else await copy(copier, chain, generation, mirror)
 
 
 def _forfeit_one_day(forfeit, time_seconds):
@@ -35,3 +45,22 @@ MUTATIONS.add_mutation(
     "recovery-drops-stop", (client, "restore_stop_before_refill", AsyncMock(return_value=False))
 )
 MUTATIONS.add_mutation("revocation-is-not-confirmed", (roster_changes, "confirm_revocation", AsyncMock()))
+MUTATIONS.add_mutation(
+    "late-branch-is-not-charged",
+    (gate_recovery, "log_branch_spend", AsyncMock()),
+    (late_entries, "log_branch_spend", AsyncMock()),
+)
+MUTATIONS.add_mutation(
+    "witnessed-fork-is-ignored", (successor, "find_witnessed_fork", AsyncMock(return_value=None))
+)
+MUTATIONS.add_mutation("repeated-command-is-not-archived", (client, "confirm_logged_action", AsyncMock()))
+MUTATIONS.add_mutation(
+    "late-entries-are-not-copied", (MirrorCopier, "copy_generation", _copy_no_ended_generation)
+)
+MUTATIONS.add_mutation(
+    "recovery-starts-no-successor", (recovery, "_start_successor", AsyncMock(return_value=None))
+)
+MUTATIONS.add_mutation(
+    "successor-names-no-checkpoint",
+    (gate_recovery, "_select_last_witnessed", lambda *_: TreeHead(0, EMPTY_ROOT.hex())),
+)

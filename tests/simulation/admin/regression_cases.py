@@ -154,26 +154,27 @@ REGRESSION_CASES = [
         "deploy format-1; backup b1; down witnesses; set-witnesses 1 override; backup b2; restore b1 gate; "
         "up witnesses; set-witnesses 0 override; restore b2 gate",
     ),
-]
-
-# These still fail, and the README lists them.
-KNOWN_FAILURES = {
-    "gate-halts-again-after-recovery": (
+    (1103214, "down witnesses; up@44 witnesses; close; close; restore empty gate witnesses shard-0"),
+    (0, "backup a; close; restore a owner; close; restore empty gate witnesses shard-0"),
+    (1101671, "deploy delete-retired-keys; backup a; rotate-log; restore a gate witnesses"),
+    (
+        0,
+        "backup a; release 0; release 1; backup b; restore a gate witnesses shard-0; release 3; release 4; "
+        "backup c; release 5; restore c gate shard-0; recover; restore b shard-0",
+    ),
+    (
+        0,
+        "backup a; release 0; backup b; restore a gate witnesses shard-0; release 3; release 4; release 5; "
+        "restore a gate; restore b shard-0",
+    ),
+    (
         1101852,
         "backup b2; down witnesses 123; release 4; restore b2 gate; wait 1; up witnesses; down witnesses 0; "
         "partition@46 gate witnesses; recover",
     ),
-    "repeated-closure-is-lost": (
-        1103214,
-        "down witnesses; up@44 witnesses; close; close; restore empty gate witnesses shard-0",
-    ),
-    "former-log-key-is-deleted": (
-        1101671,
-        "deploy delete-retired-keys; backup a; rotate-log; restore a gate witnesses",
-    ),
-    "former-owner-key-is-deleted": (
+    (
         91540,
         "release 6; backup b0; rotate-owner; down shard-0; plan tasks; rotate-owner; up shard-0; recover; "
         "down shard-0; rotate-owner; restore b0 gate witnesses owner",
     ),
-}
+]
