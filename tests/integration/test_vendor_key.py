@@ -82,6 +82,8 @@ def test_former_key_admits_only_the_sites_of_the_registry(tmp_path):
         start_site(cluster, "late", cluster.operator_config)
         for site in (SITE, "late"):
             cluster.run_release(site=site)
+        cluster.kill_nodes(*(names := cluster.list_members("shard-1")))  # Its first log has the new key.
+        cluster.start_nodes(names)
         cluster.run_as("operator", "model", "merge", "--label", "second")
         assert cluster.run_as("auditor", "audit", site="late")["proposals"] == []
         assert list_acceptances(cluster, "vendor_key") == ["accepted", "pending"]  # By name.

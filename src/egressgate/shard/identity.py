@@ -16,16 +16,19 @@ from egressgate.signedlog.identity import parse_genesis_enrolment
 from egressgate.storage.group_identity import GroupBinding, GroupIdentity
 
 
-def create_shard_binding(shard: str, vendor_key: str) -> GroupBinding:
+def create_shard_binding(shard: str, vendor_key: str, *later_keys: str) -> GroupBinding:
+    """`vendor_key` is the vendor's first. The first stored log may be enrolled under one of `later_keys`."""
     identity = _build_identity(shard, vendor_key)
-    return GroupBinding(identity, functools.partial(_find_foreign_shard, identity))
+    return GroupBinding(
+        identity, functools.partial(_find_foreign_shard, identity, dict.fromkeys(later_keys, vendor_key))
+    )
 
 
 def _build_identity(shard: str, vendor_key: str) -> GroupIdentity:
     return GroupIdentity("shard", f"{shard} of {vendor_key}")
 
 
-def _find_foreign_shard(identity: GroupIdentity, directory: Path) -> str | None:
+def _find_foreign_shard(identity: GroupIdentity, first_keys: dict[str, str], directory: Path) -> str | None:
     """The first record that names its shard decides. Release 0.2.0 wrote no such record.
 
     Its content is this shard's if one log was enrolled here, or if every log has moved here.
@@ -43,7 +46,9 @@ def _find_foreign_shard(identity: GroupIdentity, directory: Path) -> str | None:
         if record.start == 0:
             enrolment = parse_genesis_enrolment(record.leaves[0])
             if record.shard is not None:
-                owner = _build_identity(record.shard, enrolment.vendor_key)
+                owner = _build_identity(
+                    record.shard, first_keys.get(enrolment.vendor_key, enrolment.vendor_key)
+                )
                 return None if owner == identity else str(owner)
             if (enrolled_owner := _find_enrolled_identity(enrolment)) == identity:
                 return None
