@@ -8,10 +8,13 @@ from tests.upgrade.fleet import Fleet
 from tests.upgrade.interface import compare_interfaces
 from tests.upgrade.mixed_faults import check_mixed_faults
 from tests.upgrade.mixed_gates import check_mixed_gates
+from tests.upgrade.payload_files import check_payload_files
 from tests.upgrade.rolling import RollingUpgrade
 
 parser = argparse.ArgumentParser(prog="python -m tests.upgrade", description=__doc__)
-parser.add_argument("check", choices=["vendor-first", "mixed-faults", "mixed-gates", "interface"])
+parser.add_argument(
+    "check", choices=["vendor-first", "mixed-faults", "mixed-gates", "payload-files", "interface"]
+)
 parser.add_argument(
     "released_python", type=Path, help="the Python of an environment that has the last release"
 )
@@ -24,6 +27,8 @@ elif options.check == "mixed-faults":
     check_mixed_faults(fleet)
 elif options.check == "mixed-gates":
     check_mixed_gates(fleet)
+elif options.check == "payload-files":
+    check_payload_files(fleet)
 else:
     RollingUpgrade(fleet).run()
 print(f"{fleet.command_count} commands, {len(fleet.failures)} failed checks", *fleet.failures, sep="\n")

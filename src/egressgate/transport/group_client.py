@@ -9,6 +9,7 @@ from typing import Any
 from egressgate.errors import (
     AuthorizationError,
     EgressGateError,
+    FormatError,
     InputError,
     UnavailableError,
     UnreachableError,
@@ -176,6 +177,9 @@ async def _call_group(
                 raises_key_error and isinstance(error, ReplyKeyError)
             ):
                 raise
+            if isinstance(error, FormatError) and response.status != 200 and options.get("fails_fast"):
+                # During a rolling upgrade, only some members decode a replica's request.
+                raise UnavailableError(f"the vendor must upgrade this replica: {error.detail}") from error
             return _Refusal(error)
         if is_stale is not None and is_stale(reply):
             raise UnavailableError("the replica lacks the requested records")

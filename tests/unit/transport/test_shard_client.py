@@ -10,7 +10,13 @@ from typing import Any
 import msgspec
 import pytest
 
-from egressgate.errors import AuthorizationError, RefusedError, UnavailableError, UnreachableError
+from egressgate.errors import (
+    AuthorizationError,
+    FormatError,
+    RefusedError,
+    UnavailableError,
+    UnreachableError,
+)
 from egressgate.transport.call_history import CallHistory
 from egressgate.transport.error_body import encode_error
 from egressgate.transport.group_client import ShardClient
@@ -197,3 +203,15 @@ async def test_refusal_is_final_and_a_certificate_failure_only_at_a_majority() -
     with pytest.raises(RefusedError):
         await shard.measure_call_seconds()
     assert len(shard.asked_ids) == 1
+
+
+@simulate
+async def test_replica_asks_another_member_if_one_cannot_decode_its_request() -> None:
+    shard = ScriptedShard()
+    rejection = (ROUND_TRIP_SECONDS, encode_error(FormatError("the body is not a valid Text")))
+    shard.outcomes[shard.base_order[0]] = rejection
+    await shard.measure_call_seconds()
+    assert shard.asked_ids == shard.base_order[:2]
+    shard.outcomes = [rejection] * 3
+    with pytest.raises(UnavailableError, match="the vendor must upgrade this replica"):
+        await shard.measure_call_seconds()

@@ -1,0 +1,49 @@
+"""A releaser that cannot read an entry with a payload file."""
+
+import pytest
+from msgspec.structs import replace
+
+from egressgate.api.gate import RELEASE
+from egressgate.api.policy_version import PAYLOAD_FILES_HEADER
+from egressgate.errors import UpgradeNeededError
+from egressgate.transport.group_client import GroupClient
+from egressgate.transport.heartbeats import HEARTBEATS_HEADER, HEARTBEATS_VERSION
+from egressgate.transport.interfaces import PeerIdentity
+from tests.support.site_log import PLAN_TOML
+from tests.unit.gate.site import FixedVersionClient, simulate_site
+
+WIDE_PLAN_TOML = PLAN_TOML.replace(b"dimension = 4", b"dimension = 4096")
+
+
+class HeaderClient(FixedVersionClient):
+    def __init__(self, site, *names: str) -> None:
+        super().__init__(site.world.create_client("releaser", PeerIdentity("releaser", "releaser")))
+        self._headers = {HEARTBEATS_HEADER: HEARTBEATS_VERSION} | dict.fromkeys(names, "1")
+
+    async def send_request(self, base_url, request, timeout_seconds):
+        request = replace(request, headers={**request.headers, **self._headers})
+        return await super().send_request(base_url, request, timeout_seconds)
+
+
+async def send_release(site, request, *header_names: str):
+    group = GroupClient(HeaderClient(site, *header_names), [host.url for host in site.gates])
+    return [outcome.status for outcome in (await group.call(RELEASE, request, 30)).outcomes]
+
+
+@simulate_site(plan_toml=WIDE_PLAN_TOML, log_format=3)
+async def test_releaser_without_file_support_is_told_to_upgrade_and_is_not_charged(site):
+    request = site.build_request()
+    with pytest.raises(UpgradeNeededError, match="Nothing was charged"):
+        await send_release(site, request)
+    assert (await site.fetch_ledger()).period.rho_spent == 0
+    assert await send_release(site, replace(request, totals={"tasks": request.totals["tasks"]})) == [
+        "delivered"
+    ]
+    assert await send_release(site, request, PAYLOAD_FILES_HEADER) == ["delivered"] * 2
+    with pytest.raises(UpgradeNeededError, match="the payload of update is a file"):
+        await send_release(site, replace(request, totals={"update": b""}))
+
+
+@simulate_site(plan_toml=WIDE_PLAN_TOML, log_format=2)
+async def test_releaser_without_file_support_releases_a_large_payload_in_format_2(site):
+    assert await send_release(site, site.build_request()) == ["delivered"] * 2
