@@ -7,7 +7,7 @@ The test controls the wrappers through files in the node's fault directory:
     synced/         each file's contents at its last completed sync, which is what survives a power loss
     unsynced/       for each subdirectory, an empty file for each name that a power loss removes
 
-A step is a write, a sync or an outbound request; the last two count once before and once after.
+A step is a write, a sync, or a request that is outbound or has chunks; the last two count before and after.
 """
 
 import asyncio
@@ -160,6 +160,7 @@ class _FaultyDirectory:
 
     def rename_file(self, source_name: str, target_name: str) -> None:
         self._mark_unsynced(target_name)
+        self._injector.take_step("rename a payload file", can_fail=True)
         self._directory.rename_file(source_name, target_name)
 
     def delete_file(self, name: str) -> None:
@@ -233,9 +234,20 @@ class _FaultyHttpClient:
         return response
 
 
+async def _call_peer(
+    injector: _Injector, call_bulk: Callable[..., Awaitable[bytes]], *arguments: Any
+) -> bytes:
+    injector.take_step("before a peer's chunks")
+    reply = await call_bulk(*arguments)
+    injector.take_step("after a peer's chunks")
+    return reply
+
+
 def _run_faulty_node(injector: _Injector, config: Any, create_service: CreateService, **options: Any) -> None:
     def create_faulty_service(environment: Environment, peers: PeerNetwork | None) -> Service:
         disk, http = _FaultyDisk(environment.disk, injector), _FaultyHttpClient(environment.http, injector)
+        if peers is not None:
+            peers.call_bulk = functools.partial(_call_peer, injector, peers.call_bulk)
         return create_service(dataclasses.replace(environment, disk=disk, http=http), peers)
 
     run_node(config, create_faulty_service, **options)

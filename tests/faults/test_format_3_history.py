@@ -12,6 +12,7 @@ from egressgate.privacy.plan import Query
 from tests.faults.scenario import GATE, SHARD, Scenario
 from tests.history.bundle_reader import replay_bundle
 from tests.history.checker import EVENT_DECODER
+from tests.history.events import FileDeletion
 from tests.history.journal_checks import JournalRecord, check_journals
 from tests.history.log_reader import read_journals
 from tests.history.recorder import read_lines_by_site
@@ -51,6 +52,7 @@ def test_checker_verifies_files_encodings_stops_losses_journals_and_bundles(
     for path in [path for name in names for path in cluster.get_data_directory(name).glob("payloads*/*")]:
         path.unlink()
     cluster.restore_service()
+    scenario.recorder.write_event(FileDeletion(SITE))
     wait_until(lambda: release_query("weekly")["status"] == "lost")
     cluster.run_as("owner", "policy", "pause")
     cluster.run_as("owner", "policy", "resume")

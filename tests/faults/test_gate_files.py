@@ -2,6 +2,7 @@
 
 import datetime
 import hashlib
+import json
 import shutil
 import threading
 from collections.abc import Callable
@@ -21,6 +22,8 @@ from egressgate.privacy.plan import parse_plan_toml
 from egressgate.releaser.reports import Release
 from tests.faults.scenario import GATE, SHARD, SUCCESS_TIMEOUT_SECONDS, Scenario
 from tests.faults.test_payload_files import DIMENSION, PLAN_TOML, list_payload_directories
+from tests.history.checker import check_history
+from tests.history.events import FileDeletion
 from tests.history.proxy import ProxiedRequest
 from tests.load.clients import Batch
 from tests.load.workload import LOAD_PLAN
@@ -202,6 +205,7 @@ def test_loss_is_logged_only_once_the_owner_skips_the_former_shard(
     move_without_files(scenario)
     cluster.kill_nodes(*cluster.list_members(SHARD))
     delete_files(scenario, GATE)
+    scenario.recorder.write_event(FileDeletion(SITE))
 
     release_adapter(scenario, 2, "logged")
     wait_until(lambda: "--skip-former-shard" in (release_adapter(scenario, 2, "logged").reason or ""))
@@ -218,3 +222,23 @@ def test_loss_is_logged_only_once_the_owner_skips_the_former_shard(
     cluster.restore_service()  # The former shard has the model log's mirror.
     assert scenario.merge().exclusion_counts["payload-lost"] == 1
     scenario.verify_history()
+
+    summary = check_doctored_history(scenario)
+    for detail in ("logged as lost", "a chunk left before a shard had stored", "before all its chunks left"):
+        assert detail in summary
+
+
+def check_doctored_history(scenario: Scenario) -> str:
+    """Hide the deletion, send the last range of chunks before its entry, and drop the other ranges."""
+    events = [json.loads(line) for line in scenario.recorder.path.read_bytes().split(b"\n")[:-1]]
+    *_, upload = (
+        each for each in events if each.get("path") == DELIVER_CHUNKS.path and len(each["body"]) > 2**16
+    )
+    events = [
+        each
+        for each in events
+        if each.get("path") != DELIVER_CHUNKS.path and each.get("type") != "FileDeletion"
+    ]
+    path = scenario.recorder.path.with_name("doctored.jsonl")
+    path.write_text("".join(f"{json.dumps(each)}\n" for each in (*events, upload | {"invoked_at": 0})))
+    return check_history([path], process_count=1).format_summary()

@@ -6,7 +6,7 @@ from collections import defaultdict
 import msgspec
 
 from tests.history import schema
-from tests.history.events import Exchange, decode_body
+from tests.history.events import Exchange, FileDeletion, decode_body
 from tests.history.site_history import SiteHistory
 from tests.history.site_log import compute_chunk_digests
 from tests.history.violations import Kind
@@ -47,6 +47,8 @@ class ChunkChecker:
     def check_order(self) -> None:
         history = self._history
         lost_positions = {position for log in history.logs for position in log.lost_positions}
+        if lost_positions and not history.list_events(FileDeletion):
+            history.violations.add(Kind.LOST, f"the payloads at {sorted(lost_positions)} are logged as lost")
         for (generation, index), file in self._files.items():
             times, subject = self._sent_at[generation, index], f"entry {index} of generation {generation}"
             heads = [(exchange, head) for exchange, head in self._heads[generation] if head.size > index]

@@ -73,6 +73,10 @@ class QuorumLoss(Event):
     ended_at: float
 
 
+class FileDeletion(Event):
+    """The test has deleted every copy of some payload files, so the site may log their loss."""
+
+
 class Stop(Event):
     """From the acknowledgement of the owner's `policy pause` to the invocation of `policy resume`."""
 
@@ -246,6 +250,7 @@ AnyEvent = (
     Trust
     | Secrets
     | QuorumLoss
+    | FileDeletion
     | Stop
     | NodeFault
     | Dependencies

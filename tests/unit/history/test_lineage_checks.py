@@ -196,6 +196,13 @@ def test_doctored_lineage_is_rejected(
     assert any(v.kind is kind and detail in v.detail for v in report.violations), report.format_summary()
 
 
+def test_exclusion_for_a_loss_that_is_not_logged_fails(tmp_path: Path) -> None:
+    fleet = SyntheticFleet()
+    fleet.merge(6, 7, release_count=0, **{"payload-lost": 6})
+    [violation] = fleet.check(tmp_path).violations
+    assert violation.kind == Kind.WRONG_LINEAGE and "misstates a loss" in violation.detail
+
+
 def test_valid_lineage_with_a_withdrawal_passes(tmp_path: Path) -> None:
     fleet = SyntheticFleet()
     fleet.site.append_command(schema.Withdraw(fleet.site.window, fleet.site.window, None))
