@@ -19,7 +19,7 @@ def test_promises_hold_for_payload_files_under_random_faults():
         assert re.search(rf"\b[1-9]\d* {name}", output)
 
 
-@pytest.mark.parametrize("simulator", ["restore-files"])
+@pytest.mark.parametrize("simulator", ["restore-files", "admin-files"])
 def test_promises_hold_for_payload_files_after_restores(simulator):
     output = run_simulator_command(
         "run", 0, RESTORE_SEED_COUNT, "--simulator", simulator, "--jobs", JOB_COUNT

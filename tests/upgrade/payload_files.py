@@ -49,17 +49,15 @@ def upgrade_with_files(fleet: Fleet) -> None:
         updates.append(release_update(fleet, "old", len(updates) + 1))
         updates.append(release_update(fleet, "new", len(updates) + 1))
 
-    # 2. A file stays logged until a majority of the shard is upgraded.
+    # 2. A file stays logged until every replica of the shard is upgraded.
     fleet.run_as("new", "owner", 0, "policy", "activate-format")
-    file_age_days, (*shard_names, last_shard_name) = len(updates) + 1, cluster.list_members("shard-0")
+    file_age_days, shard_names = len(updates) + 1, cluster.list_members("shard-0")
     for name in shard_names:
         updates.append(update := release_update(fleet, "new", file_age_days, 75))
         fleet.check(update.get("status") == "logged", f"before the upgrade of {name}: {update}")
         check_upgrade_advice(fleet, f"the releaser, before the upgrade of {name}", update.get("reason"))
         fleet.upgrade_nodes(name)
     updates.append(release_update(fleet, "new", file_age_days))
-    fleet.upgrade_nodes(last_shard_name)
-    cluster.kill_nodes(shard_names[0])  # The last replica must copy the file that it missed.
 
     # 3. The released clients are told to upgrade, and are charged nothing.
     rho_spent = cluster.read_metrics(cluster.wait_for_leader(GATE).name)["rho_spent"]
@@ -73,7 +71,6 @@ def upgrade_with_files(fleet: Fleet) -> None:
     check_upgrade_advice(fleet, "the old auditor", fleet.run_as("old", "auditor", 0, "audit", exit_code=2))
     merge = fleet.run_operator("old", "model", "merge", "--label", "old", exit_code=None)
     fleet.check(not merge.get("release_count"), f"the old operator merged a log with a file: {merge}")
-    check_upgrade_advice(fleet, "the old operator", merge.get("error") or merge["deferred_sites"])
 
     # 4. Once they are upgraded, every release is delivered and merged.
     updates.append(release_update(fleet, "new", file_age_days + 1))

@@ -214,7 +214,10 @@ def _check_deliveries(simulation: Simulation, expected_digests: set[str]) -> Non
     for _ in range(_ATTEMPT_COUNT):
         releases = simulation.run_as("auditor", "audit", directory=directory).output.get("releases", ())
         deliveries = {release["payload_sha256"]: release["delivery"] for release in releases}
-        if all(deliveries.get(digest) == "delivered" for digest in expected_digests):
+        lost_digests = {
+            each for each in simulation.oracle.destroyed_digests if deliveries.get(each) == "lost"
+        }
+        if all(deliveries.get(digest) == "delivered" for digest in expected_digests - lost_digests):
             return
         simulation.runner.advance_time(RECHECK_INTERVAL_SECONDS)
     require(
@@ -245,5 +248,10 @@ def _check_lineage(simulation: Simulation) -> None:
         actions.check_version(simulation, version)
         if not oracle.is_delivery_lost:
             verify = functools.partial(simulation.run_as, "operator", "model", "verify", version)
-            _repeat_command("model-verify", verify)
+            result = _repeat_command("model-verify", verify, *[2] * bool(oracle.destroyed_digests))
+            require(
+                not result.exit_code or "logged its loss" in str(result),
+                "healed-model-verify-fails",
+                str(result),
+            )
     _repeat_command("audit", lambda: actions.audit_site(simulation))
