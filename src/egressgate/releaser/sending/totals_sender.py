@@ -2,6 +2,7 @@
 
 import asyncio
 import random
+from collections.abc import Awaitable, Callable
 
 from msgspec.structs import replace
 
@@ -18,10 +19,16 @@ MAX_UNCHUNKED_BYTES = MAX_RANGE_CHUNK_COUNT * CHUNK_SIZE_BYTES
 
 class TotalsSender:
     def __init__(
-        self, gate: VouchedGroupClient, totals: dict[str, bytes], random_source: random.Random
+        self,
+        gate: VouchedGroupClient,
+        totals: dict[str, bytes],
+        random_source: random.Random,
+        prepare_upload: Callable[[float], Awaitable[None]] | None = None,
     ) -> None:
+        """`prepare_upload` gets a timeout in seconds, and raises if the totals must not be sent."""
         self.upload_seconds = 0.0  # Of the completed uploads, which do not count towards a timeout.
         self._gate = gate
+        self._prepare_upload = prepare_upload
         self._file: PayloadFile | None = None
         if sum(map(len, totals.values())) > MAX_UNCHUNKED_BYTES:
             self._data = b"".join(totals.values())
@@ -43,6 +50,8 @@ class TotalsSender:
                 try:
                     return await self._gate.call(RELEASE, request, deadline - loop.time())
                 except NotFoundError:
+                    if self._prepare_upload is not None:
+                        await self._prepare_upload(deadline - loop.time())
                     start_time = loop.time()
                 await self._upload_totals(self._file, deadline - start_time)
                 self.upload_seconds += loop.time() - start_time
