@@ -37,3 +37,4 @@ is unreadable. The check ends at the first readable row. Nested integers pass, b
 
 A conditional upload is one request. So a part of over 16 MiB is a mapped temporary file, whose pages the kernel can evict.
 Splitting a call into several parts would make the replacement of a named part non-atomic, so a part is limited to one request's 5,000 MiB.
+For 480 MB on MinIO, anonymous memory peaked at 60 MiB for a write, and at 130 MiB after a replacement and `mark_complete`. Mapped pages still count in the resident size.

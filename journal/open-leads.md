@@ -62,10 +62,9 @@ manifests on a cluster, or `OutcomeWriter` on real NFS. The leads on overload an
 - Reading takes 0.5 to 1.4 times the CPU time of the NumPy reference for tensor parts, and 2.4 times for scattered Parquet, against a target of 0.5. Scattered Parquet takes 13 times the time for ten times the units.
   These figures are from a loaded machine. Scattered units in one large text file or compressed Arrow batch are still quadratic.
 - 16,777,216 values cannot be released or merged end to end, because of the limits on totals and on a model. Adam needs 1.5 GiB at that size.
-- Only the gate applies a withdrawal that was logged before a weekly release's Sunday. Merges and audits match only later withdrawals.
-- A misspelt `table_name`, and wrong tensor names under `releaser serve`, spend budget on noise, with a warning.
-- A part for an object store is built in memory. No stored fixture has a tensor part, log format 3 or an optimiser's state.
-- Untried: a recovery or a change of cadence in mid-week, sites with different cadences in one merge, an optimiser during a rolling upgrade of the model log, and the example's own download of CUAD.
+- `plan simulate` takes one `--units` for daily and weekly releases alike. After a change of cadence in mid-week, a merge uses both a week and its days.
+- No stored fixture has a tensor part, log format 3 or an optimiser's state.
+- Untried: an optimiser during a rolling upgrade of the model log, a part near 5,000 MiB in an object store, and the example's download from GitHub itself. A local server stands in for it.
 
 ## What remains of inputs, reports and recovery
 

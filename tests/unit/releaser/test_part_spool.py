@@ -51,3 +51,14 @@ def test_part_is_refused_once_it_exceeds_one_request(url: str, monkeypatch: pyte
     with pytest.raises(InputError, match="limit of 2,097,152 bytes; divide the rows"):
         OutcomeWriter(url, START_DATE).write_rows(rows, table_name="t")
     assert next(rows)["unit"] == 16
+
+
+def test_nonce_is_added_without_a_copy_in_memory(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr(part_spool, "MAX_MEMORY_SIZE_BYTES", 2**20)
+    part = bytes(2**23)
+    tracemalloc.start()
+    try:
+        assert part_spool.add_nonce(part, ".egrows", b"1234")[-8:-4] == b"1234"
+        assert tracemalloc.get_traced_memory()[1] < 2**21
+    finally:
+        tracemalloc.stop()

@@ -21,11 +21,13 @@ PartData = bytes | memoryview
 
 class _PartFile(SpooledTemporaryFile[bytes]):
     def write(self, data: Any) -> int:
-        if self.tell() + memoryview(data).nbytes > MAX_PART_SIZE_BYTES:
+        if (size_bytes := self.tell() + memoryview(data).nbytes) > MAX_PART_SIZE_BYTES:
             raise InputError(
                 f"the part exceeds an object store's limit of {MAX_PART_SIZE_BYTES:,} bytes; "
                 "divide the rows among several calls"
             )
+        if size_bytes > MAX_MEMORY_SIZE_BYTES:  # The inherited method would first copy `data` in memory.
+            self.rollover()
         return super().write(data)
 
     def writelines(self, chunks: Iterable[Any]) -> None:
