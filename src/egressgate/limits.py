@@ -12,3 +12,5 @@ MAX_RANGE_CHUNK_COUNT = 4
 MAX_CHUNK_REQUEST_BYTES = 2**20
 # Of the totals of a release whose payloads stay in its Raft record, as in log formats 1 and 2.
 MAX_INLINE_TOTALS_BYTES = 9 * 2**20
+# The largest plan's 128 MiB of float64, and other tensors. Adam's state, of twice the size, must fit a file.
+MAX_MODEL_BYTES = 192 * 2**20

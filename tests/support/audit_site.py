@@ -14,6 +14,7 @@ import msgspec
 
 from egressgate.api import gate, model_log, shard, witness
 from egressgate.api.log import Leaves
+from egressgate.api.payloads import Chunks
 from egressgate.api.proposals import READ_SERVICE_PROPOSAL, SiteProposalReply
 from egressgate.audit.auditor import Auditor
 from egressgate.audit.config import AuditorConfig
@@ -23,6 +24,7 @@ from egressgate.ledger.canonical import compute_digest, encode_canonical
 from egressgate.ledger.chain import RosterNotes, Trust
 from egressgate.ledger.commands import Receipt
 from egressgate.ledger.log_state import Leaf
+from egressgate.ledger.payload_file import describe_payload
 from egressgate.ledger.period import SECONDS_PER_DAY, convert_to_date
 from egressgate.ledger.roster import TreeHead
 from egressgate.ledger.statement import parse_statement
@@ -367,8 +369,14 @@ class FakeSite:
                 raise AuthorizationError("the roster chain is outdated")
             return model_log.LineagePage(items=self.model.items[message.start : message.end])
 
-        async def read_model(message, _):
-            return model_log.Model(model=self.model.models[message.version - 1])
+        async def describe_model(message, _):
+            return model_log.ModelDescription(file=describe_payload(self.model.models[message.version - 1]))
+
+        async def read_model_chunks(message, _):
+            model = self.model.models[message.version - 1]
+            return Chunks(
+                data=model[describe_payload(model).locate_chunks(range(message.start, message.end))]
+            )
 
         async def read_proposal(*_):
             return SiteProposalReply(proposal=None)
@@ -377,7 +385,8 @@ class FakeSite:
         router.add_endpoint(model_log.READ_MODEL_HEAD, read_head, None)
         router.add_endpoint(READ_SERVICE_PROPOSAL, read_proposal, None)
         router.add_signed(model_log.READ_LINEAGE, read_lineage, origin, key)
-        router.add_signed(model_log.READ_MODEL, read_model, origin, key)
+        router.add_signed(model_log.DESCRIBE_MODEL, describe_model, origin, key)
+        router.add_signed(model_log.READ_MODEL_CHUNKS, read_model_chunks, origin, key)
         return router
 
 

@@ -170,7 +170,7 @@ async def drop_excluded_updates(
     for version in reversed(earlier_versions):
         if not any(pending.values()):
             return
-        for usage in (await client.fetch_payload(version)).sites:
+        for usage in (await client.fetch_usage(version)).sites:
             for update in list(pending.get(usage.slot, ())):
                 if (usage_range := usage.ranges[update.generation]).start <= update.log_index:
                     pending[usage.slot].remove(update)

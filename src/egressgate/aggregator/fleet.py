@@ -152,7 +152,7 @@ async def _load_proven_positions(session: Session, history: History, reads: Iter
     try:
         async with asyncio.timeout(session.shard_timeout_seconds):
             withdrawals = await client.fetch_withdrawal_positions()
-            usages = (await client.fetch_payload(history.versions[-1])).sites if history.versions else ()
+            usages = (await client.fetch_usage(history.versions[-1])).sites if history.versions else ()
     except (UnavailableError, TimeoutError):
         return False
     cursors = {usage.origin: usage.frontiers for usage in usages}

@@ -23,14 +23,14 @@ from egressgate.aggregator.results import (
     summarize_version,
 )
 from egressgate.aggregator.session import Session
-from egressgate.aggregator.version_attempt import count_exclusions
+from egressgate.aggregator.version_attempt import count_exclusions, fetch_parent_files
 from egressgate.errors import InputError, NotFoundError, UnavailableError, VerificationError
 from egressgate.lineage.manifest import compute_staleness, decode_manifest, list_inheriting_versions
-from egressgate.lineage.model_file import EMPTY_MODEL_FILES
-from egressgate.lineage.model_ledger import LoggedVersion, VersionPayload, verify_sites
+from egressgate.lineage.model_ledger import LoggedVersion, verify_sites
 from egressgate.lineage.release_table import Definitions, ReleaseStore
 from egressgate.lineage.statistics import Statistic
 from egressgate.lineage.version_builder import MergeInput, VersionHeader, build_merge, build_payload
+from egressgate.lineage.version_payload import FileVersion, FleetUsage, split_version
 from egressgate.privacy.plan import Plan
 from egressgate.transport.group_client import ShardClient
 
@@ -70,7 +70,7 @@ async def describe_version(
     async with session.limit_duration("reading the version"):
         history = await session.model_log_client.fetch_history()
         logged = history.get_version(version)
-        payload = await session.model_log_client.fetch_payload(logged)
+        payload = await session.model_log_client.fetch_usage(logged)
         detail = VersionDetail(
             **asdict(summarize_version(logged)),
             inherited_by=list_inheriting_versions(history.manifests, logged.manifest.version),
@@ -114,7 +114,8 @@ async def _rebuild_version(
     async with session.limit_duration("recomputing the version"):
         history = await session.model_log_client.fetch_history()
         logged = history.get_version(version)
-        payload = await session.model_log_client.fetch_payload(logged)
+        payload = await session.model_log_client.fetch_usage(logged)
+        stored = await session.model_log_client.fetch_stored_version(logged)
         previous = await _fetch_previous(session, history, logged)
         # 1. The ranges continue the previous version's, and the mirrors hash to their roots.
         verify_sites(logged.manifest, payload.sites, previous.sites if previous else ())
@@ -125,6 +126,10 @@ async def _rebuild_version(
         )
         earlier_versions = history.versions[: logged.manifest.version - 1]
         await drop_excluded_updates(session.model_log_client, earlier_versions, source.sites)
+        if recipe is None:
+            files = await session.model_log_client.fetch_files(logged)
+        else:
+            parent = await fetch_parent_files(session, history, logged.manifest.parent_version, recipe)
 
     # 2. The recipe, applied to those releases, gives the same exclusions, model and statistics.
     manifest, statistics = logged.manifest, []
@@ -140,33 +145,33 @@ async def _rebuild_version(
     )
     if recipe is not None:
         staleness = compute_staleness(history.manifests, manifest.parent_version, recipe.algorithm)
-        parent = previous.files if previous else EMPTY_MODEL_FILES
         output = build_merge(header, source, parent, staleness, count_exclusions(payload))
         rebuilt, statistics, definitions = output.payload, output.statistics, output.definitions
     else:
-        rebuilt = build_payload(header, MergeInput(source.cursors, {}, {}), payload.files)
+        rebuilt = build_payload(header, MergeInput(source.cursors, {}, {}), files)
     for name, value in asdict(decode_manifest(rebuilt.manifest)).items():
         if value != getattr(manifest, name):
             raise VerificationError(
                 "recomputation", f"{name} is {getattr(manifest, name)}; the releases give {value}"
             )
-    if rebuilt != payload or payload.release_count != logged.release_count:
+    rebuilt_form = split_version(rebuilt)[0] if isinstance(stored, FileVersion) else rebuilt
+    if rebuilt_form != stored or payload.release_count != logged.release_count:
         raise VerificationError(
             "recomputation", f"version {manifest.version} has other release counts or model bytes"
         )
     return Recomputation(summarize_version(logged), len(payload.sites), statistics), definitions
 
 
-async def _fetch_previous(session: Session, history: History, logged: LoggedVersion) -> VersionPayload | None:
+async def _fetch_previous(session: Session, history: History, logged: LoggedVersion) -> FleetUsage | None:
     if logged.manifest.version == 1:
         return None
-    return await session.model_log_client.fetch_payload(history.get_version(logged.manifest.version - 1))
+    return await session.model_log_client.fetch_usage(history.get_version(logged.manifest.version - 1))
 
 
 async def _read_listed_ranges(
     session: Session,
-    payload: VersionPayload,
-    previous: VersionPayload | None,
+    payload: FleetUsage,
+    previous: FleetUsage | None,
     store: ReleaseStore,
     locations: SiteLocations | None = None,
     *,
@@ -227,7 +232,7 @@ async def _check_lost_entries(session: Session, read: SiteRead) -> None:
         )
 
 
-def _list_releases(payload: VersionPayload, source: MergeInput) -> list[ListedRelease]:
+def _list_releases(payload: FleetUsage, source: MergeInput) -> list[ListedRelease]:
     names = {usage.slot: usage.site for usage in payload.sites}
     reasons = {
         (usage.slot, generation, item.index): item.reason

@@ -4,10 +4,10 @@ from egressgate.aggregator.mirror_heads import SiteRead
 from egressgate.aggregator.release_reader import open_release_store, read_releases
 from egressgate.aggregator.session import Session
 from egressgate.errors import NotFoundError
-from egressgate.lineage.model_ledger import VersionPayload
+from egressgate.lineage.version_payload import FleetUsage
 
 
-async def check_lost_payloads(session: Session, payload: VersionPayload, read: SiteRead) -> None:
+async def check_lost_payloads(session: Session, payload: FleetUsage, read: SiteRead) -> None:
     """Raise `NotFoundError` if an entry after the site's ranges in `payload` logs a loss inside them."""
     if not read.is_file_missing:
         return

@@ -10,7 +10,6 @@ from egressgate.api import vendor
 from egressgate.errors import InputError, VerificationError
 from egressgate.ledger.canonical import compute_digest
 from egressgate.ledger.roster import Mirror
-from egressgate.lineage.manifest import verify_model
 from egressgate.lineage.model_ledger import LoggedVersion
 from egressgate.lineage.model_metadata import (
     QueryLayout,
@@ -26,8 +25,7 @@ from egressgate.transport.group_client import ShardClient
 async def download_model(
     session: Session, logged: LoggedVersion, query_name: str | None, plan: Plan | None
 ) -> bytes:
-    model = (await session.model_log_client.fetch_payload(logged)).model
-    verify_model(logged.manifest, model)
+    model = await session.model_log_client.fetch_model(logged)
     return await select_tensors(session, model, query_name, plan)
 
 

@@ -1,12 +1,13 @@
 """The operator's client of the model log. It verifies every reply against a witnessed checkpoint."""
 
+import contextlib
 from collections.abc import Sequence
 from dataclasses import dataclass
 
 import msgspec
 
 from egressgate.api import model_log, vendor
-from egressgate.api.log import MAX_BATCH_BYTES, Empty, RosterView
+from egressgate.api.log import Empty, RosterView
 from egressgate.api.merge_state import (
     READ_MERGE_REPORT,
     READ_WITHDRAWAL_POSITIONS,
@@ -19,21 +20,41 @@ from egressgate.api.merge_state import (
 )
 from egressgate.api.replica_serials import ReplicaSerials
 from egressgate.api.vouching import VouchedGroupClient
-from egressgate.errors import InputError, NotFoundError, VerificationError
+from egressgate.errors import (
+    InputError,
+    NotFoundError,
+    UnavailableError,
+    UpgradeNeededError,
+    VerificationError,
+)
 from egressgate.ledger.canonical import compute_digest, decode_canonical
 from egressgate.ledger.chain import RosterChain, TrustAnchor, verify_chain
-from egressgate.lineage.manifest import Manifest, VersionEntry
+from egressgate.ledger.payload_file import PayloadFile
+from egressgate.limits import MAX_INLINE_PAYLOAD_BYTES
+from egressgate.lineage.manifest import Manifest, VersionEntry, verify_model
 from egressgate.lineage.model_ledger import (
     MAX_SLOT_COUNT,
     LoggedVersion,
     VersionPayload,
-    decode_version_payload,
 )
 from egressgate.lineage.site_lineage import SiteLineage
+from egressgate.lineage.version_payload import (
+    FileVersion,
+    FleetUsage,
+    ModelFiles,
+    StoredVersion,
+    decode_usage,
+    decode_version_payload,
+    encode_usage,
+    split_version,
+)
+from egressgate.transport.chunk_transfer import download_chunks, require_chunk_count, upload_chunks
 from egressgate.transport.interfaces import HttpClient
 from egressgate.transport.rpc import Endpoint, Message, Reply, call_endpoint
 
-MAX_VERSION_BYTES = MAX_BATCH_BYTES - 64  # The request adds a few bytes.
+MAX_USAGE_BYTES = 60 * 2**20
+MAX_INLINE_VERSION_BYTES = 32 * 2**20
+MAX_UPLOAD_COUNT = 8  # Each change of the leader before the commit can need another upload.
 
 
 @dataclass(frozen=True, slots=True)
@@ -70,6 +91,7 @@ class ModelLogClient:
         # A version holds the weights and every site's usage record, which a replaced replica must not get.
         self._group = VouchedGroupClient(http, urls, anchor, serials, self._fetch_roster_view)
         self._anchor = anchor
+        self._last_version: tuple[VersionEntry, StoredVersion] | None = None  # Its parts are read in turn.
         self._timeout_seconds = timeout_seconds
 
     async def cancel_polls(self) -> None:
@@ -121,12 +143,57 @@ class ModelLogClient:
             ),
         )
 
-    async def fetch_payload(self, version: LoggedVersion) -> VersionPayload:
-        request = vendor.VersionRequest(version=version.entry.version)
-        reply = await self._group.call(vendor.READ_VERSION, request, self._timeout_seconds)
-        if compute_digest(reply.payload) != version.entry.payload_sha256:
-            raise VerificationError("payload-digest", f"the payload is not that of version {request.version}")
-        return decode_version_payload(reply.payload)
+    async def fetch_stored_version(self, version: LoggedVersion) -> StoredVersion:
+        if self._last_version is None or self._last_version[0] != version.entry:
+            request = vendor.VersionRequest(version=version.entry.version)
+            reply = await self._group.call(vendor.READ_VERSION, request, self._timeout_seconds)
+            if compute_digest(reply.payload) != version.entry.payload_sha256:
+                raise VerificationError(
+                    "payload-digest", f"the payload is not that of version {request.version}"
+                )
+            self._last_version = (version.entry, decode_version_payload(reply.payload))
+        return self._last_version[1]
+
+    async def fetch_usage(self, version: LoggedVersion) -> FleetUsage:
+        if isinstance(stored := await self.fetch_stored_version(version), FileVersion):
+            return decode_usage(bytes(await self._download_file(version, stored, stored.usage_file)))
+        return stored
+
+    async def fetch_model(self, version: LoggedVersion) -> bytes:
+        if isinstance(stored := await self.fetch_stored_version(version), FileVersion):
+            model = bytes(await self._download_file(version, stored, stored.model_file))
+        else:
+            model = stored.model
+        verify_model(version.manifest, model)
+        return model
+
+    async def fetch_optimizer_state(self, version: LoggedVersion) -> bytearray:
+        if not isinstance(stored := await self.fetch_stored_version(version), FileVersion):
+            return bytearray(stored.files.optimizer_state)
+        return (
+            await self._download_file(version, stored, stored.state_file)
+            if stored.state_file
+            else bytearray()
+        )
+
+    async def fetch_files(self, version: LoggedVersion) -> ModelFiles:
+        return ModelFiles(await self.fetch_model(version), bytes(await self.fetch_optimizer_state(version)))
+
+    async def _download_file(
+        self, version: LoggedVersion, stored: FileVersion, file: PayloadFile
+    ) -> bytearray:
+        file_index, content = stored.payload_files.index(file), bytearray(file.size_bytes)
+
+        async def copy_range(chunks: range) -> None:
+            request = vendor.VersionChunksRequest(
+                version=version.entry.version, file_index=file_index, start=chunks.start, end=chunks.stop
+            )
+            data = (await self._group.call(vendor.READ_VERSION_CHUNKS, request, self._timeout_seconds)).data
+            file.verify_chunks(chunks.start, require_chunk_count(chunks, data))
+            content[file.locate_chunks(chunks)] = data
+
+        await download_chunks(file, copy_range, self._timeout_seconds)
+        return content
 
     async def reserve_slot(self, origin: str, min_slot: int) -> int:
         """Return a slot from `min_slot` on that the model log has reserved for `origin` alone."""
@@ -152,18 +219,51 @@ class ModelLogClient:
 
     async def submit_version(self, payload: VersionPayload) -> None:
         """Return once a version with the payload's label is witnessed. `fetch_history` then proves it."""
-        await self._group.call(vendor.SUBMIT_VERSION, encode_version(payload), self._timeout_seconds)
+        check_usage_size(payload)
+        version, contents = split_version(payload)
+        if (size_bytes := sum(map(len, contents.values()))) > MAX_INLINE_PAYLOAD_BYTES:
+            try:
+                return await self._submit_files(version, contents)
+            except UpgradeNeededError:  # Until a rolling upgrade ends, the record holds the whole version.
+                if size_bytes > MAX_INLINE_VERSION_BYTES:
+                    raise
+        return await self._submit_record(payload)
+
+    async def _submit_files(self, version: FileVersion, contents: dict[PayloadFile, bytes]) -> None:
+        for _ in range(MAX_UPLOAD_COUNT):
+            for file, data in contents.items():
+                await self._upload_file(file, data)
+            with contextlib.suppress(NotFoundError):
+                return await self._submit_record(version)
+        raise UnavailableError(f"the model log's leader changed after each of {MAX_UPLOAD_COUNT} uploads")
+
+    async def _submit_record(self, version: StoredVersion) -> None:
+        await self.call_leader(
+            vendor.SUBMIT_VERSION, vendor.EncodedVersion(payload=msgspec.msgpack.encode(version))
+        )
+
+    async def _upload_file(self, file: PayloadFile, data: bytes) -> None:
+        async def send_range(chunks: range) -> list[int]:
+            request = vendor.VersionChunks(
+                file=file, start=chunks.start, data=data[file.locate_chunks(chunks)]
+            )
+            return (await self.call_leader(vendor.UPLOAD_VERSION_CHUNKS, request)).indexes
+
+        try:
+            await upload_chunks(file, send_range, self._timeout_seconds, ())  # A revert's files are stored.
+        except NotFoundError as error:
+            raise UpgradeNeededError("upgrade needed: a replica of the model log stores no files") from error
 
     async def report_serials(self) -> None:
         await self._group.report_serials(self._timeout_seconds)
 
 
 def select_overflowing_slots(payload: VersionPayload) -> set[int]:
-    """Return the fewest slots without whose exclusions `payload` fits a record, or none if that cannot help.
+    """Return the fewest slots without whose exclusions `payload` is accepted, or none if that cannot help.
 
     The operator's excluded sites are selected last, because a later merge may not exclude them.
     """
-    if (excess_bytes := len(msgspec.msgpack.encode(payload)) - MAX_VERSION_BYTES) <= 0:
+    if (excess_bytes := len(encode_usage(payload)) - MAX_USAGE_BYTES) <= 0:
         return set()
     excluded_sites, slots = set(payload.excluded_sites), set()
     sizes = [
@@ -178,12 +278,10 @@ def select_overflowing_slots(payload: VersionPayload) -> set[int]:
     return set()
 
 
-def encode_version(payload: VersionPayload) -> vendor.EncodedVersion:
-    if len(encoded := msgspec.msgpack.encode(payload)) > MAX_VERSION_BYTES:
+def check_usage_size(payload: VersionPayload) -> None:
+    if (size_bytes := len(encode_usage(payload))) > MAX_USAGE_BYTES:
         exclusion_count = sum(len(item.exclusions) for usage in payload.sites for item in usage.ranges)
         raise InputError(
-            f"the version has {len(encoded):,} bytes, and the limit is {MAX_VERSION_BYTES:,}: it holds a "
-            f"model of {sum(map(len, payload.files)):,} bytes, {len(payload.sites):,} sites and "
-            f"{exclusion_count:,} exclusions"
+            f"the version's usage records have {size_bytes:,} bytes, and the limit is {MAX_USAGE_BYTES:,}: "
+            f"they hold {len(payload.sites):,} sites and {exclusion_count:,} exclusions"
         )
-    return vendor.EncodedVersion(payload=encoded)

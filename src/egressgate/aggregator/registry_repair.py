@@ -51,7 +51,7 @@ async def rebuild_registry(
     unused_shards = [shard for shard in config.shards[1:] if shard.shard not in used_shards]
 
     versions = (await session.model_log_client.fetch_history()).versions
-    usages = (await session.model_log_client.fetch_payload(versions[-1])).sites if versions else ()
+    usages = (await session.model_log_client.fetch_usage(versions[-1])).sites if versions else ()
     inventories = await _fetch_inventories(
         session, config.shards, () if requires_unused_shards else unused_shards
     )

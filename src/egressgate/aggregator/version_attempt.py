@@ -16,10 +16,18 @@ from egressgate.api.merge_state import MergeReport
 from egressgate.errors import ConflictError, InputError, UnavailableError
 from egressgate.ledger.canonical import compute_digest
 from egressgate.ledger.roster import Enrolment
-from egressgate.lineage.manifest import LABEL_PATTERN, Manifest
+from egressgate.lineage.manifest import LABEL_PATTERN
+from egressgate.lineage.merge import ParentFiles
 from egressgate.lineage.model_file import EMPTY_MODEL_FILES
-from egressgate.lineage.model_ledger import SALT_SEED_SIZE_BYTES, ModelFiles, SiteUsage, VersionPayload
+from egressgate.lineage.model_ledger import (
+    SALT_SEED_SIZE_BYTES,
+    LoggedVersion,
+    SiteUsage,
+    VersionPayload,
+)
+from egressgate.lineage.recipe import Recipe
 from egressgate.lineage.usage import ExclusionReason
+from egressgate.lineage.version_payload import FleetUsage
 
 # Another operator can take the next version number first, or a site can withdraw. Each attempt starts anew.
 MAX_ATTEMPT_COUNT = 16
@@ -30,7 +38,6 @@ class VersionAttempt:
     history: History
     enrolments: Mapping[int, Enrolment]
     cursors: list[SiteUsage]
-    previous_files: ModelFiles
     salt_seed: bytes
     deferred_sites: dict[str, str] = field(default_factory=dict)
     unchecked_sites: list[str] = field(default_factory=list)
@@ -50,7 +57,7 @@ async def add_version(
     session: Session,
     label: str,
     build_version: Callable[[VersionAttempt], Awaitable[BuiltVersion]],
-    is_same_request: Callable[[Manifest, VersionPayload, MergeReport | None], bool],
+    is_same_request: Callable[[LoggedVersion, FleetUsage, MergeReport | None], bool],
 ) -> VersionResult:
     check_label(label)
     client = session.model_log_client
@@ -61,6 +68,7 @@ async def add_version(
             history = await client.fetch_history()
             if (logged := history.find_label(label)) is not None:
                 break
+            own_payload = None  # The files of a rejected attempt would add to the peak memory.
             attempt = await start_attempt(session, history)
             own_payload, own_report = await build_version(attempt)
             if own_report is not None:
@@ -76,15 +84,15 @@ async def add_version(
             )
         await client.report_serials()
         if own_payload is not None and compute_digest(own_payload.manifest) == logged.entry.manifest_sha256:
-            payload = own_payload
+            payload: FleetUsage = own_payload
         else:
-            payload = await client.fetch_payload(logged)
+            payload = await client.fetch_usage(logged)
         summary = summarize_version(logged)
         is_merge = summary.kind == "merge"
         report = (
             own_report if payload is own_payload or not is_merge else await client.fetch_merge_report(logged)
         )
-    if not is_same_request(logged.manifest, payload, report):
+    if not is_same_request(logged, payload, report):
         raise ConflictError(f"version {logged.manifest.version} has the label {label!r} and other parameters")
     return VersionResult(
         **asdict(summary),
@@ -96,9 +104,7 @@ async def add_version(
 
 
 async def start_attempt(session: Session, history: History) -> VersionAttempt:
-    previous = (
-        await session.model_log_client.fetch_payload(history.versions[-1]) if history.versions else None
-    )
+    previous = await session.model_log_client.fetch_usage(history.versions[-1]) if history.versions else None
     enrolments = session.load_enrolments()
     cursors = {usage.slot: usage for usage in (previous.sites if previous else ())}
     for slot, enrolment in enrolments.items():
@@ -112,8 +118,20 @@ async def start_attempt(session: Session, history: History) -> VersionAttempt:
         history,
         enrolments,
         [cursors[slot] for slot in sorted(cursors)],
-        previous.files if previous else EMPTY_MODEL_FILES,
         session.salt_source.randbytes(SALT_SEED_SIZE_BYTES),
+    )
+
+
+async def fetch_parent_files(
+    session: Session, history: History, parent_version: int, recipe: Recipe
+) -> ParentFiles:
+    """Return what one merge with `recipe` needs of its parent."""
+    if parent_version == 0:
+        return ParentFiles(*EMPTY_MODEL_FILES)
+    client, parent = session.model_log_client, history.get_version(parent_version)
+    model = await client.fetch_model(parent)
+    return ParentFiles(
+        model, await client.fetch_optimizer_state(parent) if recipe.optimizer_settings else b""
     )
 
 
@@ -122,6 +140,6 @@ def check_label(label: str) -> None:
         raise InputError("label must have 1 to 128 printable characters")
 
 
-def count_exclusions(payload: VersionPayload) -> dict[ExclusionReason, int]:
+def count_exclusions(payload: FleetUsage) -> dict[ExclusionReason, int]:
     ranges = (usage_range for usage in payload.sites for usage_range in usage.ranges)
     return dict(Counter(exclusion.reason for item in ranges for exclusion in item.exclusions))

@@ -13,7 +13,7 @@ from egressgate.aggregator.merge_source import (
 )
 from egressgate.aggregator.mirror_heads import SiteRead
 from egressgate.aggregator.model_download import select_tensors
-from egressgate.aggregator.model_log_client import History, encode_version, select_overflowing_slots
+from egressgate.aggregator.model_log_client import History, check_usage_size, select_overflowing_slots
 from egressgate.aggregator.release_reader import open_release_store
 from egressgate.aggregator.results import MergePreview, SiteShare, UpdatePreview, VersionResult
 from egressgate.aggregator.session import Session
@@ -23,6 +23,7 @@ from egressgate.aggregator.version_attempt import (
     add_version,
     check_label,
     count_exclusions,
+    fetch_parent_files,
     start_attempt,
 )
 from egressgate.api.merge_state import MergeReport, Positions, RegisteredWithdrawal
@@ -33,7 +34,7 @@ from egressgate.lineage.algorithms import ALGORITHMS, MERGE_ALGORITHM, PUBLISH_A
 from egressgate.lineage.manifest import Manifest, compute_staleness
 from egressgate.lineage.merge import compute_shares, resolve_recipe
 from egressgate.lineage.model_file import build_initial_model, build_published_model
-from egressgate.lineage.model_ledger import ModelFiles, VersionPayload
+from egressgate.lineage.model_ledger import LoggedVersion, ModelFiles
 from egressgate.lineage.preview import MergePin, decode_pin, encode_preview, refuse_preview
 from egressgate.lineage.recipe import Recipe, validate_recipe
 from egressgate.lineage.version_builder import (
@@ -43,6 +44,7 @@ from egressgate.lineage.version_builder import (
     build_merge,
     build_payload,
 )
+from egressgate.lineage.version_payload import FleetUsage
 from egressgate.privacy.plan import Plan
 
 MAX_RESTARTS_PER_SITE = 2
@@ -75,7 +77,9 @@ async def merge_releases(
             source = await read_new_releases(
                 session, attempt, store, reads, requested_recipe, excluded, max_input_bytes
             )
-            payload = _compute_bounded_merge(attempt, label, requested_recipe, excluded, source).payload
+            payload = (
+                await _compute_bounded_merge(session, attempt, label, requested_recipe, excluded, source)
+            ).payload
         report = MergeReport(
             manifest_sha256=compute_digest(payload.manifest),
             requested_recipe=requested_recipe.manifest_recipe,
@@ -85,12 +89,13 @@ async def merge_releases(
         )
         return BuiltVersion(payload, report)
 
-    def is_same_request(manifest: Manifest, payload: VersionPayload, report: MergeReport | None) -> bool:
+    def is_same_request(logged: LoggedVersion, payload: FleetUsage, report: MergeReport | None) -> bool:
+        manifest = logged.manifest
         if manifest.recipe is None or manifest.is_published or payload.excluded_sites != excluded:
             return False
         if recipe is None:
             return True
-        if recipe.optimizer_settings != (payload.optimizer or None):
+        if recipe.optimizer_settings != logged.optimizer:
             return False
         if report is not None:
             return recipe.manifest_recipe in (manifest.recipe, report.requested_recipe)
@@ -134,11 +139,11 @@ async def preview_merge(
             source = await read_new_releases(
                 session, attempt, store, reads, requested_recipe, excluded, max_input_bytes
             )
-        output = _compute_bounded_merge(attempt, label, requested_recipe, excluded, source)
+        output = await _compute_bounded_merge(session, attempt, label, requested_recipe, excluded, source)
         recipe = output.recipe
         updates = _list_updates(output, recipe)
     payload = output.payload
-    encode_version(payload)  # The merge would refuse a version that is too large.
+    check_usage_size(payload)  # The merge would refuse a version that is too large.
     pin = MergePin(
         model_log_origin=session.model_log.origin,
         version=attempt.version,
@@ -182,7 +187,9 @@ async def merge_preview(
             )
         with open_release_store() as store:
             source, later_reads = await read_pinned_releases(session, attempt, store, pin, max_input_bytes)
-            output = _compute_merge(attempt, label, validate_recipe(pin.recipe), pin.excluded_sites, source)
+            output = await _compute_merge(
+                session, attempt, label, validate_recipe(pin.recipe), pin.excluded_sites, source
+            )
         refuse_later_withdrawals(output.definitions, later_reads)
         if (digest := compute_digest(output.payload.model)) != pin.model_sha256:
             raise VerificationError(
@@ -197,7 +204,8 @@ async def merge_preview(
         )
         return BuiltVersion(output.payload, report)
 
-    def is_same_request(manifest: Manifest, payload: VersionPayload, _: MergeReport | None) -> bool:
+    def is_same_request(logged: LoggedVersion, payload: FleetUsage, _: MergeReport | None) -> bool:
+        manifest = logged.manifest
         return (
             (manifest.version, manifest.recipe, manifest.model_sha256)
             == (pin.version, pin.recipe.manifest_recipe, pin.model_sha256)
@@ -219,8 +227,10 @@ async def publish_model(
     refuse_preview(model)
     async with session.limit_duration("reading the parent version"):
         history = await session.model_log_client.fetch_history()
-        parent = await session.model_log_client.fetch_payload(history.get_version(parent_version))
-    published_model = build_published_model(plan, model, parent.model)
+        parent = history.get_version(parent_version)
+        published_model = build_published_model(
+            plan, model, await session.model_log_client.fetch_model(parent)
+        )
 
     async def build_version(attempt: VersionAttempt) -> BuiltVersion:
         if parent_version != attempt.version - 1:
@@ -230,17 +240,17 @@ async def publish_model(
             )
         recipe = Recipe(algorithm=PUBLISH_ALGORITHM)
         header = VersionHeader(attempt.version, label, "merge", parent_version, attempt.salt_seed, recipe)
-        files = parent.files._replace(model=published_model)
+        files = ModelFiles(
+            published_model, bytes(await session.model_log_client.fetch_optimizer_state(parent))
+        )
         return BuiltVersion(build_payload(header, MergeInput(attempt.cursors, {}, {}), files))
 
-    expected = (True, parent_version, compute_digest(published_model))
+    expected = ("publish", parent_version, compute_digest(published_model))
     return await add_version(
         session,
         label,
         build_version,
-        lambda manifest, *_: (
-            (manifest.is_published, manifest.parent_version, manifest.model_sha256) == expected
-        ),
+        lambda logged, *_: _identify_model(logged.manifest) == expected,
     )
 
 
@@ -258,9 +268,9 @@ async def initialize_model(
             build_payload(header, MergeInput(attempt.cursors, {}, {}), ModelFiles(initial_model))
         )
 
-    expected = ("init", compute_digest(initial_model))
+    expected = ("init", 0, compute_digest(initial_model))
     return await add_version(
-        session, label, build_version, lambda manifest, *_: (manifest.kind, manifest.model_sha256) == expected
+        session, label, build_version, lambda logged, *_: _identify_model(logged.manifest) == expected
     )
 
 
@@ -268,45 +278,63 @@ async def revert_model(session: Session, label: str, version: int) -> VersionRes
     """Add a version with the model of `version`. The releases merged since then are never used again."""
 
     async def build_version(attempt: VersionAttempt) -> BuiltVersion:
-        target = await session.model_log_client.fetch_payload(attempt.history.get_version(version))
+        target = await session.model_log_client.fetch_files(attempt.history.get_version(version))
         header = VersionHeader(attempt.version, label, "revert", version, attempt.salt_seed)
-        return BuiltVersion(build_payload(header, MergeInput(attempt.cursors, {}, {}), target.files))
+        return BuiltVersion(build_payload(header, MergeInput(attempt.cursors, {}, {}), target))
 
     expected = ("revert", version)
     return await add_version(
         session,
         label,
         build_version,
-        lambda manifest, *_: (manifest.kind, manifest.parent_version) == expected,
+        lambda logged, *_: (logged.manifest.kind, logged.manifest.parent_version) == expected,
     )
 
 
-def _compute_bounded_merge(
-    attempt: VersionAttempt, label: str, recipe: Recipe, excluded_sites: tuple[str, ...], source: MergeInput
+def _identify_model(manifest: Manifest) -> tuple[str, int, str]:
+    return manifest.reported_kind, manifest.parent_version, manifest.model_sha256
+
+
+async def _compute_bounded_merge(
+    session: Session,
+    attempt: VersionAttempt,
+    label: str,
+    recipe: Recipe,
+    excluded_sites: tuple[str, ...],
+    source: MergeInput,
 ) -> MergeOutput:
     """Defer the sites whose exclusions do not fit the version's record, and record them in `attempt`."""
     # Omitting sites changes the medians, and so the other sites' exclusions. Each pass omits at least one.
     while True:
         recorded_recipe = resolve_recipe(recipe, source.definitions, attempt.history.manifests)
-        output = _compute_merge(attempt, label, recorded_recipe, excluded_sites, source)
+        output = await _compute_merge(session, attempt, label, recorded_recipe, excluded_sites, source)
         slots = select_overflowing_slots(output.payload)
         if not slots or not (source := source.omit_sites(slots)).definitions:
-            return output  # If it is too large, `encode_version` refuses it.
+            return output  # If it is too large, `check_usage_size` refuses it.
         for slot in sorted(slots):
             attempt.deferred_sites[attempt.enrolments[slot].site] = (
                 "its excluded releases do not fit in this version's record; merge again under another label"
             )
 
 
-def _compute_merge(
-    attempt: VersionAttempt, label: str, recipe: Recipe, excluded_sites: tuple[str, ...], source: MergeInput
+async def _compute_merge(
+    session: Session,
+    attempt: VersionAttempt,
+    label: str,
+    recipe: Recipe,
+    excluded_sites: tuple[str, ...],
+    source: MergeInput,
 ) -> MergeOutput:
     if unknown_sites := set(excluded_sites) - {cursor.site for cursor in attempt.cursors}:
         raise InputError(f"cannot exclude {min(unknown_sites)!r}: no site with that name is enrolled")
-    parent = attempt.version - 1
-    header = VersionHeader(attempt.version, label, "merge", parent, attempt.salt_seed, recipe, excluded_sites)
-    staleness = compute_staleness(attempt.history.manifests, parent, recipe.algorithm)
-    return build_merge(header, source, attempt.previous_files, staleness)
+    parent_version = attempt.version - 1
+    header = VersionHeader(
+        attempt.version, label, "merge", parent_version, attempt.salt_seed, recipe, excluded_sites
+    )
+    staleness = compute_staleness(attempt.history.manifests, parent_version, recipe.algorithm)
+    async with session.limit_duration("reading the parent version"):
+        parent = await fetch_parent_files(session, attempt.history, parent_version, recipe)
+    return build_merge(header, source, parent, staleness)
 
 
 def _list_checked_withdrawals(reads: Iterable[SiteRead]) -> Positions:
@@ -318,7 +346,7 @@ def _list_checked_withdrawals(reads: Iterable[SiteRead]) -> Positions:
     }
 
 
-def _list_heads(payload: VersionPayload) -> dict[int, tuple[TreeHead, ...]]:
+def _list_heads(payload: FleetUsage) -> dict[int, tuple[TreeHead, ...]]:
     return {
         usage.slot: tuple(TreeHead(item.end, item.root) for item in usage.ranges)
         for usage in payload.sites

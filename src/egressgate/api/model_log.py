@@ -5,10 +5,12 @@ is the model log's origin, and the reply key is the log key of the newest roster
 """
 
 from egressgate.api.log import MAX_ROSTER_CHAIN_BYTES, Message
+from egressgate.api.payloads import ChunkIndex, Chunks
 from egressgate.api.rosters import ChainRequest
 from egressgate.ledger.canonical import Count
 from egressgate.ledger.chain import RosterNotes
 from egressgate.ledger.entries import ModelVersion
+from egressgate.ledger.payload_file import PayloadFile
 from egressgate.lineage.site_lineage import LineageItem
 from egressgate.transport.rpc import Endpoint
 
@@ -41,6 +43,15 @@ class ModelRequest(ChainRequest, frozen=True, kw_only=True):
     version: ModelVersion
 
 
+class ModelChunksRequest(ModelRequest, frozen=True, kw_only=True):
+    start: ChunkIndex
+    end: ChunkIndex
+
+
+class ModelDescription(Message, frozen=True, kw_only=True):
+    file: PayloadFile  # Its `sha256` must be the manifest's `model_sha256`.
+
+
 class Model(Message, frozen=True, kw_only=True):
     model: bytes  # A safetensors file. Check it with `lineage.manifest.verify_model`.
 
@@ -49,4 +60,7 @@ class Model(Message, frozen=True, kw_only=True):
 READ_MODEL_HEAD = Endpoint("/v1/model-head", ModelHeadRequest, ModelHead)
 # Any verified replica. One that lacks the entry answers UnavailableError, so the client tries another.
 READ_LINEAGE = Endpoint("/v1/lineage", LineageRequest, LineagePage, MAX_ROSTER_CHAIN_BYTES)
+DESCRIBE_MODEL = Endpoint("/v1/model-file", ModelRequest, ModelDescription, MAX_ROSTER_CHAIN_BYTES)
+READ_MODEL_CHUNKS = Endpoint("/v1/model-chunks", ModelChunksRequest, Chunks, MAX_ROSTER_CHAIN_BYTES)
+# The whole model, for sites of 0.4.0.
 READ_MODEL = Endpoint("/v1/model", ModelRequest, Model, MAX_ROSTER_CHAIN_BYTES)

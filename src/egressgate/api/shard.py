@@ -15,6 +15,7 @@ from egressgate.api.rosters import ChainRequest
 from egressgate.ledger.canonical import Count
 from egressgate.ledger.chain import RosterNotes
 from egressgate.ledger.log_state import Leaf
+from egressgate.ledger.payload_file import PayloadFile
 from egressgate.limits import MAX_CHUNK_REQUEST_BYTES
 from egressgate.transport.rpc import Endpoint
 
@@ -85,6 +86,13 @@ class ChunkDelivery(ChunkRequest, frozen=True, kw_only=True):
     data: ChunkData  # If it is empty, the request only asks for the missing chunks.
 
 
+class ModelChunkDelivery(MirrorRequest, frozen=True, kw_only=True):
+    index: Count  # Of the leaf that names `file`. The shard need not have it yet.
+    file: PayloadFile
+    start: ChunkIndex
+    data: ChunkData
+
+
 class MirrorChunksRequest(ChunkRequest, frozen=True, kw_only=True):
     end: ChunkIndex
 
@@ -117,6 +125,10 @@ READ_MIRROR_HEAD = Endpoint("/v1/mirror-head", MirrorRequest, MirrorHead, MAX_RO
 READ_MIRROR = Endpoint("/v1/mirror", MirrorReadRequest, MirrorPage, MAX_ROSTER_CHAIN_BYTES)
 # Replica keys only. NotFoundError unless a majority holds the leaf.
 DELIVER_CHUNKS = Endpoint("/v1/deliver-chunks", ChunkDelivery, MissingChunks, MAX_CHUNK_REQUEST_BYTES)
+# The model log's replica keys only. The reply is empty once a majority has synced the file.
+STAGE_MODEL_CHUNKS = Endpoint(
+    "/v1/stage-model-chunks", ModelChunkDelivery, MissingChunks, MAX_CHUNK_REQUEST_BYTES
+)
 # Authorised like `READ_MIRROR`. The reply is empty if every replica has answered that it lacks a chunk.
 READ_MIRROR_CHUNKS = Endpoint("/v1/mirror-chunks", MirrorChunksRequest, Chunks, MAX_CHUNK_REQUEST_BYTES)
 READ_PROPOSAL = Endpoint("/v1/proposal", MirrorRequest, Proposal, MAX_ROSTER_CHAIN_BYTES)

@@ -1,6 +1,6 @@
 """The endpoints inside the vendor. They need a client certificate with the role operator.
 
-Except for `READ_VERSION` and `READ_INVENTORY`, a reply reflects every earlier
+Except for `READ_VERSION`, `READ_VERSION_CHUNKS` and `READ_INVENTORY`, a reply reflects every earlier
 acknowledgement. Any replica of a shard answers, and the leader of the model log.
 """
 
@@ -16,11 +16,13 @@ from egressgate.api.log import (
     Message,
     RosterView,
 )
-from egressgate.api.payloads import ChunkIndex, Chunks
+from egressgate.api.payloads import ChunkData, ChunkIndex, Chunks, MissingChunks
 from egressgate.ledger.canonical import Count, Digest
 from egressgate.ledger.chain import MAX_CHAIN_BYTES, RosterNotes
 from egressgate.ledger.entries import ModelVersion
 from egressgate.ledger.log_state import Leaf
+from egressgate.ledger.payload_file import PayloadFile
+from egressgate.limits import MAX_CHUNK_REQUEST_BYTES
 from egressgate.lineage.recipe import OptimizerSettings
 from egressgate.lineage.site_lineage import LineageItem
 from egressgate.privacy.plan import MAX_PLAN_SIZE_BYTES
@@ -162,7 +164,19 @@ class VersionRequest(Message, frozen=True, kw_only=True):
 
 
 class EncodedVersion(Message, frozen=True, kw_only=True):
-    payload: bytes  # A `VersionPayload`.
+    payload: bytes  # A `StoredVersion`.
+
+
+class VersionChunks(Message, frozen=True, kw_only=True):
+    file: PayloadFile
+    start: ChunkIndex
+    data: ChunkData  # If it is empty, the request only asks for the missing chunks.
+
+
+class VersionChunksRequest(VersionRequest, frozen=True, kw_only=True):
+    file_index: Count  # In `FileVersion.payload_files`.
+    start: ChunkIndex
+    end: ChunkIndex
 
 
 # A shard.
@@ -185,8 +199,12 @@ RESERVE_SLOT = Endpoint("/v1/reserve-slot", SlotReservation, SlotReservation)
 # Idempotent. No later reservation returns a slot below `next_slot`.
 RECORD_SLOTS = Endpoint("/v1/record-slots", AssignedSlots, Empty)
 READ_VERSION = Endpoint("/v1/version", VersionRequest, EncodedVersion)
+READ_VERSION_CHUNKS = Endpoint("/v1/version-chunks", VersionChunksRequest, Chunks)
+UPLOAD_VERSION_CHUNKS = Endpoint(
+    "/v1/upload-version-chunks", VersionChunks, MissingChunks, MAX_CHUNK_REQUEST_BYTES
+)
 # Idempotent. RefusedError if the log is still halted after it has adopted all that the mirror holds.
 RECOVER_MODEL_LOG = Endpoint("/v1/recover", RecoveryRequest, RecoveryResult, MAX_CHAIN_BYTES + 2**20)
 # If a version has the label already, it is acknowledged instead. Otherwise ConflictError unless the payload
-# is the next version.
+# is the next version, and NotFoundError unless the leader has its files.
 SUBMIT_VERSION = Endpoint("/v1/submit-version", EncodedVersion, Acknowledgement, MAX_BATCH_BYTES)

@@ -13,7 +13,6 @@ from egressgate.cli.common import (
     ConfigOption,
     JsonOption,
     OptionalTimeoutOption,
-    TimeoutOption,
     format_table,
     print_progress,
     print_result,
@@ -22,7 +21,7 @@ from egressgate.cli.fleet import warn_unchecked_sites
 from egressgate.cli.model_options import QueryOption, QueryPlanOption, read_query_plan
 from egressgate.cli.model_recovery import migrate_model_log
 from egressgate.errors import InputError
-from egressgate.lineage.model_ledger import MAX_MODEL_BYTES
+from egressgate.limits import MAX_MODEL_BYTES
 from egressgate.lineage.model_metadata import METADATA_KEY
 from egressgate.lineage.recipe import Recipe
 from egressgate.owner.plan_file import read_plan_file
@@ -123,7 +122,7 @@ def init_model(
         ),
     ] = None,
     label: LabelOption = "init",
-    timeout_seconds: TimeoutOption = DEFAULT_TIMEOUT_SECONDS,
+    timeout_seconds: OptionalTimeoutOption = None,
     is_json: JsonOption = False,
 ) -> None:
     """Add a version that inherits from no other. Without one, the first merge starts from zeros."""
@@ -137,7 +136,7 @@ def init_model(
     if model is not None:
         _warn_removed_metadata(model)
     _print_new_version(result, is_json)
-    migrate_model_log(config, timeout_seconds)
+    migrate_model_log(config, timeout_seconds or DEFAULT_TIMEOUT_SECONDS)
 
 
 def publish_weights(
@@ -151,7 +150,7 @@ def publish_weights(
         Path | None,
         typer.Option("--plan", metavar="FILE", help="Lets FILE use this plan's tensor or query names."),
     ] = None,
-    timeout_seconds: TimeoutOption = DEFAULT_TIMEOUT_SECONDS,
+    timeout_seconds: OptionalTimeoutOption = None,
     is_json: JsonOption = False,
 ) -> None:
     """Add a version with the vendor's own weights. It inherits from its parent, and cannot be recomputed."""
@@ -164,14 +163,14 @@ def publish_weights(
     )
     _warn_removed_metadata(model)
     _print_new_version(result, is_json)
-    migrate_model_log(config, timeout_seconds)
+    migrate_model_log(config, timeout_seconds or DEFAULT_TIMEOUT_SECONDS)
 
 
 def revert_to_version(
     version: Annotated[int, typer.Argument(metavar="VERSION", help="The version whose model is restored.")],
     label: LabelOption,
     config: ConfigOption,
-    timeout_seconds: TimeoutOption = DEFAULT_TIMEOUT_SECONDS,
+    timeout_seconds: OptionalTimeoutOption = None,
     is_json: JsonOption = False,
 ) -> None:
     """Add a version with an earlier version's model. The releases merged since then are not used again."""
@@ -179,7 +178,7 @@ def revert_to_version(
 
     result = run_operation(config, lambda session: revert_model(session, label, version), timeout_seconds)
     _print_new_version(result, is_json)
-    migrate_model_log(config, timeout_seconds)
+    migrate_model_log(config, timeout_seconds or DEFAULT_TIMEOUT_SECONDS)
 
 
 def format_recipe(recipe: Recipe) -> str:

@@ -231,7 +231,8 @@ def divide_weighted(
     count_variance = float(sum_rows(squared_weights * sites.count_variances))
     denominator = max(count, DENOMINATOR_FLOOR_SIGMAS * math.sqrt(count_variance))
     variance = float(sum_rows(squared_weights * sites.vector_variances)) / (denominator * denominator)
-    return FleetMean(total / denominator, variance, count, count_variance)
+    total /= denominator
+    return FleetMean(total, variance, count, count_variance)
 
 
 def divide_sums(sites: Updates) -> Floats:

@@ -110,7 +110,11 @@ def verify_manifest(entry: VersionEntry, data: bytes, earlier_model_digests: tup
 
 
 def verify_model(manifest: Manifest, model: bytes) -> None:
-    if compute_digest(model) != manifest.model_sha256:
+    verify_model_digest(manifest, compute_digest(model))
+
+
+def verify_model_digest(manifest: Manifest, model_sha256: str) -> None:
+    if model_sha256 != manifest.model_sha256:
         raise VerificationError("model-digest", f"the model is not that of version {manifest.version}")
 
 

@@ -5,27 +5,34 @@
 
 import math
 from collections.abc import Mapping
+from typing import NamedTuple
 
 import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
 from egressgate.ledger.canonical import compute_digest
+from egressgate.limits import MAX_MODEL_BYTES
 from egressgate.lineage import estimator, pooling
 from egressgate.lineage.algorithms import MERGE_ALGORITHM
 from egressgate.lineage.estimator import Floats, Updates, sum_groups
 from egressgate.lineage.manifest import Manifest, compute_staleness
 from egressgate.lineage.matrices import GroupSums
 from egressgate.lineage.model_file import convert_weights, decode_model, encode_model
-from egressgate.lineage.model_ledger import MAX_MODEL_BYTES, ModelFiles
+from egressgate.lineage.model_ledger import ModelFiles
 from egressgate.lineage.model_metadata import read_model_metadata
-from egressgate.lineage.optimizers import convert_to_direction, load_state
+from egressgate.lineage.optimizers import convert_to_direction, encode_state, load_state
 from egressgate.lineage.recipe import Recipe
 from egressgate.lineage.release_table import NO_BASE_VERSION, Definition, Definitions, Mask, Selection
 from egressgate.privacy.plan import VALUE_SIZE_BYTES, Query, normalize_label
 
 TENSOR_HEADER_BYTES = 256  # Bounds one tensor's entry in a safetensors header.
 OFFSET_GROWTH_BYTES = 16  # Bounds how much longer a tensor's two offsets in that header can become.
+
+
+class ParentFiles(NamedTuple):
+    model: bytes
+    optimizer_state: bytes | bytearray = b""  # A merge empties a `bytearray` once it has copied it.
 
 
 def resolve_recipe(recipe: Recipe, definitions: Definitions, manifests: Mapping[int, Manifest]) -> Recipe:
@@ -79,7 +86,7 @@ def screen_updates(
             selection.exclude_rows(usable, _find_absurd_rows(usable, counts, bound, recipe), "absurd")
 
 
-def compute_model(definitions: Definitions, parent: ModelFiles, recipe: Recipe) -> ModelFiles:
+def compute_model(definitions: Definitions, parent: ParentFiles, recipe: Recipe) -> ModelFiles:
     """Return the parent with one step added for each vector sum. A tensor that it lacks starts at zero."""
     steps, state = _compute_steps(_select_inputs(definitions, recipe), parent.optimizer_state, recipe)
     tensors = decode_model(parent.model)
@@ -98,13 +105,13 @@ def compute_model(definitions: Definitions, parent: ModelFiles, recipe: Recipe) 
 
 
 def _compute_steps(
-    definitions: Definitions, parent_state: bytes, recipe: Recipe
+    definitions: Definitions, parent_state: bytes | bytearray, recipe: Recipe
 ) -> tuple[dict[str, Floats], bytes]:
     """Aggregate, and then apply the optimizer. Return the steps by definition digest, and its new state."""
+    state = load_state(parent_state, recipe)
     steps = {
         item.digest: _aggregate_updates(item, definitions, recipe) for item in _select_updates(definitions)
     }
-    state = load_state(parent_state, recipe)
     for digest, step in steps.items():
         query, denominator = definitions[digest].query, definitions[digest].denominator
         count_scale = denominator.clip_norm if denominator else 1.0
@@ -114,7 +121,7 @@ def _compute_steps(
             step *= query.clip_norm / count_scale
             convert_to_direction(step, state, digest, recipe)
             step *= recipe.learning_rate
-    return steps, encode_model(state) if state else b""
+    return steps, encode_state(state) if state else b""
 
 
 def _aggregate_updates(definition: Definition, definitions: Definitions, recipe: Recipe) -> Floats:

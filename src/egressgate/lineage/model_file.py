@@ -10,8 +10,9 @@ from numpy.typing import NDArray
 from safetensors import SafetensorError, TensorSpec, deserialize, serialize
 
 from egressgate.errors import InputError, NotFoundError
+from egressgate.limits import MAX_MODEL_BYTES
 from egressgate.lineage.estimator import Floats
-from egressgate.lineage.model_ledger import MAX_MODEL_BYTES, ModelFiles
+from egressgate.lineage.model_ledger import ModelFiles
 from egressgate.lineage.model_metadata import (
     DIGEST_PATTERN,
     QueryLayout,

@@ -1,112 +1,43 @@
-"""The model log's state machine, and the payload of a version, which only the vendor may read."""
+"""The model log's state machine, and the checks of a version's usage records."""
 
-import bisect
 import hashlib
 from collections.abc import Sequence
-from typing import Annotated, Literal, NamedTuple, TypeVar
 
 import msgspec
 
 from egressgate.errors import FormatError, VerificationError
-from egressgate.ledger.canonical import Count, Digest, Name, compute_digest, encode_canonical
-from egressgate.ledger.log_state import Entry, Leaf, LogState
+from egressgate.ledger.canonical import compute_digest, encode_canonical
+from egressgate.ledger.log_state import Entry, Leaf, LogState, compute_payload_digest
+from egressgate.ledger.payload_file import PayloadFile
 from egressgate.lineage.manifest import (
-    FormatHeader,
     Manifest,
     VersionEntry,
     decode_manifest,
     verify_manifest,
-    verify_model,
+    verify_model_digest,
 )
-from egressgate.lineage.model_metadata import verify_optimizer_state
+from egressgate.lineage.model_metadata import verify_state_digest
 from egressgate.lineage.recipe import OptimizerSettings, Recipe
-from egressgate.lineage.usage import UsageRange, UsageRecord, verify_ranges
-from egressgate.tlog.merkle import Frontier, MemoryTree, build_inclusion_proof, hash_leaf
+from egressgate.lineage.usage import UsageRecord, verify_ranges
+from egressgate.lineage.version_payload import MAX_SLOT_COUNT as MAX_SLOT_COUNT
+from egressgate.lineage.version_payload import SALT_SEED_SIZE_BYTES as SALT_SEED_SIZE_BYTES
+from egressgate.lineage.version_payload import (
+    FileVersion,
+    FleetUsage,
+    decode_version_payload,
+    list_version_files,
+)
+from egressgate.lineage.version_payload import ModelFiles as ModelFiles
+from egressgate.lineage.version_payload import RosterHead as RosterHead
+from egressgate.lineage.version_payload import SiteUsage as SiteUsage
+from egressgate.lineage.version_payload import VersionPayload as VersionPayload
+from egressgate.tlog.merkle import MemoryTree, build_inclusion_proof, hash_leaf
 
-MAX_SLOT_COUNT = 65_536
 MIN_USAGE_SIZE = 256
-MAX_MODEL_BYTES = 32 * 2**20
-SALT_SEED_SIZE_BYTES = 32
-VERSION_PAYLOAD_FORMAT = 2
-
-
-class ModelFiles(NamedTuple):
-    """The safetensors files of a version."""
-
-    model: bytes
-    optimizer_state: bytes = b""  # Empty if there is none. No site downloads it.
-
-
-class RosterHead(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
-    epoch: Count
-    sha256: Digest  # `RosterChain.head_sha256`.
-
-
-class SiteUsage(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True, gc=False):
-    """The source of one site's usage record, and the cursor at which the next merge starts."""
-
-    slot: Annotated[int, msgspec.Meta(ge=0, lt=MAX_SLOT_COUNT)]
-    site: Name
-    origin: str
-    ranges: tuple[UsageRange, ...] = ()
-    frontiers: tuple[Frontier, ...] = ()  # Of the site log at the end of each range.
-    release_count: Count = 0
-    roster_head: RosterHead | None = None  # The site's newest known roster. Earlier keys cannot read.
-
-
-class VersionPayload(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
-    """Everything in one version. It is one leaf, so its parts are committed together or not at all."""
-
-    format: Literal[1, 2] = 1  # 2 if the model has `ModelMetadata`, which the next merge must continue.
-    manifest: bytes
-    model: Annotated[bytes, msgspec.Meta(max_length=MAX_MODEL_BYTES)]
-    salt_seed: Annotated[bytes, msgspec.Meta(min_length=SALT_SEED_SIZE_BYTES)]
-    sites: tuple[SiteUsage, ...]  # By increasing slot.
-    excluded_sites: tuple[Name, ...] = ()
-    # Format 1 lacks these. Only a merge has `optimizer`, a copy of its model's metadata for listings.
-    optimizer: OptimizerSettings | msgspec.UnsetType = msgspec.UNSET
-    optimizer_state: bytes | msgspec.UnsetType = msgspec.UNSET
-
-    @property
-    def files(self) -> ModelFiles:
-        return ModelFiles(self.model, self.optimizer_state or b"")
-
-    @property
-    def release_count(self) -> int:
-        return sum(usage.release_count for usage in self.sites)
-
-
-class PublicParts(msgspec.Struct, frozen=True):
-    """The fields of a `VersionPayload` that every site may read. Decoding them skips each site's usage."""
-
-    manifest: bytes
-    model: bytes
-    format: int
-
-
-Parts = TypeVar("Parts", VersionPayload, PublicParts)
-
-
-def decode_version_payload(data: bytes) -> VersionPayload:
-    return _decode_parts(data, VersionPayload)
-
-
-def decode_public_parts(data: bytes) -> PublicParts:
-    return _decode_parts(data, PublicParts)
-
-
-def _decode_parts(data: bytes, parts_type: type[Parts]) -> Parts:
-    try:
-        msgspec.msgpack.decode(data, type=FormatHeader).verify_format(
-            "a model version", VERSION_PAYLOAD_FORMAT
-        )
-        return msgspec.msgpack.decode(data, type=parts_type)
-    except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
-        raise FormatError(f"invalid model version: {error}") from error
 
 
 def build_version_leaf(payload: bytes, time_seconds: int) -> Leaf:
-    manifest = decode_public_parts(payload).manifest
+    manifest = decode_version_payload(payload).manifest
     entry = VersionEntry(
         time=time_seconds, version=decode_manifest(manifest).version, manifest_sha256=compute_digest(manifest)
     )
@@ -153,24 +84,25 @@ class LoggedVersion(msgspec.Struct, frozen=True):
 
 
 class ModelLedger(LogState, kw_only=True):
-    """The versions and each site's cursor after some prefix of the model log."""
+    """The versions after some prefix of the model log. It reads no file: the leader runs `verify_usage`."""
 
     entry_types = LogState.entry_types | VersionEntry
 
     versions: tuple[LoggedVersion, ...] = ()  # From version 1.
-    sites: tuple[SiteUsage, ...] = ()  # Of the newest version.
+    # Unused. None makes a replica that is rolled back to 0.4.0 replay its log, because it needs the cursors.
+    sites: tuple[SiteUsage, ...] | None = ()
 
     def find_label(self, label: str) -> LoggedVersion | None:
         return next((version for version in self.versions if version.manifest.label == label), None)
 
-    def find_site(self, slot: int) -> SiteUsage | None:
-        index = bisect.bisect_left(self.sites, slot, key=lambda usage: usage.slot)
-        return self.sites[index] if index < len(self.sites) and self.sites[index].slot == slot else None
+    @classmethod
+    def list_files(cls, leaf: Leaf) -> list[PayloadFile]:
+        return list_version_files(leaf.payload)
 
     def _apply_entry(self, entry: Entry, payload: bytes) -> None:
         if not isinstance(entry, VersionEntry):
             raise FormatError(f"entry {self.size} is not a model version")
-        # 1. This is the next version, with a new label and the model that its manifest names.
+        # This is the next version, with a new label and the model that its manifest names.
         version = decode_version_payload(payload)
         model_digests = tuple(logged.manifest.model_sha256 for logged in self.versions)
         manifest = verify_manifest(entry, version.manifest, model_digests)
@@ -178,22 +110,25 @@ class ModelLedger(LogState, kw_only=True):
             raise VerificationError(
                 "label", f"version {earlier.entry.version} has the label {manifest.label!r}"
             )
-        verify_model(manifest, version.model)
-        if version.format > 1:
-            verify_optimizer_state(*version.files)
-
-        # 2. Every site keeps its slot and continues from its cursor.
-        verify_sites(manifest, version.sites, self.sites)
-
-        # 3. The manifest commits to exactly these records.
-        tree = UsageTree(manifest.version, version.salt_seed, version.sites)
-        if (manifest.usage_size, manifest.usage_root) != (tree.size, tree.root):
-            raise VerificationError("usage-root", f"version {manifest.version} has the wrong usage root")
-
+        if isinstance(version, FileVersion):
+            verify_model_digest(manifest, version.model_file.sha256)
+        else:
+            verify_model_digest(manifest, compute_digest(version.model))
+            if version.format > 1:
+                verify_state_digest(version.model, compute_payload_digest(version.files.optimizer_state))
         self.versions += (
             LoggedVersion(self.size, entry, manifest, version.release_count, version.optimizer or None),
         )
-        self.sites = version.sites
+        self.sites = None
+
+
+def verify_usage(manifest: Manifest, usage: FleetUsage, previous_sites: Sequence[SiteUsage]) -> None:
+    # 1. Every site keeps its slot and continues from its cursor.
+    verify_sites(manifest, usage.sites, previous_sites)
+    # 2. The manifest commits to exactly these records.
+    tree = UsageTree(manifest.version, usage.salt_seed, usage.sites)
+    if (manifest.usage_size, manifest.usage_root) != (tree.size, tree.root):
+        raise VerificationError("usage-root", f"version {manifest.version} has the wrong usage root")
 
 
 def verify_sites(manifest: Manifest, sites: Sequence[SiteUsage], previous_sites: Sequence[SiteUsage]) -> None:

@@ -7,7 +7,7 @@ from typing import Literal
 import msgspec
 
 from egressgate.errors import FormatError, NotFoundError, VerificationError
-from egressgate.ledger.canonical import Digest, compute_digest
+from egressgate.ledger.canonical import Digest
 from egressgate.lineage.recipe import OptimizerSettings
 from egressgate.privacy.plan import Plan
 
@@ -83,6 +83,6 @@ def read_model_metadata(logged_model: bytes) -> ModelMetadata:
         raise FormatError(f"the model's metadata is invalid: {error}") from error
 
 
-def verify_optimizer_state(model: bytes, state: bytes) -> None:
-    if read_model_metadata(model).optimizer_state_sha256 != (compute_digest(state) if state else None):
+def verify_state_digest(model: bytes, state_sha256: str | None) -> None:
+    if read_model_metadata(model).optimizer_state_sha256 != state_sha256:
         raise VerificationError("model-digest", "the optimizer state is not the one that the model names")

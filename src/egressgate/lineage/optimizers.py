@@ -6,22 +6,45 @@ The state is a set of float64 tensors, each named DEFINITION_DIGEST/NAME, where 
 
 import math
 
+import msgspec
 import numpy as np
 
 from egressgate.lineage.matrices import list_column_ranges
-from egressgate.lineage.model_file import Tensors, decode_model
+from egressgate.lineage.model_file import Tensors
 from egressgate.lineage.recipe import Recipe
 from egressgate.lineage.spool import Floats
 
 _STATE_NAMES = {"sgd": ("momentum_buffer",), "adam": ("exp_avg", "exp_avg_sq", "step")}
 
 
-def load_state(parent_state: bytes, recipe: Recipe) -> Tensors:
-    """Return a copy of the state that `recipe` continues. A change of optimizer starts from zeros."""
+def load_state(parent_state: bytes | bytearray, recipe: Recipe) -> Tensors:
+    """Return a copy of the state that `recipe` continues. A change of optimizer starts from zeros.
+
+    A `bytearray` is emptied, because Adam's state has twice the size of the weights.
+    """
     if not parent_state or recipe.optimizer_settings is None:
         return {}
-    names = _STATE_NAMES[recipe.optimizer]
-    return {key: value for key, value in decode_model(parent_state).items() if key.partition("/")[2] in names}
+    names, state = _STATE_NAMES[recipe.optimizer], {}
+    data_offset = 8 + int.from_bytes(parent_state[:8], "little")
+    for key, tensor in msgspec.json.decode(parent_state[8:data_offset]).items():
+        if key.partition("/")[2] in names:
+            offset = data_offset + tensor["data_offsets"][0]
+            state[key] = np.frombuffer(parent_state, "<f8", tensor["shape"][0], offset).astype(np.float64)
+    if isinstance(parent_state, bytearray):
+        parent_state.clear()
+    return state
+
+
+def encode_state(state: Tensors) -> bytes:
+    """Return `encode_model(state)`, with one copy of the values instead of the library's two."""
+    header, offset = {}, 0
+    for key in sorted(state):
+        offsets = [offset, offset := offset + state[key].nbytes]
+        header[key] = {"dtype": "F64", "shape": state[key].shape, "data_offsets": offsets}
+    text = msgspec.json.encode(header)
+    text += b" " * (-len(text) % 8)
+    values = [state[key].astype("<f8", copy=False).data for key in header]
+    return b"".join([len(text).to_bytes(8, "little"), text, *values])
 
 
 def convert_to_direction(gradient: Floats, state: Tensors, definition_sha256: str, recipe: Recipe) -> None:

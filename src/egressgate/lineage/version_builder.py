@@ -11,10 +11,11 @@ from msgspec.structs import replace
 
 from egressgate.errors import InputError
 from egressgate.ledger.canonical import compute_digest, encode_canonical
+from egressgate.limits import MAX_MODEL_BYTES
 from egressgate.lineage.manifest import Manifest, VersionKind
-from egressgate.lineage.merge import compute_model, screen_updates
+from egressgate.lineage.merge import ParentFiles, compute_model, screen_updates
 from egressgate.lineage.model_file import check_model_size
-from egressgate.lineage.model_ledger import MAX_MODEL_BYTES, ModelFiles, SiteUsage, UsageTree, VersionPayload
+from egressgate.lineage.model_ledger import ModelFiles, SiteUsage, UsageTree, VersionPayload
 from egressgate.lineage.model_metadata import read_header_metadata
 from egressgate.lineage.recipe import Recipe
 from egressgate.lineage.release_table import Definitions, Rows, Selection, sort_definitions
@@ -67,7 +68,7 @@ class MergeOutput:
 def build_merge(
     header: VersionHeader,
     source: MergeInput,
-    parent: ModelFiles,
+    parent: ParentFiles,
     staleness: Mapping[int, int],
     logged_reasons: Collection[ExclusionReason] | None = None,
 ) -> MergeOutput:

@@ -1,4 +1,4 @@
-"""The model log, which stores each leaf on a shard before it asks the witnesses.
+"""The model log, which stores each leaf and its files on a shard before it asks the witnesses.
 
 The witnesses therefore never hold more than the mirror, so a refill always ends a halt, and the model log
 needs no successor. A log from version 0.1.0 has no mirror until a roster names one.
@@ -8,10 +8,19 @@ import asyncio
 import contextlib
 from collections.abc import AsyncIterator, Iterator
 
-from egressgate.api.log import MAX_BATCH_BYTES, Acknowledgement
-from egressgate.errors import EgressGateError, NotFoundError, NotLeaderError, RefusedError, UnavailableError
+from egressgate.api.log import Acknowledgement
+from egressgate.api.shard import MAX_RANGE_BYTES
+from egressgate.errors import (
+    EgressGateError,
+    NotFoundError,
+    NotLeaderError,
+    RefusedError,
+    UnavailableError,
+    UpgradeNeededError,
+)
 from egressgate.ledger.chain import RosterNotes, verify_chain
 from egressgate.ledger.log_state import LogState
+from egressgate.ledger.payload_file import PayloadFile
 from egressgate.ledger.roster import Roster
 from egressgate.ledger.statement import parse_statement
 from egressgate.lineage.model_ledger import ModelLedger
@@ -19,6 +28,8 @@ from egressgate.node.backoff import Backoff
 from egressgate.signedlog.draft import Draft
 from egressgate.signedlog.log import SignedLog, refuse_invalid_entry
 from egressgate.signedlog.rollback_check import MIRROR_SOURCE, Rollback, describe_difference
+from egressgate.transport.chunk_transfer import upload_chunks
+from egressgate.transport.timing import MAX_CALL_SECONDS, POLL_INTERVAL_SECONDS
 
 GENERATION = 0
 
@@ -27,6 +38,7 @@ class ModelMirror:
     def __init__(self, log: SignedLog[ModelLedger]) -> None:
         self._log = log
         self.mirror_size = 0  # As this replica last saw it, while it led.
+        self._lost_indexes: set[int] = set()  # Of the leaves whose files a search has not found.
         self._delivery_lock = asyncio.Lock()
         self._recovery_lock = asyncio.Lock()
 
@@ -65,6 +77,14 @@ class ModelMirror:
                 await self._require_prefix()
         return await self._log.change_roster(roster_note)
 
+    async def require_file_support(self, file: PayloadFile) -> None:
+        """Raise unless the mirror accepts files. Otherwise a version with `file` could not be witnessed."""
+        if self.has_mirror:
+            with self._report_mirror_failure(), contextlib.suppress(NotFoundError):
+                await self._log.get_mirror().stage_model_chunks(self._log.store.state.size, file, 0, b"")
+                return
+            raise UpgradeNeededError("upgrade needed: the shard that mirrors the model log stores no files")
+
     async def prepare_witnessing(self, state: LogState) -> None:
         # Every replica can build the genesis entry again from its `bootstrap_file`.
         if max(1, self._log.store.head.witnessed_size) < state.size:
@@ -97,7 +117,25 @@ class ModelMirror:
             refill = await self._log.refiller.refill_log()
             if (rollback := await self._log.refiller.recheck_log()) is not None:
                 raise RefusedError(f"{rollback.reason.partition(';')[0]}. {self._describe_remedy(rollback)}")
+        await self._wait_for_files()
         return refill.refilled_count
+
+    async def report_loss(self, _generation: int, index: int) -> None:
+        """The model log has no entry for a loss, so the search goes on: a restored backup may end it."""
+        self._lost_indexes.add(index)
+        raise _build_loss_error(index)
+
+    async def _wait_for_files(self) -> None:
+        """Return once the leader's search has copied every file from the mirror, and a majority has it."""
+        log = self._log
+        for leaf in log.store.files.leaves:
+            while not all(map(log.file_repairer.check_presence, leaf.files)):
+                if leaf.leaf_index in self._lost_indexes:
+                    self._lost_indexes.clear()  # A later call waits for a later search.
+                    raise _build_loss_error(leaf.leaf_index)
+                log.require_complete_log()
+                await log.wait_as_leader(lambda: False, POLL_INTERVAL_SECONDS)
+            await log.replicate_files(leaf.files)
 
     def _describe_remedy(self, rollback: Rollback) -> str:
         if self._log.refiller.select_chain().enrolment.mirror is None:
@@ -120,15 +158,40 @@ class ModelMirror:
         mirror, store = self._log.get_mirror(), self._log.store
         async with self._delivery_lock:
             with self._report_mirror_failure():
-                self.mirror_size = (await mirror.read_head(GENERATION)).size
+                head = await mirror.read_head(GENERATION)
+                self.mirror_size = head.size
+                if head.receipted_size is not None:
+                    await self._upload_files(range(head.receipted_size, head.size))
                 while (start := self.mirror_size) < store.state.size:
-                    state, leaves = store.state, store.read_leaves(GENERATION, start, store.state.size)
-                    if sum(len(leaf.payload) for leaf in leaves) > MAX_BATCH_BYTES:
+                    state = store.state
+                    leaves = store.read_leaves(GENERATION, start, state.size, MAX_RANGE_BYTES)
+                    if (
+                        leaves[1:]
+                        and sum(len(leaf.entry) + len(leaf.payload) for leaf in leaves) > MAX_RANGE_BYTES
+                    ):
                         leaves.pop()  # It filled the page, and fits a delivery of its own.
+                    await self._upload_files(range(start, start + len(leaves)))
                     head = await mirror.send_model_leaves(state, start, leaves)
                     self.mirror_size = head.size
                     if head.size == start:
                         raise UnavailableError(f"the shard stored nothing beyond size {start}")
+
+    async def _upload_files(self, indexes: range) -> None:
+        """Put the files of the leaves at `indexes` on a majority of the mirror."""
+        log = self._log
+        for leaf in log.store.files.leaves:
+            # A file that is lost for good must not stop the later versions, once its own is permanent.
+            is_required = leaf.leaf_index >= max(self.mirror_size, log.store.head.witnessed_size)
+            for file in leaf.files if leaf.leaf_index in indexes else ():
+                if is_required or log.file_repairer.check_presence(file):
+                    await self._upload_file(leaf.leaf_index, file)
+
+    async def _upload_file(self, index: int, file: PayloadFile) -> None:
+        async def send_range(chunks: range) -> list[int]:
+            data = await self._log.read_chunks(file, chunks) if chunks else b""
+            return await self._log.get_mirror().stage_model_chunks(index, file, chunks.start, data)
+
+        await upload_chunks(file, send_range, MAX_CALL_SECONDS, (), fails_fast=True)
 
     @contextlib.contextmanager
     def _report_mirror_failure(self) -> Iterator[None]:
@@ -141,3 +204,10 @@ class ModelMirror:
             raise UnavailableError(
                 self._log.halt_reason or f"the model log's mirror is delayed: {error}"
             ) from error
+
+
+def _build_loss_error(index: int) -> RefusedError:
+    return RefusedError(
+        f"the model log is running, but no replica and no mirror has a file of its entry {index}; "
+        "restore a backup of the model log or of its shard"
+    )

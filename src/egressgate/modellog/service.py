@@ -1,14 +1,13 @@
 """A replica of the model log as a service. A site is served only the records at its own slot."""
 
 import asyncio
-import contextlib
 import dataclasses
 from collections.abc import Mapping
 
 from msgspec.structs import replace
 
 from egressgate.api import model_log, vendor
-from egressgate.api.log import CHANGE_ROSTER, Acknowledgement, Empty, RosterView
+from egressgate.api.log import CHANGE_ROSTER, Empty, RosterView
 from egressgate.api.merge_state import (
     READ_MERGE_REPORT,
     READ_WITHDRAWAL_POSITIONS,
@@ -16,31 +15,30 @@ from egressgate.api.merge_state import (
     REGISTER_WITHDRAWAL,
     STORE_MERGE_REPORT,
 )
+from egressgate.api.payloads import Chunks
 from egressgate.api.proposals import CONFIRM_PROPOSALS, RAISE_PROPOSAL_SERIALS, UPDATE_PROPOSAL_PAGE
 from egressgate.api.rosters import ADD_ROSTER, ADD_VENDOR_ROSTER
 from egressgate.api.serial_reports import REPORT_SERIALS
-from egressgate.errors import ConflictError, NotFoundError, UnavailableError
+from egressgate.errors import NotFoundError, UnavailableError, UpgradeNeededError
 from egressgate.ledger.canonical import encode_canonical
 from egressgate.ledger.chain import verify_chain
-from egressgate.lineage.manifest import decode_manifest
 from egressgate.lineage.model_ledger import (
     LoggedVersion,
     ModelLedger,
-    UsageTree,
-    build_version_leaf,
-    decode_public_parts,
-    decode_version_payload,
 )
 from egressgate.lineage.site_lineage import LineageItem
+from egressgate.lineage.version_payload import list_version_files
 from egressgate.modellog.access import ModelLogAccess
 from egressgate.modellog.merge_reports import read_report, store_report
 from egressgate.modellog.mirror import GENERATION, ModelMirror
 from egressgate.modellog.proposals import ProposalEndpoints
 from egressgate.modellog.site_rosters import SITE_ROSTERS_FEATURE, SiteRosters
 from egressgate.modellog.slots import record_slots, reserve_slot
+from egressgate.modellog.version_reader import VersionReader
+from egressgate.modellog.version_writer import VERSION_FORMAT_FEATURE, VersionWriter
 from egressgate.modellog.withdrawals import WITHDRAWAL_FEATURE, WithdrawalRegistry
 from egressgate.node.environment import Environment
-from egressgate.signedlog.log import SignedLog, refuse_invalid_entry
+from egressgate.signedlog.log import SignedLog
 from egressgate.signedlog.records import StoreCheckpoint
 from egressgate.signedlog.replica import ReplicaSettings
 from egressgate.signedlog.serial_reports import record_serials
@@ -50,10 +48,8 @@ from egressgate.transport.interfaces import PeerNetwork, Request, Response
 from egressgate.transport.router import Router
 from egressgate.transport.timing import FIRST_RECHECK_SECONDS
 
-VERSION_FORMAT_FEATURE = "version-payload/2"
-
+MAX_WHOLE_MODEL_BYTES = 64 * 2**20
 _LINEAGE_PAGE_COUNT = 16
-_CACHED_TREE_COUNT = 32
 # A reply is built even if its client has gone, so the queue must drain well within a client's timeout.
 _MAX_QUEUED_MODEL_READS = 4
 _MODEL_RETRY_RANGE_SECONDS = (0.5, 3.0)
@@ -81,8 +77,10 @@ class ModelLogService:
         self._mirror = ModelMirror(self.log)
         self._proposals = ProposalEndpoints(self.log, self._mirror)
         self._first_chain = verify_chain(settings.bootstrap.roster_notes)
-        self._rosters = SiteRosters(self.log, self._first_chain.enrolment.vendor_key)
-        self._withdrawals = WithdrawalRegistry(self.log, self._rosters)
+        self._versions = VersionReader(self.log)
+        self._rosters = SiteRosters(self.log, self._first_chain.enrolment.vendor_key, self._versions)
+        self._withdrawals = WithdrawalRegistry(self.log, self._rosters, self._versions)
+        self._writer = VersionWriter(self.log, self._mirror, self._versions, self._withdrawals)
         self._routes = self._build_routes(self._first_chain.roster.log_key)
         self._forwarder = self.log.create_forwarder(
             self._serve_request,
@@ -98,16 +96,15 @@ class ModelLogService:
                 ADD_ROSTER,
                 STORE_MERGE_REPORT,
             ),
-            [vendor.SUBMIT_VERSION],  # It holds the usage records of all sites.
+            [vendor.SUBMIT_VERSION, vendor.UPLOAD_VERSION_CHUNKS],  # They hold all sites' usage records.
         )
-        self._usage_trees: dict[str, UsageTree] = {}  # By manifest digest, least recently used first.
-        self._tree_build_lock = asyncio.Lock()
         self._model_read_lock = asyncio.Lock()
         self._model_read_semaphore = asyncio.Semaphore(_MAX_QUEUED_MODEL_READS)
 
     async def run(self) -> None:
         leader_tasks = [
             self._mirror.refill_mirror_forever,
+            lambda: self.log.search_files_forever(self._mirror.report_loss),
             self._proposals.revisions.compare_forever,
             self.log.fresh_cosignatures.refresh_forever,
         ]
@@ -152,7 +149,9 @@ class ModelLogService:
         router.add_endpoint(vendor.READ_COMMITTED_CHAIN, self._read_committed_chain, roles)
         router.add_endpoint(vendor.READ_VERSION, self._read_version, roles)
         router.add_endpoint(REPORT_SERIALS, lambda message, _: record_serials(self.log, message), roles)
-        router.add_endpoint(vendor.SUBMIT_VERSION, self._submit_version, roles)
+        router.add_endpoint(vendor.SUBMIT_VERSION, self._writer.submit_version, roles)
+        router.add_endpoint(vendor.UPLOAD_VERSION_CHUNKS, self._writer.write_chunks, roles)
+        router.add_endpoint(vendor.READ_VERSION_CHUNKS, self._read_version_chunks, roles)
         router.add_endpoint(vendor.RESERVE_SLOT, lambda message, _: reserve_slot(self.log, message), roles)
         router.add_endpoint(vendor.RECORD_SLOTS, lambda message, _: record_slots(self.log, message), roles)
         router.add_endpoint(vendor.RECOVER_MODEL_LOG, self._recover_log, roles)
@@ -171,31 +170,10 @@ class ModelLogService:
         if (reply_key := self.log.find_signing_key(log_key)) is not None:
             options = (self._first_chain.anchor.origin, reply_key, self._rosters.admission)
             router.add_signed(model_log.READ_LINEAGE, self._read_lineage, *options)
+            router.add_signed(model_log.DESCRIBE_MODEL, self._describe_model, *options)
+            router.add_signed(model_log.READ_MODEL_CHUNKS, self._read_model_chunks, *options)
             router.add_signed(model_log.READ_MODEL, self._read_model, *options)
         return _Routes(log_key if reply_key else None, router)
-
-    async def _submit_version(self, request: vendor.EncodedVersion, _: Request) -> Acknowledgement:
-        parts = decode_public_parts(request.payload)
-        manifest = decode_manifest(parts.manifest)
-        if parts.format > 1:
-            await self.log.confirm_leadership()
-            await self.log.features.require_feature(VERSION_FORMAT_FEATURE)
-        async with contextlib.AsyncExitStack() as locks, self._mirror.open_draft() as draft:
-            if (earlier := draft.state.find_label(manifest.label)) is not None:
-                index = earlier.index
-            elif manifest.version != len(draft.state.versions) + 1:
-                raise ConflictError(
-                    f"the next version is {len(draft.state.versions) + 1}, not {manifest.version}"
-                )
-            else:
-                with refuse_invalid_entry():
-                    index = draft.state.size
-                    leaf = build_version_leaf(request.payload, draft.time_seconds)
-                    # For a large fleet this takes an election timeout, during which heartbeats must go out.
-                    await self.log.environment.run_in_worker(lambda: draft.add_leaves([leaf]))
-                await locks.enter_async_context(self._withdrawals.commit_lock)
-                self._withdrawals.check_version(draft.state)
-        return await self.log.acknowledge_leaf(index)
 
     async def _recover_log(self, request: vendor.RecoveryRequest, _: Request) -> vendor.RecoveryResult:
         return vendor.RecoveryResult(
@@ -226,7 +204,14 @@ class ModelLogService:
         return RosterView(roster_notes=self.log.store.state.roster_notes, leader_id=self.log.leader_id)
 
     async def _read_version(self, request: vendor.VersionRequest, _: Request) -> vendor.EncodedVersion:
-        return vendor.EncodedVersion(payload=self._read_payload(self._find_version(request.version).index))
+        return vendor.EncodedVersion(payload=self._versions.read_payload(self._find_version(request.version)))
+
+    async def _read_version_chunks(self, request: vendor.VersionChunksRequest, _: Request) -> Chunks:
+        files = list_version_files(self._versions.read_payload(self._find_version(request.version)))
+        if request.file_index >= len(files):
+            raise NotFoundError(f"version {request.version} has no file {request.file_index}")
+        chunks = range(request.start, request.end)
+        return Chunks(data=await self.log.read_chunks(files[request.file_index], chunks))
 
     async def _read_head(self, request: model_log.ModelHeadRequest, _: Request) -> model_log.ModelHead:
         if request.origin != self._first_chain.anchor.origin:
@@ -252,20 +237,35 @@ class ModelLogService:
         items = {index: self._build_item(index, versions.get(index)) for index in indexes}
         for index in indexes:
             if index in versions and slot < versions[index].manifest.usage_size:
-                tree = await self._load_usage_tree(versions[index])
+                tree = await self._versions.load_usage_tree(versions[index])
                 items[index] = replace(items[index], record=tree.records[slot], proof=tree.build_proof(slot))
         return model_log.LineagePage(items=list(items.values()))
 
-    async def _read_model(self, request: model_log.ModelRequest, signer: VerifierKey) -> model_log.Model:
+    async def _describe_model(
+        self, request: model_log.ModelRequest, signer: VerifierKey
+    ) -> model_log.ModelDescription:
         await self._rosters.confirm_reader(request, signer)
+        file = await self._versions.describe_model(self._find_version(request.version))
+        return model_log.ModelDescription(file=file)
+
+    async def _read_model_chunks(self, request: model_log.ModelChunksRequest, signer: VerifierKey) -> Chunks:
+        await self._rosters.confirm_reader(request, signer)
+        version, chunks = self._find_version(request.version), range(request.start, request.end)
+        return Chunks(data=await self._versions.read_model_chunks(version, chunks))
+
+    async def _read_model(self, request: model_log.ModelRequest, signer: VerifierKey) -> model_log.Model:
+        if (
+            size_bytes := (await self._describe_model(request, signer)).file.size_bytes
+        ) > MAX_WHOLE_MODEL_BYTES:
+            raise UpgradeNeededError(
+                f"upgrade needed: a model of {size_bytes:,} bytes is served only in chunks"
+            )
         if self._model_read_semaphore.locked():
             delay_seconds = self.log.environment.random.uniform(*_MODEL_RETRY_RANGE_SECONDS)
             raise OverloadedError(f"{_MAX_QUEUED_MODEL_READS} model downloads are queued", delay_seconds)
         # A reply needs several copies of the model, so one is built at a time, with heartbeats in between.
         async with self._model_read_semaphore, self._model_read_lock:
-            payload = self._read_payload(self._find_version(request.version).index)
-            parts = await self.log.environment.run_in_worker(lambda: decode_public_parts(payload))
-            return model_log.Model(model=parts.model)
+            return model_log.Model(model=await self._versions.read_model(self._find_version(request.version)))
 
     def _get_checkpoint(self) -> StoreCheckpoint:
         self.log.check_serving()
@@ -288,26 +288,3 @@ class ModelLogService:
         if version is None:
             return LineageItem(entry=self.log.store.read_leaf(GENERATION, index)[0].entry)
         return LineageItem(entry=encode_canonical(version.entry), manifest=encode_canonical(version.manifest))
-
-    async def _load_usage_tree(self, version: LoggedVersion) -> UsageTree:
-        """For a large fleet a build takes an election timeout, so it runs once, in a worker."""
-        digest, number, trees = version.entry.manifest_sha256, version.manifest.version, self._usage_trees
-        if digest not in trees:
-            async with self._tree_build_lock:
-                if digest not in trees:
-                    payload = self._read_payload(self._find_version(number).index)
-                    trees[digest] = await self.log.environment.run_in_worker(
-                        lambda: _build_usage_tree(number, payload)
-                    )
-        trees[digest] = tree = trees.pop(digest)
-        if len(trees) > _CACHED_TREE_COUNT:
-            del trees[next(iter(trees))]
-        return tree
-
-    def _read_payload(self, index: int) -> bytes:
-        return self.log.store.read_leaf(GENERATION, index)[0].payload
-
-
-def _build_usage_tree(version: int, encoded_payload: bytes) -> UsageTree:
-    payload = decode_version_payload(encoded_payload)
-    return UsageTree(version, payload.salt_seed, payload.sites)

@@ -17,6 +17,7 @@ from egressgate.ledger.abandoned_branches import find_fork_epoch
 from egressgate.ledger.chain import RosterChain, RosterNotes, verify_chain
 from egressgate.lineage.model_ledger import ModelLedger
 from egressgate.modellog.mirrored_chains import MirroredChains
+from egressgate.modellog.version_reader import VersionReader
 from egressgate.signedlog.log import SignedLog
 from egressgate.tlog.keys import VerifierKey
 from egressgate.transport.fair_share import FairShare
@@ -30,11 +31,12 @@ _SETTING_NAME = "site-rosters/1/{}/{}"
 
 
 class SiteRosters:
-    def __init__(self, log: SignedLog[ModelLedger], vendor_key: str) -> None:
+    def __init__(self, log: SignedLog[ModelLedger], vendor_key: str, versions: VersionReader) -> None:
         self.admission = SiteAdmission(
             vendor_key, self._require_service, self._authorize_site, self.find_chain, log.environment
         )
         self._log = log
+        self._versions = versions
         self._mirrored_chains = MirroredChains(log.environment)
         self._share = FairShare()
         self._commit_lock = asyncio.Lock()
@@ -43,6 +45,7 @@ class SiteRosters:
         """Store the links. That needs neither the site's shard nor the witnesses."""
         log = self._log
         log.require_leadership()
+        await self._versions.load_cursors()
         chain = self.admission.verify_site_chain(message.expand_notes(self.find_chain))
         origin, notes = chain.enrolment.origin, chain.notes
         # Anyone can replay stored links, so a replay does not use the share of new ones.
@@ -64,7 +67,7 @@ class SiteRosters:
 
     async def confirm_reader(self, request: ChainRequest, signer: VerifierKey) -> int:
         """Return the slot of the site whose newest known roster lists `signer`."""
-        self._log.check_serving()
+        await self._require_service()
         notes = request.expand_notes(self.find_chain)
         slot, chain = self._authorize_site(notes, signer), verify_chain(notes)
         await self.confirm_branch(chain)
@@ -104,7 +107,7 @@ class SiteRosters:
         enrolment = chain.enrolment
         if enrolment.slot is None:
             raise AuthorizationError(f"the vendor of this model log did not enrol {enrolment.site}")
-        usage = self._log.store.state.find_site(enrolment.slot)
+        usage = self._versions.find_cursor(enrolment.slot)
         if usage is not None and usage.origin != enrolment.origin:
             raise AuthorizationError(f"slot {enrolment.slot} does not belong to {enrolment.site}")
         if usage is None or (head := usage.roster_head) is None:
@@ -115,6 +118,7 @@ class SiteRosters:
 
     async def _require_service(self) -> None:
         self._log.check_serving()
+        await self._versions.load_cursors()
 
     def _authorize_site(self, roster_notes: RosterNotes, signer: VerifierKey) -> int:
         chain = self.verify_site_chain(roster_notes)

@@ -22,10 +22,12 @@ from egressgate.errors import ConflictError, InputError, RefusedError, Unavailab
 from egressgate.ledger.chain import RosterChain
 from egressgate.ledger.period import SECONDS_PER_DAY, convert_to_date
 from egressgate.ledger.site_ledger import SiteLedger
-from egressgate.lineage.model_ledger import ModelLedger, SiteUsage
+from egressgate.lineage.model_ledger import LoggedVersion, ModelLedger, SiteUsage
 from egressgate.lineage.usage import find_withdrawal
+from egressgate.lineage.version_payload import FleetUsage
 from egressgate.modellog.merge_reports import find_report
 from egressgate.modellog.site_rosters import SiteRosters
+from egressgate.modellog.version_reader import VersionReader
 from egressgate.signedlog.log import SignedLog
 from egressgate.tlog.merkle import hash_leaf, verify_inclusion
 from egressgate.tlog.note import parse_note
@@ -44,16 +46,18 @@ _decode_withdrawal = msgspec.msgpack.Decoder(RegisteredWithdrawal).decode
 
 
 class WithdrawalRegistry:
-    def __init__(self, log: SignedLog[ModelLedger], rosters: SiteRosters) -> None:
+    def __init__(self, log: SignedLog[ModelLedger], rosters: SiteRosters, versions: VersionReader) -> None:
         # Held from `check_version` until that version is committed, and while a position is committed.
         self.commit_lock = asyncio.Lock()
         self._log = log
         self._rosters = rosters
+        self._versions = versions
         self._share = FairShare()
 
     async def register_withdrawal(self, proof: WithdrawalProof, request: Request) -> Empty:
         log = self._log
         log.require_leadership()
+        await self._versions.load_cursors()
         # 1. The site's log has a witnessed withdrawal at this position.
         chain = self._rosters.verify_site_chain(proof.expand_notes(self._rosters.find_chain))
         await self._share.wait_for_turn(chain.enrolment.origin, len(request.body))
@@ -74,6 +78,7 @@ class WithdrawalRegistry:
         # 2. Every later version is checked against it. This needs neither the witnesses nor the mirror.
         async with self.commit_lock:
             await log.confirm_leadership()
+            await self._versions.load_cursors()
             await self._store_withdrawal(chain, confirmed_link_count, new_range)
         await log.features.require_feature(WITHDRAWAL_FEATURE)
 
@@ -94,7 +99,7 @@ class WithdrawalRegistry:
         ranges_value = self._log.store.settings.get(
             ranges_name := _RANGES_SETTING_PREFIX + chain.enrolment.origin
         )
-        cursor = _get_cursor(self._log.store.state.find_site(chain.enrolment.slot or 0))
+        cursor = _get_cursor(self._versions.find_cursor(chain.enrolment.slot or 0))
         ranges = _select_unread(ranges_value, cursor)
         if not previous.is_forked_from(chain):
             if position <= previous.position and (position <= cursor or new_range in ranges):
@@ -134,7 +139,7 @@ class WithdrawalRegistry:
     async def read_ranges(self, _message: Empty, _request: Request) -> WithdrawalRanges:
         await self._log.confirm_leadership()
         store = self._log.store
-        usages = {usage.origin: usage for usage in store.state.sites}
+        usages = {usage.origin: usage for usage in await self._versions.load_cursors()}
         ranges = {}
         for name, value in store.settings.items():
             origin = name.removeprefix(_RANGES_SETTING_PREFIX)
@@ -142,12 +147,12 @@ class WithdrawalRegistry:
                 ranges[origin] = unread
         return WithdrawalRanges(ranges=ranges)
 
-    def check_version(self, state: ModelLedger) -> None:
-        """Raise `ConflictError` if the newest version of `state` uses a site with an unread withdrawal."""
+    def check_version(self, version: LoggedVersion, fleet_usage: FleetUsage) -> None:
+        """Raise `ConflictError` if `version` uses a site with an unread withdrawal."""
         positions = self._load_positions()
-        report = find_report(self._log, state.versions[-1].entry.manifest_sha256)
+        report = find_report(self._log, version.entry.manifest_sha256)
         checked_positions = report.checked_withdrawals if report else {}
-        for usage in state.sites:
+        for usage in fleet_usage.sites:
             if usage.release_count and usage.ranges and usage.origin in positions:
                 position = positions[usage.origin].position
                 if _get_cursor(usage) < position and checked_positions.get(usage.origin) != position:

@@ -11,17 +11,23 @@ The model log is mirrored before it is witnessed, so that no witness holds a ver
 
 from egressgate.errors import VerificationError
 from egressgate.ledger.chain import RosterChain
-from egressgate.ledger.log_state import Entry, LogState
+from egressgate.ledger.log_state import Entry, Leaf, LogState
+from egressgate.ledger.payload_file import PayloadFile
 from egressgate.ledger.site_ledger import SiteLedger
 from egressgate.lineage.manifest import VersionEntry
+from egressgate.lineage.version_payload import list_version_files
 from egressgate.tlog.keys import VerifierKey
 from egressgate.tlog.note import parse_note
 
 
 class ModelLogCopy(LogState, kw_only=True):
-    """It decodes no version's payload, so a new merge algorithm needs no upgrade of the shard."""
+    """It reads only a version's list of files, so a new merge algorithm needs no upgrade of the shard."""
 
     entry_types = LogState.entry_types | VersionEntry
+
+    @classmethod
+    def list_files(cls, leaf: Leaf) -> list[PayloadFile]:
+        return list_version_files(leaf.payload)
 
     def _apply_entry(self, entry: Entry, payload: bytes) -> None:
         """`apply_run` has checked the payload's digest, and the model log has checked the rest."""

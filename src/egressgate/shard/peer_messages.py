@@ -2,6 +2,7 @@
 
 import msgspec
 
+from egressgate.ledger.payload_file import PayloadFile
 from egressgate.shard.snapshot import Heads
 
 FRAME_VERSION = 2  # Version 1 is Raft, which a shard of release 0.1.0 speaks.
@@ -82,6 +83,15 @@ class FilesAnswer(_Message, frozen=True, tag=10):
     is_verified: bool  # For this key.
 
 
+class CopyRequest(_Message, frozen=True, tag=11):
+    """The sender holds a file of the model log. The reply is `Done` once the receiver has synced a copy."""
+
+    key: str
+    generation: int
+    leaf_index: int
+    file: PayloadFile
+
+
 # A replica drops a frame that has an unknown message. One that does not know these offers gives them an empty
 # `Answer`, because no origin contains a space.
 DISK_USAGE_REQUEST = Offer("disk usage/1", (), [])
@@ -89,9 +99,9 @@ FEATURES_REQUEST = Offer("peer features/1", (), [])
 
 ROSTERS_FEATURE = "rosters"  # The record `StoreRosters`.
 REVISION_FEATURE = "proposal-revision"  # The record `StoreProposalRevision`.
-FILES_FEATURE = "payload-files"  # `FilesOffer`.
+FILES_FEATURE = "payload-files"  # `FilesOffer` and `CopyRequest`.
 OWN_FEATURES = PeerFeatures((ROSTERS_FEATURE, REVISION_FEATURE, FILES_FEATURE))
 
-PeerRequest = Offer | Restart | ChangesRequest | FilesOffer
+PeerRequest = Offer | Restart | ChangesRequest | FilesOffer | CopyRequest
 PeerReply = Answer | Changes | Done | Refusal | DiskUsage | PeerFeatures | FilesAnswer
 Call = tuple[int, PeerRequest | PeerReply]  # A reply repeats the call ID of its request.

@@ -15,12 +15,14 @@ from egressgate.shard.exchange import Exchanger
 from egressgate.shard.file_quorum import FileQuorum
 from egressgate.shard.file_repair import ShardFileRepairer
 from egressgate.shard.migration import migrate_raft_storage
+from egressgate.shard.model_files import ModelFileStager
 from egressgate.shard.peer_messages import (
     DISK_USAGE_REQUEST,
     FEATURES_REQUEST,
     OWN_FEATURES,
     Changes,
     ChangesRequest,
+    CopyRequest,
     Done,
     FilesOffer,
     Offer,
@@ -90,6 +92,7 @@ class ShardReplica:
             self._quorum, peer_files, lambda key: self.verification.is_verified(key), self._spawn_task
         )
         self.file_repairer = ShardFileRepairer(self._quorum, self.file_quorum, peer_files, self._spawn_task)
+        self.model_file_stager = ModelFileStager(self._quorum, self.file_repairer, self._spawn_task)
 
     async def run(self) -> None:
         await migrate_raft_storage(self.environment.disk)
@@ -205,6 +208,9 @@ class ShardReplica:
             return self._exchanger.answer_offer(peer, call_id, request)
         if isinstance(request, FilesOffer):
             return self.file_quorum.answer_offer(peer, call_id, request)
+        if isinstance(request, CopyRequest):
+            self.model_file_stager.start_copy(peer, call_id, request)
+            return None
         if isinstance(request, ChangesRequest):
             return self._list_changes(request)
         peer.handle_restart(request.incarnation)

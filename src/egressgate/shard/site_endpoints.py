@@ -48,6 +48,7 @@ from egressgate.shard.records import (
     StoreRosters,
 )
 from egressgate.shard.replica import ShardReplica
+from egressgate.shard.segments import LoggedFile
 from egressgate.shard.snapshot import PROPOSAL_KEY, REVISION_KEY, MirrorState, Snapshot
 from egressgate.shard.store import is_replay_costly
 from egressgate.tlog.checkpoint import Checkpoint, parse_checkpoint
@@ -103,6 +104,7 @@ class SiteEndpoints:
         router.add_signed(shard.READ_MIRROR_HEAD, self._read_head, *options)
         router.add_signed(shard.READ_MIRROR, self._read_page, *options)
         router.add_signed(shard.DELIVER_CHUNKS, self._accept_chunks, *options)
+        router.add_signed(shard.STAGE_MODEL_CHUNKS, self._stage_model_chunks, *options)
         router.add_signed(shard.READ_MIRROR_CHUNKS, self._read_chunks, *options)
         router.add_signed(shard.READ_PROPOSAL, self._read_proposal, *options)
         router.add_signed(shard.RAISE_PROPOSAL_REVISION, self._raise_revision, *options)
@@ -170,6 +172,16 @@ class SiteEndpoints:
             return MissingChunks(indexes=[])
         repairer = self._replica.file_repairer
         return MissingChunks(indexes=await repairer.write_chunks(logged, delivery.start, delivery.data))
+
+    async def _stage_model_chunks(
+        self, delivery: shard.ModelChunkDelivery, signer: VerifierKey
+    ) -> MissingChunks:
+        read = await self._read_mirror(delivery, signer)
+        if not (read.is_replica and read.request_chain.enrolment.is_model_log):
+            raise AuthorizationError("only a replica of the model log may send a file before its entry")
+        logged = LoggedFile(read.snapshot.key, delivery.generation, delivery.index, delivery.file)
+        stager = self._replica.model_file_stager
+        return MissingChunks(indexes=await stager.write_chunks(logged, delivery.start, delivery.data))
 
     async def _read_chunks(self, request: shard.MirrorChunksRequest, signer: VerifierKey) -> Chunks:
         read = await self._read_mirror(request, signer, accepts_former_site=True)

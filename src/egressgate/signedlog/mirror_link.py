@@ -10,6 +10,7 @@ from egressgate.ledger.chain import RosterChain
 from egressgate.ledger.commands import Receipt
 from egressgate.ledger.entries import ReleaseEntry
 from egressgate.ledger.log_state import Leaf, LogState
+from egressgate.ledger.payload_file import PayloadFile
 from egressgate.ledger.roster import Mirror, Roster
 from egressgate.ledger.statement import parse_statement
 from egressgate.signedlog.mirror_check import MirrorCheck
@@ -78,6 +79,9 @@ class MirrorLink:
     async def send_rosters(self, chain: RosterChain, mirror: Mirror | None = None) -> None:
         """Store the final `chain` on `mirror`, by default its own. It then authorises every request there."""
         await self._replica.outbound.send_mirror_rosters(chain, mirror or chain.list_mirrors()[-1])
+
+    async def stage_model_chunks(self, index: int, file: PayloadFile, start: int, data: bytes) -> list[int]:
+        return await self._replica.outbound.stage_model_chunks(index, file, start, data)
 
     async def send_model_leaves(self, state: LogState, start: int, leaves: list[Leaf]) -> MirrorHead:
         """Deliver the model log's `leaves` from index `start`, cosigned by the replicas of `state`."""

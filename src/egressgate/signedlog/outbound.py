@@ -25,7 +25,7 @@ from egressgate.errors import (
 )
 from egressgate.ledger.chain import RosterChain, verify_chain
 from egressgate.ledger.log_state import Leaf, verify_payload_digest
-from egressgate.ledger.payload_file import compute_chunk_digests, count_chunks
+from egressgate.ledger.payload_file import PayloadFile, compute_chunk_digests, count_chunks
 from egressgate.ledger.roster import Mirror, Roster, Witness
 from egressgate.node.environment import Environment
 from egressgate.signedlog.keyring import Keyring
@@ -368,6 +368,16 @@ class Outbound:
         description = _describe_chunks(message, start + count_chunks(len(data)))
         reply = await self._call_mirror(shard.DELIVER_CHUNKS, message, chunk_digests=digests, **description)
         return reply.indexes
+
+    async def stage_model_chunks(self, index: int, file: PayloadFile, start: int, data: bytes) -> list[int]:
+        """Send chunks of the model log's leaf `index`, which the mirror need not have yet."""
+        chain = self._get_chain()
+        if not chain.enrolment.is_model_log:
+            raise VerificationError("witness-quorum", "a site's chunks leave only after their entry")
+        message = shard.ModelChunkDelivery(
+            roster_notes=chain.notes, generation=0, index=index, file=file, start=start, data=data
+        )
+        return (await self._call_mirror(shard.STAGE_MODEL_CHUNKS, message)).indexes
 
     async def fetch_proposal(self) -> shard.Proposal:
         chain = self._get_chain()

@@ -5,6 +5,7 @@ from typing import Protocol, TypeVar
 
 from egressgate.ledger.chain import RosterChain
 from egressgate.ledger.log_state import Leaf, LogState
+from egressgate.signedlog.file_index import LogFileIndex
 from egressgate.signedlog.records import StoreCheckpoint
 from egressgate.signedlog.store import Head
 from egressgate.tlog.checkpoint import Checkpoint
@@ -52,3 +53,6 @@ class LogView(Protocol[State_co]):
     def list_checkpoints(self, generation: int, after_size: int) -> list[StoreCheckpoint]: ...
 
     def list_receipts(self, generation: int, after_size: int) -> list[str]: ...
+
+    @property
+    def files(self) -> LogFileIndex: ...

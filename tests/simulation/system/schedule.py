@@ -13,7 +13,7 @@ from egressgate.api import gate, vendor
 from egressgate.api.log import Empty, LeavesRequest
 from egressgate.errors import UnavailableError
 from egressgate.ledger.log_state import Leaf
-from egressgate.lineage.model_ledger import VersionPayload
+from egressgate.lineage.version_payload import VersionPayload
 from egressgate.transport.group_client import GroupClient
 from tests.simulation.nemesis import Nemesis
 from tests.simulation.outcome import RunSummary, ViolationError
@@ -188,7 +188,13 @@ class SystemSchedule:
         session = self._operator.open_session(HEALED_TIMEOUT_SECONDS)
         model_log = session.model_log_client
         versions = [
-            await model_log.fetch_payload(item) for item in (await model_log.fetch_history()).versions
+            VersionPayload(
+                manifest=(await model_log.fetch_stored_version(item)).manifest,
+                model=await model_log.fetch_model(item),
+                salt_seed=b"",
+                sites=(await model_log.fetch_usage(item)).sites,
+            )
+            for item in (await model_log.fetch_history()).versions
         ]
         listing = await GroupClient(self._operator.http, deployment.model_log.urls).call(
             vendor.LIST_VERSIONS, Empty(), HEALED_TIMEOUT_SECONDS

@@ -2,10 +2,7 @@
 
 import asyncio
 import contextlib
-import itertools
-import time
 from collections.abc import Callable, Iterator
-from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
 import msgspec
@@ -14,8 +11,12 @@ import pytest
 from egressgate.aggregator import merge_releases
 from egressgate.api import model_log
 from egressgate.errors import UnavailableError
-from egressgate.lineage.model_ledger import SiteUsage, UsageTree, VersionPayload, decode_version_payload
+from egressgate.limits import MAX_INLINE_PAYLOAD_BYTES
+from egressgate.lineage import version_payload
+from egressgate.lineage.model_ledger import SiteUsage, UsageTree, VersionPayload
 from egressgate.lineage.usage import UsageRange
+from egressgate.lineage.version_payload import decode_usage, split_version
+from egressgate.modellog.version_reader import VersionReader
 from egressgate.transport.group_client import GroupClient
 from egressgate.transport.signed import Credentials
 from tests.simulation.runtime.host import Host
@@ -80,9 +81,9 @@ def test_leader_answers_and_keeps_its_role_while_it_validates(monkeypatch: pytes
         assert not merge.done()
         assert (await merge).release_count == 4
         assert vendor.find_leader(vendor.model_log) is leader
-        # On an event loop, only the operator and the two followers have built a tree.
+        # On an event loop, only the operator has built a tree.
         await wait_until(lambda: all(host.program.log.store.state.versions for host in vendor.model_log))
-        assert (builds.worker_build_count, builds.loop_build_count) == (1, 3)
+        assert (builds.worker_build_count, builds.loop_build_count) == (1, 1)
 
     run_scenario(read_during_merge)
 
@@ -106,14 +107,14 @@ def test_concurrent_readers_share_one_build_outside_the_event_loop(monkeypatch: 
     run_scenario(read_during_build, site_count=8)
 
 
-def test_refill_validates_a_version_outside_the_event_loop(monkeypatch: pytest.MonkeyPatch) -> None:
+def test_refill_builds_no_usage_tree(monkeypatch: pytest.MonkeyPatch) -> None:
     @simulate_deployment
     async def refill_empty_log(deployment: Deployment, clients: SiteClients) -> None:
         operator = await start_with_one_version(deployment, clients)
         builds = SlowBuilds(monkeypatch)
         restore_hosts(operator.hosts)
         assert await operator.recover_log() == (1, 1)
-        assert builds.worker_build_count == 1
+        assert builds.worker_build_count == builds.loop_build_count == 0
 
     refill_empty_log()
 
@@ -121,9 +122,9 @@ def test_refill_validates_a_version_outside_the_event_loop(monkeypatch: pytest.M
 def test_abandoned_downloads_do_not_time_out_a_later_one(monkeypatch: pytest.MonkeyPatch) -> None:
     site_count, reply_seconds, timeout_seconds = 30, 1, 10
 
-    async def run_in_worker(_: Host, function: Callable[[], Any]) -> Any:
+    async def read_model_slowly(*arguments: Any) -> bytes:
         await asyncio.sleep(reply_seconds)
-        return function()
+        return await read_model(*arguments)
 
     async def download_model(vendor: SimulatedVendor, site: SiteLogBuilder) -> model_log.Model:
         origin, reply_key = vendor.session.model_log.origin, vendor.model_keys.log_key.verifier
@@ -142,25 +143,25 @@ def test_abandoned_downloads_do_not_time_out_a_later_one(monkeypatch: pytest.Mon
         assert any(isinstance(result, UnavailableError) for result in results)
         assert await download_model(vendor, vendor.sites[0]) in results
 
-    monkeypatch.setattr(Host, "_run_in_worker", run_in_worker)
+    read_model = VersionReader.read_model
+    monkeypatch.setattr(VersionReader, "read_model", read_model_slowly)
     run_scenario(download_after_burst)
 
 
-@pytest.mark.xfail(
-    strict=False, raises=AssertionError, reason="one decoder call holds the interpreter's lock"
-)
-def test_decoding_a_large_version_in_a_worker_does_not_block_heartbeats() -> None:
-    """The ratio of CPU times is measured between real threads, so the bug does not show in every run."""
+def test_largest_fleet_has_a_small_record_and_is_decoded_in_pages(monkeypatch: pytest.MonkeyPatch) -> None:
+    """Each call of the decoder holds the interpreter's lock, and so blocks heartbeats."""
     ranges = (UsageRange(start=0, end=1, root="00" * 32, exclusions=()),)
     sites = tuple(SiteUsage(slot=slot, site="site", origin="origin", ranges=ranges) for slot in range(2**16))
-    data = msgspec.msgpack.encode(VersionPayload(manifest=b"", model=b"", salt_seed=bytes(32), sites=sites))
-    with ThreadPoolExecutor(1) as executor:
-        sample_times = [time.process_time()]
-        payload = executor.submit(decode_version_payload, data)
-        while not payload.done():
-            sample_times.append(time.process_time())
-            time.sleep(0.001)
-        sample_times.append(time.process_time())
-    assert payload.result().sites == sites
-    max_gap_seconds = max(end - start for start, end in itertools.pairwise(sample_times))
-    assert max_gap_seconds < (sample_times[-1] - sample_times[0]) / 4
+    version, contents = split_version(
+        VersionPayload(manifest=b"", model=b"model", salt_seed=bytes(32), sites=sites)
+    )
+    assert len(msgspec.msgpack.encode(version)) < MAX_INLINE_PAYLOAD_BYTES
+    decode_value, values = version_payload._decode_value, []
+
+    def record_value(*arguments: Any) -> Any:
+        values.append(decode_value(*arguments))
+        return values[-1]
+
+    monkeypatch.setattr(version_payload, "_decode_value", record_value)
+    assert decode_usage(contents[version.usage_file]).sites == sites
+    assert max(len(value) for value in values if isinstance(value, list)) < len(sites) / 100

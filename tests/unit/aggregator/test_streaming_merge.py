@@ -8,7 +8,6 @@ from collections import Counter
 from collections.abc import Callable
 from typing import Any
 
-import msgspec
 import pytest
 
 from egressgate import aggregator
@@ -27,6 +26,7 @@ from egressgate.errors import InputError, UnavailableError
 from egressgate.ledger.commands import Withdraw
 from egressgate.ledger.log_state import Leaf
 from egressgate.lineage.spool import Spool
+from egressgate.lineage.version_payload import encode_usage
 from egressgate.shard import operator_endpoints
 from egressgate.transport.interfaces import Request, Response
 from tests.unit.aggregator.vendor import SimulatedVendor, append_update, run_scenario, simulate_vendor
@@ -116,7 +116,7 @@ def test_exceeded_bounds_name_their_cause_and_add_no_version(monkeypatch: pytest
     async def exceed_bounds(vendor: SimulatedVendor) -> None:
         await vendor.deliver_updates()
         for target, name, value, message in [
-            (model_log_client, "MAX_VERSION_BYTES", 100, "2 sites and 2 exclusions"),
+            (model_log_client, "MAX_USAGE_BYTES", 100, "2 sites and 2 exclusions"),
             (Spool, "append_bytes", fail_write, "No space left on device; set TMPDIR"),
         ]:
             for operation in (merge_releases, preview_merge):
@@ -140,11 +140,9 @@ def test_sites_whose_exclusions_overflow_the_record_wait_for_the_next_version(
             await vendor.deliver_log(site)
         sizes, session, excluded = [], vendor.session, ["site-0003"]
         with monkeypatch.context() as patch:
-            patch.setattr(
-                versions, "encode_version", lambda item: sizes.append(len(msgspec.msgpack.encode(item)))
-            )
+            patch.setattr(versions, "check_usage_size", lambda item: sizes.append(len(encode_usage(item))))
             await preview_merge(session, "first", excluded_sites=excluded)
-        monkeypatch.setattr(model_log_client, "MAX_VERSION_BYTES", sizes[0] - 100)
+        monkeypatch.setattr(model_log_client, "MAX_USAGE_BYTES", sizes[0] - 100)
         preview, candidate = await preview_merge(session, "first", excluded_sites=excluded)
         assert list(preview.deferred_sites) == ["site-0002"]
         if is_pinned:

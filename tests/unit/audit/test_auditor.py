@@ -357,7 +357,7 @@ def test_model_pull_returns_the_newest_or_the_named_version(site):
         assert asyncio.run(auditor.pull_model(1))[1] == site.model.models[0]
 
 
-@pytest.mark.parametrize("path", ["/v1/model-head", "/v1/lineage", "/v1/model"])
+@pytest.mark.parametrize("path", ["/v1/model-head", "/v1/lineage", "/v1/model-file", "/v1/model-chunks"])
 def test_model_pull_succeeds_if_the_log_key_is_rotated_before_a_request(site, path):
     site.merge_version()
     signer = site.model.signer

@@ -12,6 +12,7 @@ from egressgate.ledger.canonical import compute_digest
 from egressgate.lineage.merge import compute_model
 from egressgate.lineage.model_file import EMPTY_MODEL_FILES, decode_model, encode_model
 from egressgate.lineage.model_ledger import ModelFiles
+from egressgate.lineage.optimizers import encode_state, load_state
 from egressgate.lineage.recipe import Recipe, validate_recipe
 from egressgate.lineage.release_table import group_by_definition
 from tests.unit.lineage.test_merge import DIGEST, MEAN, PLANS, build_pair
@@ -66,3 +67,10 @@ def test_change_of_optimizer_discards_the_state() -> None:
 def test_invalid_setting_is_named(settings, cause: str) -> None:
     with pytest.raises(InputError, match=cause):
         validate_recipe(Recipe(**settings))
+
+
+def test_state_has_the_bytes_of_the_library_and_its_buffer_is_released() -> None:
+    state = {"b/step": np.ones(1), "b/exp_avg_sq": np.arange(5.0), "a/exp_avg": -np.arange(1000.0)}
+    assert (buffer := bytearray(encode_state(state))) == encode_model(state)
+    assert encode_model(load_state(buffer, Recipe(optimizer="adam"))) == encode_model(state)
+    assert not buffer

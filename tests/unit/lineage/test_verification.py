@@ -17,6 +17,7 @@ from egressgate.lineage.model_ledger import (
     VersionPayload,
     build_version_leaf,
     decode_version_payload,
+    verify_usage,
 )
 from egressgate.lineage.recipe import ManifestRecipe
 from egressgate.lineage.site_lineage import LineageItem, SiteLineage
@@ -70,6 +71,13 @@ def build_states() -> tuple[ModelLedger, SiteLineage]:
     return ledger, lineage
 
 
+def admit_second_version(ledger: ModelLedger, leaf: Leaf) -> None:
+    """Run the leader's checks after the first version of `build_states`."""
+    payload = decode_version_payload(leaf.payload)
+    verify_usage(decode_manifest(payload.manifest), payload, [build_usage(0, 5)])
+    ledger.apply_leaf(leaf)
+
+
 NEXT = [build_usage(5, 9)]
 UNCHANGED = [build_usage(5, 5)]
 INVALID_VERSIONS = {
@@ -96,8 +104,8 @@ INVALID_VERSIONS = {
 def test_valid_version_is_accepted_by_both():
     ledger, lineage = build_states()
     leaf, item = build_version(2, [build_usage(5, 9, [5, 8])])
-    ledger.apply_leaf(leaf)
-    assert lineage.apply_item(item).ranges == ledger.sites[0].ranges
+    admit_second_version(ledger, leaf)
+    assert lineage.apply_item(item).ranges == build_usage(5, 9, [5, 8]).ranges
     assert lineage.build_checkpoint() == ledger.build_checkpoint()
 
 
@@ -106,7 +114,7 @@ def test_invalid_version_is_rejected_by_both_and_changes_nothing(name):
     ledger, lineage = build_states()
     leaf, item = INVALID_VERSIONS[name]
     with pytest.raises(VerificationError):
-        ledger.apply_leaf(leaf)
+        admit_second_version(ledger, leaf)
     with pytest.raises(VerificationError):
         lineage.apply_item(item)
     assert (ledger, lineage) == build_states()
@@ -123,7 +131,7 @@ def test_invalid_version_is_rejected_by_both_and_changes_nothing(name):
 )
 def test_model_log_checks_what_a_site_cannot_see(check, version):
     with pytest.raises(VerificationError) as error:
-        build_states()[0].apply_leaf(version[0])
+        admit_second_version(build_states()[0], version[0])
     assert error.value.check == check
 
 

@@ -20,8 +20,9 @@ from egressgate.errors import UnavailableError, VerificationError
 from egressgate.ledger.chain import RosterChain, TrustAnchor, verify_chain
 from egressgate.ledger.log_state import Leaf
 from egressgate.ledger.roster import Witness
-from egressgate.lineage.manifest import Manifest, verify_model
+from egressgate.lineage.manifest import Manifest, verify_model_digest
 from egressgate.tlog.keys import parse_verifier_key
+from egressgate.transport.chunk_transfer import download_payload
 from egressgate.transport.group_client import GroupClient
 from egressgate.transport.rpc import Endpoint, Reply
 from egressgate.transport.signed import ReplyKeyError
@@ -55,13 +56,20 @@ class ModelReader(LogReader[ModelCopy, model_log.ModelHead]):
         await self.reconcile_witnesses(reports, timeout_seconds)
 
     async def read_model(self, manifest: Manifest, timeout_seconds: float) -> bytes:
-        """Return the model file, if it is the one that the verified `manifest` names."""
-        request = model_log.ModelRequest(
-            roster_notes=_require_chain(self._site.chain).notes, version=manifest.version
-        )
-        reply = await await_reply(self._call_signed(model_log.READ_MODEL, request, timeout_seconds))
-        verify_model(manifest, reply.model)
-        return reply.model
+        """Return the model that the verified `manifest` names. `timeout_seconds` restarts with each chunk."""
+        notes, version = _require_chain(self._site.chain).notes, manifest.version
+        request = model_log.ModelRequest(roster_notes=notes, version=version)
+        file = (await await_reply(self._call_signed(model_log.DESCRIBE_MODEL, request, timeout_seconds))).file
+        verify_model_digest(manifest, file.sha256)
+
+        async def fetch_range(chunks: range) -> bytes:
+            request = model_log.ModelChunksRequest(
+                roster_notes=notes, version=version, start=chunks.start, end=chunks.stop
+            )
+            reply = self._call_signed(model_log.READ_MODEL_CHUNKS, request, timeout_seconds)
+            return (await await_reply(reply)).data
+
+        return await download_payload(file, fetch_range, timeout_seconds)
 
     async def _read_head(self, is_linearizable: bool, timeout_seconds: float) -> model_log.ModelHead:
         request = model_log.ModelHeadRequest(

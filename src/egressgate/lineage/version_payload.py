@@ -1,0 +1,158 @@
+"""The payload of a version, which only the vendor may read, and its stored forms."""
+
+from typing import Annotated, Literal, NamedTuple, TypeVar
+
+import msgspec
+
+from egressgate.errors import FormatError
+from egressgate.ledger.canonical import Count, Digest, Name
+from egressgate.ledger.payload_file import PayloadFile, describe_payload
+from egressgate.lineage.manifest import FormatHeader
+from egressgate.lineage.recipe import OptimizerSettings
+from egressgate.lineage.usage import UsageRange
+from egressgate.tlog.merkle import Frontier
+
+MAX_SLOT_COUNT = 65_536
+SALT_SEED_SIZE_BYTES = 32
+FILE_VERSION_FORMAT = 3
+# The decoder holds the interpreter's lock for one page, so a whole fleet in one call would block heartbeats.
+USAGE_PAGE_SITE_COUNT = 512
+
+Value = TypeVar("Value")
+SaltSeed = Annotated[bytes, msgspec.Meta(min_length=SALT_SEED_SIZE_BYTES)]
+
+
+class ModelFiles(NamedTuple):
+    """The safetensors files of a version."""
+
+    model: bytes
+    optimizer_state: bytes = b""  # Empty if there is none. No site downloads it.
+
+
+class RosterHead(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    epoch: Count
+    sha256: Digest  # `RosterChain.head_sha256`.
+
+
+class SiteUsage(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True, gc=False):
+    """The source of one site's usage record, and the cursor at which the next merge starts."""
+
+    slot: Annotated[int, msgspec.Meta(ge=0, lt=MAX_SLOT_COUNT)]
+    site: Name
+    origin: str
+    ranges: tuple[UsageRange, ...] = ()
+    frontiers: tuple[Frontier, ...] = ()  # Of the site log at the end of each range.
+    release_count: Count = 0
+    roster_head: RosterHead | None = None  # The site's newest known roster. Earlier keys cannot read.
+
+
+class FleetUsage(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    """The source of all usage records of a version."""
+
+    salt_seed: SaltSeed
+    sites: tuple[SiteUsage, ...]  # By increasing slot.
+    excluded_sites: tuple[Name, ...] = ()
+
+    @property
+    def release_count(self) -> int:
+        return sum(usage.release_count for usage in self.sites)
+
+
+class VersionPayload(FleetUsage, frozen=True, kw_only=True):
+    """Everything in one version. A small one is its leaf's payload, and any other becomes a `FileVersion`."""
+
+    format: Literal[1, 2] = 1  # 2 if the model has `ModelMetadata`, which the next merge must continue.
+    manifest: bytes
+    model: bytes
+    # Format 1 lacks these. Only a merge has `optimizer`, a copy of its model's metadata for listings.
+    optimizer: OptimizerSettings | msgspec.UnsetType = msgspec.UNSET
+    optimizer_state: bytes | msgspec.UnsetType = msgspec.UNSET
+
+    @property
+    def files(self) -> ModelFiles:
+        return ModelFiles(self.model, self.optimizer_state or b"")
+
+
+class FileVersion(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    """The payload of a leaf whose version is in files beside the log."""
+
+    format: Literal[3] = 3
+    manifest: bytes
+    release_count: Count
+    optimizer: OptimizerSettings | None
+    # The usage, the model, and the optimizer's state if there is one.
+    payload_files: Annotated[tuple[PayloadFile, ...], msgspec.Meta(min_length=2, max_length=3)]
+
+    @property
+    def usage_file(self) -> PayloadFile:
+        return self.payload_files[0]
+
+    @property
+    def model_file(self) -> PayloadFile:
+        return self.payload_files[1]
+
+    @property
+    def state_file(self) -> PayloadFile | None:
+        return next(iter(self.payload_files[2:]), None)
+
+
+StoredVersion = VersionPayload | FileVersion
+
+
+class _UsageFile(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    salt_seed: SaltSeed
+    site_pages: list[bytes]
+    excluded_sites: tuple[Name, ...]
+
+
+class _FileList(msgspec.Struct, frozen=True):
+    payload_files: list[PayloadFile] = []
+
+
+def split_version(payload: VersionPayload) -> tuple[FileVersion, dict[PayloadFile, bytes]]:
+    """Return the stored form of `payload`, and the content of each of its files."""
+    contents = [encode_usage(payload), *filter(None, payload.files)]
+    version = FileVersion(
+        manifest=payload.manifest,
+        release_count=payload.release_count,
+        optimizer=payload.optimizer or None,
+        payload_files=tuple(map(describe_payload, contents)),
+    )
+    return version, dict(zip(version.payload_files, contents, strict=True))
+
+
+def encode_usage(usage: FleetUsage) -> bytes:
+    pages = [
+        msgspec.msgpack.encode(usage.sites[start : start + USAGE_PAGE_SITE_COUNT])
+        for start in range(0, len(usage.sites), USAGE_PAGE_SITE_COUNT)
+    ]
+    return msgspec.msgpack.encode(_UsageFile(usage.salt_seed, pages, usage.excluded_sites))
+
+
+def decode_usage(data: bytes) -> FleetUsage:
+    file = _decode_value(data, _UsageFile)
+    sites = tuple(usage for page in file.site_pages for usage in _decode_value(page, list[SiteUsage]))
+    return FleetUsage(salt_seed=file.salt_seed, sites=sites, excluded_sites=file.excluded_sites)
+
+
+def decode_version_payload(data: bytes) -> StoredVersion:
+    header = _decode_value(data, FormatHeader)
+    header.verify_format("a model version", FILE_VERSION_FORMAT)
+    if header.format == FILE_VERSION_FORMAT:
+        return _decode_value(data, FileVersion)
+    return _decode_value(data, VersionPayload)
+
+
+def list_version_files(payload: bytes) -> list[PayloadFile]:
+    """Return the files of any leaf of the model log. It reads no other field, so any format is accepted."""
+    try:
+        return _decode_value(payload, _FileList).payload_files
+    except FormatError:  # The leaf is no version.
+        return []
+
+
+def _decode_value(data: bytes, value_type: type[Value]) -> Value:
+    try:
+        return msgspec.msgpack.decode(data, type=value_type)
+    except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
+        raise FormatError(f"invalid model version: {error}") from error

@@ -1,0 +1,121 @@
+"""Reads the parts of logged versions, from their records or their files, outside the event loop."""
+
+import asyncio
+import bisect
+from collections.abc import Awaitable, Callable, Sequence
+from typing import Generic, NamedTuple, TypeVar
+
+from egressgate.errors import InputError
+from egressgate.ledger.payload_file import PayloadFile, describe_payload
+from egressgate.limits import MAX_RANGE_CHUNK_COUNT
+from egressgate.lineage.model_ledger import LoggedVersion, ModelLedger, UsageTree
+from egressgate.lineage.version_payload import (
+    FileVersion,
+    FleetUsage,
+    SiteUsage,
+    StoredVersion,
+    decode_usage,
+    decode_version_payload,
+)
+from egressgate.modellog.mirror import GENERATION
+from egressgate.signedlog.log import SignedLog
+
+_CACHED_TREE_COUNT = 32
+_CACHED_MODEL_COUNT = 4
+
+Part = TypeVar("Part")
+
+
+class _PartCache(Generic[Part]):
+    """Loads one part at a time, so that concurrent readers share it."""
+
+    def __init__(self, load_part: Callable[[LoggedVersion], Awaitable[Part]], max_count: int) -> None:
+        self._load_part = load_part
+        self._max_count = max_count
+        self._parts: dict[str | None, Part] = {}  # By payload digest, least recently used first.
+        self._lock = asyncio.Lock()
+
+    async def load_part(self, version: LoggedVersion) -> Part:
+        digest, parts = version.entry.payload_sha256, self._parts
+        if digest not in parts:
+            async with self._lock:
+                if digest not in parts:
+                    parts[digest] = await self._load_part(version)
+        parts[digest] = part = parts.pop(digest)
+        if len(parts) > self._max_count:
+            del parts[next(iter(parts))]
+        return part
+
+
+class _Model(NamedTuple):
+    file: PayloadFile
+    data: bytes | None  # Only of a model that is inside its record.
+
+
+class VersionReader:
+    """A read raises `UnavailableError` while its file is under repair."""
+
+    def __init__(self, log: SignedLog[ModelLedger]) -> None:
+        self.cursors: Sequence[SiteUsage] = ()  # Of the newest version at the last `load_cursors`.
+        self.load_usage_tree = _PartCache(self._build_usage_tree, _CACHED_TREE_COUNT).load_part
+        self._log = log
+        self._run_in_worker = log.environment.run_in_worker
+        self._load_model = _PartCache(self._locate_model, _CACHED_MODEL_COUNT).load_part
+        self._load_sites = _PartCache(self._read_sites, 1).load_part
+
+    async def load_cursors(self) -> Sequence[SiteUsage]:
+        """Return each site's usage in the version that is the newest committed one when it returns."""
+        while versions := self._log.store.state.versions:
+            cursors = await self._load_sites(versions[-1])
+            if self._log.store.state.versions is versions:
+                self.cursors = cursors
+                return cursors
+        self.cursors = ()
+        return ()
+
+    def find_cursor(self, slot: int) -> SiteUsage | None:
+        cursors = self.cursors
+        index = bisect.bisect_left(cursors, slot, key=lambda usage: usage.slot)
+        return cursors[index] if index < len(cursors) and cursors[index].slot == slot else None
+
+    def read_payload(self, version: LoggedVersion) -> bytes:
+        return self._log.store.read_leaf(GENERATION, version.index)[0].payload
+
+    async def read_usage(self, stored: StoredVersion) -> FleetUsage:
+        if not isinstance(stored, FileVersion):
+            return stored
+        data = await self._log.read_file(stored.usage_file)
+        return await self._run_in_worker(lambda: decode_usage(data))
+
+    async def describe_model(self, version: LoggedVersion) -> PayloadFile:
+        return (await self._load_model(version)).file
+
+    async def read_model(self, version: LoggedVersion) -> bytes:
+        file, data = await self._load_model(version)
+        return data or await self._log.read_file(file)
+
+    async def read_model_chunks(self, version: LoggedVersion, chunks: range) -> bytes:
+        if len(chunks) > MAX_RANGE_CHUNK_COUNT:
+            raise InputError(f"a request has at most {MAX_RANGE_CHUNK_COUNT} chunks, not {len(chunks)}")
+        file, data = await self._load_model(version)
+        return data[file.locate_chunks(chunks)] if data else await self._log.read_chunks(file, chunks)
+
+    async def _decode_version(self, version: LoggedVersion) -> StoredVersion:
+        self._log.check_serving()  # A rebuild may have started during the wait for a cache's lock.
+        payload = self.read_payload(version)
+        return await self._run_in_worker(lambda: decode_version_payload(payload))
+
+    async def _read_sites(self, version: LoggedVersion) -> Sequence[SiteUsage]:
+        return (await self.read_usage(await self._decode_version(version))).sites
+
+    async def _build_usage_tree(self, version: LoggedVersion) -> UsageTree:
+        usage = await self.read_usage(await self._decode_version(version))
+        return await self._run_in_worker(
+            lambda: UsageTree(version.entry.version, usage.salt_seed, usage.sites)
+        )
+
+    async def _locate_model(self, version: LoggedVersion) -> _Model:
+        stored = await self._decode_version(version)
+        if isinstance(stored, FileVersion):
+            return _Model(stored.model_file, None)
+        return _Model(await self._run_in_worker(lambda: describe_payload(stored.model)), stored.model)

@@ -1,0 +1,107 @@
+"""Receives a version's files from the operator, validates the version, and logs it."""
+
+import contextlib
+
+from egressgate.api import vendor
+from egressgate.api.log import Acknowledgement
+from egressgate.api.payloads import MissingChunks
+from egressgate.errors import ConflictError, NotFoundError, UnavailableError, VerificationError
+from egressgate.ledger.payload_file import PayloadFile
+from egressgate.lineage.manifest import Manifest, decode_manifest
+from egressgate.lineage.model_ledger import ModelLedger, build_version_leaf, verify_usage
+from egressgate.lineage.model_metadata import verify_state_digest
+from egressgate.lineage.version_payload import FileVersion, FleetUsage, StoredVersion, decode_version_payload
+from egressgate.modellog.mirror import ModelMirror
+from egressgate.modellog.version_reader import VersionReader
+from egressgate.modellog.withdrawals import WithdrawalRegistry
+from egressgate.signedlog.log import SignedLog, refuse_invalid_entry
+from egressgate.transport.interfaces import Request
+
+VERSION_FORMAT_FEATURE = "version-payload/3"  # Every replica reads the formats up to this one.
+
+
+class VersionWriter:
+    def __init__(
+        self,
+        log: SignedLog[ModelLedger],
+        mirror: ModelMirror,
+        reader: VersionReader,
+        withdrawals: WithdrawalRegistry,
+    ) -> None:
+        self._log = log
+        self._mirror = mirror
+        self._reader = reader
+        self._withdrawals = withdrawals
+        self._run_in_worker = log.environment.run_in_worker
+
+    async def write_chunks(self, request: vendor.VersionChunks, _: Request) -> MissingChunks:
+        self._log.require_leadership()
+        await self._log.features.require_feature(VERSION_FORMAT_FEATURE)
+        try:
+            with refuse_invalid_entry():
+                indexes = await self._log.payloads.write_chunks(request.file, request.start, request.data)
+        except OSError as error:
+            raise UnavailableError(f"the leader cannot store a file of the version: {error}") from error
+        return MissingChunks(indexes=indexes)
+
+    async def submit_version(self, request: vendor.EncodedVersion, _: Request) -> Acknowledgement:
+        log = self._log
+        await log.confirm_leadership()
+        with refuse_invalid_entry():
+            stored = await self._run_in_worker(lambda: decode_version_payload(request.payload))
+            manifest = decode_manifest(stored.manifest)
+        if stored.format > 1:
+            await log.features.require_feature(VERSION_FORMAT_FEATURE)
+        files = stored.payload_files if isinstance(stored, FileVersion) else ()
+        with log.payloads.hold_files(files):
+            # 1. The version is valid, and a majority has its files. A crash leaves files that no entry names.
+            usage = await self._verify_version(stored, manifest)
+            if usage is not None and files:
+                await self._mirror.require_file_support(files[0])
+                await log.replicate_files(files)
+            # 2. Its leaf is committed. After a crash, the next leader continues with step 3.
+            index = await self._commit_version(request.payload, manifest, usage)
+        # 3. The mirror stores the files and then the leaf, and the witnesses cosign.
+        return await log.acknowledge_leaf(index)
+
+    async def _verify_version(self, stored: StoredVersion, manifest: Manifest) -> FleetUsage | None:
+        """Check what the ledger does not read. Return None unless `stored` is the next version."""
+        cursors = await self._reader.load_cursors()
+        if manifest.version != len(self._log.store.state.versions) + 1:
+            return None
+        with refuse_invalid_entry():
+            if isinstance(stored, FileVersion):
+                if not all(map(self._log.payloads.has_file, stored.payload_files)):
+                    raise NotFoundError(f"the leader lacks a file of version {manifest.version}; upload it")
+                header = await self._read_header(stored.model_file)
+                verify_state_digest(header, stored.state_file.sha256 if stored.state_file else None)
+            usage = await self._reader.read_usage(stored)
+            await self._run_in_worker(lambda: verify_usage(manifest, usage, cursors))
+            if usage.release_count != stored.release_count:
+                raise VerificationError("usage-range", "release_count is not the sum over the sites")
+        return usage
+
+    async def _read_header(self, model_file: PayloadFile) -> bytes:
+        """Return a prefix of the safetensors file that has its header."""
+        prefix = bytearray()
+        for index in range(model_file.chunk_count):
+            prefix += await self._log.read_chunks(model_file, range(index, index + 1))
+            if len(prefix) >= 8 + int.from_bytes(prefix[:8], "little"):
+                break
+        return bytes(prefix)
+
+    async def _commit_version(self, payload: bytes, manifest: Manifest, usage: FleetUsage | None) -> int:
+        async with contextlib.AsyncExitStack() as locks, self._mirror.open_draft() as draft:
+            if (earlier := draft.state.find_label(manifest.label)) is not None:
+                return earlier.index
+            if manifest.version != (next_version := len(draft.state.versions) + 1):
+                raise ConflictError(f"the next version is {next_version}, not {manifest.version}")
+            if usage is None:
+                raise UnavailableError(f"version {next_version - 1} was added during the request")
+            with refuse_invalid_entry():
+                await self._run_in_worker(
+                    lambda: draft.add_leaves([build_version_leaf(payload, draft.time_seconds)])
+                )
+            await locks.enter_async_context(self._withdrawals.commit_lock)
+            self._withdrawals.check_version(draft.state.versions[-1], usage)
+        return draft.state.size - 1

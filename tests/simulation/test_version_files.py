@@ -1,0 +1,240 @@
+"""A large version is files beside the model log, which move in chunks and survive losses."""
+
+import asyncio
+import contextlib
+from collections import Counter
+from collections.abc import Callable, Sequence
+from unittest.mock import patch
+
+import numpy as np
+import pytest
+
+from egressgate.aggregator.inspection import fetch_model, recompute_version
+from egressgate.aggregator.results import VersionResult
+from egressgate.aggregator.versions import initialize_model, merge_releases, revert_model
+from egressgate.api import model_log, shard, vendor
+from egressgate.errors import RefusedError, UnavailableError, UpgradeNeededError
+from egressgate.limits import MAX_CHUNK_REQUEST_BYTES
+from egressgate.lineage.model_file import decode_model, encode_model
+from egressgate.lineage.recipe import Recipe
+from egressgate.modellog.mirror import ModelMirror
+from egressgate.privacy.plan import decode_plan
+from egressgate.signedlog.orphan_files import SWEEP_INTERVAL_SECONDS
+from egressgate.transport.interfaces import Request, Response
+from tests.simulation.runtime.host import Host
+from tests.simulation.runtime.loop import wait_until
+from tests.simulation.system.clients import SiteClients, create_auditor
+from tests.simulation.system.deployment import PLAN, Deployment
+from tests.simulation.test_model_recovery import Operator, restore_hosts
+from tests.simulation.test_system import simulate_deployment, wait_until_ready
+
+MODEL_SIZE_BYTES = 4 * 2**20
+FROZEN_TENSOR = np.random.default_rng(0).random(MODEL_SIZE_BYTES // 8)
+
+
+class Traffic:
+    """Counts the bytes of requests and replies by path, and bounds each body."""
+
+    def __init__(self, deployment: Deployment) -> None:
+        self.byte_counts = Counter[str]()
+        deployment.world.network.response_observers.append(self._record_exchange)
+
+    def count_copies(self, path: str) -> float:
+        return self.byte_counts[path] / MODEL_SIZE_BYTES
+
+    def _record_exchange(self, _client: str, _server: str, request: Request, response: Response) -> None:
+        assert max(len(request.body), len(response.body)) <= MAX_CHUNK_REQUEST_BYTES
+        self.byte_counts[request.path] += len(request.body) + len(response.body)
+
+
+async def add_large_version(deployment: Deployment, timeout_seconds: float = 60) -> VersionResult:
+    model = encode_model({"update": np.ones(4), "frozen": FROZEN_TENSOR})
+    session = Operator(deployment).open_session(timeout_seconds)
+    return await initialize_model(session, "initial", decode_plan(PLAN), model)
+
+
+async def start_with_large_version(deployment: Deployment) -> Operator:
+    await wait_until_ready(deployment)
+    await add_large_version(deployment)
+    return Operator(deployment)
+
+
+async def require_intact_pull(deployment: Deployment) -> None:
+    with contextlib.ExitStack() as cleanup:
+        _, model = await create_auditor(deployment, deployment.sites[0], cleanup).pull_model()
+    assert np.array_equal(decode_model(model)["frozen"], FROZEN_TENSOR)
+
+
+def list_file_paths(host: Host) -> list[str]:
+    return [path for path in host.drive.files if path.startswith("payloads")]
+
+
+def delete_model_files(hosts: Sequence[Host]) -> None:
+    for host in hosts:
+        for path in list_file_paths(host):
+            if len(host.drive.files[path].content) >= MODEL_SIZE_BYTES:
+                del host.drive.files[path]
+        host.start_process()
+
+
+def interrupt_transfer(deployment: Deployment, path: str, inject_fault: Callable[[str], None]) -> None:
+    """Call `inject_fault` with the server's name, once half of the model has reached `path`."""
+    traffic, is_injected = Traffic(deployment), asyncio.Event()
+
+    def check_progress(_client: str, server: str, *_: object) -> None:
+        if traffic.count_copies(path) > 0.5 and not is_injected.is_set():
+            is_injected.set()
+            inject_fault(server)
+
+    deployment.world.network.response_observers.append(check_progress)
+
+
+@simulate_deployment
+async def test_each_reader_and_each_replica_gets_one_copy(deployment: Deployment, _: SiteClients) -> None:
+    traffic = Traffic(deployment)
+    operator = await start_with_large_version(deployment)
+    await revert_model(operator.open_session(60), "revert", 1)
+    await require_intact_pull(deployment)
+    await asyncio.sleep(10)
+    for endpoint in (
+        vendor.UPLOAD_VERSION_CHUNKS,
+        vendor.READ_VERSION_CHUNKS,
+        shard.STAGE_MODEL_CHUNKS,
+        model_log.READ_MODEL_CHUNKS,
+    ):
+        assert 1 <= traffic.count_copies(endpoint.path) < 1.05
+    for host in (*operator.hosts, *deployment.shard_hosts):
+        assert 1 <= sum(len(file.content) for file in host.drive.files.values()) / MODEL_SIZE_BYTES < 1.1
+
+
+@simulate_deployment
+async def test_pull_over_a_long_link_transfers_one_copy(deployment: Deployment, _: SiteClients) -> None:
+    await start_with_large_version(deployment)
+    traffic = Traffic(deployment)
+    deployment.world.network.faults.base_latency_seconds = 0.125
+    await require_intact_pull(deployment)
+    assert 1 <= traffic.count_copies(model_log.READ_MODEL_CHUNKS.path) < 1.05
+
+
+@simulate_deployment
+async def test_concurrent_pulls_of_one_site_all_finish(deployment: Deployment, _: SiteClients) -> None:
+    await start_with_large_version(deployment)
+    await asyncio.gather(*(require_intact_pull(deployment) for _ in range(32)))
+
+
+@simulate_deployment
+async def test_optimizer_state_is_a_file_that_survives_a_recovery(
+    deployment: Deployment, clients: SiteClients
+) -> None:
+    operator = await start_with_large_version(deployment)
+    await clients.release_window(clients.get_today(), ["tasks", "update"], 30)
+    await asyncio.sleep(5)
+    await merge_releases(operator.open_session(60), "first", Recipe(optimizer="adam"))
+    restore_hosts(operator.hosts)
+    assert await operator.recover_log() == (2, 2)
+    session = operator.open_session(60)
+    await merge_releases(session, "second")
+    client = session.model_log_client
+    first, second = [await client.fetch_files(each) for each in (await client.fetch_history()).versions[1:]]
+    assert first.optimizer_state == second.optimizer_state != b""
+    for version in (1, 2, 3):
+        await recompute_version(session, version)
+
+
+@simulate_deployment
+async def test_upload_continues_after_the_leader_crashes(deployment: Deployment, _: SiteClients) -> None:
+    hosts = {host.name: host for host in deployment.model_log.hosts}
+    interrupt_transfer(deployment, vendor.UPLOAD_VERSION_CHUNKS.path, lambda name: hosts[name].cut_power())
+    await start_with_large_version(deployment)
+    assert not all(host.is_running for host in hosts.values())
+    await require_intact_pull(deployment)
+
+
+@pytest.mark.parametrize("shard_member_id", range(3))
+def test_acknowledged_version_survives_the_model_log_and_one_shard_replica(shard_member_id: int) -> None:
+    @simulate_deployment
+    async def lose_disks(deployment: Deployment, _: SiteClients) -> None:
+        operator = await start_with_large_version(deployment)
+        for host in deployment.shard_hosts:
+            host.cut_power()
+            host.start_process()
+        restore_hosts(operator.hosts)
+        restore_hosts([deployment.shard_hosts[shard_member_id]] * 3)
+        assert await operator.recover_log() == (1, 1)
+        restore_hosts(deployment.shard_hosts)  # The recovery has returned, so it needs the mirror no longer.
+        await require_intact_pull(deployment)
+
+    lose_disks()
+
+
+@simulate_deployment
+async def test_loss_of_the_model_log_during_the_upload_to_its_mirror_leaves_no_partial_version(
+    deployment: Deployment, _: SiteClients
+) -> None:
+    await wait_until_ready(deployment)
+    operator = Operator(deployment)
+
+    def stop_model_log(_: str) -> None:
+        for host in operator.hosts:
+            host.cut_power()
+
+    interrupt_transfer(deployment, shard.STAGE_MODEL_CHUNKS.path, stop_model_log)
+    with pytest.raises(UnavailableError):
+        await add_large_version(deployment, 10)
+    restore_hosts(operator.hosts)
+    assert await operator.recover_log() == (0, 0)
+    assert not (await add_large_version(deployment)).duplicate
+    await require_intact_pull(deployment)
+
+
+@simulate_deployment
+async def test_log_and_mirror_restore_each_others_files(deployment: Deployment, _: SiteClients) -> None:
+    operator = await start_with_large_version(deployment)
+    for lose_files in (delete_model_files, restore_hosts):
+        await asyncio.sleep(10)
+        lose_files(deployment.shard_hosts)
+        await wait_until(lambda: all(len(list_file_paths(host)) == 2 for host in deployment.shard_hosts), 300)
+        await asyncio.sleep(10)
+        delete_model_files(operator.hosts)
+        await asyncio.sleep(10)
+        await require_intact_pull(deployment)
+
+
+@simulate_deployment
+async def test_model_that_is_lost_everywhere_is_reported_and_blocks_no_new_model(
+    deployment: Deployment, _: SiteClients
+) -> None:
+    operator = await start_with_large_version(deployment)
+    await asyncio.sleep(10)
+    restore_hosts(operator.hosts)
+    delete_model_files(deployment.shard_hosts)
+    with pytest.raises(RefusedError, match="no mirror has a file of its entry 1"):
+        await operator.recover_log()
+    session = operator.open_session(60)
+    await initialize_model(session, "again", decode_plan(PLAN))
+    assert len(decode_model(await fetch_model(session))) == 1
+
+
+@simulate_deployment
+async def test_files_of_an_aborted_upload_are_deleted(deployment: Deployment, _: SiteClients) -> None:
+    await wait_until_ready(deployment)
+    upload = asyncio.create_task(add_large_version(deployment))
+    interrupt_transfer(deployment, vendor.UPLOAD_VERSION_CHUNKS.path, upload.cancel)
+    await asyncio.wait([upload])
+    assert any(map(list_file_paths, deployment.model_log.hosts))
+    await asyncio.sleep(2 * SWEEP_INTERVAL_SECONDS + 10)
+    assert not any(map(list_file_paths, deployment.model_log.hosts))
+
+
+@simulate_deployment
+async def test_version_from_a_rolling_upgrade_is_inline_and_is_pulled_in_chunks(
+    deployment: Deployment, _: SiteClients
+) -> None:
+    with patch.object(ModelMirror, "require_file_support", side_effect=UpgradeNeededError("upgrade needed")):
+        operator = await start_with_large_version(deployment)
+    assert not any(host.program.log.store.files.leaves for host in operator.hosts)
+    await merge_releases(operator.open_session(60), "next")
+    traffic = Traffic(deployment)
+    with contextlib.ExitStack() as cleanup:
+        await create_auditor(deployment, deployment.sites[0], cleanup).pull_model(1)
+    assert 1 <= traffic.count_copies(model_log.READ_MODEL_CHUNKS.path) < 1.05
