@@ -4,6 +4,7 @@ import argparse
 import sys
 from pathlib import Path
 
+from tests.upgrade.credentials import check_vendor_credentials
 from tests.upgrade.fleet import Fleet
 from tests.upgrade.interface import compare_interfaces
 from tests.upgrade.mixed_faults import check_mixed_faults
@@ -13,7 +14,8 @@ from tests.upgrade.rolling import RollingUpgrade
 
 parser = argparse.ArgumentParser(prog="python -m tests.upgrade", description=__doc__)
 parser.add_argument(
-    "check", choices=["vendor-first", "mixed-faults", "mixed-gates", "payload-files", "interface"]
+    "check",
+    choices=["vendor-first", "mixed-faults", "mixed-gates", "credentials", "payload-files", "interface"],
 )
 parser.add_argument(
     "released_python", type=Path, help="the Python of an environment that has the last release"
@@ -29,6 +31,8 @@ elif options.check == "mixed-gates":
     check_mixed_gates(fleet)
 elif options.check == "payload-files":
     check_payload_files(fleet)
+elif options.check == "credentials":
+    check_vendor_credentials(fleet)
 else:
     RollingUpgrade(fleet).run()
 print(f"{fleet.command_count} commands, {len(fleet.failures)} failed checks", *fleet.failures, sep="\n")
