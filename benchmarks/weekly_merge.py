@@ -44,16 +44,22 @@ from egressgate.aggregator import (
 from egressgate.aggregator.mirror_heads import batch_by_shard
 from egressgate.aggregator.registry import get_enrolment_path
 from egressgate.api import shard, witness
-from egressgate.api.vendor import READ_RANGES, LeafRange, RangesRequest
+from egressgate.api.vendor import READ_RANGES, READ_SITE_CHUNKS, LeafRange, RangesRequest, SiteChunksRequest
 from egressgate.cluster.local import ClusterOptions, start_cluster
+from egressgate.ledger.chain import RosterNotes
 from egressgate.ledger.entries import ReleaseEntry
+from egressgate.ledger.log_state import Leaf
+from egressgate.ledger.payload_file import describe_payload
 from egressgate.ledger.roster import Mirror
+from egressgate.ledger.site_ledger import SiteLedger
+from egressgate.limits import MAX_INLINE_PAYLOAD_BYTES
 from egressgate.lineage.model_file import decode_model
 from egressgate.privacy.accounting import GRID_BOUND
 from egressgate.privacy.block_encoding import decode_blocks, encode_blocks
 from egressgate.privacy.plan import Query, parse_plan_toml
 from egressgate.tlog.keys import parse_verifier_key
 from egressgate.tlog.witness_protocol import AddCheckpoint
+from egressgate.transport.chunk_transfer import download_payload, upload_chunks
 from egressgate.transport.group_client import GroupClient
 from egressgate.transport.http_client import create_outbound_client
 from egressgate.transport.interfaces import HttpClient, Request
@@ -112,8 +118,31 @@ def build_site_log(vendor: Vendor, slot: int, plan_toml: bytes) -> SiteLogBuilde
     roster = replace(log.ledger.chain.roster, witnesses=vendor.witness_groups[0])
     log.witness_keys = vendor.witness_keys[0]
     log.start_log((roster.sign_note(log.owner_key),))
-    log.activate_format(2 if parse_plan(plan_toml).format_version == 1 else 3)
+    log.activate_format()
     return log.enable_releases(EPSILON, plan_toml=plan_toml)
+
+
+async def upload_file(group: GroupClient, roster_notes: RosterNotes, index: int, payload: bytes) -> None:
+    file = describe_payload(payload)
+
+    async def send_range(chunks: range) -> list[int]:
+        data = payload[file.locate_chunks(chunks)]
+        delivery = shard.ChunkDelivery(
+            roster_notes=roster_notes, generation=0, index=index, file_index=0, start=chunks.start, data=data
+        )
+        return (await group.call(shard.DELIVER_CHUNKS, delivery, TIMEOUT_SECONDS)).indexes
+
+    await upload_chunks(file, send_range, TIMEOUT_SECONDS)
+
+
+async def fetch_payload(group: GroupClient, origin: str, index: int, leaf: Leaf) -> bytes:
+    async def fetch_range(chunks: range) -> bytes:
+        request = SiteChunksRequest(
+            origin=origin, generation=0, index=index, start=chunks.start, end=chunks.stop
+        )
+        return (await group.call(READ_SITE_CHUNKS, request, TIMEOUT_SECONDS)).data
+
+    return await download_payload(SiteLedger.list_files(leaf)[0], fetch_range, TIMEOUT_SECONDS)
 
 
 async def deliver_site(vendor: Vendor, http: HttpClient, slot: int, plan_toml: bytes, sums: Sums) -> None:
@@ -138,7 +167,7 @@ async def deliver_site(vendor: Vendor, http: HttpClient, slot: int, plan_toml: b
     )
     group, start, leaves = GroupClient(http, mirror.urls, credentials), 0, log.leaves
     for night in range(night_count):
-        releases = [
+        entries = [
             ReleaseEntry(
                 time=log.time_seconds,
                 window=START_DATE - datetime.timedelta(days=night),
@@ -147,9 +176,16 @@ async def deliver_site(vendor: Vendor, http: HttpClient, slot: int, plan_toml: b
                 rho=charge.rho,
                 grid_sigma=charge.grid_sigma,
                 base_version=None,
-            ).build_leaf(payloads[name][night])
+            )
             for name, charge in schedule.charges.items()
         ]
+        releases, files = [], {}
+        for index, entry in enumerate(entries, log.ledger.size):
+            if len(payload := payloads[entry.query][night]) > MAX_INLINE_PAYLOAD_BYTES:
+                files[index] = payload
+                releases.append(entry.build_file_leaf(describe_payload(payload)))
+            else:
+                releases.append(entry.build_leaf(payload))
         log.ledger.apply_leaves(releases)
         checkpoint = log.sign_checkpoint([log.time_seconds] * 2, [log.time_seconds] * 3)
         delivery = shard.Delivery(
@@ -160,6 +196,8 @@ async def deliver_site(vendor: Vendor, http: HttpClient, slot: int, plan_toml: b
             checkpoint=checkpoint,
         )
         start, leaves = (await group.call(shard.DELIVER, delivery, TIMEOUT_SECONDS)).size, []
+        for index, payload in files.items():
+            await upload_file(group, chain.notes, index, payload)
     request = Request("POST", witness.ADD_CHECKPOINT_PATH, AddCheckpoint(0, [], checkpoint).encode())
     for target in chain.roster.witnesses:
         roster = witness.AddRoster(roster_notes=chain.notes)
@@ -203,6 +241,9 @@ async def read_and_hash(session: Session, query_count: int) -> int:
                 page = await group.call(READ_RANGES, RangesRequest(ranges=ranges), TIMEOUT_SECONDS)
                 for slot, leaves in zip(starts, page.leaves, strict=False):
                     digest_count += len([hashlib.sha256(leaf.payload).digest() for leaf in leaves])
+                    for index, leaf in enumerate(leaves, starts[slot]):
+                        if not leaf.payload:  # The download hashes a file.
+                            await fetch_payload(group, enrolments[slot].origin, index, leaf)
                     starts[slot] += len(leaves)
         return digest_count
 

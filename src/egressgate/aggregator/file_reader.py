@@ -1,12 +1,121 @@
 """Copies the payload files of verified releases from a shard into the spool of a merge."""
 
+import asyncio
+import io
+from collections import deque
+from collections.abc import Collection, Iterable, Mapping
+
+import numpy as np
+
+from egressgate.aggregator.mirror_heads import SiteRead
 from egressgate.api.vendor import READ_SITE_CHUNKS, SiteChunksRequest
-from egressgate.errors import NotFoundError
+from egressgate.errors import NotFoundError, UnavailableError, VerificationError
 from egressgate.ledger.payload_file import ChunkList, PayloadFile
-from egressgate.lineage.releases import DecodedRelease
+from egressgate.lineage.manifest import Manifest, compute_staleness
+from egressgate.lineage.recipe import Recipe
+from egressgate.lineage.release_table import NO_BASE_VERSION, ReleaseStore
+from egressgate.lineage.releases import DecodedRelease, RangeVerifier, SiteReleases
 from egressgate.lineage.spool import Spool
+from egressgate.privacy.plan import Plan
 from egressgate.transport.chunk_transfer import download_chunks, require_chunk_count
 from egressgate.transport.group_client import ShardClient
+
+MAX_CONCURRENT_FILE_COUNT = 4  # For each shard and process.
+
+
+def limit_downloads(
+    reads: Iterable[SiteRead],
+    recipe: Recipe | None,
+    excluded_sites: Collection[str],
+    manifests: Mapping[int, Manifest],
+    parent_version: int,
+) -> None:
+    """Make `reads` skip the files that a merge with the recorded `recipe` excludes, or all without one."""
+    fresh_versions = None
+    if recipe is not None:
+        staleness = compute_staleness(manifests, parent_version, recipe.algorithm)
+        fresh_versions = [version for version, count in staleness.items() if count <= recipe.max_staleness]
+    for read in reads:
+        read.downloads_files = recipe is not None and read.enrolment.site not in excluded_sites
+        read.fresh_versions = fresh_versions
+
+
+class FileReader:
+    def __init__(
+        self, group: ShardClient, plans: Mapping[str, Plan], store: ReleaseStore, timeout_seconds: float
+    ) -> None:
+        self._group = group
+        self._plans = plans
+        self._store = store
+        self._timeout_seconds = timeout_seconds
+        self._download_slots = asyncio.Semaphore(MAX_CONCURRENT_FILE_COUNT)
+
+    async def read_files(self, sites: Iterable[tuple[SiteRead, RangeVerifier, SiteReleases]]) -> None:
+        """Add each release that has a file to the store, or set the `error` of its read."""
+        queue: deque[tuple[SiteRead, DecodedRelease, ChunkList]] = deque()
+        for read, verifier, releases in sites:
+            if read.error is not None or not read.includes_files or not verifier.file_releases:
+                continue
+            try:
+                positions = self._list_usable_positions(read, verifier, releases)
+            except VerificationError as error:
+                read.error = error
+                continue
+            for release, chunks in verifier.file_releases:
+                if (release.generation, release.index) in positions:
+                    queue.append((read, release, chunks))
+                else:
+                    self._store.add_file_release(release, chunks.size_bytes, None)
+
+        async def download_files() -> None:
+            while queue:
+                await self._download_file(*queue.popleft())
+
+        worker_count = min(len(queue), MAX_CONCURRENT_FILE_COUNT)
+        workers = [asyncio.create_task(download_files()) for _ in range(worker_count)]
+        try:
+            await asyncio.gather(*workers)
+        finally:
+            for worker in workers:
+                worker.cancel()
+
+    def _list_usable_positions(
+        self, read: SiteRead, verifier: RangeVerifier, site: SiteReleases
+    ) -> set[tuple[int, int]]:
+        """Return the generation and index of each file that is not excluded, lost, withdrawn or stale."""
+        if not read.downloads_files:
+            return set()
+        entries, positions = ReleaseStore(Spool(io.BytesIO())), set()
+        for release, chunks in verifier.file_releases:
+            entries.add_file_release(release, chunks.size_bytes, None)
+        withdrawals = {read.slot: site.withdrawals + site.week_withdrawals + site.earlier_withdrawals}
+        for definition in entries.take_definitions(self._plans, [read.slot]).values():
+            is_usable = ~definition.find_withdrawn(withdrawals)
+            if definition.query.kind == "vector_sum" and read.fresh_versions is not None:
+                is_usable &= np.isin(definition.rows["base_version"], [NO_BASE_VERSION, *read.fresh_versions])
+            positions.update(definition.rows[is_usable][["generation", "index"]].tolist())
+        return positions - site.lost_positions
+
+    async def _download_file(self, read: SiteRead, release: DecodedRelease, chunks: ChunkList) -> None:
+        async with self._download_slots:
+            if read.error is not None:
+                return
+            try:
+                address = await download_release_file(
+                    self._group,
+                    read.enrolment.origin,
+                    release,
+                    chunks,
+                    self._store.spool,
+                    self._timeout_seconds,
+                )
+            except VerificationError as error:
+                read.error = error
+            except NotFoundError as error:
+                read.is_file_missing = True
+                read.error = UnavailableError(f"{error}; the site's gate refills it, or logs its loss")
+            else:
+                self._store.add_file_release(release, chunks.size_bytes, address)
 
 
 async def download_release_file(

@@ -8,6 +8,7 @@ from dataclasses import dataclass
 from msgspec.structs import asdict, replace
 
 from egressgate.aggregator.earlier_entries import drop_excluded_updates
+from egressgate.aggregator.file_reader import limit_downloads
 from egressgate.aggregator.inventory import SiteLocations, locate_sites
 from egressgate.aggregator.lost_payloads import check_lost_payloads
 from egressgate.aggregator.mirror_heads import HeadReader, SiteRead
@@ -27,6 +28,7 @@ from egressgate.aggregator.version_attempt import count_exclusions, fetch_parent
 from egressgate.errors import InputError, NotFoundError, UnavailableError, VerificationError
 from egressgate.lineage.manifest import compute_staleness, decode_manifest, list_inheriting_versions
 from egressgate.lineage.model_ledger import LoggedVersion, verify_sites
+from egressgate.lineage.recipe import Recipe
 from egressgate.lineage.release_table import Definitions, ReleaseStore
 from egressgate.lineage.statistics import Statistic
 from egressgate.lineage.version_builder import MergeInput, VersionHeader, build_merge, build_payload
@@ -85,7 +87,9 @@ async def describe_version(
             return detail
         previous = await _fetch_previous(session, history, logged)
         with open_release_store() as store:
-            releases = _list_releases(payload, await _read_listed_ranges(session, payload, previous, store))
+            releases = _list_releases(
+                payload, await _read_listed_ranges(session, history, logged, payload, previous, store)
+            )
     return replace(
         detail,
         releases=[release for release in releases if release.reason is None],
@@ -120,9 +124,8 @@ async def _rebuild_version(
         # 1. The ranges continue the previous version's, and the mirrors hash to their roots.
         verify_sites(logged.manifest, payload.sites, previous.sites if previous else ())
         recipe = logged.recipe
-        includes_earlier = recipe is not None and recipe.rules.checks_earlier_entries
         source = await _read_listed_ranges(
-            session, payload, previous, store, locations, includes_earlier_entries=includes_earlier
+            session, history, logged, payload, previous, store, locations, recipe
         )
         earlier_versions = history.versions[: logged.manifest.version - 1]
         await drop_excluded_updates(session.model_log_client, earlier_versions, source.sites)
@@ -170,13 +173,15 @@ async def _fetch_previous(session: Session, history: History, logged: LoggedVers
 
 async def _read_listed_ranges(
     session: Session,
+    history: History,
+    logged: LoggedVersion,
     payload: FleetUsage,
     previous: FleetUsage | None,
     store: ReleaseStore,
     locations: SiteLocations | None = None,
-    *,
-    includes_earlier_entries: bool = False,
+    recipe: Recipe | None = None,
 ) -> MergeInput:
+    """Read what a merge with `recipe` needs. Without one, read no payload file and no earlier entry."""
     enrolments, errors, *_ = locations or await locate_sites(session)
     earlier = {usage.slot: usage for usage in (previous.sites if previous else ())}
     cursors, reads = [], []
@@ -196,10 +201,11 @@ async def _read_listed_ranges(
                     enrolments[usage.slot],
                     list(cursor.frontiers),
                     heads,
-                    includes_earlier_entries=includes_earlier_entries,
+                    includes_earlier_entries=recipe is not None and recipe.rules.checks_earlier_entries,
                     error=errors.get(usage.slot),
                 )
             )
+    limit_downloads(reads, recipe, payload.excluded_sites, history.manifests, logged.manifest.parent_version)
     completed, plans = await read_releases(session, reads, store)
     for read in completed.values():
         if isinstance(read.error, VerificationError):

@@ -6,6 +6,7 @@ from collections.abc import Collection, Iterable, Mapping, Sequence
 from msgspec.structs import replace
 
 from egressgate.aggregator.earlier_entries import drop_excluded_updates
+from egressgate.aggregator.file_reader import limit_downloads
 from egressgate.aggregator.inventory import locate_sites
 from egressgate.aggregator.lost_withdrawals import fail_lost_withdrawals
 from egressgate.aggregator.mirror_heads import SiteRead
@@ -18,6 +19,7 @@ from egressgate.api.merge_state import RegisteredWithdrawal
 from egressgate.errors import InputError, RefusedError, UnavailableError
 from egressgate.lineage.algorithms import MERGE_ALGORITHM
 from egressgate.lineage.manifest import compute_staleness
+from egressgate.lineage.merge import resolve_recipe
 from egressgate.lineage.preview import MergePin
 from egressgate.lineage.recipe import Recipe
 from egressgate.lineage.release_table import Definitions, ReleaseStore
@@ -35,6 +37,10 @@ async def read_new_releases(
     max_input_bytes: int | None,
 ) -> MergeInput:
     """Read every mirror up to its head, and record in `attempt` the sites that are deferred or unchecked."""
+    manifests = attempt.history.manifests
+    limit_downloads(
+        site_reads, resolve_recipe(recipe, {}, manifests), excluded_sites, manifests, attempt.version - 1
+    )
     reads, plans = await read_releases(session, site_reads, store, attempt.history)
     await _fail_unconfirmed_moves(session, attempt, reads)
     await fail_lost_withdrawals(session.model_log_client, reads, reads)
@@ -85,6 +91,7 @@ async def read_pinned_releases(
         read.heads = [(head.size, bytes.fromhex(head.root)) for head in heads[read.slot]]
         if len(read.heads) < len(read.cursors):
             raise InputError(f"the dry run omits a generation of {read.enrolment.site}")
+    limit_downloads(pinned, pin.recipe, pin.excluded_sites, attempt.history.manifests, attempt.version - 1)
     reads, plans = await read_releases(session, pinned, store)
     _apply_input_limit(reads.values(), pin.excluded_sites, max_input_bytes)
     _raise_first_error(reads.values())

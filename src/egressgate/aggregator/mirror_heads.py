@@ -34,9 +34,10 @@ class SiteRead:
     withdrawal: RegisteredWithdrawal = field(default_factory=RegisteredWithdrawal)  # From the model log.
     is_withdrawal_forked: bool = False  # Whether the mirror's roster chain contradicts that of `withdrawal`.
     includes_earlier_entries: bool = False  # Whether `EarlierEntryReader` completes `releases`.
-    includes_files: bool = (
-        True  # Otherwise `heads` may pass the receipts, and releases with files get no row.
-    )
+    # If it is false, `heads` may pass the receipts, and releases with files get no row.
+    includes_files: bool = True
+    downloads_files: bool = True  # Otherwise their rows have no payload.
+    fresh_versions: list[int] | None = None  # If set, no update on another base version is downloaded.
     # By generation: the mirror's newest checkpoint, if missing payload files keep the selected head below it.
     unreceipted_heads: dict[int, Head] = field(default_factory=dict)
     releases: SiteReleases | None = None

@@ -7,7 +7,7 @@ from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import replace
 
 from egressgate.aggregator.earlier_entries import EarlierEntryReader, list_update_digests
-from egressgate.aggregator.file_reader import download_release_file
+from egressgate.aggregator.file_reader import FileReader
 from egressgate.aggregator.mirror_heads import HeadReader, SiteRead, batch_by_shard
 from egressgate.aggregator.model_log_client import History
 from egressgate.aggregator.session import Session
@@ -16,7 +16,7 @@ from egressgate.api import vendor
 from egressgate.errors import NotFoundError, UnavailableError, VerificationError
 from egressgate.ledger.canonical import compute_digest
 from egressgate.lineage.release_table import ReleaseStore
-from egressgate.lineage.releases import DecodedRelease, RangeVerifier, SiteReleases
+from egressgate.lineage.releases import DecodedRelease, RangeVerifier
 from egressgate.privacy.plan import Plan, decode_plan
 from egressgate.tlog.merkle import Frontier
 from egressgate.transport.call_history import CallHistory
@@ -69,6 +69,7 @@ class _ShardReader:
     ) -> None:
         self._group = group
         self._heads = HeadReader(group, witnesses, session.shard_timeout_seconds)
+        self._files = FileReader(group, plans, store, session.page_timeout_seconds)
         self._shard = shard
         self._plans = plans
         self._store = store
@@ -127,17 +128,14 @@ class _ShardReader:
                 sites.append((read, verifier, replace(releases, base_versions=frozenset(base_versions))))
         reader = EarlierEntryReader(self._group, self._load_plan, self._timeout_seconds)
         await reader.read_entries(sites)
-        for read, verifier, releases in sites:
+        for read, verifier, _ in sites:
             try:
                 if read.error is None and read.unreceipted_heads:
                     await self._check_unreceipted_entries(read, verifier)
-                if read.error is None and read.includes_files:
-                    await self._read_files(read, verifier, releases)
             except VerificationError as error:
                 read.error = error
-            except NotFoundError as error:
-                read.is_file_missing = True
-                read.error = UnavailableError(f"{error}; the site's gate refills it, or logs its loss")
+        await self._files.read_files(sites)
+        for read, _, releases in sites:
             read.releases = releases if read.error is None else None
 
     async def _check_unreceipted_entries(self, read: SiteRead, verifier: RangeVerifier) -> None:
@@ -159,20 +157,6 @@ class _ShardReader:
                 f"a {'withdrawal' if later.withdrawals else 'logged loss'} of {read.enrolment.site} follows "
                 "a payload file that its gate has not delivered yet"
             )
-
-    async def _read_files(self, read: SiteRead, verifier: RangeVerifier, releases: SiteReleases) -> None:
-        for release, chunks in verifier.file_releases:
-            address = None
-            if (release.generation, release.index) not in releases.lost_positions:
-                address = await download_release_file(
-                    self._group,
-                    read.enrolment.origin,
-                    release,
-                    chunks,
-                    self._store.spool,
-                    self._timeout_seconds,
-                )
-            self._store.add_file_release(release, chunks.size_bytes, address)
 
     async def _load_plan(self, digest: str) -> Plan:
         if digest not in self._plans:

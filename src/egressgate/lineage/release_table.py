@@ -13,7 +13,7 @@ from numpy.typing import NDArray
 from egressgate.errors import VerificationError
 from egressgate.ledger.cadence import compute_first_window
 from egressgate.lineage.matrices import PayloadMatrix
-from egressgate.lineage.releases import DecodedRelease
+from egressgate.lineage.releases import DecodedRelease, SiteReleases
 from egressgate.lineage.spool import Floats, Integers, Spool
 from egressgate.lineage.usage import ExclusionReason, LoggedWithdrawal
 from egressgate.privacy.accounting import GRID_BOUND
@@ -32,7 +32,7 @@ ROW_TYPE = np.dtype(
         ("window", "i4"),  # An ordinal.
         ("index", "i8"),
         ("grid_sigma", "i8"),
-        ("address", "i8"),  # Of the payload. If that is lost, the complement of the address of its digest.
+        ("address", "i8"),  # Of the payload. If it was not read, the complement of the address of its digest.
         ("base_version", "i4"),
         ("source", "i4"),  # An index into `Definition.sources`.
     ]
@@ -78,6 +78,8 @@ class Definition:
     @property
     def values(self) -> PayloadMatrix:
         """A row for each release, in units of `clip_norm`."""
+        if (self.rows["address"] < 0).any():
+            raise ValueError(f"a payload file of definition {self.digest} was not read")
         sizes = np.array([INTEGER_SIZES_BYTES[query.payload_encoding] for _, query in self.sources], np.uint8)
         return PayloadMatrix(self.spool, self.rows["address"], self.query.size, sizes[self.rows["source"]])
 
@@ -133,6 +135,14 @@ class Definition:
         rows = order[np.searchsorted(own_keys[order], window_keys, "right") - 1]
         return np.where(own_keys[rows] == window_keys, rows, -1)
 
+    def find_lost(self, sites: Mapping[int, SiteReleases]) -> Mask:
+        """Return which releases have a file whose loss is logged. `sites` is by slot."""
+        is_lost = np.zeros(len(self.rows), np.bool_)
+        for row in np.flatnonzero(self.rows["address"] < 0):
+            slot, generation, index = self.rows[["slot", "generation", "index"]][row].item()
+            is_lost[row] = (generation, index) in sites[slot].lost_positions
+        return is_lost
+
     def find_withdrawn(self, withdrawals: Mapping[int, Collection[LoggedWithdrawal]]) -> Mask:
         """Return which releases one of `withdrawals` covers. Those are by slot."""
         is_withdrawn, slots = np.zeros(len(self.rows), np.bool_), self.rows["slot"]
@@ -180,7 +190,7 @@ class ReleaseStore:
         self.row_groups: RowGroups = defaultdict(list)
 
     def add_file_release(self, release: DecodedRelease, size_bytes: int, address: int | None) -> None:
-        """Add a release whose payload is in the spool at `address`, or is lost."""
+        """Add a release whose payload is in the spool at `address`, or was not read."""
         rows = _build_rows([release])
         if address is None:
             address = ~self.spool.append_bytes(bytes.fromhex(release.payload_sha256 or ""))

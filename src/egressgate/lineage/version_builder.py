@@ -89,7 +89,7 @@ def build_merge(
         remainder = selection.exclude_rows(
             remainder, np.isin(remainder.rows["slot"], excluded_slots), "excluded-site"
         )
-        selection.exclude_rows(remainder, remainder.rows["address"] < 0, "payload-lost")
+        selection.exclude_rows(remainder, remainder.find_lost(source.sites), "payload-lost")
     _apply_earlier_entries(selection, source.sites)
 
     # 2. The recipe's exclusions.

@@ -1,0 +1,72 @@
+"""A merge and its verification download only the payload files that they use, a few at a time."""
+
+import contextlib
+import datetime
+from unittest import mock
+
+from egressgate.aggregator import file_reader
+from egressgate.aggregator.inspection import describe_version, recompute_version
+from egressgate.aggregator.versions import merge_preview, merge_releases, preview_merge
+from egressgate.ledger.commands import Withdraw
+from egressgate.privacy.accounting import GRID_BOUND
+from tests.support.site_log import START_DATE, WIDE_PLAN_TOML
+from tests.unit.aggregator.vendor import simulate_vendor
+from tests.unit.shard.test_payload_files import get_payload, upload_file
+
+
+@contextlib.contextmanager
+def record_downloads():
+    """Yield a list that gets each download's slot and index, and one of the concurrent downloads' counts."""
+    downloads, active, active_counts, download_file = [], set(), [], file_reader.download_release_file
+
+    async def record_download(group, origin, release, *arguments):
+        downloads.append((release.slot, release.index))
+        active.add(release)
+        active_counts.append(len(active))
+        address = await download_file(group, origin, release, *arguments)
+        active.remove(release)
+        return address
+
+    with mock.patch.object(file_reader, "download_release_file", record_download):
+        yield downloads, active_counts
+
+
+async def deliver_night(vendor, site, age_days, **fields):
+    if site.ledger.log_format < 3:
+        site.activate_format().approve_plan(WIDE_PLAN_TOML)
+    window = START_DATE - datetime.timedelta(days=age_days)
+    site.append_leaf(site.build_release("tasks", window, [100 * GRID_BOUND]))
+    site.append_leaf(site.build_release("update", window, [age_days] * 40_000, as_file=True, **fields))
+    await vendor.deliver_log(site)
+    await upload_file(vendor, site, index := len(site.leaves) - 1)
+    assert (await vendor.deliver_log(site)).receipted_size is None
+    return index
+
+
+@simulate_vendor()
+async def test_withdrawn_stale_and_excluded_files_are_not_downloaded(vendor):
+    site, excluded_site = vendor.sites
+    withdrawn_index = await deliver_night(vendor, site, 0)
+    used_index = await deliver_night(vendor, site, 1)
+    await deliver_night(vendor, site, 2, base_version=9)
+    await deliver_night(vendor, excluded_site, 0)
+    site.append_command(Withdraw(first_window=START_DATE))
+    await vendor.deliver_log(site)
+    with record_downloads() as (downloads, _):
+        _, preview = await preview_merge(vendor.session, "first", excluded_sites=["site-0001"])
+        result = await merge_preview(vendor.session, "first", preview)
+        await recompute_version(vendor.session)
+        detail = await describe_version(vendor.session, include_releases=True)
+    assert result.exclusion_counts == {"withdrawn": 2, "stale": 1, "excluded-site": 2}
+    assert downloads == [(0, used_index)] * 3
+    assert detail.excluded_releases[1].payload_sha256 == get_payload(site, withdrawn_index)[0].sha256
+
+
+@simulate_vendor()
+async def test_concurrent_downloads_are_bounded(vendor):
+    for site in vendor.sites:
+        for age_days in range(3):
+            await deliver_night(vendor, site, age_days)
+    with record_downloads() as (_, active_counts):
+        assert (await merge_releases(vendor.session, "first")).release_count == 12
+    assert max(active_counts) == file_reader.MAX_CONCURRENT_FILE_COUNT
