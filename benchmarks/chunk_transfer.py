@@ -1,0 +1,185 @@
+"""One release across one slow, distant or faulty link: its time, and the copies of its payload that the link carries.
+
+    python -m benchmarks.chunk_transfer --link shard --size-mib 4 --mbit 1 [--nginx] [--reset every]
+    unshare --net python -m benchmarks.chunk_transfer --link gate --mbit 1 1000 --round-trip-ms 250
+
+Without `--round-trip-ms`, a TCP proxy limits the rate, and ends each request after 15 s. With it, the kernel's
+TCP crosses `emulated_hosts/delay_link.c` and a token bucket, which needs root and a private network.
+Copies include TLS, all requests on that link, and retransmissions, but not the headers of packets.
+"""
+
+import argparse
+import contextlib
+import datetime
+import itertools
+import json
+import math
+import os
+import re
+import socket
+import subprocess
+import tempfile
+import time
+from collections.abc import Iterator
+from pathlib import Path
+from urllib.parse import urlsplit
+
+import numpy as np
+import uvloop
+
+from benchmarks import fleet_measurements as measure
+from benchmarks.link_proxies import CountingProxy, insert_proxies
+from egressgate.cluster.control import Cluster
+from egressgate.cluster.local import ClusterOptions, provision_local_cluster
+from egressgate.privacy.plan import VALUE_SIZE_BYTES, Plan, Query
+from egressgate.releaser.client import ReleaseClient
+
+GROUPS = {"gate": "site-0000-gate", "shard": "shard-0"}  # The server's side of each link.
+PROXY_TIMEOUT_SECONDS = 15
+RESET_COUNTS = {"never": 0, "once": 1, "every": 100}
+_PACKET_HEADER_BYTES = 52
+
+
+class KernelLink:
+    """Routes the loopback traffic of some ports through two TUN devices."""
+
+    def __init__(self, round_trip_ms: int) -> None:
+        self._round_trip_ms = round_trip_ms
+
+    @contextlib.contextmanager
+    def route_ports(self, ports: list[int], directory: Path) -> Iterator[None]:
+        source_file = Path(__file__).with_name("emulated_hosts") / "delay_link.c"
+        run_commands(f"cc -O2 -o {directory}/delay_link {source_file}")
+        with subprocess.Popen(
+            [directory / "delay_link", "uplink", "downlink", str(500 * self._round_trip_ms)]
+        ) as process:
+            try:
+                while "downlink" not in dict(socket.if_nameindex()).values() and process.poll() is None:
+                    time.sleep(0.01)
+                run_commands("ip rule add priority 20 table local", "ip rule delete priority 0")
+                for table, (device, field) in enumerate((("uplink", "dport"), ("downlink", "sport")), 100):
+                    run_commands(
+                        f"sysctl net.ipv4.conf.{device}.route_localnet=1 net.ipv4.conf.{device}.accept_local=1",
+                        f"ip link set {device} up txqueuelen 20000",
+                        f"ip route add default dev {device} src 127.0.0.1 congctl cubic table {table}",
+                        *(f"ip rule add priority 10 iif lo {field} {port} table {table}" for port in ports),
+                    )
+                yield
+            finally:
+                process.terminate()
+
+    def set_rate(self, mbit: float) -> None:
+        """The queue holds one round trip of data, and the bucket 2 ms. The count of bytes restarts."""
+        bucket = (
+            f"rate {mbit}mbit burst {max(3000, round(250 * mbit))} latency {max(50, self._round_trip_ms)}ms"
+        )
+        run_commands(
+            "tc qdisc replace dev uplink root pfifo", f"tc qdisc replace dev uplink root tbf {bucket}"
+        )
+
+    def count_bytes(self) -> int:
+        [counters] = json.loads(run_commands("tc -json -statistics qdisc show dev uplink"))
+        return counters["bytes"] - _PACKET_HEADER_BYTES * counters["packets"]
+
+
+def run_commands(*commands: str) -> str:
+    return "".join(subprocess.check_output(command.split(), text=True) for command in commands)
+
+
+def build_plan(size_bytes: int) -> Plan:
+    """The totals and the payload both have `size_bytes`."""
+    tensors = {"weights": (size_bytes // VALUE_SIZE_BYTES,)}
+    query = Query(
+        name="adapter", kind="vector_sum", column="update", tensors=tensors, encoding="int64", clip_norm=1
+    )
+    return Plan(privacy_unit="contract_id", queries=(query,))
+
+
+async def release_totals(cluster: Cluster, size_bytes: int, age_days: int) -> None:
+    totals = (
+        np.random.default_rng(age_days).integers(-(2**40), 2**40, size_bytes // VALUE_SIZE_BYTES).tobytes()
+    )
+    window = datetime.datetime.now(datetime.UTC).date() - datetime.timedelta(days=age_days)
+    async with ReleaseClient.from_config_file(cluster.directory / "sites/site-0000/releaser.toml") as client:
+        report = await client.submit_totals(
+            await client.fetch_plan(), {"adapter": totals}, window, timeout_seconds=200
+        )
+    [release] = report.releases
+    if release.status != "delivered" or release.duplicate:
+        raise ValueError(f"the release is {release.status}: {release.reason}")
+
+
+def list_reset_offsets(size_bytes: int, reset_count: int) -> list[float]:
+    return [0.9 * size_bytes * (index + 1) for index in range(reset_count)]
+
+
+def read_peak_mib(cluster: Cluster) -> dict[str, int]:
+    """Return the largest peak of resident memory in each role."""
+    peaks: dict[str, int] = {}
+    for pid, label in (measure.label_processes(cluster.get_status()) | {os.getpid(): "releaser"}).items():
+        peak_kib = int(re.findall(r"VmHWM:\s*(\d+)", Path(f"/proc/{pid}/status").read_text())[0])
+        peaks[label] = max(peaks.get(label, 0), peak_kib // 1024)
+    return peaks
+
+
+def measure_link(arguments: argparse.Namespace, directory: Path, stack: contextlib.ExitStack) -> None:
+    size_bytes, group = round(arguments.size_mib * 2**20), GROUPS[arguments.link]
+    link = None if arguments.round_trip_ms is None else KernelLink(arguments.round_trip_ms)
+    provision_local_cluster(directory, ClusterOptions(site_count=1, plan=build_plan(size_bytes)))
+    cluster, proxy = Cluster(directory), CountingProxy()
+    proxy.request_timeout_seconds = PROXY_TIMEOUT_SECONDS
+    if link:
+        ports = [urlsplit(node.url).port for node in cluster.nodes if node.group == group]
+        stack.enter_context(link.route_ports(ports, directory))
+    if not link or arguments.nginx or arguments.reset != ["never"]:
+        stack.enter_context(insert_proxies(cluster, group, proxy, "nginx" if arguments.nginx else None))
+    stack.callback(cluster.stop_nodes)
+    cluster.restart_nodes()
+    cases = itertools.product(arguments.mbit, arguments.reset, range(arguments.repeats))
+    for age_days, (mbit, reset, _) in enumerate(cases):
+        if link:
+            link.set_rate(mbit)
+        time.sleep(1)  # TCP then starts slowly again, as in each night.
+        proxy.bytes_per_second = math.inf if link else mbit * 125_000
+        proxy.forwarded_bytes = proxy.timeout_count = 0
+        proxy.reset_offsets = list_reset_offsets(size_bytes, RESET_COUNTS[reset])
+        start_time = time.perf_counter()
+        uvloop.run(release_totals(cluster, size_bytes, age_days))
+        seconds = time.perf_counter() - start_time
+        time.sleep(1)  # A redundant copy may still be on its way.
+        result = {
+            "mbit": mbit,
+            "reset": reset,
+            "seconds": round(seconds, 2),
+            "link_seconds": round(size_bytes / (mbit * 125_000), 2),
+            "copies": round((link.count_bytes() if link else proxy.forwarded_bytes) / size_bytes, 3),
+            "proxy_timeouts": proxy.timeout_count,
+        }
+        print(json.dumps(result), flush=True)
+    print(json.dumps({"peak_mib": read_peak_mib(cluster)}))
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(
+        description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
+    )
+    parser.add_argument("--link", choices=GROUPS, default="shard", help="the servers at the link's far end")
+    parser.add_argument("--size-mib", type=float, default=4)
+    parser.add_argument("--mbit", type=float, nargs="+", default=[10])
+    parser.add_argument("--round-trip-ms", type=int)
+    parser.add_argument("--nginx", action="store_true", help="with its default limits")
+    parser.add_argument(
+        "--reset", choices=RESET_COUNTS, nargs="+", default=["never"], help="at 90%% of the payload"
+    )
+    parser.add_argument("--repeats", type=int, default=1, help="of each case; at most 35 releases in all")
+    arguments = parser.parse_args()
+    if arguments.round_trip_ms is not None:
+        if run_commands("ip link show up"):
+            parser.error("--round-trip-ms changes the routes, so it needs `unshare --net`")
+        run_commands("ip link set lo up")
+    with tempfile.TemporaryDirectory(prefix="chunk-transfer-") as directory, contextlib.ExitStack() as stack:
+        measure_link(arguments, Path(directory), stack)
+
+
+if __name__ == "__main__":
+    main()
