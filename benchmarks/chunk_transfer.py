@@ -1,9 +1,9 @@
-"""One release across one slow, distant or faulty link: its time, and the copies of its payload that the link carries.
+"""One release across one slow, distant or faulty link: its time, and the copies that the link carries.
 
     python -m benchmarks.chunk_transfer --link shard --size-mib 4 --mbit 1 [--nginx] [--reset every]
     unshare --net python -m benchmarks.chunk_transfer --link gate --mbit 1 1000 --round-trip-ms 250
 
-Without `--round-trip-ms`, a TCP proxy limits the rate, and ends each request after 15 s. With it, the kernel's
+Without `--round-trip-ms`, a TCP proxy limits the rate, and ends each request after 15 s. With it, real
 TCP crosses `emulated_hosts/delay_link.c` and a token bucket, which needs root and a private network.
 Copies include TLS, all requests on that link, and retransmissions, but not the headers of packets.
 """
@@ -59,7 +59,8 @@ class KernelLink:
                 run_commands("ip rule add priority 20 table local", "ip rule delete priority 0")
                 for table, (device, field) in enumerate((("uplink", "dport"), ("downlink", "sport")), 100):
                     run_commands(
-                        f"sysctl net.ipv4.conf.{device}.route_localnet=1 net.ipv4.conf.{device}.accept_local=1",
+                        f"sysctl net.ipv4.conf.{device}.route_localnet=1",
+                        f"sysctl net.ipv4.conf.{device}.accept_local=1",
                         f"ip link set {device} up txqueuelen 20000",
                         f"ip route add default dev {device} src 127.0.0.1 congctl cubic table {table}",
                         *(f"ip rule add priority 10 iif lo {field} {port} table {table}" for port in ports),
@@ -137,9 +138,9 @@ def measure_link(arguments: argparse.Namespace, directory: Path, stack: contextl
     cluster.restart_nodes()
     cases = itertools.product(arguments.mbit, arguments.reset, range(arguments.repeats))
     for age_days, (mbit, reset, _) in enumerate(cases):
+        time.sleep(3)  # Earlier requests end, and TCP starts slowly again, as in each night.
         if link:
             link.set_rate(mbit)
-        time.sleep(1)  # TCP then starts slowly again, as in each night.
         proxy.bytes_per_second = math.inf if link else mbit * 125_000
         proxy.forwarded_bytes = proxy.timeout_count = 0
         proxy.reset_offsets = list_reset_offsets(size_bytes, RESET_COUNTS[reset])

@@ -124,7 +124,8 @@ def format_nginx_server(
 ) -> str:
     """nginx presents `tls` to its clients, and `client_tls` to the upstream server."""
     client = (
-        f"proxy_ssl_certificate {client_tls.certificate_file}; proxy_ssl_certificate_key {client_tls.key_file};"
+        f"proxy_ssl_certificate {client_tls.certificate_file};"
+        f" proxy_ssl_certificate_key {client_tls.key_file};"
         if client_tls
         else ""
     )
@@ -151,7 +152,7 @@ def run_nginx(program: str, directory: Path, directives: list[str]) -> Iterator[
 def insert_proxies(
     cluster: Cluster, group: str, proxy: CountingProxy, nginx_program: str | None
 ) -> Iterator[None]:
-    """Put `proxy`, and then nginx, at the address of each stopped node of `group`, which moves to another port."""
+    """Put `proxy`, and then nginx, at the address of each stopped node of `group`, which gets another."""
     nodes = [node for node in cluster.nodes if node.group == group]
     client_file = {"gate": f"sites/{nodes[0].site}/releaser.toml", "model-log": "vendor/operator.toml"}.get(
         nodes[0].role

@@ -15,9 +15,18 @@ from egressgate.privacy.encodings import (
 )
 from egressgate.privacy.payload import convert_to_int64
 
+_SLICE_VALUE_COUNT = 256 * BLOCK_VALUE_COUNT  # Bounds the temporary arrays.
+
 
 def encode_blocks(grid_values: NDArray[np.int64], encoding: Encoding) -> bytes:
     """Round each block at the least exponent at which it fits. Magnitudes must be below 127 * 2^56."""
+    starts = range(0, len(grid_values), _SLICE_VALUE_COUNT)
+    return b"".join(
+        [_encode_slice(grid_values[start : start + _SLICE_VALUE_COUNT], encoding) for start in starts]
+    )
+
+
+def _encode_slice(grid_values: NDArray[np.int64], encoding: Encoding) -> bytes:
     data_type = _get_data_type(encoding)
     max_integer = np.iinfo(data_type).max
     # The least magnitude that does not fit each exponent. `max_integer` is odd, so a tie above it rounds up.

@@ -8,7 +8,7 @@ import asyncio
 import math
 import random
 from collections.abc import Awaitable, Callable, Iterable
-from typing import NamedTuple
+from typing import NamedTuple, Protocol
 
 from egressgate.errors import NotLeaderError, UnavailableError, VerificationError
 from egressgate.ledger.payload_file import ChunkBuffer, PayloadFile, count_chunks
@@ -20,17 +20,32 @@ INITIAL_REQUEST_COUNT = 2
 # The chunks in flight take this long at the measured rate, so a request ends well within a proxy's timeout.
 WINDOW_SECONDS = 3.0
 # A reset loses the chunks in flight, so they are at most this fraction of the file.
-MAX_WINDOW_FRACTION = 0.2
+MAX_WINDOW_FRACTION = 0.25
+# A traffic shaper's burst overstates the rate, so a short sample is extrapolated by at most this factor.
+MAX_GROWTH_FACTOR = 8
+# Further requests only cover round trips: they last this multiple of the least latency. More would queue.
+MAX_LATENCY_FACTOR = 4
 # Bounds one transfer's memory and connections.
 MAX_REQUEST_COUNT = 32
 # Bounds a transfer to receivers that keep losing chunks: further copies do not count as progress.
 MAX_COPY_COUNT = 8
+_CLOCK_RESOLUTION_SECONDS = 0.001
 
 SendRange = Callable[[range], Awaitable[Iterable[int]]]
 
 
+class ChunkedContent(Protocol):
+    """What a transfer needs of a `PayloadFile`."""
+
+    @property
+    def size_bytes(self) -> int: ...
+
+    @property
+    def sha256(self) -> str: ...
+
+
 async def upload_chunks(
-    file: PayloadFile,
+    file: ChunkedContent,
     send_range: SendRange,
     timeout_seconds: float,
     missing: Iterable[int] | None = None,
@@ -88,26 +103,36 @@ def require_chunk_count(chunks: range, data: bytes) -> bytes:
 
 
 class _Window:
-    """The number of chunks that may be in flight."""
+    """The requests that may be in flight. Their size grows first, because each needs its own connection."""
 
     def __init__(self, file_chunk_count: int) -> None:
-        self.chunk_count = INITIAL_REQUEST_COUNT
-        self._max_chunk_count = min(
-            max(INITIAL_REQUEST_COUNT, int(MAX_WINDOW_FRACTION * file_chunk_count)),
-            MAX_REQUEST_COUNT * MAX_RANGE_CHUNK_COUNT,
-        )
-
-    @property
-    def range_length(self) -> int:
-        return max(1, min(self.chunk_count // INITIAL_REQUEST_COUNT, MAX_RANGE_CHUNK_COUNT))
+        self.request_count, self.range_length = INITIAL_REQUEST_COUNT, 1
+        self._max_chunk_count = max(INITIAL_REQUEST_COUNT, int(MAX_WINDOW_FRACTION * file_chunk_count))
+        self._min_latency_seconds = math.inf
 
     def record_reply(self, accepted_count: int, latency_seconds: float) -> None:
         """`accepted_count` chunks, of any request, were accepted during this request's `latency_seconds`."""
-        # A traffic shaper's burst overstates the rate, so a short sample is extrapolated only fourfold.
-        limit = min(self._max_chunk_count, max(self.chunk_count, 4 * accepted_count))
-        if accepted_count * WINDOW_SECONDS < limit * latency_seconds:
-            limit = math.ceil(accepted_count * WINDOW_SECONDS / latency_seconds)
-        self.chunk_count = limit
+        latency_seconds = max(latency_seconds, _CLOCK_RESOLUTION_SECONDS)
+        self._min_latency_seconds = min(self._min_latency_seconds, latency_seconds)
+        chunks_per_second = accepted_count / latency_seconds
+        chunk_count = min(
+            chunks_per_second * WINDOW_SECONDS,
+            max(self.request_count * self.range_length, MAX_GROWTH_FACTOR * accepted_count),
+            max(
+                INITIAL_REQUEST_COUNT * MAX_RANGE_CHUNK_COUNT,
+                chunks_per_second * MAX_LATENCY_FACTOR * self._min_latency_seconds,
+            ),
+        )
+        self.range_length = min(
+            math.ceil(chunk_count / INITIAL_REQUEST_COUNT),
+            self._max_chunk_count // INITIAL_REQUEST_COUNT,
+            MAX_RANGE_CHUNK_COUNT,
+        )
+        self.request_count = min(
+            math.ceil(chunk_count / self.range_length),
+            self._max_chunk_count // self.range_length,
+            MAX_REQUEST_COUNT,
+        )
 
 
 class _RangeRequest(NamedTuple):
@@ -118,12 +143,12 @@ class _RangeRequest(NamedTuple):
 
 class _Transfer:
     def __init__(
-        self, file: PayloadFile, send_range: SendRange, missing: Iterable[int] | None, fails_fast: bool
+        self, file: ChunkedContent, send_range: SendRange, missing: Iterable[int] | None, fails_fast: bool
     ) -> None:
-        self._all_chunks = range(file.chunk_count)
+        self._all_chunks = range(count_chunks(file.size_bytes))
         self._send_range = send_range
         self._fails_fast = fails_fast
-        self._window = _Window(file.chunk_count)
+        self._window = _Window(len(self._all_chunks))
         self._unsent = set(self._all_chunks if missing is None else missing)
         self._accepted: set[int] = set()  # Since the last probe.
         self._requests: dict[asyncio.Task[Iterable[int]], _RangeRequest] = {}
@@ -156,14 +181,12 @@ class _Transfer:
 
     def _start_requests(self) -> None:
         window = self._window
-        free_count = window.chunk_count - sum(len(each.chunks) for each in self._requests.values())
-        while self._unsent and free_count >= min(window.range_length, len(self._unsent)):
+        while self._unsent and len(self._requests) < window.request_count:
             start = end = min(self._unsent)
             while end in self._unsent and end - start < window.range_length:
                 self._unsent.remove(end)
                 end += 1
             self._start_request(range(start, end))
-            free_count -= end - start
         if not self._requests:
             self._start_request(range(0))
 

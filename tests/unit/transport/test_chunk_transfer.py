@@ -86,6 +86,11 @@ def test_window_grows_on_a_fast_distant_link_up_to_its_bound():
     assert seconds < 12 * 0.25 and window_bytes <= 16 * 2**20
 
 
+def test_window_stays_small_where_more_requests_would_only_queue():
+    _, _, window_bytes = download_over_link(128 * 2**20, 20e6, 0.001)
+    assert window_bytes == 2**20
+
+
 @pytest.mark.parametrize("bytes_per_second", [30e3, 125e3, 1e6])
 def test_slow_link_is_kept_busy_with_short_requests(bytes_per_second):
     seconds, request_seconds, _ = download_over_link(32 * 2**20, bytes_per_second, 0.25)
@@ -129,7 +134,7 @@ def test_download_repeats_only_a_failed_range():
         return await asyncio.sleep(1, PAYLOAD[FILE.locate_chunks(chunks)])
 
     assert run_simulation(download_payload(FILE, fetch_range, 3)) == PAYLOAD
-    assert len(requested_ranges) == len(set(requested_ranges)) + 1
+    assert sum(map(len, requested_ranges)) == FILE.chunk_count + len(requested_ranges[2])
 
 
 @pytest.mark.parametrize("alter_reply", [lambda data: b"", lambda data: data[::-1]], ids=["empty", "altered"])
