@@ -4,6 +4,8 @@ import re
 
 import pytest
 
+from tests.simulation.admin.schedule import run_steps
+from tests.simulation.admin.steps import parse_steps
 from tests.simulation.outcome import ViolationError
 from tests.simulation.system.file_mutations import CHECK_BY_MUTATION, MUTATIONS
 from tests.simulation.system.file_schedule import run_file_seed
@@ -25,6 +27,14 @@ def test_promises_hold_for_payload_files_after_restores(simulator):
         "run", 0, RESTORE_SEED_COUNT, "--simulator", simulator, "--jobs", JOB_COUNT
     )
     assert f"{RESTORE_SEED_COUNT} seeds, 0 failed" in output and "successors" in output
+
+
+def test_file_is_copied_from_a_former_shard_if_the_log_has_lost_the_move():
+    steps = (
+        "deploy files; release 6; propose shard-1; down shard-0; accept; release 5; up; propose shard-0; "
+        "down witnesses 01; accept; down shard-0; up witnesses; revoke-owner; restore empty gate; up; recover"
+    )
+    assert run_steps(0, parse_steps(steps)).counts["successors"] == 1
 
 
 @pytest.mark.parametrize("name", MUTATIONS)

@@ -1,6 +1,7 @@
 """The leader's search for a file that no replica has: on the shards, until all of them have answered."""
 
 import contextlib
+import math
 from collections.abc import Awaitable, Callable
 from typing import Any
 
@@ -85,8 +86,12 @@ class FileSearch:
         mirrors = [chain.roster.mirror]
         for epoch in list_move_epochs(chain.rosters):
             generation = chain.rosters[epoch].generation
-            move_index = store.find_index(generation, format_roster_key(chain.notes[epoch])) or 0
-            if (leaf.generation, leaf.leaf_index) < (generation, move_index):
+            move_index = store.find_index(generation, format_roster_key(chain.notes[epoch]))
+            # A move that the log lacks followed every entry that its generation has kept.
+            if (leaf.generation, leaf.leaf_index) < (
+                generation,
+                math.inf if move_index is None else move_index,
+            ):
                 mirrors.append(chain.rosters[epoch - 1].mirror)
         return [mirror for mirror in mirrors if mirror is not None]
 

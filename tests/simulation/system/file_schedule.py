@@ -79,6 +79,7 @@ class FileSchedule(Format3Schedule):
                 host.cut_power()
                 for path in {*paths, *list_paths(host, name)}:
                     host.drive.link_file(path, None)
+                host.drive.is_full = False  # A node does not start on a full disk.
                 host.start_process()
         self._destroyed_names.add(name)
         self._spared_copies[name] = [
