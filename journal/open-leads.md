@@ -37,13 +37,12 @@ manifests on a cluster, or `OutcomeWriter` on real NFS. The leads on overload an
 
 ## What payload files still lack
 
-- `limits.STORES_PAYLOAD_FILES` is off, so a release's totals are limited to 9 MiB, although a plan may have 16,777,216 values. Switching it on needs an independent test, the text of [payload-files](payload-files.md) in `docs/`,
-  the new requests in the threat model, and an upgrade step: a releaser of 0.4.0 cannot read an entry with a file.
+- No independent tester has tried files at the gate. No planted defect covers the check of files at a replica's start, or a withdrawal beyond the receipted prefix.
+- A gate hashes its files at 100 kB/s, so it finds a flipped bit in an unread file only after about three hours for each GB.
 - The model log keeps weights and optimiser state in its Raft records, so a version's upload and `model pull` are single requests, and the machinery for large Raft records remains. `ModelLedger.list_files` would give them replication and repair.
 - A follower forwards chunks of totals over its consensus connection, if the releaser does not reach the leader itself.
 - A bundle cannot include files.
-- A receipt passes a lost payload, so its release is reported as `delivered`, with the warning `payload-lost`. The history checker's lineage checks have not been run on a loss.
-- No test covers a loss after `gate recover --skip-former-shard`, or a file that only a former shard has. The `restore` and `admin` simulators have no files.
+- A receipt passes a lost payload, so its release is reported as `delivered`, with the warning `payload-lost`.
 - The transfer was not measured on real shaped links, nor a gate's memory at 16,777,216 values.
 
 ## Payload files on shards
@@ -52,9 +51,7 @@ manifests on a cluster, or `OutcomeWriter` on real NFS. The leads on overload an
 - Relayed chunks use the consensus connection. A site's fair share limits its uploads to 16 MiB/s.
 - A full quota refuses the entries too, and a lost file's reservation is never refunded. Inline entries can still fill a shard's only small disk.
 - A merge downloads a site's files one at a time, also withdrawn ones. `fleet status` judges files by the replica that answers.
-- The model log's mirror has no files. A rolling upgrade with files is untested.
-- Four seeds of the `files` simulator failed at first, and two of its checks were relaxed without tracing them: it skips the check of stale merges once a file was deleted from every shard replica,
-  and recomputes no version after a logged loss. Restore both, and trace those seeds, before files are switched on.
+- The model log's mirror has no files.
 - The chunked upload of totals is on, and no independent tester has tried it. The threat model does not list the requests for chunks.
 
 ## What adapters still lack

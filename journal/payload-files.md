@@ -3,9 +3,6 @@
 **Problem.** A payload inside its Raft record restarted from its first byte after a reset, delayed a small release by up to 27 s, caused elections,
 and was downloaded by every auditor. A replay without payloads also dropped their releases, and so refunded their spend.
 
-**State.** Gates do not write files yet: `limits.STORES_PAYLOAD_FILES` is off, because no independent tester has tried them, and their entries are permanent.
-Only the chunked upload of totals is in use. [Open leads](open-leads.md) lists what remains. The next two sections belong in `docs/` once files are on.
-
 ## Rules
 
 | Rule | Code |
@@ -20,19 +17,7 @@ Only the chunked upload of totals is in use. [Open leads](open-leads.md) lists w
 | A file is served only by a witnessed index, because any other may be a second draw of noise | `gate/reads.py` |
 | A file that no record names is deleted, once the log is known to cover the witnesses' and the mirror's heads | `signedlog/orphan_files.py` |
 
-## Format
-
-In format 3, a release of over 16,384 bytes may end with `file` {`size_bytes`, `chunk_digests`}. Its leaf's payload is then empty,
-and `payload_sha256` is the digest of the whole file. A chunk has 131,072 bytes, except the last. `chunk_digests` is the chunks' SHA-256 values, concatenated, in padded base64.
-
-A replay needs no release's payload, in any format: it charges the plan's size, which `size_bytes` must equal. Whoever holds a payload checks its size and digests.
-
-A `payload-lost` entry states that no replica and no shard has the file of an earlier entry, of this or an earlier generation. It needs format 3, and is also valid after `close`.
-It changes no spend and frees no key. If the named entry has no file, it has no effect.
-
-`payload-lost` has the fields `generation` and `index`. A gate serves up to four chunks of a witnessed entry at `/v1/release-chunks` (`generation`, `index`, `start`, `end`).
-An audit checks a file's entry and the journalled digests of its chunks. Only `audit show`, `audit --check-payloads`, `Auditor.fetch_release` and `Auditor.check_payloads` download files.
-Bundles and the HTML page have none, and `describe_release` gives `None` for their bytes. A loss is the warning `payload-lost`.
+[The protocol](../docs/protocol.md#payload-files) has the format.
 
 ## The entry lists its chunks' digests
 
@@ -76,4 +61,39 @@ Model versions, and the payloads of logs in formats 1 and 2, are still large Raf
 ## Checks
 
 The `files` simulator shrinks chunks to 12 bytes, so that the usual small plan has files. It also deletes files from every replica.
-It catches four planted defects: a replay that needs payloads, an append without the file, a loss that is logged without asking the shards, and the deletion of an uncommitted entry's file.
+`restore-files` and `admin-files` run those simulators with the same chunks.
+
+| [Rule](../docs/architecture.md#payload-files) | Planted defect | Check that fails |
+| --- | --- | --- |
+| 1 | `replay-needs-payload` | `spend-refunded` |
+| 2 | `files-only-on-a-majority`, `directory-not-synced` | `entry-without-file` |
+| 3 | `chunks-sent-before-entries` | `chunk-before-entry` |
+| 4 | `loss-without-asking-shards` | `needless-loss` |
+| 4 | `entries-wait-for-files` | `P7-undelivered` |
+| 5 | `receipt-for-one-copy` | `receipt-without-file` |
+| 5 | `merge-hides-unread-entries` | `P4-stale-merge` |
+| 6 | `uncommitted-file-deleted` | `logged-file-deleted` |
+| 6 | `totals-stored-in-a-file` | `totals-on-disk` |
+
+Two checks had been relaxed without tracing their failures. With them restored, 33 of 200 seeds failed, from two defects:
+
+- **A merge skipped releases with receipts, and said nothing.** Once a shard has lost a file, its receipted prefix ends before that file. A merge cannot tell this
+  from an upload in progress, because shards store no receipts. It now merges the prefix, and lists the site under `deferred_sites`.
+  Deferring the whole site was rejected: a site that is always uploading would never be merged, and could block `--exclude-site`.
+- **`model verify` advised a retry for ever** if a payload was lost after its merge. It now reads the later entries, and exits with 2 if they log the loss.
+
+`admin-files` seed 2391 found **a needless loss.** The gate asks only the shards that it left after a file's entry, and took a move whose own entry was lost
+for one at index 0. Such a move now counts as the end of its generation.
+
+On real processes, a file that only a removed shard could have stopped all later receipts with no hint. The delay's reason now names `--skip-former-shard`.
+
+## Programs of 0.4.0
+
+`python -m tests.upgrade payload-files` runs each beside a log with files.
+
+| Program | Before | Now |
+| --- | --- | --- |
+| Releaser | It would be charged, and then reject the entry | "Upgrade needed" before the charge. Storing its payloads inline would keep large Raft records in format 3 |
+| Shard replica | Releases stayed `logged` with the reason "the body is not a valid MirrorRequest", which counted as every member's answer | The gate asks the others, and the reason names the upgrade. Files wait for every replica |
+| Auditor | "Upgrade needed" at `activate-format` | The same |
+| Operator | It defers the site with `payload-digest` | The same, with an upgrade step |
