@@ -195,7 +195,7 @@ class FrameClient:
     def receive_frame(self, member_id: int, frame: bytes) -> None:
         self._reply.set_result(frame)
 
-    def handle_partial_frame(self, member_id: int, size_bytes: int) -> None:
+    def handle_partial_frame(self, member_id: int) -> None:
         """Do nothing: only complete frames are timed."""
 
     def handle_disconnect(self, member_id: int) -> None:

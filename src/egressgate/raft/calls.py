@@ -6,8 +6,6 @@ from collections.abc import Awaitable, Callable
 
 from egressgate.errors import EgressGateError, InputError, UnavailableError
 from egressgate.raft.messages import (
-    NO_INCARNATION,
-    REPAIR_REQUEST,
     CallKind,
     CallReply,
     CallRequest,
@@ -63,12 +61,6 @@ class CallChannel:
         request = CallRequest(self._incarnation, self._call_count, kind, notice, body)
         self._send_frame(member_id, encode_frame(request))
         return reply
-
-    async def probe_link(self, member_id: int, size_bytes: int, timeout_seconds: float) -> None:
-        """Send `size_bytes` of padding that every version ignores, then a call that every version answers."""
-        padding = CallReply(self._incarnation, NO_INCARNATION, 0, None, bytes(size_bytes))
-        self._send_frame(member_id, encode_frame(padding))
-        await self.call_member(member_id, CallKind.REPAIR, bytes(REPAIR_REQUEST.size), timeout_seconds, None)
 
     def handle_request(self, sender_id: int, request: CallRequest) -> None:
         if len(self._handler_tasks) >= MAX_CALL_COUNT:

@@ -25,7 +25,6 @@ from egressgate.raft.messages import (
     AppendReply,
     AppendRequest,
     CommitNotice,
-    LargeEntryNotice,
     Message,
     TermNotice,
     TransferRequest,
@@ -67,7 +66,6 @@ class RaftCore:
         self.confirm_branch: Callable[[], bool] = lambda: True
         # By member ID. It includes the time in the link's queues, which bulk transfers fill.
         self.read_round_trip_seconds: Callable[[int], float] = lambda _: 0.0
-        self.slow_link_term: int | None = None  # In this term, a partial frame does not count as a heartbeat.
         self.election_count = 0
         self._leaderless_term_count = 0  # The terms that this member has entered since it last knew a leader.
         self._deferral_count = 0  # The elections that it has left to others since then.
@@ -144,8 +142,7 @@ class RaftCore:
             self._leaderless_term_count += 1
             self._wait_for_leader(now_seconds)
         if isinstance(self.role, Followership) and sender_id == self.role.leader_id:
-            self.role.silence_start_seconds = max(self.role.silence_start_seconds, now_seconds)
-            self.role.partial_frame_size_bytes = 0
+            self.role.silence_start_seconds = now_seconds
         is_current_term = message.term == self.replica.vote.term
         match message:
             case AppendRequest():
@@ -154,10 +151,6 @@ class RaftCore:
                 self.role.handle_reply(sender_id, message)
             case CommitNotice() if is_current_term and isinstance(self.role, Followership):
                 self.role.advance_commit_index(message.commit_index)
-            case LargeEntryNotice() if is_current_term and isinstance(self.role, Followership):
-                self._trust_leader(
-                    self.role, now_seconds + message.size_bytes / self._timing.min_link_bytes_per_second
-                )
             case VoteRequest(is_pre_vote=True):
                 self._handle_pre_vote_request(sender_id, message, now_seconds)
             case VoteRequest():
@@ -184,15 +177,13 @@ class RaftCore:
         else:
             self._start_pre_vote(now_seconds)
 
-    def handle_partial_frame(self, sender_id: int, size_bytes: int, now_seconds: float) -> None:
+    def handle_partial_frame(self, sender_id: int, now_seconds: float) -> None:
         """A large frame blocks heartbeats or their replies, so its progress counts in their place."""
         role = self.role
         if isinstance(role, Leadership):
-            role.allow_blocked_link(self._timing.election_timeout_seconds)
+            role.allow_blocked_link()
         elif isinstance(role, Followership) and role.leader_id == sender_id:
-            role.partial_frame_size_bytes += size_bytes
-            if self.slow_link_term != self.replica.vote.term:
-                self._trust_leader(role, max(now_seconds, role.silence_start_seconds))
+            self._trust_leader(role, now_seconds, self._timing.partial_frame_timeout_seconds)
             if now_seconds >= role.next_partial_reply_seconds:
                 role.next_partial_reply_seconds = now_seconds + self._timing.heartbeat_seconds
                 self._outbox.append((sender_id, role.create_partial_frame_reply()))
@@ -251,10 +242,9 @@ class RaftCore:
             timeout_seconds = max(timeout_seconds, timing.election_sync_count * sync_seconds)
         self.deadline_seconds = now_seconds + timeout_seconds
 
-    def _trust_leader(self, role: Followership, silence_start_seconds: float) -> None:
-        role.is_leader_suspected, role.silence_start_seconds = False, silence_start_seconds
-        timing = self._timing
-        self.deadline_seconds = silence_start_seconds + timing.election_timeout_seconds - timing.grace_seconds
+    def _trust_leader(self, role: Followership, now_seconds: float, timeout_seconds: float) -> None:
+        role.is_leader_suspected, role.silence_start_seconds = False, now_seconds
+        self.deadline_seconds = now_seconds + timeout_seconds - self._timing.grace_seconds
 
     def _suspect_leader(self, role: Followership, first_pre_vote_seconds: float) -> None:
         """Start granting pre-votes, and schedule this member's own after those of lower IDs."""
@@ -277,7 +267,7 @@ class RaftCore:
             role = self.role = Followership(replica, leader_id, request.incarnation)
             self._leaderless_term_count = self._deferral_count = 0
             self._deferral_end_seconds = self._next_grant_seconds = now_seconds
-        self._trust_leader(role, now_seconds)
+        self._trust_leader(role, now_seconds, self._timing.election_timeout_seconds)
         is_verifying = self._is_verification_notice(request) and not self.is_damaged
         if reply := role.handle_request(request, is_verifying=is_verifying):
             self._outbox.append((leader_id, reply))

@@ -1,6 +1,6 @@
 """Replaces a leader that hangs or waits for a slow disk, sooner than the election timeout would.
 
-The core replaces a leader that is dead or cut off from its peers, and `slow_link` one with slow links.
+The core replaces a leader that is dead or cut off from its peers.
 Requests are routed around any other broken path. The detector only starts a pre-vote or a transfer, so safety
 does not depend on it, and it costs nothing while the group is idle. See journal/leader-handover.md.
 """

@@ -2,7 +2,7 @@
 
 import asyncio
 import logging
-from collections.abc import Callable, Coroutine, Sequence
+from collections.abc import Callable, Coroutine
 from typing import Any, TypeVarTuple
 
 from egressgate.errors import FormatError, UnavailableError, UpgradeNeededError
@@ -115,7 +115,7 @@ class RaftDriver:
     def is_loaded(self) -> bool:
         return self._derived.is_open and self._derived.applied_index >= self._replay_index
 
-    async def run_tasks(self, detectors: Sequence[Callable[[], Coroutine[Any, Any, None]]]) -> None:
+    async def run_tasks(self, detect_faults: Callable[[], Coroutine[Any, Any, None]]) -> None:
         """Run until cancelled, or raise the first error of any task or callback."""
         tasks = [
             asyncio.create_task(run())
@@ -125,7 +125,7 @@ class RaftDriver:
                 self._repair_files,
                 self._check_branch,
                 self._scrub_storage,
-                *detectors,
+                detect_faults,
             )
         ]
         try:
@@ -147,8 +147,8 @@ class RaftDriver:
     def receive_frame(self, member_id: int, frame: bytes | Frame) -> None:
         self._run_step(self._handle_frame, member_id, frame)
 
-    def handle_partial_frame(self, member_id: int, size_bytes: int) -> None:
-        self._run_step(self.core.handle_partial_frame, member_id, size_bytes, self._loop.time())
+    def handle_partial_frame(self, member_id: int) -> None:
+        self._run_step(self.core.handle_partial_frame, member_id, self._loop.time())
 
     def handle_disconnect(self, member_id: int) -> None:
         self._calls.handle_disconnect(member_id)

@@ -20,7 +20,7 @@ class Followership:
         self.leader_id = leader_id
         self.leader_incarnation = leader_incarnation
         self.is_leader_suspected = False
-        self.silence_start_seconds = 0.0  # Its last message, or when a large entry must have arrived.
+        self.silence_start_seconds = 0.0  # The time of its last message or partial frame.
         # After a `TransferRequest`: whether each member that has replied to this one is verified, by ID.
         self.reachable_members: dict[int, bool] = {}
         self.transfer_end_seconds = -math.inf  # Later replies start no election.
@@ -28,7 +28,6 @@ class Followership:
         self._acknowledged_index = 0
         self._accepted_sequence = 0
         self.next_partial_reply_seconds = 0.0
-        self.partial_frame_size_bytes = 0  # Received since the leader's last message.
 
     def handle_request(self, request: AppendRequest, *, is_verifying: bool) -> AppendReply | None:
         """Return the reply, or `None` if it is not needed or must wait for `handle_own_write`."""

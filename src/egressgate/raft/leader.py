@@ -9,14 +9,13 @@ from egressgate.raft.messages import (
     PARTIAL_FRAME_SEQUENCE,
     AppendReply,
     AppendRequest,
-    LargeEntryNotice,
     Message,
     TransferRequest,
 )
 from egressgate.raft.quorum import QuorumLevel, find_quorum_level
 from egressgate.raft.replica import MemberState
 from egressgate.raft.timing import RaftTiming
-from egressgate.storage.entries import MAX_BATCH_SIZE_BYTES, MAX_DATA_SIZE_BYTES, EntryKind, create_entry
+from egressgate.storage.entries import EntryKind, create_entry
 
 # Unacknowledged data per follower. This also bounds the follower's memory while it catches up.
 MAX_IN_FLIGHT_SIZE_BYTES = 4 << 20
@@ -200,7 +199,7 @@ class Leadership:
         progress.is_verified |= reply.is_verified
         progress.unanswered_heartbeat_count = 0
         if reply.sequence == PARTIAL_FRAME_SEQUENCE:
-            self.allow_blocked_link(self._timing.election_timeout_seconds)
+            self.allow_blocked_link()
         elif reply.sequence > progress.replied_sequence:
             progress.replied_sequence = reply.sequence
         index = min(reply.index, self._replica.log.last.log_index)
@@ -247,8 +246,6 @@ class Leadership:
         while progress.next_index <= log.last.log_index and progress.can_send_entries():
             entries = [entry.encoded for entry in log.get_entries(progress.next_index, log.last.log_index)]
             size_bytes = sum(map(len, entries))
-            if size_bytes > MAX_BATCH_SIZE_BYTES:
-                messages.append((member_id, self.announce_large_frame(size_bytes)))
             messages.append((member_id, self._create_request(progress, entries)))
             progress.next_index += len(entries)
             progress.in_flight.append((progress.next_index - 1, size_bytes))
@@ -271,12 +268,8 @@ class Leadership:
             and not self.is_transferring
         )
 
-    def allow_blocked_link(self, duration_seconds: float) -> None:
-        self._blocked_link_seconds = max(self._blocked_link_seconds, duration_seconds)
-
-    def announce_large_frame(self, size_bytes: int) -> LargeEntryNotice:
-        self.allow_blocked_link(size_bytes / self._timing.min_link_bytes_per_second)
-        return LargeEntryNotice(self._replica.incarnation, self.term, min(size_bytes, MAX_DATA_SIZE_BYTES))
+    def allow_blocked_link(self) -> None:
+        self._blocked_link_seconds = self._timing.partial_frame_timeout_seconds
 
     def _create_request(self, progress: Progress, entries: list[bytes]) -> AppendRequest:
         replica = self._replica

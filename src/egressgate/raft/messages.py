@@ -78,7 +78,7 @@ class TermNotice(_Frame, tag=6, frozen=True):
 
 
 class LargeEntryNotice(_Frame, tag=7, frozen=True):
-    """Precedes an entry that may block the link, and so the leader's heartbeats, for a long time."""
+    """A leader of 0.4.0 sends it before a large frame. It is ignored, because partial frames suffice."""
 
     term: Number
     size_bytes: Annotated[int, msgspec.Meta(ge=0, le=HEADER_SIZE_BYTES + MAX_DATA_SIZE_BYTES)]

@@ -17,11 +17,10 @@ from egressgate.raft.leader import Leadership, count_named_incarnations
 from egressgate.raft.messages import MAX_NUMBER, CallKind, CommitNotice, encode_frame
 from egressgate.raft.record_files import RecordFiles
 from egressgate.raft.requests import PendingRequests
-from egressgate.raft.slow_link import SlowLinkDetector
 from egressgate.raft.storage import RaftStorage
 from egressgate.raft.timing import RaftTiming
 from egressgate.storage.derived_state import DerivedState, StateMachine
-from egressgate.storage.entries import MAX_BATCH_SIZE_BYTES, DamagedEntryError, EntryKind, RaftEntry
+from egressgate.storage.entries import DamagedEntryError, EntryKind, RaftEntry
 from egressgate.transport.interfaces import PeerNetwork
 
 __all__ = ["LeaderTask", "RaftNode", "RaftTiming", "StateMachine"]
@@ -52,7 +51,10 @@ class RaftNode:
         self._files = files
         self._derived = DerivedState(environment.disk, state_machine, _MAX_UNSAVED_SIZE_BYTES)
         self._requests = PendingRequests()
-        self._calls = CallChannel(self._send_call_frame, environment.random.randrange(1, MAX_NUMBER))
+        self._calls = CallChannel(
+            lambda member_id, frame: self._peers.send_frame(member_id, frame),
+            environment.random.randrange(1, MAX_NUMBER),
+        )
         transfer_leadership = functools.partial(self.transfer_leadership, is_for_slow_sync=True)
         self._detector = LeaderFaultDetector(self._requests.changes, timing, peers, transfer_leadership)
         self.monitor_leader = self._detector.monitor_leader
@@ -79,12 +81,7 @@ class RaftNode:
                 self._calls,
                 self._files,
             )
-            link_detector = SlowLinkDetector(
-                self._driver, self._requests.changes, self._timing, self._calls, self._peers
-            )
-            await self._driver.run_tasks(
-                [functools.partial(self._detector.detect_forever, self._driver), link_detector.detect_forever]
-            )
+            await self._driver.run_tasks(functools.partial(self._detector.detect_forever, self._driver))
 
     @property
     def is_loaded(self) -> bool:
@@ -365,13 +362,6 @@ class RaftNode:
     def _get_trusted_leader(self) -> int | None:
         role = self._driver.core.role if self._driver else None
         return None if isinstance(role, Followership) and role.is_leader_suspected else self.leader_id
-
-    def _send_call_frame(self, member_id: int, frame: bytes) -> None:
-        """Like a large entry, a leader's large call or reply blocks its heartbeats, and so is announced."""
-        if len(frame) > MAX_BATCH_SIZE_BYTES and self.is_leader:
-            notice = self._require_leadership()[1].announce_large_frame(len(frame))
-            self._peers.send_frame(member_id, encode_frame(notice))
-        self._peers.send_frame(member_id, frame)
 
     def _has_applied(self, index: int) -> bool:
         return self._derived.applied_index >= index and self.is_loaded

@@ -31,17 +31,16 @@ class RaftTiming:
     max_sync_seconds: float = 10.0
     # A member replaces a hung or slow leader at most once in this time, so leadership cannot cycle.
     hold_down_seconds: float = 3.0
-    # Both failure detectors wait longer while an entry that exceeds one batch crosses a link at this rate.
-    min_link_bytes_per_second: float = 8e6
-    # A leader's link below that rate is slow if those between the followers are faster by this factor.
-    max_link_rate_ratio: float = 5.0
-    # A follower measures its links at a slow frame only if no other has arrived for this time.
-    link_probe_hold_down_seconds: float = 60.0
 
     @cached_property
     def probe_silence_seconds(self) -> float:
         """A follower probes its leader after this silence. A busy one sends sooner."""
         return self.heartbeat_seconds + self.pre_vote_retry_seconds
+
+    @cached_property
+    def partial_frame_timeout_seconds(self) -> float:
+        """A frame's progress shows only in whole TLS records, and a congested link delays each of them."""
+        return 2 * self.election_timeout_seconds
 
     @cached_property
     def pre_vote_retry_seconds(self) -> float:

@@ -134,7 +134,7 @@ class PeerGroup:
             if reply is not None:
                 peer.send_message(call_id, reply)
 
-    def handle_partial_frame(self, member_id: int, size_bytes: int) -> None:
+    def handle_partial_frame(self, member_id: int) -> None:
         """Do nothing: a shard has no leader whose silence must be explained."""
 
     def handle_disconnect(self, member_id: int) -> None:

@@ -74,8 +74,18 @@ class Forwarder:
         """Serve a client. The reply is 421 only if no leader has served the request."""
         with open_task_scope() as spawn:
             if request.send_heartbeat is not None and len(request.body) > MAX_HEDGED_BYTES:
-                spawn(_send_heartbeats_forever(request.send_heartbeat, self._is_computing))
+                spawn(_send_heartbeats_forever(request.send_heartbeat, self._is_waiting_for_peers))
             return await self._serve_or_forward(request)
+
+    def _is_waiting_for_peers(self) -> bool:
+        """Return whether this replica forwards, or has leaves to replicate, witness or deliver."""
+        store = self._replica.store
+        if not self._replica.node.is_leader or not store.state.size:
+            return True
+        is_model_log = store.state.chain.enrolment.is_model_log
+        finished_size = store.head.witnessed_size if is_model_log else store.head.delivered_size
+        has_pending_leaves = store.proposed_draft is not None or finished_size < store.head.size
+        return has_pending_leaves and not self._is_computing()
 
     async def _serve_or_forward(self, request: Request) -> Response:
         node, loop = self._replica.node, asyncio.get_running_loop()
@@ -189,10 +199,10 @@ class Forwarder:
 
 
 async def _send_heartbeats_forever(
-    send_heartbeat: Callable[[float], None], is_computing: Callable[[], bool]
+    send_heartbeat: Callable[[float], None], is_waiting_for_peers: Callable[[], bool]
 ) -> None:
     """Keep the client from sending copies, unless this replica hangs, loses its leader or computes slowly."""
     for index in itertools.count():
         await asyncio.sleep(MIN_OVERDUE_SECONDS / 2)
-        if index == 0 or not is_computing():
+        if index == 0 or is_waiting_for_peers():
             send_heartbeat(LIVE_SERVER_OVERDUE_SECONDS)

@@ -18,7 +18,7 @@ class PeerReceiver(Protocol):
 
     def receive_frame(self, member_id: int, frame: bytes) -> None: ...
 
-    def handle_partial_frame(self, member_id: int, size_bytes: int) -> None:
+    def handle_partial_frame(self, member_id: int) -> None:
         """Take note that `size_bytes` more of a large frame have arrived, which delays all later frames."""
 
     def handle_disconnect(self, member_id: int) -> None:
@@ -30,7 +30,6 @@ class LinkState(NamedTuple):
 
     received_bytes: int = 0  # It includes the bytes of an incomplete TLS record.
     round_trip_seconds: float = 0.0  # The smoothed value, which includes queueing delays.
-    min_round_trip_seconds: float = 0.0
 
 
 class PeerNetwork(Protocol):

@@ -178,7 +178,7 @@ class _Link(asyncio.Protocol):
             self._reject_link(error)
             return
         if not frames and self.is_established:
-            self._network.report_partial_frame(self.member_id, len(data))
+            self._network.report_partial_frame(self.member_id)
         for frame in frames:
             if self.is_established:  # The previous frame may have revoked this link's certificate.
                 self._network.deliver_frame(self.member_id, frame)
@@ -296,7 +296,6 @@ class TlsPeerNetwork:
         return LinkState(
             sum(state.received_bytes for state in states),
             max((state.round_trip_seconds for state in states), default=0.0),
-            min((state.min_round_trip_seconds for state in states), default=0.0),
         )
 
     def get_link_serial(self, member_id: int) -> int | None:
@@ -423,10 +422,10 @@ class TlsPeerNetwork:
         except Exception as error:
             self._record_failure(error)
 
-    def report_partial_frame(self, member_id: int, size_bytes: int) -> None:
+    def report_partial_frame(self, member_id: int) -> None:
         try:
             if self._receiver is not None:
-                self._receiver.handle_partial_frame(member_id, size_bytes)
+                self._receiver.handle_partial_frame(member_id)
         except Exception as error:
             self._record_failure(error)
 

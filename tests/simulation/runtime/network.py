@@ -25,6 +25,7 @@ from egressgate.transport.interfaces import (
 from egressgate.transport.timing import MIN_BYTES_PER_SECOND, MIN_OVERDUE_SECONDS, PEER_TIMEOUT_SECONDS
 from tests.simulation.runtime.loop import Process, get_loop_seconds
 
+TLS_RECORD_SIZE_BYTES = 16 * 2**10
 PACKET_SIZE_BYTES = 1400
 PROBE_TIMEOUT_SECONDS = 1.3  # A keepalive probe shows a loss after this much silence.
 
@@ -84,7 +85,7 @@ class Network:
         faults = self.faults
         busy_time = min(get_loop_seconds(), self._last_arrival_seconds.get((source, destination), 0.0))
         received_bytes = int(busy_time * faults.bytes_per_second) if faults.bytes_per_second < math.inf else 0
-        return LinkState(received_bytes, 2 * faults.base_latency_seconds, 2 * faults.base_latency_seconds)
+        return LinkState(received_bytes, 2 * faults.base_latency_seconds)
 
     def heal_links(self) -> None:
         for links in (self.blocked_links, self.refused_links, self.slow_links, self.lost_connect_counts):
@@ -199,6 +200,23 @@ class FakePeerNetwork:
             self._process.name, destination, len(frame or b"")
         ):
             loop.call_at(arrival_seconds, self._deliver, destination, frame, context=self._network.context)
+            # A real link reports each TLS record of an incomplete frame. This one, at most ten a second.
+            rate = self._network.faults.bytes_per_second
+            step_seconds = max(0.1, TLS_RECORD_SIZE_BYTES / rate)
+            for step in range(1, int(len(frame or b"") / rate / step_seconds)):
+                report_seconds = arrival_seconds - step * step_seconds
+                loop.call_at(
+                    report_seconds, self._report_progress, destination, context=self._network.context
+                )
+
+    def _report_progress(self, destination: str) -> None:
+        if (endpoint := self._network.peer_endpoints.get(destination)) is not None:
+            context = endpoint._process.context
+            asyncio.get_running_loop().call_soon(endpoint._receive_part, self._member_id, context=context)
+
+    def _receive_part(self, sender_id: int) -> None:
+        if self._receiver is not None and self._process.is_alive:
+            self._receiver.handle_partial_frame(sender_id)
 
     def _deliver(self, destination: str, frame: bytes | None) -> None:
         """Hand the frame to whichever process runs on the destination by now, even a later one."""

@@ -252,17 +252,12 @@ class HeartbeatClient:
         return await self._http.send_request(base_url, request, timeout_seconds)
 
 
-STARVED_LEADER_BUG = pytest.mark.xfail(
-    strict=True, raises=TimeoutError, reason="journal/bug-starved_leader_holds_large_release.md"
-)
-
-
 @pytest.mark.parametrize(
     ("max_hedged_bytes", "slow_method"),
     [
         (2**21, (Sequencer, "submit_request")),
         (0, (NoiseSupply, "take_noise")),
-        pytest.param(0, (Sequencer, "submit_request"), marks=STARVED_LEADER_BUG),
+        (0, (Sequencer, "submit_request")),
     ],
 )
 def test_release_is_delivered_although_the_leader_lacks_cpu_time(max_hedged_bytes, slow_method, monkeypatch):

@@ -3,13 +3,11 @@
 import asyncio
 import contextlib
 import functools
-from collections import Counter
 
 import pytest
 
 from egressgate.errors import NotLeaderError
-from egressgate.raft.calls import CallChannel
-from egressgate.raft.messages import LargeEntryNotice, TransferRequest, VoteRequest
+from egressgate.raft.messages import TransferRequest, VoteRequest
 from tests.simulation.raft.core_simulator import CoreSimulator
 from tests.simulation.raft.group import RaftGroup
 from tests.simulation.raft.scripted_schedules import create_simulator
@@ -167,7 +165,7 @@ async def test_leader_outlasts_a_large_frame_only_while_that_makes_progress(has_
     group.network.block_links(group.names[:1], group.names[1:], one_way=True)
     for _ in range(200):
         for follower in group.nodes[1:] if has_progress else ():
-            follower._driver.handle_partial_frame(0, SLOW_BYTES_PER_SECOND // 10)
+            follower._driver.handle_partial_frame(0)
         await asyncio.sleep(0.1)
     group.network.heal_links()
     await asyncio.sleep(5)
@@ -344,16 +342,18 @@ async def send_slow_frame(group: RaftGroup, duration_seconds: int) -> None:
     for _ in range(10 * duration_seconds):
         for node in group.nodes:
             if node is not leader:
-                node._driver.handle_partial_frame(leader.member_id, SLOW_BYTES_PER_SECOND // 10)
+                node._driver.handle_partial_frame(leader.member_id)
         await asyncio.sleep(0.1)
 
 
 @pytest.mark.parametrize("member_count", [3, 5])
-async def test_leader_is_replaced_while_a_client_waits_if_only_its_links_are_slow(member_count: int) -> None:
+async def test_leader_is_replaced_once_its_slow_frame_stops(member_count: int) -> None:
     group = RaftGroup(member_count)
-    await group.start_members()
+    leader = await group.start_members()
     with group.nodes[1].monitor_leader(), group.nodes[2].monitor_leader():
         await send_slow_frame(group, 3)
+        assert leader.is_leader and leader.term == 1
+        await asyncio.sleep(3)
     assert [node.term for node in group.nodes[1:] if node.is_leader] == [2]
 
 
@@ -369,43 +369,13 @@ async def test_leader_with_slow_links_stays_if_every_majority_needs_it(
     assert leader.is_leader and leader.term == 1
 
 
-@pytest.mark.parametrize(("bytes_per_second", "expected_term"), [(1e9, 2), (2 * SLOW_BYTES_PER_SECOND, 1)])
-async def test_link_probe_allows_for_the_round_trip_time(bytes_per_second: float, expected_term: int) -> None:
-    group = RaftGroup()
-    await group.start_members()
-    group.network.faults.base_latency_seconds, group.network.faults.bytes_per_second = 0.11, bytes_per_second
-    await send_slow_frame(group, 5)
-    assert [node.term for node in group.nodes[1:]] == [expected_term] * 2
-
-
-@pytest.mark.parametrize(("late_probe_count", "expected_term"), [(2, 2), (4, 1)])
-async def test_late_link_probe_is_repeated_a_limited_number_of_times(
-    late_probe_count: int, expected_term: int, monkeypatch: pytest.MonkeyPatch
-) -> None:
-    async def probe_in_slow_start(
-        calls: CallChannel, member_id: int, size_bytes: int, timeout_seconds: float
-    ) -> None:
-        probe_counts[calls] += 1
-        delay_seconds = 0.3 if probe_counts[calls] <= late_probe_count else 0
-        await asyncio.sleep(delay_seconds)
-        await probe_link(calls, member_id, size_bytes, timeout_seconds - delay_seconds)
-
-    probe_link, probe_counts = CallChannel.probe_link, Counter[CallChannel]()
-    monkeypatch.setattr(CallChannel, "probe_link", probe_in_slow_start)
-    group = RaftGroup()
-    await group.start_members()
-    group.network.faults.base_latency_seconds = 0.11
-    await send_slow_frame(group, 10)
-    assert [node.term for node in group.nodes[1:]] == [expected_term] * 2
-
-
 async def send_frame_in_slow_start(group: RaftGroup, round_trip_seconds: float) -> None:
     group.network.faults.base_latency_seconds = round_trip_seconds / 2
     group.network.block_links(group.names[:1], group.names[1:], one_way=True)
-    for index in range(9):
+    for _ in range(9):
         await asyncio.sleep(round_trip_seconds)
         for follower in group.nodes[1:]:
-            follower._driver.handle_partial_frame(0, 14_000 << index)
+            follower._driver.handle_partial_frame(0)
     group.network.heal_links()
 
 
@@ -415,63 +385,9 @@ async def test_slow_start_on_long_links_causes_no_election() -> None:
     await send_frame_in_slow_start(group, 0.3)
     await asyncio.sleep(5)
     assert leader.is_leader and leader.term == 1
-    assert all(node._driver.core.slow_link_term is None for node in group.nodes)
 
 
-@pytest.mark.parametrize(("duration_seconds", "expected_term"), [(3, 1), (5, 2)])
-async def test_link_probe_waits_for_the_announced_transfer_time(
-    duration_seconds: int, expected_term: int
-) -> None:
-    group = RaftGroup()
-    leader = await group.start_members()
-    await asyncio.sleep(1)
-    notice = LargeEntryNotice(leader._driver.replica.incarnation, leader.term, 30 << 20)
-    for follower in group.nodes[1:]:
-        follower._driver.core.handle_message(0, notice, asyncio.get_running_loop().time())
-    await send_slow_frame(group, duration_seconds)
-    assert [node.term for node in group.nodes[1:]] == [expected_term] * 2
-
-
-@pytest.mark.parametrize("idle_seconds", [65, 5])
-async def test_slow_leader_is_replaced_after_an_earlier_slow_start(idle_seconds: int) -> None:
-    group = RaftGroup()
-    await group.start_members()
-    await send_frame_in_slow_start(group, 0.3)
-    await asyncio.sleep(idle_seconds)
-    assert group.find_leader().term == 1
-    await send_slow_frame(group, 5)
-    assert [node.term for node in group.nodes[1:]] == [2, 2]
-
-
-async def test_slow_leader_is_replaced_in_one_term_on_long_links() -> None:
-    group = RaftGroup()
-    await group.start_members()
-    group.network.faults.base_latency_seconds = 0.1
-    await asyncio.sleep(2)
-    group.network.block_links(group.names[:1], group.names, one_way=True)
-    for index in range(100):  # The frame reaches member 2 with a delay of 0.6 s.
-        group.nodes[1]._driver.handle_partial_frame(0, SLOW_BYTES_PER_SECOND // 10)
-        group.nodes[2]._driver.handle_partial_frame(0, SLOW_BYTES_PER_SECOND // 10 if index >= 6 else 0)
-        await asyncio.sleep(0.1)
-    assert [node.term for node in group.nodes[1:]] == [2, 2]
-
-
-async def test_probe_that_overestimates_the_links_restarts_a_transfer_only_once() -> None:
-    group = RaftGroup()
-    await group.start_members()
-    await send_slow_frame(group, 3)
-    group.network.heal_links()
-    await asyncio.sleep(1)
-    await send_slow_frame(group, 100)
-    assert group.find_leader().term == 2
-
-
-BURST_BUG = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-slow_leader_uplink_stalls_group.md"
-)
-
-
-@pytest.mark.parametrize("burst_bytes", [0, pytest.param(2**20, marks=BURST_BUG)])
+@pytest.mark.parametrize("burst_bytes", [0, 2**20])
 async def test_equal_traffic_shapers_cause_no_election(
     burst_bytes: int, monkeypatch: pytest.MonkeyPatch
 ) -> None:
@@ -490,7 +406,6 @@ async def test_equal_traffic_shapers_cause_no_election(
     assert [node.term for node in group.nodes[1:]] == [1, 1]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-slow_transfer_deposes_leader.md")
 async def test_leader_stays_if_equally_congested_links_delay_each_tls_record() -> None:
     group, record_size_bytes, record_seconds = RaftGroup(), 16 << 10, 1.5
     leader = await group.start_members()
@@ -498,6 +413,6 @@ async def test_leader_stays_if_equally_congested_links_delay_each_tls_record() -
     group.network.block_links(group.names[:1], group.names[1:], one_way=True)
     for _ in range(5):
         for follower in group.nodes[1:]:
-            follower._driver.handle_partial_frame(0, record_size_bytes)
+            follower._driver.handle_partial_frame(0)
         await asyncio.sleep(record_seconds)
     assert leader.is_leader and leader.term == 1

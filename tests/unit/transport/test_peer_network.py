@@ -79,7 +79,7 @@ class Member:
     def receive_frame(self, member_id, frame):
         self.frames.append((member_id, frame))
 
-    def handle_partial_frame(self, member_id, size_bytes):
+    def handle_partial_frame(self, member_id):
         self.partial_frame_ids.append(member_id)
 
     def handle_disconnect(self, member_id):
@@ -321,7 +321,7 @@ def test_link_state_counts_the_bytes_of_an_incomplete_tls_record(configs):
 
     async def run():
         async with Member(configs[0]) as member:
-            assert member.network.read_link_state(1) == (0, 0, 0)
+            assert member.network.read_link_state(1) == (0, 0)
             _, writer = await open_link(configs[0], configs[1].tls, encode_frame(HELLO_FRAME))
             await wait_until(member.count_peers)
             state = member.network.read_link_state(1)
