@@ -54,7 +54,7 @@ Since new draws hit each bug so rarely, one seed in four now varies a sequence t
 | `backup a; down shard-0; pause; destroy-witnesses; restore a gate` | `--skip-lost-witnesses` never finished. Nor did it behind two lost rosters |
 | `merge; destroy-witnesses; restore empty model-log` | The model log had no checkpoint for an override to name |
 
-`tests/simulation/admin/regression_cases.py` has more. A roster chain with two witnessed branches is still a known issue.
+`tests/simulation/admin/regression_cases.py` has more. Those with two roster branches led to [one rule](roster-branches.md).
 
 ## Corrections of the oracle
 
@@ -63,4 +63,6 @@ Since new draws hit each bug so rarely, one seed in four now varies a sequence t
 | That a key which an interrupted command prepared is revoked | The next command may install that key |
 | That a budget applies after the period in which its command began | The date can change while the command runs |
 | That every logged release which the gate kept is delivered | Restored witnesses cannot prove that it precedes the successor. `gate recover` must then name it as withheld |
+| That an owner with a restored, revoked certificate can override lost witnesses | The healing regained access only after the override. It now does so before it too |
+| That `gate recover` adopts a forked chain without the archive's witnessed owner rotation | That is [undecidable](undecidable-owner-rotation.md). The healing follows the error's advice |
 | That `gate recover` and `policy resume` alone heal everything | The docs name further steps: repeat a lost withdrawal or closure, copy a former key back, and empty a shard replica on the other branch of a fork |

@@ -7,6 +7,7 @@ If the gate, the shard and enough witnesses disagreed, no command worked again. 
 
 1. `signedlog/chain_selection.py` has the order: the log's rosters with a receipt and its witnessed changes of owner key, the shards, several witnesses, the log, the archive, one witness.
 2. The successor's roster holds a `supersession` for each branch that a shard holds, or that witnesses in every quorum hold. It names that branch's last link, and that link's owner key signs it.
+   If only the continuing branch has rotated that key, its newest key signs, because the former one is deleted.
 3. A witness or a shard leaves a branch for a chain that supersedes it. That gives nobody a new power, because the same key could have extended the branch with any roster.
 4. The successor keeps the branch's revocations of auditor keys, replica keys and certificates.
 
@@ -23,6 +24,9 @@ A minority of witnesses still [follows the quorum](abandoned-branches.md) withou
 
 **Audits.** A checkpoint beyond the auditor's copy is stored with the longest known chain, which can end in one witness's abandoned roster. A later audit took that chain for a fork.
 It now does so only if a quorum cosigned the checkpoint, and only that branch's keys verify it.
+
+A request could also outlive the discard of its roster, directly or at a relay. The send journal then named the log's roster, and the audit reported `unjustified-send`.
+Each attempt now journals the request's own roster if the log lacks it by then, and syncs that record.
 
 ## Withdrawals
 

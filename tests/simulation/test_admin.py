@@ -7,7 +7,6 @@ from tests.simulation.admin.regression_cases import REGRESSION_CASES
 from tests.simulation.admin.schedule import run_steps
 from tests.simulation.admin.shrinking import find_failure, get_check_name, shrink_steps
 from tests.simulation.admin.steps import format_steps, parse_steps
-from tests.simulation.outcome import ViolationError
 from tests.simulation.test_system import JOB_COUNT, run_simulator_command
 
 SEED_COUNT = 32
@@ -64,18 +63,6 @@ def test_promises_hold_under_random_command_sequences():
 @pytest.mark.parametrize(("seed", "steps"), REGRESSION_CASES, ids=range(len(REGRESSION_CASES)))
 def test_former_failure_passes(seed, steps):
     assert run_steps(seed, parse_steps(steps)).counts["commands with exit code 0"] > 0
-
-
-@pytest.mark.xfail(strict=True, raises=ViolationError, reason="two witnessed rosters have one epoch")
-@pytest.mark.parametrize(
-    "steps",
-    [
-        "backup a; rotate-auditor; merge; restore a owner gate witnesses shard-0",
-    ],
-    ids=["model-log-has-the-lost-roster"],
-)
-def test_site_works_after_its_roster_chain_has_forked(steps):
-    assert run_steps(0, parse_steps(steps)).counts["restores of owner"] == 1
 
 
 @pytest.mark.parametrize("mutation", MUTATIONS)

@@ -9,7 +9,7 @@ from egressgate.admin.owner_audit import load_auditor_config
 from egressgate.audit.auditor import open_auditor
 from egressgate.audit.config import AuditorConfig
 from egressgate.audit.reports.report import AuditReport
-from egressgate.errors import InputError, UnavailableError
+from egressgate.errors import InputError, UnavailableError, VerificationError
 from egressgate.owner.client import Owner
 from egressgate.storage.files import resolve_output_path
 from egressgate.transport.timing import DEFAULT_TIMEOUT_SECONDS, MAX_BACKOFF_SECONDS
@@ -58,6 +58,13 @@ async def _export_final_bundle(config: AuditorConfig, bundle_file: Path) -> Audi
                 and auditor.records.receipts.get_delivered_size(log.state.chain.roster.generation) >= log.size
             )
             if is_final or report.violations:
-                auditor.export_bundle(bundle_file)
+                try:
+                    auditor.export_bundle(bundle_file)
+                except InputError as error:  # After a fork, the stored copy may lack the auditor's key.
+                    if not report.violations:
+                        raise
+                    finding = report.violations[0]
+                    detail = f"{finding.detail}; the site is closed, but {error}"
+                    raise VerificationError(finding.check, detail) from error
                 return report
             await asyncio.sleep(MAX_BACKOFF_SECONDS)

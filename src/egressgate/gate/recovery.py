@@ -66,6 +66,13 @@ async def recover_from_chain(log: GateLog, request: ChainRecoveryRequest) -> Cha
     if request.skips_former_shard and log.store.state.supports_feature(LogFeature.PAYLOAD_FILES):
         for key in refill.shard_errors:
             await log.commit_setting(SKIPPED_SHARD_SETTING.format(key), b"")
+    own_notes = log.store.state.roster_notes
+    if are_witnesses_lost and log.halt_reason is None and find_fork_epoch(own_notes, request.roster_notes):
+        # The check needs an override, for which the owner must first adopt this chain. It then asks again.
+        recovery = RecoveryReply(
+            refilled_count=refill.refilled_count, last_witnessed=None, roster_notes=own_notes
+        )
+        return ChainRecoveryReply(recovery=recovery, times_seconds=[int(log.environment.get_time_seconds())])
     reports, failure = await refiller.survey_witnesses(archived)  # The mirror may have shown a longer chain.
     await refiller.check_lost_rosters(archived)
     # The log's own check also needs the witnesses that a lost roster has replaced.

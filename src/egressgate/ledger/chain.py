@@ -86,15 +86,24 @@ class RosterChain:
         return longer
 
     def supersedes_branch(self, other: "RosterChain") -> bool:
-        """Return whether the newest owner key of `other`, which could extend it at will, has ended it."""
+        """Return whether the newest owner key of `other`, which could extend it at will, has ended it.
+
+        If that key also signed this chain's first other link, it has passed its authority on to this chain.
+        """
         for roster in self.rosters:
             for note in roster.supersessions or ():
                 signed = parse_statement(note, Supersession)
                 if signed.body.superseded_sha256 == other.head_sha256:
                     with contextlib.suppress(VerificationError):
-                        signed.verify_signer(other.roster.owner_key)
+                        signed.verify_signer(self.select_superseding_key(other, roster.epoch - 1))
                         return True
         return False
+
+    def select_superseding_key(self, other: "RosterChain", epoch: int) -> str:
+        """Return the owner key that must sign a supersession of `other` in the link after `epoch`."""
+        shared_count = sum(own == note for own, note in zip(self.notes, other.notes, strict=False))
+        is_unchanged = shared_count and self.rosters[shared_count - 1].owner_key == other.roster.owner_key
+        return self.rosters[epoch].owner_key if is_unchanged else other.roster.owner_key
 
     def authorize_replica(self, signer: VerifierKey) -> None:
         if signer not in self.roster.list_replica_keys():

@@ -2,6 +2,7 @@
 
 It has three sources: the links that the site has sent, which are replicated settings; the site's shard; and
 the last merge. A rotated owner key can sign a second branch, so the last two overrule the first.
+After a restore of the shard, its branch overrules that of the merge.
 """
 
 import asyncio
@@ -13,7 +14,7 @@ from egressgate.api.admission import SiteAdmission
 from egressgate.api.log import Empty
 from egressgate.api.rosters import ChainRequest
 from egressgate.errors import AuthorizationError, UnavailableError
-from egressgate.ledger.abandoned_branches import find_fork_epoch
+from egressgate.ledger.abandoned_branches import find_fork_epoch, list_revoked_readers
 from egressgate.ledger.chain import RosterChain, RosterNotes, verify_chain
 from egressgate.lineage.model_ledger import ModelLedger
 from egressgate.modellog.mirrored_chains import MirroredChains
@@ -28,6 +29,7 @@ SITE_ROSTERS_FEATURE = "site-rosters"  # A replica without it ignores the stored
 # By origin and first epoch. The value is the links of one request, deflated with the link before them as the
 # dictionary, because every setting is in memory and links repeat most of their text.
 _SETTING_NAME = "site-rosters/1/{}/{}"
+_OVERRULED_SETTING_NAME = "overruled-roster/1/{}"  # By origin: the digest of a merged link on a lost branch.
 
 
 class SiteRosters:
@@ -50,6 +52,7 @@ class SiteRosters:
         origin, notes = chain.enrolment.origin, chain.notes
         # Anyone can replay stored links, so a replay does not use the share of new ones.
         await self._share.wait_for_turn((origin, notes[-1] in self._read_notes(origin)[0]), len(request.body))
+        await self._overrule_merged_head(chain)
         confirmed_count = await self._count_confirmed_links(chain)
         async with self._commit_lock:
             await log.confirm_leadership()
@@ -65,6 +68,18 @@ class SiteRosters:
         await log.features.require_feature(SITE_ROSTERS_FEATURE)
         return Empty()
 
+    async def _overrule_merged_head(self, chain: RosterChain) -> None:
+        """Record that the site's shard now holds `chain`, if the last merge has read another branch there."""
+        usage = self._versions.find_cursor(chain.enrolment.slot or 0)
+        head = usage.roster_head if usage and usage.origin == chain.enrolment.origin else None
+        if head and head.epoch < len(chain.notes) and chain.get_link_digest(head.epoch) != head.sha256:
+            name = _OVERRULED_SETTING_NAME.format(chain.enrolment.origin)
+            mirrored = await self._mirrored_chains.check_chain(chain)
+            async with self._commit_lock:
+                is_recorded = self._log.store.settings.get(name) == head.sha256.encode()
+                if mirrored and head.epoch < len(mirrored.notes) and not is_recorded:
+                    await self._log.commit_setting(name, head.sha256.encode())
+
     async def confirm_reader(self, request: ChainRequest, signer: VerifierKey) -> int:
         """Return the slot of the site whose newest known roster lists `signer`."""
         await self._require_service()
@@ -74,6 +89,10 @@ class SiteRosters:
         for known_chain in self._list_chains(chain.enrolment.origin):
             if find_fork_epoch(known_chain.notes, notes) is None:
                 chain.select_longer(known_chain).authorize_reader(signer)
+        stored_notes = self._read_notes(chain.enrolment.origin)[0]
+        is_forked = find_fork_epoch(stored_notes, notes) is not None
+        if is_forked and signer.encode() in list_revoked_readers(verify_chain(stored_notes)):
+            raise AuthorizationError(f"another branch of the roster chain has revoked {signer.name}")
         return slot
 
     async def confirm_branch(self, chain: RosterChain) -> int:
@@ -111,6 +130,8 @@ class SiteRosters:
         if usage is not None and usage.origin != enrolment.origin:
             raise AuthorizationError(f"slot {enrolment.slot} does not belong to {enrolment.site}")
         if usage is None or (head := usage.roster_head) is None:
+            return 0
+        if self._log.store.settings.get(_OVERRULED_SETTING_NAME.format(usage.origin)) == head.sha256.encode():
             return 0
         if head.epoch < len(chain.notes) and chain.get_link_digest(head.epoch) != head.sha256:
             raise _build_outdated_error(chain, head.epoch)

@@ -86,6 +86,11 @@ async def _attempt_recovery(
 ) -> Recovery:
     refill = await _request_refill(session, skips_former_shard, skips_lost_witnesses)
     abandoned_roster_count = session.archive.discard_abandoned_rosters(refill.roster_notes)
+    if abandoned_roster_count and skips_lost_witnesses:  # The gate may have left its log unchecked.
+        repeated = await _request_refill(session, skips_former_shard, skips_lost_witnesses)
+        refill = msgspec.structs.replace(
+            repeated, refilled_count=refill.refilled_count + repeated.refilled_count
+        )
     started = None
     if refill.last_witnessed is None:
         # The gate can lose a roster that it committed before any witness saw it, and still be consistent.

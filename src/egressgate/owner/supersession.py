@@ -24,7 +24,7 @@ def supersede_branches(
     """Return `roster`, which follows `chain`, with a supersession and the revocations of each branch."""
     for notes in branches:
         branch = verify_chain(notes).verify_anchor(chain.anchor)
-        owner_key = branch.roster.owner_key
+        owner_key = chain.select_superseding_key(branch, chain.roster.epoch)
         if owner_key != roster.owner_key and signer.find_key(owner_key) is None:
             logger.warning(
                 "another branch of the roster chain ends with the owner key %s, which must sign its end; "

@@ -23,6 +23,7 @@ from egressgate.errors import (
     UnavailableError,
     VerificationError,
 )
+from egressgate.ledger.canonical import MAX_COUNT
 from egressgate.ledger.chain import RosterChain, verify_chain
 from egressgate.ledger.log_state import Leaf, verify_payload_digest
 from egressgate.ledger.payload_file import PayloadFile, compute_chunk_digests, count_chunks
@@ -79,17 +80,23 @@ class _JournalledClient:
         environment: Environment,
         journal: SendJournal,
         get_chain: Callable[[], RosterChain],
+        roster_note: str | None,
+        /,
         **description: Any,
     ) -> None:
         self._environment = environment
         self._journal = journal
         self._get_chain = get_chain
+        self._roster_note = roster_note
         self._description = description
 
     async def send_request(self, base_url: str, request: Request, timeout_seconds: float) -> Response:
         body = inflate_body(request)
         # The evidence is not in the description, because a relay of 0.3.0 rejects further fields there.
         is_checkpoint = request.path == witness.ADD_CHECKPOINT_PATH
+        notes = self._get_chain().notes
+        # The journal keeps a roster that the log lacks by now, because a recovery may find it abandoned.
+        unlogged_note = None if (self._roster_note or notes[-1]) in reversed(notes) else self._roster_note
         record = SendRecord(
             sequence=self._journal.next_sequence,
             time=int(self._environment.get_time_seconds()),
@@ -97,13 +104,13 @@ class _JournalledClient:
             size_bytes=len(body),
             sha256=hashlib.sha256(body).digest(),
             wire_size_bytes=None if body is request.body else len(request.body),
-            roster_note=self._get_chain().notes[-1],
+            roster_note=unlogged_note or notes[-1],
             signed_tree=parse_add_checkpoint(body).note if is_checkpoint else None,
             **self._description,
         )
         self._journal.record_request(record)
-        if record.start is not None or record.chunk_digests:
-            # Only a delivery carries data, so only its record must also survive power loss.
+        if record.start is not None or record.chunk_digests or unlogged_note:
+            # These must survive power loss: a delivery carries data, and no log has a copy of that roster.
             await self._journal.sync_records()
         return await self._environment.http.send_request(base_url, request, timeout_seconds)
 
@@ -127,6 +134,7 @@ class Outbound:
         self._negotiator = CodingNegotiator(shard.DELIVER.path)
         self.relays: Relays | None = None
         self.count_omitted_links: Callable[[], int] = lambda: 0  # Requests name these by their digest.
+        self.can_relay_rosters: Callable[[], bool] = lambda: False  # A relay of 0.4.0 rejects `roster_note`.
         self._next_chain: RosterChain | None = None
 
     @contextlib.contextmanager
@@ -155,7 +163,8 @@ class Outbound:
         approved_urls.update(url for mirror in chain.list_mirrors() for url in mirror.urls)
         if base_url not in approved_urls or path not in _OUTBOUND_PATHS:
             raise UnavailableError(f"no roster of member {self._member_id} approves this destination")
-        return self._create_client(via, **description)
+        note = description.pop("roster_note", b"").decode()
+        return self._create_note_client(via, note or None, description)
 
     def open_mirror_connection(self) -> None:
         """Start a connection to the shard replica that a delivery goes to first, unless one is open."""
@@ -251,7 +260,7 @@ class Outbound:
 
         async def send_page(page: ChainRequest) -> None:
             client = self._create_client(
-                attempt.via, next_chain, generation=chain.roster.generation, epoch=page.epoch
+                attempt.via, next_chain or chain, generation=chain.roster.generation, epoch=page.epoch
             )
             await call_endpoint(
                 attempt.bind_client(client), attempt.target, ADD_ROSTER, page, attempt.timeout_seconds
@@ -274,10 +283,11 @@ class Outbound:
         roster: Roster | None = None,
         *,
         lists_trees: bool = False,
+        chain: RosterChain | None = None,
     ) -> witness.LogReport:
-        """Ask for the generation of `roster`, by default the log's own."""
+        """Ask for the generation of `roster`, by default the log's own. `chain` approves `target`."""
         roster = roster or self._get_chain().roster
-        client = self._create_client(attempt.via, generation=roster.generation, epoch=roster.epoch)
+        client = self._create_client(attempt.via, chain, generation=roster.generation, epoch=roster.epoch)
         return await call_endpoint(
             attempt.bind_client(client),
             attempt.target,
@@ -321,6 +331,13 @@ class Outbound:
         """Read from `mirror`, by default that of `chain`, which may be newer than a restored log's own."""
         message = shard.MirrorReadRequest(roster_notes=chain.notes, generation=generation, start=start)
         return await self._call_mirror(shard.READ_MIRROR, message, mirror)
+
+    async def fetch_mirror_chain(self, chain: RosterChain) -> RosterChain:
+        """Return `chain` with its shard's later links, which only a request with `roster_base` gets."""
+        message = shard.MirrorReadRequest(roster_notes=chain.notes, generation=0, start=MAX_COUNT)
+        call = functools.partial(self._send_mirror_request, chain, get_mirror(chain), {"generation": 0})
+        page = await call_with_chain(call, shard.READ_MIRROR, message, len(chain.notes), stores_links=False)
+        return verify_chain(chain.notes + page.later_roster_notes)
 
     async def fetch_mirror_chunks(
         self,
@@ -464,14 +481,11 @@ class Outbound:
     ) -> Reply:
         description = description | {"epoch": message.epoch}
         group = ShardClient(
-            # The journal keeps a roster that the log lacks, because a recovery may find it abandoned.
-            self._create_client(
-                None, None if chain.notes[-1] in self._get_chain().notes else chain, **description
-            ),
+            self._create_client(None, chain, **description),
             mirror.urls,
             self._create_credentials(chain, mirror.shard, mirror.key),
             self._history,
-            relays={via: self._create_client(via, **description) for via in self._list_relay_ids()},
+            relays={via: self._create_client(via, chain, **description) for via in self._list_relay_ids()},
             fails_fast=True,
             negotiator=self._negotiator,
         )
@@ -490,13 +504,18 @@ class Outbound:
         self, via: int | None, next_chain: RosterChain | None = None, /, **description: Any
     ) -> HttpClient:
         """`description` has the fields of a `SendRecord` that say what the requests carry."""
+        return self._create_note_client(via, next_chain.notes[-1] if next_chain else None, description)
+
+    def _create_note_client(
+        self, via: int | None, note: str | None, description: dict[str, Any]
+    ) -> HttpClient:
+        """`note` is the roster that justifies the requests, by default the log's newest."""
         if via is None or self.relays is None:
             return _JournalledClient(
-                self._environment,
-                self.journal,
-                lambda: next_chain or self._get_approving_chain(),
-                **description,
+                self._environment, self.journal, self._get_approving_chain, note, **description
             )
+        if note and note != self._get_chain().notes[0] and self.can_relay_rosters():
+            description = description | {"roster_note": note.encode()}
         return self.relays.create_client(via, **description)
 
     def _create_credentials(self, chain: RosterChain, audience: str, reply_key: str) -> Credentials:

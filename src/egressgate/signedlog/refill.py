@@ -11,6 +11,7 @@ from egressgate.api.witness import CosignedTree
 from egressgate.errors import (
     AuthorizationError,
     CorruptStateError,
+    FormatError,
     NotLeaderError,
     UnavailableError,
     VerificationError,
@@ -22,10 +23,10 @@ from egressgate.ledger.log_state import LogState
 from egressgate.ledger.roster import Mirror, Witness
 from egressgate.signedlog.chain_selection import list_blocking_chains, select_chain
 from egressgate.signedlog.features import FeatureNegotiator
-from egressgate.signedlog.mirror_copy import Branch, MirrorCopier
+from egressgate.signedlog.mirror_copy import DISCARD_FEATURE, Branch, MirrorCopier
 from egressgate.signedlog.mirror_link import MirrorLink
 from egressgate.signedlog.model_copy import copy_model_log
-from egressgate.signedlog.outbound import WitnessAttempt
+from egressgate.signedlog.outbound import WitnessAttempt, get_mirror
 from egressgate.signedlog.publisher import Publisher
 from egressgate.signedlog.replica import LogReplica
 from egressgate.signedlog.rollback_check import (
@@ -84,6 +85,7 @@ class Refiller:
         self._get_mirror = get_mirror
         self._lock = asyncio.Lock()
         self.copier = MirrorCopier(replica, features)
+        replica.outbound.can_relay_rosters = lambda: features.is_enabled(DISCARD_FEATURE)  # Of one release.
         self.conflicting_branches: list[Branch] = []  # Of the last refill. A successor obeys them too.
         self._refill_publisher: Publisher[Any] | None = None  # Identifies the term of the last refill.
         self.archived_notes: RosterNotes = ()  # Of the last recovery. The owner logs the lost ones again.
@@ -131,7 +133,9 @@ class Refiller:
         async def request_trees(witness: Witness, attempt: WitnessAttempt) -> None:
             trees: tuple[CosignedTree, ...] = ()
             if not witness.is_standard and witness in roster.witnesses:
-                trees = (await outbound.fetch_report(attempt, witness, roster, lists_trees=True)).trees
+                trees = (
+                    await outbound.fetch_report(attempt, witness, roster, lists_trees=True, chain=chain)
+                ).trees
             trees_by_key[parse_verifier_key(witness.key)] = trees
 
         await outbound.call_witnesses(
@@ -250,6 +254,9 @@ class Refiller:
         is_archive_other = archived is not None and find_fork_epoch(archived.notes, refused.notes)
         for notes in itertools.chain([archived.notes] if archived and is_archive_other else [], prefixes):
             if not isinstance(await self._find_refusal(chain := verify_chain(notes)), VerificationError):
+                with contextlib.suppress(AuthorizationError, FormatError):  # The shard may be of 0.4.0.
+                    mirrored = await self._replica.outbound.fetch_mirror_chain(chain)
+                    await self._keep_shard_chain(get_mirror(chain), mirrored)
                 return chain
         raise refusal
 
@@ -263,22 +270,22 @@ class Refiller:
             return error
         return None
 
+    async def _keep_shard_chain(self, mirror: Mirror, mirrored: RosterChain) -> None:
+        await self._replica.node.confirm_leadership()
+        source = f"{SHARD_SOURCE} {mirror.shard}"
+        reports = rollback.reports if (rollback := self._get_publisher().rollback) else []
+        # The rosters that a shard stores can be ahead of those in its entries.
+        if not any(each.source == source and mirrored.notes[-1] in each.chain.notes for each in reports):
+            self._get_publisher().keep_report(Report(source, mirrored, None))
+
     async def _copy_shards(self, chain: RosterChain, refill: Refill) -> None:
         replica, mirrors = self._replica, list_shards(chain)
-
-        async def keep_chain(mirror: Mirror, mirrored: RosterChain) -> None:
-            await replica.node.confirm_leadership()
-            source = f"{SHARD_SOURCE} {mirror.shard}"
-            reports = rollback.reports if (rollback := self._get_publisher().rollback) else []
-            # The rosters that a shard stores can be ahead of those in its entries.
-            if not any(each.source == source and mirrored.notes[-1] in each.chain.notes for each in reports):
-                self._get_publisher().keep_report(Report(source, mirrored, None))
 
         async def probe_shard(mirror: Mirror) -> None:
             with _record_shard_error(chain, mirror, refill):
                 page = await replica.outbound.fetch_mirror_page(chain, 0, MAX_COUNT, mirror)
                 if page.later_roster_notes:  # Even a former shard gets each witnessed roster.
-                    await keep_chain(mirror, verify_chain(chain.notes + page.later_roster_notes))
+                    await self._keep_shard_chain(mirror, verify_chain(chain.notes + page.later_roster_notes))
 
         def list_readable_shards() -> list[Mirror]:
             return [mirror for mirror in mirrors if mirror.key not in refill.shard_errors]
@@ -306,7 +313,7 @@ class Refiller:
                             mirror == mirrors[0]
                             and mirrored.notes[-1] not in replica.store.state.roster_notes
                         ):
-                            await keep_chain(mirror, mirrored)
+                            await self._keep_shard_chain(mirror, mirrored)
             refill.conflicting_branches += branches
             if branches and generation == replica.store.generation:
                 await replica.node.confirm_leadership()

@@ -18,7 +18,7 @@ from egressgate.ledger.abandoned_branches import (
     is_abandoned,
 )
 from egressgate.ledger.chain import RosterChain, verify_chain
-from egressgate.ledger.roster import Roster, Witness
+from egressgate.ledger.roster import Witness
 from egressgate.node.waiting import Spawn
 from egressgate.signedlog.outbound import Outbound, WitnessAttempt
 from egressgate.signedlog.store import LogStore
@@ -117,7 +117,7 @@ async def collect_chain_reports(
 
     async def request_report(witness: Witness, attempt: WitnessAttempt) -> None:
         if not witness.is_standard:
-            reports.append(await _fetch_report(witness, attempt, store, outbound, chain.roster))
+            reports.append(await _fetch_report(witness, attempt, store, outbound, chain))
         elif probe_note is None:
             raise UnavailableError("the log has no checkpoint to offer to this standard witness")
         else:
@@ -271,9 +271,8 @@ def find_own_checkpoint(store: LogStore[Any], chain: RosterChain, note: Note) ->
     first_epoch = 0 if has_ended else store.find_epoch(checkpoint.size)
     if store.state.outgoing_epoch is not None:
         first_epoch = min(first_epoch, store.state.outgoing_epoch)
-    if store.state.roster_notes[: len(chain.notes)] == chain.notes:
-        chain = store.state.chain  # A restored witness can adopt a checkpoint without its newest roster.
-    for roster in chain.rosters[first_epoch:]:
+    # A restored witness can adopt a checkpoint without the log's newest roster.
+    for roster in (*chain.rosters[first_epoch:], *store.state.chain.rosters[first_epoch:]):
         with contextlib.suppress(VerificationError):
             return roster.verify_replica_signatures(note)
     return None
@@ -284,12 +283,13 @@ async def _fetch_report(
     attempt: WitnessAttempt,
     store: LogStore[Any],
     outbound: Outbound,
-    roster: Roster | None = None,
+    surveyed: RosterChain | None = None,
 ) -> Report:
     own_chain, source = store.state.chain, f"witness {witness.url}"
-    reply = await outbound.fetch_report(attempt, witness, roster)
+    roster = surveyed.roster if surveyed else None
+    reply = await outbound.fetch_report(attempt, witness, roster, chain=surveyed)
     if roster is not None and roster.generation and not reply.roster_notes:  # It may hold another branch.
-        first_reply = await outbound.fetch_report(attempt, witness, own_chain.rosters[0])
+        first_reply = await outbound.fetch_report(attempt, witness, own_chain.rosters[0], chain=surveyed)
         reply = LogReport(roster_notes=first_reply.roster_notes, checkpoint=None)
     chain = (
         verify_chain(reply.roster_notes).verify_anchor(own_chain.anchor) if reply.roster_notes else own_chain

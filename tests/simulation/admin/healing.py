@@ -135,6 +135,12 @@ def _recover_gate(simulation: Simulation) -> CommandResult:
                 host.restore_backup(EMPTY_BACKUP)
                 host.start_process()
                 break
+    if simulation.oracle.may_site_fork and "a backup of the archive without that rotation" in str(result):
+        # No key is stolen here (journal/undecidable-owner-rotation.md).
+        chain_file = cluster.site_directory / "owner/archive/rosters.json"
+        first_notes = json.loads(chain_file.read_bytes())["roster_notes"][:1]
+        chain_file.write_text(json.dumps({"format": 1, "roster_notes": first_notes}))
+        return actions.recover_gate(simulation)
     return result
 
 

@@ -177,4 +177,48 @@ REGRESSION_CASES = [
         "release 6; backup b0; rotate-owner; down shard-0; plan tasks; rotate-owner; up shard-0; recover; "
         "down shard-0; rotate-owner; restore b0 gate witnesses owner",
     ),
+    (0, "backup a; rotate-owner; down shard-0; restore a gate witnesses owner; rotate-owner"),
+    (0, "backup a; rotate-auditor; merge; restore a owner gate witnesses shard-0"),
+    (
+        1106384,
+        "backup b0; rotate-owner; backup b1; restore b0 gate witnesses shard-0 owner; rotate-owner; restore"
+        " b1 shard-0",
+    ),
+    (2000772, "down witnesses 123; set-witnesses 1; restart gate reboot"),
+    (
+        2100691,
+        "backup b1; down witnesses; rotate-owner; backup b2; restore b1 gate; up witnesses; rotate-owner; "
+        "restore b2 gate; propose shard-1; down witnesses; partition gate shard-0; recover",
+    ),
+    (
+        2101811,
+        "deploy format-1; backup a; down shard-0; rotate-log; down witnesses; rotate-log; backup b; restore"
+        " a gate; up; recover; destroy-witnesses; restore b gate owner",
+    ),
+    (
+        342,
+        "backup b0; rotate-auditor; backup b1; restore b0 witnesses shard-0 owner gate; rotate-owner; "
+        "restore b1 witnesses",
+    ),
+    (
+        411,
+        "backup b0; down witnesses 01; release 1; set-witnesses 1 override; backup b1; restore b0 gate; up;"
+        " recover; restore b1 gate",
+    ),
+    (
+        269,
+        "backup b0; rotate-log; backup b1; restore b0 witnesses shard-0 owner gate; revoke-releaser; "
+        "withdraw 9 0; restore b1 witnesses",
+    ),
+    (2200091, "backup a; close; restore a owner; rotate-auditor; restore empty gate witnesses shard-0"),
+    (
+        2200147,
+        "backup a; down shard-0; release 0; down witnesses; rotate-auditor; backup b; restore a gate; up; "
+        "recover; destroy-witnesses; restore b gate owner",
+    ),
+    (
+        753,
+        "backup b0; rotate-owner; backup b1; restore b0 witnesses shard-0 owner gate; rotate-auditor; "
+        "restore b1 owner",
+    ),
 ]

@@ -1,0 +1,13 @@
+# The gate's roster chain lacks a witnessed rotation of the owner's key
+
+The owner's archive has a witnessed rotation from key A to key B. The gate shows another roster of that epoch, which A signed.
+
+| History | `gate recover` should |
+| --- | --- |
+| A restore lost the rotation, the owner signed the other roster, and a second restore mixed the two branches | Adopt the gate's branch |
+| A was stolen, and its thief signed the other roster for a gate that was restored or altered | Refuse it, because its keys and witnesses are the thief's |
+
+The archive, the gate and the services hold the same bytes in both. Only the archive could have recorded who signed, and the restore has erased that.
+A [supersession](roster-branches.md) does not help: it would be B's approval of the thief's roster.
+
+So the command exits with 1, and the owner decides. If A was not stolen, they restore an archive without the rotation. The README's "Limits" states this.
