@@ -37,7 +37,7 @@ manifests on a cluster, or `OutcomeWriter` on real NFS. The leads on overload an
 
 ## What payload files still lack
 
-- No independent tester has tried files at the gate. No planted defect covers the check of files at a replica's start, or a withdrawal beyond the receipted prefix.
+- No independent tester has tried files at the gate. No planted defect covers the check of files at a replica's start.
 - A gate hashes its files at 100 kB/s, so it finds a flipped bit in an unread file only after about three hours for each GB.
 - The model log keeps weights and optimiser state in its Raft records, so a version's upload and `model pull` are single requests, and the machinery for large Raft records remains. `ModelLedger.list_files` would give them replication and repair.
 - A follower forwards chunks of totals over its consensus connection, if the releaser does not reach the leader itself.

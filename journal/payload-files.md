@@ -72,6 +72,7 @@ The `files` simulator shrinks chunks to 12 bytes, so that the usual small plan h
 | 4 | `entries-wait-for-files` | `P7-undelivered` |
 | 5 | `receipt-for-one-copy` | `receipt-without-file` |
 | 5 | `merge-hides-unread-entries` | `P4-stale-merge` |
+| 5 | `merge-skips-later-withdrawal`, under a scripted schedule | `merged-after-withdrawal` |
 | 6 | `uncommitted-file-deleted` | `logged-file-deleted` |
 | 6 | `totals-stored-in-a-file` | `totals-on-disk` |
 

@@ -1,14 +1,21 @@
 """The whole system with payload files under seeded faults, with and without mutations."""
 
+import asyncio
+import contextlib
+import datetime
 import re
+from unittest.mock import patch
 
 import pytest
 
+from egressgate.errors import UnavailableError
+from egressgate.gate import file_delivery
+from egressgate.ledger.commands import Withdraw
 from tests.simulation.admin.schedule import run_steps
 from tests.simulation.admin.steps import parse_steps
 from tests.simulation.outcome import ViolationError
 from tests.simulation.system.file_mutations import CHECK_BY_MUTATION, MUTATIONS
-from tests.simulation.system.file_schedule import run_file_seed
+from tests.simulation.system.file_schedule import FileSchedule, run_file_seed
 from tests.simulation.test_system import JOB_COUNT, SEEDS_PER_TEST, run_simulator_command
 
 RESTORE_SEED_COUNT = 12
@@ -37,7 +44,26 @@ def test_file_is_copied_from_a_former_shard_if_the_log_has_lost_the_move():
     assert run_steps(0, parse_steps(steps)).counts["successors"] == 1
 
 
+class WithdrawalSchedule(FileSchedule):
+    """Its only step merges while a withdrawal follows an undelivered file."""
+
+    async def _run_step(self) -> list[asyncio.Task[None]]:
+        site, queries = self._sites[0], ["tasks", "update"]
+        if not self._history.releases:
+            await site.release_window(site.get_today() - datetime.timedelta(days=1), queries, 30, "delivered")
+            with patch.object(file_delivery, "upload_missing_files", side_effect=UnavailableError("no path")):
+                await site.release_window(site.get_today(), queries, 30, "logged")
+                with contextlib.suppress(UnavailableError):
+                    await site.submit_action(Withdraw(queries=("update",)), 5)
+                await asyncio.sleep(1)
+                with contextlib.suppress(UnavailableError):
+                    await self._operator.merge_version("first", 30)
+        return []
+
+
 @pytest.mark.parametrize("name", MUTATIONS)
 def test_file_mutation_is_caught_by_the_check_of_its_rule(name):
+    schedule_type = WithdrawalSchedule if name == "merge-skips-later-withdrawal" else FileSchedule
     with MUTATIONS[name](), pytest.raises(ViolationError, match=CHECK_BY_MUTATION[name]):
-        list(map(run_file_seed, range(SEEDS_PER_TEST)))
+        for seed in range(SEEDS_PER_TEST):
+            run_file_seed(seed, schedule_type)

@@ -26,6 +26,7 @@ CHECK_BY_MUTATION = {
     "entries-wait-for-files": "P7-undelivered",
     "receipt-for-one-copy": "receipt-without-file",
     "merge-hides-unread-entries": "P4-stale-merge",
+    "merge-skips-later-withdrawal": "merged-after-withdrawal",
     "totals-stored-in-a-file": "totals-on-disk",
     "uncommitted-file-deleted": "logged-file-deleted",
 }
@@ -49,7 +50,7 @@ async def delete_unapplied_files(collector):
         await replica.payloads.delete_files(sorted(set(replica.payloads.list_names()) - names))
 
 
-async def skip_sync(_directory):
+async def skip_call(*_arguments):
     pass
 
 
@@ -81,7 +82,7 @@ async def store_received_totals(uploads, message):
     return await _receive_chunks(uploads, message)
 
 
-MUTATIONS.add_mutation("directory-not-synced", (FakeDirectory, "sync_names", skip_sync))
+MUTATIONS.add_mutation("directory-not-synced", (FakeDirectory, "sync_names", skip_call))
 MUTATIONS.add_mutation("chunks-sent-before-entries", (Deliverer, "_send_range", send_chunks_first))
 MUTATIONS.add_mutation("entries-wait-for-files", (Deliverer, "_send_range", send_range_only_with_files))
 MUTATIONS.add_mutation(
@@ -89,6 +90,9 @@ MUTATIONS.add_mutation(
 )
 MUTATIONS.add_mutation(
     "merge-hides-unread-entries", (_ShardReader, "_check_unreceipted_entries", forget_unreceipted_entries)
+)
+MUTATIONS.add_mutation(
+    "merge-skips-later-withdrawal", (_ShardReader, "_check_unreceipted_entries", skip_call)
 )
 MUTATIONS.add_mutation("totals-stored-in-a-file", (TotalsUploads, "receive_chunks", store_received_totals))
 MUTATIONS.add_mutation("replay-needs-payload", (LogStore, "_append_leaves", charge_only_with_payloads))
