@@ -18,10 +18,10 @@ from egressgate.lineage.algorithms import MERGE_ALGORITHM
 from egressgate.lineage.estimator import Floats, Updates, sum_groups
 from egressgate.lineage.manifest import Manifest, compute_staleness
 from egressgate.lineage.matrices import GroupSums
-from egressgate.lineage.model_file import convert_weights, decode_model, encode_model
+from egressgate.lineage.model_file import convert_weights, decode_model, drain_tensors
 from egressgate.lineage.model_ledger import ModelFiles
 from egressgate.lineage.model_metadata import read_model_metadata
-from egressgate.lineage.optimizers import convert_to_direction, encode_state, load_state
+from egressgate.lineage.optimizers import convert_to_direction, load_state
 from egressgate.lineage.recipe import Recipe
 from egressgate.lineage.release_table import NO_BASE_VERSION, Definition, Definitions, Mask, Selection
 from egressgate.privacy.plan import VALUE_SIZE_BYTES, Query, normalize_label
@@ -95,13 +95,13 @@ def compute_model(definitions: Definitions, parent: ParentFiles, recipe: Recipe)
         weights = convert_weights(f"definition {digest}", tensors.get(digest, np.zeros(len(step))), len(step))
         weights += step.reshape(weights.shape)
         tensors[digest] = weights
-        del step  # It is as large as the copies that `encode_model` makes.
+        del step  # It is as large as the copy that `drain_tensors` makes.
     metadata = msgspec.structs.replace(
         read_model_metadata(parent.model),
         optimizer=recipe.optimizer_settings,
         optimizer_state_sha256=compute_digest(state) if state else None,
     )
-    return ModelFiles(encode_model(tensors, metadata.encode_header()), state)
+    return ModelFiles(drain_tensors(tensors, metadata.encode_header()), state)
 
 
 def _compute_steps(
@@ -121,7 +121,7 @@ def _compute_steps(
             step *= query.clip_norm / count_scale
             convert_to_direction(step, state, digest, recipe)
             step *= recipe.learning_rate
-    return steps, encode_state(state) if state else b""
+    return steps, drain_tensors(state) if state else b""
 
 
 def _aggregate_updates(definition: Definition, definitions: Definitions, recipe: Recipe) -> Floats:

@@ -1,9 +1,11 @@
 """Models as safetensors files. A merge updates the tensor that is named by a query's definition digest."""
 
+import io
 import math
 from collections.abc import Mapping
 from typing import Any
 
+import msgspec
 import numpy as np
 from msgspec.structs import replace
 from numpy.typing import NDArray
@@ -43,18 +45,32 @@ _DATA_TYPES: dict[str, np.dtype[Any]] = {
 
 def encode_model(tensors: Mapping[str, NDArray[Any]], metadata: dict[str, str] | None = None) -> bytes:
     """The bytes are reproducible only if `metadata` has at most one key: the library uses a hash map."""
-    # `arrays` keeps each buffer alive while `serialize` reads it.
-    arrays = {
-        name: np.asarray(tensor, tensor.dtype.newbyteorder("<"), order="C")
+    return drain_tensors(dict(tensors), metadata)
+
+
+def drain_tensors(tensors: Tensors, metadata: dict[str, str] | None = None) -> bytes:
+    """Like `encode_model`, but remove each tensor from `tensors` once it is copied.
+
+    The library holds two copies of all values at once, so it only orders the header and names its types.
+    """
+    placeholders = {
+        name: TensorSpec(
+            dtype=_get_type_name(tensor), shape=(0,), data_ptr=np.asarray(tensor).ctypes.data, data_len=0
+        )
         for name, tensor in tensors.items()
     }
-    specifications = {
-        name: TensorSpec(
-            dtype=_get_type_name(array), shape=array.shape, data_ptr=array.ctypes.data, data_len=array.nbytes
-        )
-        for name, array in arrays.items()
-    }
-    return bytes(serialize(specifications, metadata))
+    header, offset = msgspec.json.decode(serialize(placeholders, metadata)[8:]), 0
+    for name in (names := [name for name in header if name in tensors]):
+        shape = list(tensors[name].shape)
+        if header[name]["dtype"] == "F4":
+            shape[-1] *= 2
+        header[name] |= {"shape": shape, "data_offsets": [offset, offset := offset + tensors[name].nbytes]}
+    text, output = msgspec.json.encode(header), io.BytesIO()
+    text += b" " * (-len(text) % 8)
+    output.write(len(text).to_bytes(8, "little") + text)
+    for tensor in map(tensors.pop, names):
+        output.write(np.ascontiguousarray(tensor, tensor.dtype.newbyteorder("<")).data)
+    return output.getvalue()
 
 
 EMPTY_MODEL_FILES = ModelFiles(encode_model({}))

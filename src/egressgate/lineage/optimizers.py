@@ -35,18 +35,6 @@ def load_state(parent_state: bytes | bytearray, recipe: Recipe) -> Tensors:
     return state
 
 
-def encode_state(state: Tensors) -> bytes:
-    """Return `encode_model(state)`, with one copy of the values instead of the library's two."""
-    header, offset = {}, 0
-    for key in sorted(state):
-        offsets = [offset, offset := offset + state[key].nbytes]
-        header[key] = {"dtype": "F64", "shape": state[key].shape, "data_offsets": offsets}
-    text = msgspec.json.encode(header)
-    text += b" " * (-len(text) % 8)
-    values = [state[key].astype("<f8", copy=False).data for key in header]
-    return b"".join([len(text).to_bytes(8, "little"), text, *values])
-
-
 def convert_to_direction(gradient: Floats, state: Tensors, definition_sha256: str, recipe: Recipe) -> None:
     """Advance `state`, and overwrite `gradient` with the step for a learning rate of 1."""
     keys = {

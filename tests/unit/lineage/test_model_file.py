@@ -7,6 +7,9 @@ import numpy as np
 import pytest
 import safetensors
 import safetensors.numpy
+from hypothesis import given, settings
+from hypothesis import strategies as st
+from hypothesis.extra.numpy import array_shapes, arrays
 
 from egressgate.errors import InputError
 from egressgate.lineage.merge import compute_model
@@ -83,3 +86,19 @@ def test_numpy_types_are_encoded_as_stored_versions_have_them() -> None:
 def test_initial_model_that_does_not_fit_the_plan_is_refused(model: bytes, cause: str) -> None:
     with pytest.raises(InputError, match=cause):
         build_initial_model(PLAN, model)
+
+
+@settings(derandomize=True, deadline=None)
+@given(
+    st.dictionaries(
+        st.text(),
+        arrays(
+            st.sampled_from(["?", "i1", "u2", "f2", "f4", "i8", "f8", ">f8"]),
+            array_shapes(min_dims=0, min_side=0),
+        ),
+    ),
+    st.none() | st.dictionaries(st.text(), st.text(), min_size=1, max_size=1),
+)
+def test_model_has_the_same_bytes_as_from_the_library(tensors, metadata) -> None:
+    tensors["".join(map(chr, range(300)))] = np.ones(1)
+    assert encode_model(tensors, metadata) == safetensors.numpy.save(tensors, metadata)

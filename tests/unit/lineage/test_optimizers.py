@@ -12,7 +12,7 @@ from egressgate.ledger.canonical import compute_digest
 from egressgate.lineage.merge import compute_model
 from egressgate.lineage.model_file import EMPTY_MODEL_FILES, decode_model, encode_model
 from egressgate.lineage.model_ledger import ModelFiles
-from egressgate.lineage.optimizers import encode_state, load_state
+from egressgate.lineage.optimizers import load_state
 from egressgate.lineage.recipe import Recipe, validate_recipe
 from egressgate.lineage.release_table import group_by_definition
 from tests.unit.lineage.test_merge import DIGEST, MEAN, PLANS, build_pair
@@ -69,8 +69,8 @@ def test_invalid_setting_is_named(settings, cause: str) -> None:
         validate_recipe(Recipe(**settings))
 
 
-def test_state_has_the_bytes_of_the_library_and_its_buffer_is_released() -> None:
+def test_loaded_state_equals_the_stored_one_and_its_buffer_is_released() -> None:
     state = {"b/step": np.ones(1), "b/exp_avg_sq": np.arange(5.0), "a/exp_avg": -np.arange(1000.0)}
-    assert (buffer := bytearray(encode_state(state))) == encode_model(state)
+    buffer = bytearray(encode_model(state))
     assert encode_model(load_state(buffer, Recipe(optimizer="adam"))) == encode_model(state)
     assert not buffer
