@@ -54,6 +54,8 @@ class FleetSite(msgspec.Struct, frozen=True, kw_only=True):
     missing_queries: list[str] = msgspec.field(default_factory=list)  # Neither released nor withdrawn.
     last_window: datetime.date | None = None  # The newest that has a release.
     log_format: int | msgspec.UnsetType = msgspec.UNSET  # Omitted below 3.
+    outstanding_queries: list[str] | msgspec.UnsetType = msgspec.UNSET  # They wait for a payload file.
+    lost_queries: list[str] | msgspec.UnsetType = msgspec.UNSET
     undelivered_count: int = 0  # The witnessed entries of the newest generation that the mirror lacks.
     unavailable_reason: str | None = None  # Why the shard refuses the site's deliveries, or cannot show it.
 
@@ -110,12 +112,14 @@ async def fetch_fleet_status(session: Session, window: datetime.date) -> list[Fl
             )
             sites = []
             for read, status in zip(reads, statuses, strict=True):
+                fields = asdict(status)
+                file_refusal = fields.pop("file_refusal") or None
                 site = FleetSite(
                     site=read.enrolment.site,
                     shard=mirror.shard,
                     undelivered_count=read.undelivered_count,
-                    unavailable_reason=read.unavailable_reason,
-                    **asdict(status),
+                    unavailable_reason=read.unavailable_reason or file_refusal,
+                    **fields,
                 )
                 if read.unavailable_reason is not None and read.roster is None:
                     site = replace(site, state="unknown", undelivered_count=0)

@@ -114,8 +114,11 @@ class WindowStatus(Message, frozen=True, kw_only=True):
     arrival_time: int | None = None  # Of the receipt for the window's last release.
     missing_queries: list[str] = msgspec.field(default_factory=list)  # Neither released nor withdrawn.
     last_window: datetime.date | None = None  # The newest that has a release.
-    # Omitted below 3, because an operator of 0.4.0 rejects the field.
+    # These are omitted below log format 3, because an operator of 0.4.0 rejects them.
     log_format: int | msgspec.UnsetType = msgspec.UNSET
+    outstanding_queries: list[str] | msgspec.UnsetType = msgspec.UNSET  # They wait for a payload file.
+    lost_queries: list[str] | msgspec.UnsetType = msgspec.UNSET
+    file_refusal: str | msgspec.UnsetType = msgspec.UNSET  # Why the shard refuses the site's next file.
 
 
 class WindowStatuses(Message, frozen=True, kw_only=True):

@@ -162,13 +162,17 @@ def _describe_incomplete_site(site: FleetSite) -> str:
     facts = [f"its newest delivered window is {site.last_window}"] if site.last_window else []
     if site.state == "partial" and site.missing_queries:
         facts.append(f"it lacks {', '.join(site.missing_queries)}")
+    if site.lost_queries:
+        facts.append(f"its gate has logged the loss of {', '.join(site.lost_queries)}")
+    if site.outstanding_queries:
+        facts.append(f"a payload file is outstanding for {', '.join(site.outstanding_queries)}")
     if site.state == "behind":
         facts.append(
             f"its gate has logged {site.undelivered_count} entries that have not reached {site.shard}"
         )
     if site.unavailable_reason:
         facts.append(f"{site.shard} reports that {site.unavailable_reason}")
-    elif site.state != "behind":
+    elif site.state != "behind" and not (site.lost_queries or site.outstanding_queries):
         facts.append(
             "the witnesses hold nothing more, so check its releaser, its gate and their outbound path"
             if site.is_checked

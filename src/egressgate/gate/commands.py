@@ -1,7 +1,6 @@
 """Logs the owner's signed commands."""
 
 import contextlib
-from collections.abc import Callable
 
 import msgspec
 
@@ -10,6 +9,7 @@ from egressgate.api.gate import CommandRequest
 from egressgate.api.log import Acknowledgement, Bootstrap
 from egressgate.api.policy_version import PolicyVersion
 from egressgate.errors import ConflictError, InputError, RefusedError, UnavailableError, UpgradeNeededError
+from egressgate.gate.delivery import Deliverer
 from egressgate.gate.event_log import log_command
 from egressgate.gate.held_pause import drop_pause, end_stop, get_held_pause, hold_pause
 from egressgate.gate.pending_stop import get_pending_stop
@@ -31,7 +31,6 @@ from egressgate.ledger.statement import parse_statement
 from egressgate.node.backoff import Backoff
 from egressgate.signedlog.draft import Draft
 from egressgate.signedlog.log import refuse_invalid_entry
-from egressgate.transport.timing import CALL_TIMEOUT_SECONDS, MIN_PAUSE_SECONDS
 
 # A format can be activated once every replica reads it.
 FORMAT_FEATURES = {log_format: f"format-{log_format}" for log_format in range(2, LOG_FORMAT + 1)}
@@ -43,7 +42,7 @@ async def submit_command(
     command_note: str,
     payload: bytes,
     version: PolicyVersion | None = None,
-    get_delivery_delay_reason: Callable[[], str | None] = lambda: None,
+    deliverer: Deliverer | None = None,
 ) -> Acknowledgement:
     """Log a command, unless it is logged already. It commits even while the clocks disagree."""
     await log.confirm_leadership()
@@ -82,15 +81,9 @@ async def submit_command(
     if is_new:
         log_command(command.action, index)
     await end_stop(log, command_note)
-    # A merge reads only the mirror, so a withdrawal binds later merges once the shard has signed for it.
-    if isinstance(command.action, Withdraw) and not await log.wait_as_leader(
-        lambda: log.store.heads[generation].delivered_size > index,
-        MIN_PAUSE_SECONDS if get_delivery_delay_reason() else CALL_TIMEOUT_SECONDS,
-    ):
-        detail = f"; {reason}" if (reason := get_delivery_delay_reason()) else ""
-        raise UnavailableError(
-            f"the withdrawal is logged, but the aggregator has not received it yet{detail}"
-        )
+    # A merge reads only the mirror, so a withdrawal binds later merges once the shard holds its entry.
+    if isinstance(command.action, Withdraw) and deliverer is not None:
+        await deliverer.wait_for_withdrawal(generation, index)
     return await log.acknowledge_leaf(index)
 
 

@@ -21,7 +21,12 @@ from egressgate.ledger.roster import Mirror
 from egressgate.node.backoff import Backoff
 from egressgate.signedlog.records import StoreCheckpoint
 from egressgate.transport.throttling import RequestTooLargeError
-from egressgate.transport.timing import LIVE_SERVER_OVERDUE_SECONDS, MAX_PAUSE_SECONDS, MIN_PAUSE_SECONDS
+from egressgate.transport.timing import (
+    CALL_TIMEOUT_SECONDS,
+    LIVE_SERVER_OVERDUE_SECONDS,
+    MAX_PAUSE_SECONDS,
+    MIN_PAUSE_SECONDS,
+)
 
 logger = logging.getLogger(__name__)
 
@@ -47,6 +52,23 @@ class Deliverer:
     @property
     def delay_reason(self) -> str | None:
         return (self._backoff.delay_reason or self.files.backoff.delay_reason) if self._is_running else None
+
+    async def wait_for_withdrawal(self, generation: int, index: int) -> None:
+        if not await self._log.wait_as_leader(
+            lambda: self._is_entry_mirrored(generation, index),
+            MIN_PAUSE_SECONDS if self._is_running and self._backoff.delay_reason else CALL_TIMEOUT_SECONDS,
+        ):
+            detail = f"; {reason}" if (reason := self.delay_reason) else ""
+            raise UnavailableError(
+                f"the withdrawal is logged, but the aggregator has not received it yet{detail}"
+            )
+
+    def _is_entry_mirrored(self, generation: int, index: int) -> bool:
+        """Return whether a majority of the shard holds the entry. Its receipt may wait for a payload file."""
+        store = self._log.store
+        is_sized = self._is_running and self._sized_mirror == store.state.chain.enrolment.mirror
+        mirror_size = self._mirror_sizes.get(generation, 0) if is_sized else 0
+        return index < max(mirror_size, store.heads[generation].delivered_size)
 
     async def deliver_forever(self) -> None:
         # A new leader first reads the mirror's head, which also opens its connection.

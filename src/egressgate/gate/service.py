@@ -231,7 +231,7 @@ class GateService:
             message.command,
             message.payload,
             version,
-            lambda: self._deliverer.delay_reason,
+            self._deliverer,
         )
 
     async def _get_delivery_state(self, message: Empty, _: Request) -> gate.DeliveryState:

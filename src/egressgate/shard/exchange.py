@@ -42,7 +42,14 @@ class Outcome(msgspec.Struct, frozen=True):
 
 
 class Exchanger:
-    def __init__(self, store: ShardStore, log: RecordLog, is_verified: Callable[[str], bool]) -> None:
+    def __init__(
+        self,
+        store: ShardStore,
+        log: RecordLog,
+        is_verified: Callable[[str], bool],
+        check_space: Callable[[Snapshot, int], None],
+    ) -> None:
+        self._check_space = check_space
         self._store = store
         self._log = log
         self._is_verified = is_verified
@@ -129,6 +136,10 @@ class Exchanger:
         self._costly_origins.remove(record.origin)
 
     def _store_peer_record(self, record: Record, encoded: bytes) -> None:
+        if isinstance(record, MirrorLeaves) and self._store.is_new_record(record):
+            mirror = self._store.find_mirror(record.origin)
+            key = mirror.ledger.chain.enrolment.origin if mirror else record.origin
+            self._check_space(self._store.get_snapshot(key), len(encoded))
         if not isinstance(record, MirrorLeaves) or not is_replay_costly(record):
             self.store_record(record, encoded=encoded)
         elif self._store.extends_mirror(record):

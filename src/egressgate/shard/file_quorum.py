@@ -15,6 +15,7 @@ from egressgate.node.waiting import ChangeSignal, Spawn, open_task_scope
 from egressgate.shard.peer_messages import FILES_FEATURE, FilesAnswer, FilesOffer, Refusal
 from egressgate.shard.peers import Peer
 from egressgate.shard.quorum import CONFIRM_TIMEOUT_SECONDS, Quorum
+from egressgate.shard.quota import SiteQuota
 from egressgate.shard.repair import MAX_CONCURRENT_EXCHANGE_COUNT
 from egressgate.shard.snapshot import Heads, Snapshot
 
@@ -38,13 +39,19 @@ class FileQuorum:
     """A failure of a task that `spawn` starts must stop the replica."""
 
     def __init__(
-        self, quorum: Quorum, peer_files: PeerFiles, is_verified: Callable[[str], bool], spawn: Spawn
+        self,
+        quorum: Quorum,
+        quota: SiteQuota,
+        peer_files: PeerFiles,
+        is_verified: Callable[[str], bool],
+        spawn: Spawn,
     ) -> None:
         self.changes = ChangeSignal()  # Signals each stored file, each answer and the end of each copy.
         self.copy_sources: dict[str, list[Peer]] = {}  # By key, while copies run.
         self.started_copy_count = 0
         self._quorum = quorum
         self._store = quorum.store
+        self._quota = quota
         self._peer_files = peer_files
         self._is_verified = is_verified
         self._spawn = spawn
@@ -186,8 +193,7 @@ class FileQuorum:
                 for row in files.list_missing_rows(key, mirror.generation):
                     for file in row.files if row.leaf_index < ends[mirror.origin] else ():
                         async with self._copy_slots:
-                            if not files.has_space(file):
-                                raise UnavailableError(f"the disk has no space for payload {file.sha256}")
+                            self._quota.reserve_copy(key, (mirror.generation, row.leaf_index))
                             await self._peer_files.fetch_file(files.open_store(key), file, [peer.member_id])
                         self.record_arrival(key, mirror.generation, row.leaf_index)
         self.copy_sources[key].remove(peer)

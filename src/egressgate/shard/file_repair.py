@@ -51,6 +51,9 @@ class ShardFileRepairer:
         while True:
             had_all_entries = has_all_entries()
             self._has_copied_files |= await self.repair_files() and had_all_entries
+            with contextlib.suppress(EgressGateError):
+                self._quorum.log.require_loaded()
+                await self._files.delete_unneeded_files()
             await asyncio.sleep(REPAIR_INTERVAL_SECONDS if self.is_caught_up() else URGENT_INTERVAL_SECONDS)
 
     async def scrub_forever(self, random_source: random.Random) -> None:
@@ -114,6 +117,9 @@ class ShardFileRepairer:
         peers = self._quorum.group.peers
         member_ids = [member_id for member_id, peer in peers.items() if peer not in self._quorum.silent_peers]
         with contextlib.suppress(EgressGateError):
+            position = (logged.generation, logged.leaf_index)
+            if not (self._files.is_reserved(logged.key, position) or self._files.has_space(logged.file)):
+                raise UnavailableError(f"the disk has no space for payload {logged.file.sha256}")
             is_stored = await self._peer_files.fetch_file(store, logged.file, member_ids)
             is_found = is_stored if is_stored or len(member_ids) == len(peers) else None
         self._file_quorum.record_arrival(logged.key, logged.generation, logged.leaf_index)

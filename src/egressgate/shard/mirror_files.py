@@ -20,6 +20,8 @@ from egressgate.storage.tables import ScheduleRebuild, Table
 
 _PAGE_ROW_COUNT = 256
 
+Position = tuple[int, int]  # The generation and the index of a leaf.
+
 
 class FileRow(msgspec.Struct, frozen=True, array_like=True):
     leaf_index: int
@@ -42,14 +44,17 @@ class MirrorFiles:
         self._schedule_rebuild = schedule_rebuild
         self.stores: dict[str, PayloadStore] = {}  # By directory name.
         self.keys: dict[str, None] = {}  # Those that have files.
-        # By key, and then by generation and index: the leaves that lack a needed file. No value is empty.
-        self._missing: dict[str, dict[tuple[int, int], FileRow]] = {}
-        self._missing_size_bytes = 0
+        # By key: the leaves that lack a needed file. No value is empty.
+        self._missing: dict[str, dict[Position, FileRow]] = {}
+        self._charged_bytes: dict[str, int] = {}  # By key: the size of the files that are stored or needed.
+        self._reservations: set[tuple[str, Position]] = set()  # Each lasts while its leaf lacks a file.
+        self._unneeded_names: dict[str, set[str]] = {}  # By key: the files to delete.
         self._unchecked_keys: dict[str, None] = {}
 
     def load_state(self, database: sqlite3.Connection) -> None:
         self.table: Table[FileRow] = Table(database, self._schedule_rebuild, "files", FileRow)  # By log ID.
-        self.keys, self._missing, self._unchecked_keys, self._missing_size_bytes = {}, {}, {}, 0
+        self.keys, self._missing, self._unchecked_keys = {}, {}, {}
+        self._charged_bytes, self._unneeded_names = {}, {}
 
     def open_store(self, key: str) -> PayloadStore:
         name = f"payloads-{hashlib.sha256(key.encode()).hexdigest()[:32]}"
@@ -63,26 +68,25 @@ class MirrorFiles:
         self.keys[key] = self._unchecked_keys[key] = None
         self.open_store(key)
 
-    def add_rows(self, key: str, mirror: Mirror, rows: list[FileRow]) -> None:
-        """Index the new leaves of `mirror`, which may also have logged losses."""
+    def add_rows(self, key: str, mirror: Mirror, rows: list[FileRow], *, has_losses: bool) -> None:
+        """Index the new leaves of `mirror`."""
         self.table.buffer_values(mirror.log_id, [(row.leaf_index, row) for row in rows])
         self.keys[key] = None
         for row in rows:
-            self.check_row(key, mirror.generation, row)
-        for position in mirror.lost_positions:
-            self._remove_missing(key, position)
-
-    def check_row(self, key: str, generation: int, row: FileRow) -> None:
-        """Record whether this replica lacks a file of `row`, which must be in its present mirror."""
-        self._remove_missing(key, position := (generation, row.leaf_index))
-        is_stored = all(map(self.open_store(key).has_file, row.files))
-        if not is_stored and self._get_snapshot(key).is_file_needed(*position):
-            self._missing.setdefault(key, {})[position] = row
-            self._missing_size_bytes += row.size_bytes
+            self._add_row(key, mirror.generation, row)
+        if has_losses:
+            self.schedule_check(key)
 
     def record_arrival(self, key: str, generation: int, leaf_index: int) -> None:
-        if (row := self._missing.get(key, {}).get((generation, leaf_index))) is not None:
-            self.check_row(key, generation, row)
+        row = self._missing.get(key, {}).get(position := (generation, leaf_index))
+        if row is not None and all(map(self.open_store(key).has_file, row.files)):
+            del self._missing[key][position]
+            if not self._missing[key]:
+                del self._missing[key]
+
+    def find_missing_row(self, key: str, position: Position) -> FileRow | None:
+        self._check_key(key)
+        return self._missing.get(key, {}).get(position)
 
     def list_missing_rows(self, key: str, generation: int) -> list[FileRow]:
         """Return them in log order."""
@@ -96,15 +100,47 @@ class MirrorFiles:
     def count_missing_leaves(self) -> int:
         return sum(map(len, self._missing.values()))
 
-    def count_reserved_bytes(self) -> int:
-        """Return the size of the files that this replica has yet to store."""
-        for key in list(self._unchecked_keys):
-            self._check_key(key)
-        return self._missing_size_bytes
+    def count_charged_bytes(self, key: str, position: Position) -> int:
+        """Return the size of the files of `key`, once every needed one up to `position` has arrived."""
+        self._check_key(key)
+        later_rows = (row for each, row in self._missing.get(key, {}).items() if each > position)
+        return self._charged_bytes.get(key, 0) - sum(row.size_bytes for row in later_rows)
 
     def has_space(self, file: PayloadFile) -> bool:
-        """A replica whose disk is smaller than the majority's stops copying, and keeps space for entries."""
-        return self._environment.disk.get_free_bytes() >= file.size_bytes + file.size_bytes // 8
+        """For a file that no stored leaf names, and that therefore has no reservation."""
+        free_bytes = self._environment.disk.get_free_bytes() - self.count_reserved_bytes()
+        return free_bytes >= file.size_bytes + file.size_bytes // 8
+
+    def is_reserved(self, key: str, position: Position) -> bool:
+        return (key, position) in self._reservations
+
+    def add_reservation(self, key: str, position: Position) -> None:
+        self._reservations.add((key, position))
+
+    def count_reserved_bytes(self) -> int:
+        """Return the size of the files that this replica has begun to store."""
+        self._reservations = {
+            (key, position) for key, position in self._reservations if position in self._missing.get(key, ())
+        }
+        return sum(self._missing[key][position].size_bytes for key, position in self._reservations)
+
+    async def delete_unneeded_files(self) -> None:
+        """A shard deletes payloads only here. A file that a transfer names stays until a later call."""
+        for key in list(self._unneeded_names):
+            self._check_key(key)
+            store, names = self.open_store(key), self._unneeded_names.pop(key, set())
+            if names := names.intersection(store.list_names()):
+                # Two leaves can name the same file.
+                snapshot = self._get_snapshot(key)
+                self._unneeded_names[key] = names = names - {
+                    file.name
+                    for mirror in snapshot.mirrors
+                    for row in self.iterate_rows(mirror)
+                    if snapshot.is_file_needed(mirror.generation, row.leaf_index)
+                    for file in row.files
+                }
+                if await store.delete_files(sorted(names)):
+                    return  # The state may have been unloaded meanwhile.
 
     def iterate_rows(self, mirror: Mirror) -> Iterator[FileRow]:
         remaining_count, leaf_index = mirror.file_leaf_count, -1
@@ -119,18 +155,21 @@ class MirrorFiles:
 
     def _check_key(self, key: str) -> None:
         if key in self._unchecked_keys:
-            for position in list(self._missing.get(key, ())):
-                self._remove_missing(key, position)
+            for index in (self._missing, self._charged_bytes, self._unneeded_names):
+                index.pop(key, None)
             for mirror in self._get_snapshot(key).mirrors:
                 for row in self.iterate_rows(mirror):
-                    self.check_row(key, mirror.generation, row)
+                    self._add_row(key, mirror.generation, row)
             del self._unchecked_keys[key]
 
-    def _remove_missing(self, key: str, position: tuple[int, int]) -> None:
-        if (row := self._missing.get(key, {}).pop(position, None)) is not None:
-            self._missing_size_bytes -= row.size_bytes
-            if not self._missing[key]:
-                del self._missing[key]
+    def _add_row(self, key: str, generation: int, row: FileRow) -> None:
+        """Only a whole file outlasts its logged loss, because a version may have used it."""
+        if not all(map(self.open_store(key).has_file, row.files)):
+            if not self._get_snapshot(key).is_file_needed(generation, row.leaf_index):
+                self._unneeded_names.setdefault(key, set()).update(file.name for file in row.files)
+                return
+            self._missing.setdefault(key, {})[generation, row.leaf_index] = row
+        self._charged_bytes[key] = self._charged_bytes.get(key, 0) + row.size_bytes
 
     def _handle_damage(self, key: str, _file: PayloadFile) -> None:
         self.schedule_check(key)

@@ -42,7 +42,7 @@ class MissingSiteCounter:
             return any(window.toordinal() in mirror.ledger.released_queries for mirror in mirrors)
 
         async def is_missing(window: datetime.date) -> bool:
-            return (await build_window_status(replica, mirrors, window)).state == "missing"
+            return (await build_window_status(replica, snapshot, window)).state == "missing"
 
         if has_release(window):
             return False

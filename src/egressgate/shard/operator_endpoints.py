@@ -2,6 +2,8 @@
 
 import asyncio
 import logging
+from collections.abc import Awaitable, Iterable
+from typing import TypeVar
 
 from msgspec.structs import replace
 
@@ -25,6 +27,8 @@ from egressgate.transport.interfaces import Request
 from egressgate.transport.router import Router
 
 MAX_LOGS_REPLY_BYTES = 64 * 2**20  # Half of what a client reads.
+
+Result = TypeVar("Result")
 
 logger = logging.getLogger(__name__)
 
@@ -81,11 +85,9 @@ class OperatorEndpoints:
             )
             reasons[largest] = f"its rosters and checkpoints of {sizes[largest]:,} bytes do not fit the reply"
             del sizes[largest], snapshots[largest]
-        logs: list[vendor.MirroredLog] = []
-        for result in await asyncio.gather(*map(self._list_logs, snapshots.values()), return_exceptions=True):
-            if isinstance(result, BaseException):
-                raise result
-            logs += result
+        logs = [
+            log for each in await _gather_results(map(self._list_logs, snapshots.values())) for log in each
+        ]
         return vendor.SiteLogs(logs=logs, unavailable_sites=reasons)
 
     async def _list_logs(self, snapshot: Snapshot) -> list[vendor.MirroredLog]:
@@ -137,16 +139,21 @@ class OperatorEndpoints:
         return vendor.StoredPlan(plan=plan)
 
     async def _read_window_status(self, request: vendor.StatusRequest, _: Request) -> vendor.WindowStatuses:
-        snapshots, sites = await self._confirm_sites(request.origins), []
-        for origin in request.origins:
+        snapshots = await self._confirm_sites(request.origins)
+        rebuild_count = self._replica.log.derived.rebuild_count
+
+        async def build_status(origin: str) -> vendor.WindowStatus:
+            if not self._replica.log.is_loaded or self._replica.log.derived.rebuild_count != rebuild_count:
+                raise UnavailableError("this replica has rebuilt its state during the request")
             mirrors = (snapshots.get(origin) or self._store.get_snapshot(origin)).list_site_mirrors()
             if origin in snapshots:
-                status = await build_window_status(self._replica, mirrors, request.window)
+                status = await build_window_status(self._replica, snapshots[origin], request.window)
             else:  # This replica's branch may be dropped, so only the evidence is reported.
                 status = vendor.WindowStatus(state="missing")
             conflicts = [conflict for mirror in mirrors for conflict in self._list_conflicts(mirror.origin)]
-            sites.append(replace(status, conflicts=conflicts[-MAX_CONFLICT_COUNT:]))
-        return vendor.WindowStatuses(sites=sites)
+            return replace(status, conflicts=conflicts[-MAX_CONFLICT_COUNT:])
+
+        return vendor.WindowStatuses(sites=await _gather_results(map(build_status, request.origins)))
 
     async def _confirm_sites(self, origins: list[str]) -> dict[str, Snapshot]:
         """Return the majority's state of each site. One whose replicas have diverged is left out."""
@@ -191,6 +198,16 @@ class OperatorEndpoints:
         if stored is not None and stored.proposal != request.proposal:
             raise ConflictError(f"the shard holds a later proposal, with the time {stored.time}")
         return Empty()
+
+
+async def _gather_results(calls: Iterable[Awaitable[Result]]) -> list[Result]:
+    """Raise the first error only after all `calls` have ended."""
+    results = []
+    for result in await asyncio.gather(*calls, return_exceptions=True):
+        if isinstance(result, BaseException):
+            raise result
+        results.append(result)
+    return results
 
 
 def _count_log_bytes(snapshot: Snapshot) -> int:

@@ -1,14 +1,17 @@
 """Bounds the bytes that one site stores on a shard.
 
-Only the replica that takes a delivery applies the bound. Stored records are always replayed and copied.
-A leaf reserves the space of its payload files, so their chunks are never refused.
+Leaves are judged by the site's leaves alone, so none waits for a payload file. A file is judged before its
+first chunk, with the site's leaves and earlier files, and must leave space for every site's leaves.
+A replica that copies from a peer only protects its own disk, with half the margin.
 Rosters have their own request, to which no quota applies.
 """
 
 import logging
+from typing import NoReturn
 
 from egressgate.api.shard import QUOTA_REFUSAL_PREFIX
 from egressgate.errors import UnavailableError
+from egressgate.shard.mirror_files import Position
 from egressgate.shard.peer_messages import DiskUsage
 from egressgate.shard.quorum import Quorum
 from egressgate.shard.snapshot import Snapshot
@@ -17,6 +20,7 @@ from egressgate.storage.interfaces import Disk
 DEFAULT_SITE_QUOTA_MIB = 32 * 1024  # Ten years of the largest plan.
 # One site therefore leaves a ninth of the space that it could use to the others, however small the disk is.
 MAX_STORED_TO_FREE_RATIO = 8
+MAX_COPIED_TO_FREE_RATIO = 2 * MAX_STORED_TO_FREE_RATIO
 
 logger = logging.getLogger(__name__)
 
@@ -28,27 +32,58 @@ class SiteQuota:
         self._quota_mib = quota_mib
         # By key: the stored bytes at the last refusal, and its reason.
         self._refusals: dict[str, tuple[int, str]] = {}
+        self._file_refusals: dict[str, tuple[Position, str]] = {}  # By key: the last one.
 
-    def check_delivery(self, snapshot: Snapshot, size_bytes: int, file_size_bytes: int = 0) -> None:
-        """Raise unless the site of `snapshot` may store leaves and files of these sizes."""
+    def check_delivery(self, snapshot: Snapshot, size_bytes: int) -> None:
+        """Raise unless the site of `snapshot` may deliver leaves of `size_bytes`."""
         reason, stored_bytes = self._describe_excess(snapshot), snapshot.count_stored_bytes()
-        if not reason and stored_bytes + file_size_bytes > self._quota_mib * 2**20:
-            reason = (
-                f"payload files of {file_size_bytes:,} bytes would take the site past its "
+        if not reason and stored_bytes > MAX_STORED_TO_FREE_RATIO * (
+            self._estimate_free_bytes() - size_bytes
+        ):
+            reason = _describe_full_disk(stored_bytes)
+        if reason is not None:
+            self._refuse_leaves(snapshot, reason)
+
+    def check_copy(self, snapshot: Snapshot, size_bytes: int) -> None:
+        """Raise unless this replica has space for a peer's leaves. Otherwise it stays behind on that site."""
+        stored_bytes = snapshot.count_stored_bytes()
+        if stored_bytes > MAX_COPIED_TO_FREE_RATIO * (self._disk.get_free_bytes() - size_bytes):
+            self._refuse_leaves(snapshot, _describe_full_disk(stored_bytes))
+
+    def reserve_upload(self, key: str, position: Position) -> None:
+        """Reserve the space for the missing files of a leaf, or raise."""
+        if (reason := self.find_file_refusal(key, position)) is not None:
+            if self._file_refusals.get(key) != (position, reason):
+                self._file_refusals[key] = (position, reason)
+                logger.warning("refusing the payload files of %s: %s", key, reason)
+            raise UnavailableError(QUOTA_REFUSAL_PREFIX + reason)
+        self._file_refusals.pop(key, None)
+        self._quorum.store.files.add_reservation(key, position)
+
+    def reserve_copy(self, key: str, position: Position) -> None:
+        """Like `reserve_upload`, for the files that a peer has accepted."""
+        self._quorum.log.require_loaded()
+        if size_bytes := self._count_unreserved_bytes(key, position):
+            free_bytes = self._disk.get_free_bytes() - size_bytes
+            if not self._has_margin(key, position, free_bytes, MAX_COPIED_TO_FREE_RATIO):
+                raise UnavailableError(f"the disk has no space for payload files of {size_bytes:,} bytes")
+            self._quorum.store.files.add_reservation(key, position)
+
+    def find_file_refusal(self, key: str, position: Position) -> str | None:
+        """Return why an upload of the files of a leaf is refused, if it is."""
+        if not (size_bytes := self._count_unreserved_bytes(key, position)):
+            return None
+        site_bytes = self._count_site_bytes(key, position)
+        if site_bytes > self._quota_mib * 2**20:
+            return (
+                f"the payload file of entry {position[1]} would take the site past its "
                 f"{self._quota_mib:,} MiB; the vendor must raise site_quota_mib"
             )
-        if not reason and stored_bytes + file_size_bytes > MAX_STORED_TO_FREE_RATIO * (
-            self._estimate_free_bytes() - size_bytes - file_size_bytes
+        if self._has_margin(
+            key, position, self._estimate_free_bytes() - size_bytes, MAX_STORED_TO_FREE_RATIO
         ):
-            reason = (
-                f"the shard's disk has too little free space for a site that stores {stored_bytes:,} bytes; "
-                "the vendor must enlarge it"
-            )
-        if reason is not None:
-            if self._refusals.get(snapshot.key) != (refusal := (stored_bytes, reason)):
-                self._refusals[snapshot.key] = refusal
-                logger.warning("refusing the deliveries of %s: %s", snapshot.key, reason)
-            raise UnavailableError(QUOTA_REFUSAL_PREFIX + reason)
+            return None
+        return _describe_full_disk(site_bytes)
 
     def find_refusal(self, snapshot: Snapshot) -> str | None:
         """Return why the leaves after `snapshot` are refused, if they are. They may include a withdrawal."""
@@ -56,20 +91,42 @@ class SiteQuota:
         return reason if stored_bytes == snapshot.count_stored_bytes() else self._describe_excess(snapshot)
 
     def count_refused_sites(self) -> int:
-        """Count the sites whose mirror has not grown since this replica refused a delivery."""
+        """Count the sites of which this replica still lacks the leaves or the file that it refused."""
         store = self._quorum.store
-        return sum(
-            stored_bytes == store.get_snapshot(key).count_stored_bytes()
+        keys = {
+            key
             for key, (stored_bytes, _) in self._refusals.items()
-        )
+            if stored_bytes == store.get_snapshot(key).count_stored_bytes()
+        }
+        for key in self._file_refusals.keys() - store.files.list_incomplete_keys():
+            del self._file_refusals[key]
+        return len(keys.union(self._file_refusals))
 
     def measure_disk(self) -> DiskUsage:
         self._quorum.log.require_loaded()
-        store = self._quorum.store
-        return DiskUsage(
-            self._disk.get_free_bytes() - store.files.count_reserved_bytes(),
-            self._quorum.log.size_bytes + store.totals.file_size_bytes,
-        )
+        return DiskUsage(self._disk.get_free_bytes(), self._quorum.log.size_bytes)
+
+    def _refuse_leaves(self, snapshot: Snapshot, reason: str) -> NoReturn:
+        if self._refusals.get(snapshot.key) != (refusal := (snapshot.count_stored_bytes(), reason)):
+            self._refusals[snapshot.key] = refusal
+            logger.warning("refusing the deliveries of %s: %s", snapshot.key, reason)
+        raise UnavailableError(QUOTA_REFUSAL_PREFIX + reason)
+
+    def _count_unreserved_bytes(self, key: str, position: Position) -> int:
+        row = (files := self._quorum.store.files).find_missing_row(key, position)
+        return 0 if row is None or files.is_reserved(key, position) else row.size_bytes
+
+    def _count_site_bytes(self, key: str, position: Position) -> int:
+        """Return what a site stores once the files up to `position` have arrived, or 0 for the model log."""
+        snapshot = (store := self._quorum.store).get_snapshot(key)
+        if not snapshot.list_site_mirrors():
+            return 0
+        return snapshot.count_stored_bytes() + store.files.count_charged_bytes(key, position)
+
+    def _has_margin(self, key: str, position: Position, free_bytes: int, ratio: int) -> bool:
+        """The log counts twice, so that `check_delivery` and `check_copy` still admit every site's leaves."""
+        used_bytes = self._count_site_bytes(key, position) + 2 * self._quorum.log.size_bytes
+        return used_bytes <= ratio * (free_bytes - self._quorum.store.files.count_reserved_bytes())
 
     def _estimate_free_bytes(self) -> int:
         """Return the space that each member of a majority has, once it has copied this replica's log.
@@ -92,3 +149,10 @@ class SiteQuota:
         if snapshot.count_stored_bytes() < self._quota_mib * 2**20:
             return None
         return f"the site has used its {self._quota_mib:,} MiB; the vendor must raise site_quota_mib"
+
+
+def _describe_full_disk(stored_bytes: int) -> str:
+    return (
+        f"the shard's disk has too little free space for a site that stores {stored_bytes:,} bytes; "
+        "the vendor must enlarge it"
+    )

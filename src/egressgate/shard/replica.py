@@ -80,16 +80,25 @@ class ShardReplica:
         self._changes = ChangeSignal()
         self._repairers: list[Repairer] = []
         self.verification = self._create_verification(is_complete=False)
-        self._exchanger = Exchanger(self.store, self.log, lambda key: self.verification.is_verified(key))
+        self._exchanger = Exchanger(
+            self.store,
+            self.log,
+            lambda key: self.verification.is_verified(key),
+            lambda snapshot, size_bytes: self.quota.check_copy(snapshot, size_bytes),
+        )
         self._quorum = Quorum(
             self._group, self.store, self.log, self._exchanger, lambda: self.verification.incarnation
         )
-        self.quota = SiteQuota(
+        self.quota: SiteQuota = SiteQuota(
             environment.disk, self._quorum, settings.site_quota_mib or DEFAULT_SITE_QUOTA_MIB
         )
         peer_files = PeerFiles(network, self.store.files.stores.get)
         self.file_quorum = FileQuorum(
-            self._quorum, peer_files, lambda key: self.verification.is_verified(key), self._spawn_task
+            self._quorum,
+            self.quota,
+            peer_files,
+            lambda key: self.verification.is_verified(key),
+            self._spawn_task,
         )
         self.file_repairer = ShardFileRepairer(self._quorum, self.file_quorum, peer_files, self._spawn_task)
         self.model_file_stager = ModelFileStager(self._quorum, self.file_repairer, self._spawn_task)

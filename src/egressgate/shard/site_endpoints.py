@@ -170,6 +170,7 @@ class SiteEndpoints:
             raise NotFoundError(f"the mirror has no entry {delivery.index} with a file {delivery.file_index}")
         if not read.snapshot.is_file_needed(delivery.generation, delivery.index):
             return MissingChunks(indexes=[])
+        self._replica.quota.reserve_upload(logged.key, (logged.generation, logged.leaf_index))
         repairer = self._replica.file_repairer
         return MissingChunks(indexes=await repairer.write_chunks(logged, delivery.start, delivery.data))
 
@@ -218,12 +219,9 @@ class SiteEndpoints:
             raise VerificationError("checkpoint-origin", f"the leaves are not those of {origin}")
         # 4. A new roster keeps the log within its share of a reply to the operator.
         _check_chain_size(self._store.get_snapshot(chain.enrolment.origin), replay.ledger.chain)
-        # 5. The leaves reserve the space of their payload files.
+        # 5. Every replica can store the leaves' payload files.
         if replay.file_rows:
             self._replica.require_feature(FILES_FEATURE)
-            if not chain.enrolment.is_model_log:
-                file_size_bytes = sum(row.size_bytes for row in replay.file_rows)
-                self._replica.quota.check_delivery(snapshot, size_bytes, file_size_bytes)
         # A slow clock here must not date the receipt before its leaves.
         time_seconds = max(self._replica.get_time_seconds(), replay.ledger.time)
         return self._replica.store_record(replace(record, time=time_seconds), replay)

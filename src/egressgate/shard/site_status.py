@@ -8,7 +8,7 @@ import asyncio
 import bisect
 import contextlib
 import datetime
-from collections.abc import AsyncGenerator, Iterator, Sequence
+from collections.abc import AsyncGenerator, Iterator, Mapping, Sequence
 from typing import NamedTuple
 
 import msgspec
@@ -25,10 +25,11 @@ from egressgate.ledger.period import SECONDS_PER_DAY, convert_to_date
 from egressgate.ledger.site_ledger import SiteLedger
 from egressgate.lineage.usage import find_withdrawal
 from egressgate.privacy.plan import Query, decode_plan
+from egressgate.shard.file_quorum import CompleteSizes
 from egressgate.shard.records import MirrorLeaves
 from egressgate.shard.replica import ShardReplica
 from egressgate.shard.segments import Segment
-from egressgate.shard.snapshot import MirrorState
+from egressgate.shard.snapshot import MirrorState, Snapshot
 from egressgate.shard.store import apply_leaves_in_steps
 
 _STATES_BY_REFUSAL: dict[str, vendor.WindowState] = {
@@ -47,14 +48,27 @@ class _Arrival(NamedTuple):
     plan_sha256: str
 
 
+class _Releases(NamedTuple):
+    """Those of one window, in log order."""
+
+    arrivals: dict[str, _Arrival]  # By query name.
+    outstanding_queries: list[str]
+    lost_queries: list[str]
+
+
 async def build_window_status(
-    replica: ShardReplica, mirrors: Sequence[SiteMirror], window: datetime.date
+    replica: ShardReplica, snapshot: Snapshot, window: datetime.date
 ) -> vendor.WindowStatus:
-    """Return the status, without conflicts. `mirrors` are those of one site, by generation."""
-    if not mirrors:
+    """Return the status, without conflicts. A majority holds `snapshot`."""
+    if not (mirrors := snapshot.list_site_mirrors()):
         return vendor.WindowStatus(state="not-joined")
     history, ledger = _SiteHistory(replica, mirrors, window), mirrors[-1].ledger
-    arrivals = await history.find_arrivals()
+    sizes = await replica.file_quorum.confirm_sizes(snapshot)
+    file_refusals = [
+        replica.quota.find_file_refusal(snapshot.key, (mirror.generation, sizes[mirror.origin].majority))
+        for mirror in mirrors
+    ]
+    arrivals, outstanding_queries, lost_queries = await history.find_releases(snapshot, sizes)
 
     def list_missing(plan: bytes | None) -> list[str]:
         return [query for query in _list_queries(plan, window) if query not in arrivals]
@@ -74,6 +88,8 @@ async def build_window_status(
         missing = [name for name in missing if name not in withdrawn]
         if withdrawn and not missing:
             state = "withdrawn"
+        elif set(missing).intersection(outstanding_queries + lost_queries):
+            state = "partial"
         elif refusal := await history.find_refusal(missing or list(queries)):
             state = refusal
         elif arrivals:
@@ -92,6 +108,9 @@ async def build_window_status(
         last_delivery_time=max(mirror.receipt_time for mirror in mirrors),
         arrival_time=max((arrival.time for arrival in arrivals.values()), default=None),
         missing_queries=[] if state == "not-joined" else missing,
+        outstanding_queries=outstanding_queries or msgspec.UNSET,
+        lost_queries=lost_queries or msgspec.UNSET,
+        file_refusal=next(filter(None, file_refusals), msgspec.UNSET),
         last_window=datetime.date.fromordinal(max(ordinals)) if ordinals else None,
         log_format=ledger.log_format if ledger.supports_feature(LogFeature.PLAN_VERSION_2) else msgspec.UNSET,
     )
@@ -119,9 +138,9 @@ class _SiteHistory:
         self._night_end_seconds = self._start_seconds + 2 * SECONDS_PER_DAY
         self._replayed_ledgers: dict[tuple[str, int], SiteLedger] = {}  # By origin and size.
 
-    async def find_arrivals(self) -> dict[str, _Arrival]:
-        """Return an item for each of the window's releases, by query name and in log order."""
-        arrivals: dict[str, _Arrival] = {}
+    async def find_releases(self, snapshot: Snapshot, sizes: Mapping[str, CompleteSizes]) -> _Releases:
+        """A release has arrived once a majority holds its payload and every earlier one."""
+        releases = _Releases({}, [], [])
         for mirror in self._mirrors:
             pending = {
                 name for name in mirror.ledger.query_bits if mirror.ledger.is_released(self._window, name)
@@ -132,20 +151,15 @@ class _SiteHistory:
                 for leaf_index, leaf in enumerate(record.leaves[index - record.start :], index):
                     entry = SiteLedger.decode_entry(leaf.entry)
                     if isinstance(entry, ReleaseEntry) and entry.window == self._window:
-                        if entry.payload_file is None or self._has_file(mirror, leaf_index):
-                            arrivals[entry.query] = _Arrival(record.time, entry.plan_sha256)
+                        if entry.file and not snapshot.is_file_needed(mirror.generation, leaf_index):
+                            releases.lost_queries.append(entry.query)
+                        elif leaf_index < sizes[mirror.origin].majority:
+                            releases.arrivals[entry.query] = _Arrival(record.time, entry.plan_sha256)
+                        else:
+                            releases.outstanding_queries.append(entry.query)
                         pending.discard(entry.query)
                 index = record.start + len(record.leaves)
-        return arrivals
-
-    def _has_file(self, mirror: SiteMirror, leaf_index: int) -> bool:
-        """Return whether the leaf's file is not lost, and this replica has it or is copying from a peer."""
-        store, key = self._replica.store, mirror.ledger.chain.enrolment.origin
-        is_missing = any(
-            row.leaf_index == leaf_index for row in store.files.list_missing_rows(key, mirror.generation)
-        )
-        is_needed = store.get_snapshot(key).is_file_needed(mirror.generation, leaf_index)
-        return is_needed and (not is_missing or key in self._replica.file_quorum.copy_sources)
+        return releases
 
     async def find_withdrawn(self, queries: Sequence[Query]) -> set[str]:
         """Return the names of those `queries` of whose days the owner has withdrawn any."""

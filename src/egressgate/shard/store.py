@@ -85,7 +85,6 @@ class _Totals(msgspec.Struct):
     damaged_indexes: list[int] = []
     advance_link_counts: dict[str, int] = {}  # By the key of each `advance_chain`.
     proposal_revision: int = 0
-    file_size_bytes: int = 0  # Of every payload file that a leaf names.
 
 
 class ShardStore:
@@ -311,21 +310,20 @@ class ShardStore:
         conflicts, stored_bytes = (earlier.conflicts, earlier.stored_bytes) if earlier else ((), 0)
         # The table has a second copy of each plan. The least charge for one also bounds `plan_digests`.
         stored_bytes += size_bytes + sum(max(len(plan), 2**18) for plan in replay.plans.values())
-        file_size_bytes = sum(row.size_bytes for row in replay.file_rows)
         mirror = MirrorState(
             log_id,
             replay.ledger,
             record.checkpoint,
             record.time,
             conflicts,
-            stored_bytes=stored_bytes + file_size_bytes,
+            stored_bytes=stored_bytes,
             file_leaf_count=(previous.file_leaf_count if previous else 0) + len(replay.file_rows),
             lost_positions=(previous.lost_positions if previous else ()) + replay.lost_positions,
         )
         self._set_mirror(mirror, index, replay.head)
         if replay.file_rows or replay.lost_positions:
-            self.files.add_rows(replay.ledger.chain.enrolment.origin, mirror, replay.file_rows)
-            totals.file_size_bytes += file_size_bytes
+            key = replay.ledger.chain.enrolment.origin
+            self.files.add_rows(key, mirror, replay.file_rows, has_losses=bool(replay.lost_positions))
         totals.log_count += previous is None
         totals.leaf_count += segment.end - start_frontier.size
 

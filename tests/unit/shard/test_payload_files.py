@@ -12,11 +12,12 @@ from egressgate.aggregator.statistics_export import export_statistics
 from egressgate.aggregator.versions import merge_releases
 from egressgate.api import shard
 from egressgate.errors import AuthorizationError, NotFoundError, UnavailableError, VerificationError
-from egressgate.ledger.commands import Receipt, Withdraw
+from egressgate.ledger.commands import Close, Receipt, Withdraw
 from egressgate.ledger.statement import parse_statement
 from egressgate.limits import CHUNK_SIZE_BYTES
 from egressgate.privacy.accounting import GRID_BOUND
 from egressgate.shard import replica
+from egressgate.shard.site_status import build_window_status
 from egressgate.transport.chunk_transfer import upload_chunks
 from tests.simulation.runtime.disk import EMPTY_BACKUP
 from tests.support.site_log import PLAN_TOML, START_DATE
@@ -59,6 +60,11 @@ async def upload_file(vendor, site, index):
         lambda chunks: send_chunks(vendor, site, index, chunks.start, payload[file.locate_chunks(chunks)]),
         30,
     )
+
+
+async def require_refusal(vendor, site, index, reason):
+    with pytest.raises(UnavailableError, match=reason):
+        await send_chunks(vendor, site, index, 0, get_payload(site, index)[1][:CHUNK_SIZE_BYTES])
 
 
 async def deliver_wide_night(vendor, age_days=0):
@@ -198,27 +204,93 @@ async def test_file_is_absent_only_if_every_replica_has_answered(vendor):
 
 
 @simulate_vendor()
-async def test_entries_reserve_the_space_of_their_files(vendor):
+async def test_first_chunk_reserves_the_space_of_its_file_and_no_entry_waits(vendor):
     for host in vendor.shards[0]:
         host.drive.capacity_bytes = 7 * 2**20
     await restart_shard(vendor)
-    index, _ = (append_wide_night(site) for site in vendor.sites)
-    await vendor.deliver_log(vendor.sites[0])
-    with pytest.raises(UnavailableError, match="too little free space"):
-        await vendor.deliver_log(vendor.sites[1])
-    await upload_file(vendor, vendor.sites[0], index)
-    assert (await vendor.deliver_log(vendor.sites[0])).receipted_size is None
+    first_site, second_site = vendor.sites
+    for site in vendor.sites:
+        index = append_wide_night(site)
+        await vendor.deliver_log(site)
+    for host in vendor.shards[0]:
+        host.program.replica.quota.reserve_upload(vendor.enrolments[0].origin, (0, index))
+    await require_refusal(vendor, second_site, index, "too little free space")
+    await upload_file(vendor, first_site, index)
+    assert (await vendor.deliver_log(first_site)).receipted_size is None
+    await require_refusal(vendor, second_site, index, "too little free space")
+    for site in vendor.sites:
+        site.append_command(Withdraw())
+        assert (await vendor.deliver_log(site)).size == len(site.leaves)
+
+
+async def set_quota(vendor, quota_mib):
+    with mock.patch.object(replica, "DEFAULT_SITE_QUOTA_MIB", quota_mib):
+        await restart_shard(vendor)
 
 
 @simulate_vendor(site_count=1)
 async def test_file_beyond_the_quota_is_refused_until_the_quota_is_raised(vendor):
-    with mock.patch.object(replica, "DEFAULT_SITE_QUOTA_MIB", 3):
-        await restart_shard(vendor)
-    index = append_wide_night(site := vendor.sites[0])
-    with pytest.raises(UnavailableError, match="raise site_quota_mib"):
-        await vendor.deliver_log(site)
+    await set_quota(vendor, 6)
+    first_index, index = (append_wide_night(vendor.sites[0], age_days) for age_days in (1, 0))
+    await vendor.deliver_log(site := vendor.sites[0])
+    await require_refusal(vendor, site, index, "raise site_quota_mib")
+    assert not [path for host in vendor.shards[0] for path in host.drive.files if "payloads" in path]
+    await upload_file(vendor, site, first_index)
+    site.append_command(Close())
+    head = await vendor.deliver_log(site)
+    assert (head.size, head.missing_indexes) == (len(site.leaves), (index,))
+    [status] = await fetch_fleet_status(vendor.session, START_DATE)
+    assert (status.state, status.outstanding_queries) == ("partial", ["update"])
+    assert "raise site_quota_mib" in status.unavailable_reason
     await restart_shard(vendor)
-    assert (await vendor.deliver_log(site)).missing_indexes == (index,)
+    await upload_file(vendor, site, index)
+    assert (await vendor.deliver_log(site)).receipted_size is None
+
+
+@simulate_vendor(site_count=1)
+async def test_loss_refunds_the_quota_and_deletes_the_partial_file(vendor):
+    await set_quota(vendor, 6)
+    index = append_wide_night(site := vendor.sites[0])
+    await vendor.deliver_log(site)
+    await send_chunks(vendor, site, index, 0, get_payload(site, index)[1][:CHUNK_SIZE_BYTES])
+    site.append_loss(index)
+    await deliver_wide_night(vendor, 1)
+    [status] = await fetch_fleet_status(vendor.session, START_DATE)
+    assert (status.state, status.lost_queries) == ("partial", ["update"])
+    await set_quota(vendor, 6)  # No transfer names the file after a restart.
+    await asyncio.sleep(5)
+    assert not [path for host in vendor.shards[0] for path in host.drive.files if path.endswith(".partial")]
+
+
+@simulate_vendor(site_count=1)
+async def test_stored_file_outlasts_its_logged_loss_and_stays_charged(vendor):
+    await set_quota(vendor, 6)
+    index, site = await deliver_wide_night(vendor), vendor.sites[0]
+    await merge_releases(vendor.session, "first")
+    site.append_loss(index)
+    index = append_wide_night(site, 1)
+    await vendor.deliver_log(site)
+    await require_refusal(vendor, site, index, "raise site_quota_mib")
+    await recompute_version(vendor.session)
+
+
+@simulate_vendor(site_count=1)
+async def test_every_replica_judges_a_window_by_the_files_of_a_majority(vendor):
+    async def list_states():
+        replicas, key = [host.program.replica for host in vendor.shards[0]], vendor.enrolments[0].origin
+        return [
+            (await build_window_status(each, await each.confirm_state(key), START_DATE)).state
+            for each in replicas
+        ]
+
+    vendor.shards[0][2].drive.capacity_bytes = 2**20
+    await restart_shard(vendor)
+    await deliver_wide_night(vendor)
+    assert await list_states() == ["delivered"] * 3
+    (drive := vendor.shards[0][1].drive).capacity_bytes = 2**20
+    del drive.files[next(path for path in drive.files if "payloads" in path)]
+    await restart_shard(vendor)
+    assert await list_states() == ["partial"] * 3
 
 
 @simulate_vendor(site_count=1)

@@ -96,7 +96,6 @@ async def test_one_site_cannot_fill_the_smaller_disks_of_a_shard(vendor: Simulat
     await vendor.deliver_log(vendor.sites[1])
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-one_site_fills_smaller_disks.md")
 @simulate_vendor(site_count=1)
 async def test_one_site_cannot_fill_the_only_small_disk_of_a_shard(vendor: SimulatedVendor) -> None:
     site, drive, start = vendor.sites[0], vendor.shards[0][2].drive, 0
@@ -109,6 +108,10 @@ async def test_one_site_cannot_fill_the_only_small_disk_of_a_shard(vendor: Simul
             start = (await vendor.deliver_log(site, start)).size
     await asyncio.sleep(2)
     assert sum(len(file.content) for file in drive.files.values()) <= drive.capacity_bytes
+    assert start == len(site.leaves)
+    drive.capacity_bytes = 2**20
+    await asyncio.sleep(5)
+    assert len({host.program.collect_metrics()["shard_leaves_total"] for host in vendor.shards[0]}) == 1
 
 
 @pytest.mark.xfail(strict=True, raises=UnavailableError, reason="journal/bug-one_site_fills_shard_disk.md")
