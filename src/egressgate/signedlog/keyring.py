@@ -42,12 +42,15 @@ class Keyring:
             self._logged_error = str(error)
             return ()
 
+    def list_cosignature_keys(self) -> list[SigningKey]:
+        return [key for verifier, key in self._keys.items() if verifier.key_type == KeyType.COSIGNATURE]
+
     def select_request_key(self, vkey: str, roster_sha256: str) -> SigningKey:
         """Return the key `vkey`, or the newest cosignature key that the shard has not refused.
 
         A restored log can name a key that a later roster has retired.
         """
-        cosigners = [key for verifier, key in self._keys.items() if verifier.key_type == KeyType.COSIGNATURE]
+        cosigners = self.list_cosignature_keys()
         keys = [key for key in (self.find_key(vkey), *reversed(cosigners)) if key is not None]
         refused_keys = self.refused_keys[roster_sha256]
         if all(key.verifier in refused_keys for key in keys):

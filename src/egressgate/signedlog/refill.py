@@ -262,13 +262,19 @@ class Refiller:
 
     async def _find_refusal(self, chain: RosterChain) -> AuthorizationError | VerificationError | None:
         """Inspect the mirror, and return a refusal that a refill can end: the shard has other rosters."""
-        try:
-            await self._inspect_chain_mirror(chain)
-        except (AuthorizationError, VerificationError) as error:
-            if isinstance(error, VerificationError) and error.check != "roster-fork":
-                raise
-            return error
-        return None
+        refusal = None
+        for _ in self._replica.keyring.list_cosignature_keys():  # Each attempt signs with the next key.
+            try:
+                await self._inspect_chain_mirror(chain)
+            except AuthorizationError as error:
+                refusal = error
+            except VerificationError as error:
+                if error.check != "roster-fork":
+                    raise
+                return error
+            else:
+                return None
+        return refusal
 
     async def _keep_shard_chain(self, mirror: Mirror, mirrored: RosterChain) -> None:
         await self._replica.node.confirm_leadership()
