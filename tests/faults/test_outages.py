@@ -10,6 +10,7 @@ from tests.faults.scenario import GATE, GROUPS, OTHER_SITE, SHARD, WITNESSES, Sc
 from tests.history.proxy import ProxiedRequest
 from tests.load.clients import Batch
 from tests.support.cluster import SITE, START_TIME, TODAY, wait_until
+from tests.support.roster_proof import assume_fresh_proof
 
 CreateScenario = Callable[..., Scenario]
 
@@ -131,7 +132,9 @@ def test_one_witness_down_changes_nothing_and_two_delay_releases(scenario: Scena
     scenario.require_progress()
     scenario.cluster.kill_nodes(WITNESSES[1])
     batch = scenario.take_batch()
-    scenario.release(batch, status="pending")
+    scenario.release(status="pending")
+    with assume_fresh_proof():
+        scenario.release(batch, status="pending")
     scenario.require_incomplete_audit("witness-quorum-unavailable")
     # The first witness is now behind the size that the gates assume.
     scenario.cluster.start_nodes(WITNESSES[:1])

@@ -8,6 +8,7 @@ import pytest
 from tests.faults.scenario import GATE, GROUPS, OTHER_SITE, SHARD, WITNESSES, Scenario
 from tests.load.clients import Batch
 from tests.support.cluster import wait_until
+from tests.support.roster_proof import assume_fresh_proof
 
 NEXT_QUARTER = datetime.datetime(2030, 4, 2, tzinfo=datetime.UTC)
 
@@ -111,7 +112,8 @@ def test_successor_keeps_the_releases_that_the_backup_held_without_a_checkpoint(
     scenario.require_progress()
     cluster.kill_nodes(*WITNESSES[:2])
     charged_batch = scenario.take_batch(5)
-    scenario.release(charged_batch, status="pending")
+    with assume_fresh_proof():
+        scenario.release(charged_batch, status="pending")
     cluster.back_up_disks(*cluster.list_members(GATE))
     cluster.start_nodes(WITNESSES)
     scenario.release(charged_batch, input_index=1)

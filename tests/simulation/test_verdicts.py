@@ -9,6 +9,7 @@ from tests.simulation.outcome import RunSummary, ViolationError
 from tests.simulation.runtime.loop import wait_until
 from tests.simulation.system.restore_schedule import RestoreSchedule
 from tests.simulation.system.schedule import SystemSchedule, run_system_seed
+from tests.support.roster_proof import assume_fresh_proof
 
 
 class LostRepliesSchedule(SystemSchedule):
@@ -72,7 +73,8 @@ class SecondTreeSchedule(RestoreSchedule):
         first_witness, *other_witnesses = (host.name for host in deployment.witness_hosts)
 
         network.block_links(gates, other_witnesses)
-        await clients.release_window(clients.get_today(), ["update"], 3)
+        with assume_fresh_proof():
+            await clients.release_window(clients.get_today(), ["update"], 3)
         network.heal_links()
         network.block_links([*gates, *other_witnesses], [first_witness])
         await self._restore_snapshot()

@@ -1,7 +1,7 @@
 """Faults of the leader of a gate whose replicas run different versions.
 
 There is one site for each number of upgraded replicas and each version of the leader. During each fault,
-the releasers of both versions must deliver.
+the releaser of 0.4.0 must deliver. Releasers are upgraded after the last replica.
 """
 
 import contextlib
@@ -42,11 +42,11 @@ class MixedGate:
         for name, version in self._versions.items():
             fleet.restart_node(version, name)
             fleet.wait_until_ready(name)
-        for age_days, (kind, version) in enumerate(itertools.product(FAULT_KINDS, VERSIONS)):
+        for age_days, kind in enumerate(FAULT_KINDS * 2):
             fleet.elect_leader(self._group, self._versions, self._leader_version)
             with self._hold_fault(kind, fleet.cluster.wait_for_leader(self._group)):
-                is_delivered = self._release_window(version, age_days, f"during {kind}")
-            fleet.check(is_delivered, f"{self._group}: the {version} releaser timed out with {kind}")
+                is_delivered = self._release_window("old", age_days, f"during {kind}")
+            fleet.check(is_delivered, f"{self._group}: the releaser timed out with {kind}")
             for name in self._versions:
                 fleet.wait_until_ready(name)
         check_audits(fleet, self._site, frozenset({"journal-gap"}))

@@ -47,7 +47,7 @@ def upgrade_with_files(fleet: Fleet) -> None:
         fleet.run_as("new", "owner", 0, "policy", "activate-format", exit_code=2)
         fleet.upgrade_nodes(name)
         updates.append(release_update(fleet, "old", len(updates) + 1))
-        updates.append(release_update(fleet, "new", len(updates) + 1))
+    updates.append(release_update(fleet, "new", len(updates) + 1))
 
     # 2. A file stays logged until every replica of the shard is upgraded.
     fleet.run_as("new", "owner", 0, "policy", "activate-format")

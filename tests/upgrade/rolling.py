@@ -143,12 +143,12 @@ class RollingUpgrade:
         for version in VERSIONS:
             fleet.elect_leader("site-0002-gate", versions, version)
             self.release("old", 2)
-        self.release("new", 2)
         fleet.upgrade_nodes(second)
         versions[second] = "new"
         for version in VERSIONS:
             fleet.elect_leader("site-0002-gate", versions, version)
-            self.release("new", 2)
+            # A leader of 0.4.0 cannot prove its roster, so an upgraded releaser sends it no totals.
+            fleet.release("new", 2, next(self.ages_by_site[2]), exit_code=0 if version == "new" else 75)
             self.pause_and_resume("new", "old", 2)
             fleet.run_as("new", "auditor", 2, "audit")
         fleet.run_as("new", "owner", 2, "policy", "activate-format", exit_code=2)

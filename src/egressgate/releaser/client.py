@@ -56,6 +56,7 @@ from egressgate.releaser.sending.manual_days import (
     record_manual_attempt,
 )
 from egressgate.releaser.sending.pause_record import get_pause_file, read_pause, store_pause
+from egressgate.releaser.sending.roster_confirmation import RosterConfirmation
 from egressgate.releaser.sending.totals_sender import TotalsSender
 from egressgate.releaser.sending.verification import verify_reply
 from egressgate.releaser.sources.client_calls import ClientCalls
@@ -132,7 +133,9 @@ class ReleaseClient:
     def _create_gate(self, http: PolicyVersionClient) -> VouchedGroupClient:
         self._versions = http
         serials = self._load_serials()
-        return VouchedGroupClient(http, self.config.gate_urls, self._anchor, serials, _fetch_roster_view)
+        gate = VouchedGroupClient(http, self.config.gate_urls, self._anchor, serials, _fetch_roster_view)
+        self._confirmation = RosterConfirmation(gate, self._random)
+        return gate
 
     def _get_gate(self) -> VouchedGroupClient:
         if self._gate is None:
@@ -253,8 +256,11 @@ class ReleaseClient:
 
         The vendor sees the time of this call, so it must not depend on when reading starts or ends.
         """
+        loop = asyncio.get_running_loop()
+        deadline = loop.time() + timeout_seconds
         with contextlib.suppress(EgressGateError):
             await self._get_gate().call(CHECK_PATHS, Empty(), timeout_seconds)
+            await self._confirmation.confirm_roster(deadline - loop.time())
 
     async def release(
         self,
@@ -465,9 +471,9 @@ class ReleaseClient:
         return True
 
     async def _call_release(self, request: ReleaseRequest, deadline: float) -> ReleaseReply:
-        """Withhold the totals from a leader that the witnesses have not confirmed. It may be replaced."""
+        """Send the totals only once the gate can admit them, and the witnesses have confirmed its roster."""
         loop, gate = asyncio.get_running_loop(), self._get_gate()
-        if self._versions.is_leader_unchecked:
+        if self._versions.is_leader_unchecked or not self._confirmation.is_valid():
             empty_request = msgspec.structs.replace(request, totals=dict.fromkeys(request.totals, b""))
             try:
                 return await gate.call(RELEASE, empty_request, deadline - loop.time())
@@ -475,6 +481,7 @@ class ReleaseClient:
                 # A gate checks the sizes of the totals only once it could admit them.
                 if type(error) is not InputError:
                     raise
+            await self._confirmation.renew_if_expired(deadline - loop.time())
         return await gate.call(RELEASE, request, deadline - loop.time())
 
     async def _submit_request(
@@ -485,7 +492,10 @@ class ReleaseClient:
         releases = {name: Release(query=name, status="pending") for name in request.totals}
         replies: dict[str, ReleaseReply] = {}  # By query: the one that proves its release.
         final_statuses = ("refused", "delivered", "lost", request.wait_for)
-        sender, first_deadline = TotalsSender(self._get_gate(), request.totals, self._random), deadline
+        sender = TotalsSender(
+            self._get_gate(), request.totals, self._random, self._confirmation.renew_if_expired
+        )
+        first_deadline = deadline
         while request.totals and (remaining_seconds := deadline - loop.time()) > 0:
             # The gate must reply before the call times out, or "logged" would never be seen.
             wait_seconds = min(remaining_seconds / 2, CALL_TIMEOUT_SECONDS)

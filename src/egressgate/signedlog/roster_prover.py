@@ -1,6 +1,7 @@
 """Collects the witnesses' signed reports that a releaser needs before it sends totals."""
 
-from collections.abc import Callable
+import asyncio
+from collections.abc import Callable, Coroutine
 from typing import Any
 
 from egressgate.api.roster_proof import (
@@ -16,6 +17,14 @@ from egressgate.signedlog.outbound import WitnessAttempt
 from egressgate.signedlog.publisher import Publisher
 from egressgate.signedlog.replica import LogReplica
 from egressgate.transport.signed import NONCE_SIZE_BYTES
+
+_running_tasks: set[asyncio.Task[None]] = set()
+
+
+def _finish_requests(coroutine: Coroutine[Any, Any, None]) -> None:
+    """Cancelling the slowest request would close its connection. The leader's tasks may have ended."""
+    _running_tasks.add(task := asyncio.create_task(coroutine))
+    task.add_done_callback(_running_tasks.discard)
 
 
 async def prove_roster(
@@ -37,7 +46,7 @@ async def prove_roster(
         return has_confirming_quorum(chain.roster, reports)
 
     answers = await replica.outbound.call_witnesses(
-        [chain.roster], request_report, has_quorum, publisher.spawn, operation="report"
+        [chain.roster], request_report, has_quorum, _finish_requests, operation="report"
     )
     if not has_quorum():
         raise UnavailableError(f"no witness quorum confirmed the roster: {answers.describe_errors()}")

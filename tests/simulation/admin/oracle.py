@@ -169,6 +169,7 @@ class Oracle(FactTable):
             for fact in self._list_checkpoints(origin, int(size)):
                 fact.value.is_sent = True
             for index, (entry, payload) in enumerate(delivery["leaves"], delivery["start"]):
+                self._releases_by_position.pop((group, origin, index), None)  # Of another branch.
                 if "/model-log/" not in origin:
                     self.sent_site_entries.add(entry)
                 if json.loads(entry)["type"] == "release":

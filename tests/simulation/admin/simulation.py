@@ -1,5 +1,6 @@
 """The state of one run: the cluster, the oracle that observes it, and the backups."""
 
+import contextlib
 import datetime
 import functools
 from collections import Counter
@@ -21,6 +22,7 @@ from tests.simulation.admin.stale_reader import StaleReader
 from tests.simulation.runtime.disk import Backup
 from tests.simulation.runtime.host import Host
 from tests.simulation.system.checks import require
+from tests.support.roster_proof import assume_fresh_proof
 
 # It outlasts an election and a rollback check. A command that waits for a stopped group uses all of it.
 FAULT_TIMEOUT_SECONDS = 3.0
@@ -87,7 +89,10 @@ class Simulation:
             return CommandResult(report.exit_code, {"error": {"message": "; ".join(sorted(reasons))}})
 
         try:
-            result = self.runner.run_coroutine(submit_totals())
+            # A step's outage begins just after the roster's proof, so that it can leave unwitnessed releases.
+            is_step = self.timeout_seconds == FAULT_TIMEOUT_SECONDS
+            with assume_fresh_proof() if is_step else contextlib.nullcontext():
+                result = self.runner.run_coroutine(submit_totals())
         except EgressGateError as error:
             result = CommandResult(error.exit_code, {"error": {"message": str(error)}})
         return self._check_result(("release",), result)

@@ -195,12 +195,7 @@ async def test_earlier_pause_of_a_halted_gate_does_not_replace_a_lost_stop(site:
     assert await release_window(site, releaser) == REFUSED
 
 
-_OMITTED_HEADER_FAILURE = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-k08_second_releaser_leaks_totals.md"
-)
-
-
-@pytest.mark.parametrize("omits_header", [False, pytest.param(True, marks=_OMITTED_HEADER_FAILURE)])
+@pytest.mark.parametrize("omits_header", [False, True])
 def test_first_request_has_no_totals_for_replicas_from_before_a_replacement(
     omits_header: bool, monkeypatch: pytest.MonkeyPatch
 ) -> None:
@@ -224,9 +219,6 @@ def test_first_request_has_no_totals_for_replicas_from_before_a_replacement(
     run_scenario()
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-k08_second_releaser_leaks_totals.md"
-)
 @simulate_site()
 async def test_running_copy_of_a_gate_gets_no_totals_after_its_replacement(site: SimulatedSite) -> None:
     chain = site.keys.ledger.chain

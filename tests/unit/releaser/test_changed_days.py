@@ -33,6 +33,7 @@ from egressgate.releaser.sending.sent_days import prepare_sent_days_file
 from egressgate.releaser.sources.files import find_outcome_files
 from egressgate.storage import files
 from egressgate.transport.config import TlsConfig
+from tests.support.roster_proof import assume_fresh_proof
 from tests.support.site_log import START_DATE
 from tests.unit.releaser.outcomes import rewrite_in_place
 from tests.unit.releaser.site import CSV, ClientSite, run_scenario
@@ -279,6 +280,7 @@ async def is_change_reported(site: ClientSite, directory: Path) -> bool:
 
 
 @pytest.mark.parametrize("committer", ["this_run", "earlier_run", "later_run", "scheduler"])
+@assume_fresh_proof()
 def test_files_of_a_pending_manual_release_count_only_if_its_totals_are_committed(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch, committer: str
 ) -> None:
@@ -335,6 +337,7 @@ def test_late_file_is_reported_after_a_manual_release_whose_replies_are_lost(
 
 
 @pytest.mark.parametrize(("committed_name", "uncommitted_name"), [("a.csv", ""), ("", "a.csv")])
+@assume_fresh_proof()
 def test_day_is_compared_with_the_committed_one_of_two_pending_manual_releases(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch, committed_name: str, uncommitted_name: str
 ) -> None:

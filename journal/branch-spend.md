@@ -1,0 +1,40 @@
+# The lifetime cap counts every known branch
+
+## The problem
+
+A log forks if the gate, the witnesses and the shard all lose a delivered release. A backup can bring the other branch back. A successor added only a branch that
+conflicted with the gate's copy during its recovery. In three cases it counted one full period, and not the other branch's run on top:
+
+| Case | Cause |
+| --- | --- |
+| After the recovery, a shard shows a branch that conflicts with receipted entries | Only the newest generation's root was compared, and nothing recorded which branches were counted |
+| After the recovery, a shard shows a branch that extends the gate's copy, but is not the witnessed one | It was copied as late entries, which the forfeit was assumed to cover |
+| During the recovery, a shard shows such a branch | The refill adopted it, and the witnesses' larger tree was assumed to extend it |
+
+## Options
+
+| Option | Result |
+| --- | --- |
+| `gate recover` repeats `set-lifetime-cap` with a higher `earlier_rho` | Rejected on paper. `cap-below-spend` refuses it exactly when the cap is exceeded, and a site without a cap records nothing. |
+| The statement holds one sum | Rejected on paper. It cannot distinguish a counted branch from another of the same spend. |
+| An uncounted branch halts the gate, and a further successor adds it | Rejected on paper. It needs a replicated halt and the owner's key, and costs a second period. |
+| The gate logs the charge itself | Chosen. Like a stop, it only tightens the policy, so it needs no signature. |
+
+## The rule
+
+The forfeit covers the witnesses' branch. The ledger lists the tree heads whose releases it counts. Any other copy is charged beyond its longest listed prefix.
+
+- A successor's statement has a charge for each copy that the recovery saw. Each charge carries its own rho, so sources combine as a union.
+- If the witnesses' last trees contradict the gate's copy, the forfeit starts at the last tree that they share, and the gate's later releases are charged.
+- Afterwards, the leader logs `branch-spend` for a new copy. Late entries cost nothing if they reach the head that the successor names, or if the witnesses list them before it.
+  That proof is logged as a charge of 0, because the witnesses may be replaced later.
+
+Where a proof is missing, the rule counts too much: late entries are charged if only standard witnesses could prove them.
+One expected value fell: if the shard holds the witnesses' branch, the forfeit covers it, and only the gate's own run is added.
+
+## What remains
+
+- Witnesses that are standard, lost, or over 32 checkpoints ahead contradict nothing. A refill then has the same inputs whether or not their branch extends the shard's, and assumes that it does.
+- A successor that 0.4.0 started logs charges only after `policy activate-format`, and only for conflicting branches, because it lists no head.
+
+The cost is one more request to each shard replica for each ended generation at a recheck, and one more round of witness reports in a recovery.
