@@ -67,6 +67,8 @@ Each bug that was found in or after 0.3.0 has its own `bug-NAME.md`: how it show
 - [overload](overload.md): A server that is never silent
 - [reboots](reboots.md): Nights during a vendor's reboot
 - [rebooted-shard-replica](rebooted-shard-replica.md): A rebooted shard replica counts for deliveries (reversed)
+- [branch-spend](branch-spend.md): The lifetime cap counts every known branch
+- [roster-proof](roster-proof.md): The witnesses prove the roster before totals are sent
 - [successor-statement](successor-statement.md): A successor states its result
 - [fair-share](fair-share.md): Authorise first, then give each site a share
 

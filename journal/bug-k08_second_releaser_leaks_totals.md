@@ -6,7 +6,7 @@
 
 **Cause.** Their own answers were all that vouched for them.
 
-**Fix.** Partial. Replaced replicas never pass the witnesses' rollback check. A leader now says so in its replies, and the releaser sends
+**Fix.** [The witnesses now prove the roster](roster-proof.md). The rest of this note describes the first, partial fix. Replaced replicas never pass the witnesses' rollback check. A leader now says so in its replies, and the releaser sends
 empty totals until that changes. Those still get statuses, refusals and originals.
 
 A holder who alters the program can omit the header. Demanding recent cosignatures would not stop it: it can claim to be version 0.3.0,

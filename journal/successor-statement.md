@@ -80,26 +80,4 @@ The replaced tests are as strict as before, with one exception: none ran a recov
 A refill read each shard from the gate's last receipt. A conflicting branch that was no longer than that had no page there, so the successor omitted its spend and its policy.
 The refill now bisects for the shard's last checkpoint of the newest generation, and compares its root. That is one more request if the shard has every receipted entry.
 
-Three cases remain. In simulated sequences, each counted one full period, and not the other branch's run on top.
-
-| Case | Cause |
-| --- | --- |
-| After the recovery, a shard shows a branch that conflicts with receipted entries | Only a conflict in the newest generation halts the gate, and nothing records which branches a successor counted |
-| After the recovery, a shard shows a branch that extends the gate's copy, but is not the witnessed one | It is copied as late entries, which the forfeit is assumed to cover |
-| During the recovery, a shard shows such a branch | The refill adopts it, and the witnesses' larger tree is assumed to extend it |
-
-| Option | Result, on paper |
-| --- | --- |
-| `gate recover` repeats `set-lifetime-cap` with a higher `earlier_rho` | Rejected. `cap-below-spend` refuses it exactly when the cap is exceeded, and a site without a cap records nothing. |
-| The statement holds the sum `forked_rho` | Rejected. It cannot distinguish a counted branch from another of the same spend. |
-| An uncounted branch halts the gate, and a further successor adds it | Preferred, and not built |
-
-That design has four parts:
-
-1. `Forfeit` lists the tree head of each counted branch, and the receipted size of each ended generation. Successors inherit both.
-2. A branch is uncounted if it conflicts with the gate's copy or with `last_witnessed`, and its head is not listed. Its releases count from the fork, or else from that receipted size.
-   For a branch shorter than `last_witnessed`, only the witnesses' last trees can prove a prefix. Without that proof it counts.
-3. The refill and `LateEntryCopier` compare the roots of ended generations too, and halt the gate by a replicated setting, so that a new leader stays halted.
-4. Successors of format 1 or 2 have no list, so they halt only in `gate recover`.
-
-It changes a signed statement, and costs a site a second period. It needs an oracle in the admin simulator for the spend of all branches.
+[Three further cases](branch-spend.md) needed a list of the counted branches.
