@@ -7,7 +7,7 @@ from egressgate.api.log import MAX_BATCH_BYTES, MAX_ROSTER_CHAIN_BYTES, Empty, M
 from egressgate.api.rosters import ChainRequest
 from egressgate.ledger.canonical import Count, Digest
 from egressgate.ledger.chain import RosterChain
-from egressgate.ledger.commands import Withdraw
+from egressgate.ledger.commands import Withdrawal
 from egressgate.lineage.recipe import ManifestRecipe
 from egressgate.transport.rpc import Endpoint
 
@@ -45,7 +45,7 @@ class WithdrawalPositions(Message, frozen=True, kw_only=True):
 
 class WithdrawalRange(Message, frozen=True, kw_only=True):
     position: tuple[Count, Count]  # As in `Positions`.
-    selection: Withdraw  # It ends by the date of its entry.
+    selection: Withdrawal  # It ends by the date of its entry.
 
 
 class WithdrawalRanges(Message, frozen=True, kw_only=True):

@@ -2,7 +2,7 @@
 
 from egressgate.api.log import Empty, Message
 from egressgate.ledger.chain import RosterNotes
-from egressgate.ledger.commands import Action, BranchCharge, Withdraw
+from egressgate.ledger.commands import Action, BranchCharge, Withdrawal
 from egressgate.ledger.site_ledger import SiteLedger
 from egressgate.transport.rpc import Endpoint
 
@@ -11,7 +11,7 @@ class BranchState(Message, frozen=True, kw_only=True):
     """The newest state of one copy of the log, witnessed or not."""
 
     ledger: SiteLedger
-    withdrawals: list[Withdraw]  # Each ends by the date on which it was logged.
+    withdrawals: list[Withdrawal]  # Each ends by the date on which it was logged.
 
 
 class Predecessor(Message, frozen=True, kw_only=True):

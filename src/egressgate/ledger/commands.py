@@ -2,7 +2,7 @@
 
 import datetime
 from collections.abc import Iterable
-from typing import Annotated, Literal
+from typing import Annotated, Literal, Self
 
 import msgspec
 
@@ -13,6 +13,7 @@ from egressgate.ledger.statement import Statement
 
 MAX_LOOKBACK_DAYS = 366
 MAX_REASON_LENGTH = 500
+MAX_RETENTION_DAYS = 36_500
 SUCCESSOR_START_SEQUENCE = 1  # Only the activation of its format precedes `StartSuccessor`.
 NO_EXPIRY = MAX_TIMESTAMP
 STOP_ID_SIZE_BYTES = 16
@@ -77,13 +78,28 @@ class Withdraw(_Action, frozen=True, kw_only=True, tag="withdraw"):
             and (not self.queries or (bool(other.queries) and set(self.queries) >= set(other.queries)))
         )
 
-    def limit_range(self, date: datetime.date) -> "Withdraw":
+    def limit_range(self, date: datetime.date) -> Self:
         """Return this withdrawal without the windows after `date`."""
         return msgspec.structs.replace(self, last_window=min(self.last_window or date, date))
 
 
+class Erase(Withdraw, frozen=True, kw_only=True, tag="erase"):
+    """Withdraw every query's releases in the range, and make the vendor delete their payloads."""
+
+    queries: Annotated[tuple[Name, ...], msgspec.Meta(max_length=0)] = ()
+
+
+Withdrawal = Withdraw | Erase  # For a message's field, because a decoder does not accept a subclass.
+
+
+class SetRetention(_Action, frozen=True, kw_only=True, tag="set-retention"):
+    """Make the vendor delete each payload `days` days after its window. It postpones no earlier deletion."""
+
+    days: Annotated[int, msgspec.Meta(ge=1, le=MAX_RETENTION_DAYS)]
+
+
 class Close(_Action, frozen=True, tag="close"):
-    """Refuse new releases permanently. Withdrawals and roster changes remain possible."""
+    """Refuse new releases permanently. Withdrawals, retention and roster changes remain possible."""
 
 
 class ActivateFormat(_Action, frozen=True, kw_only=True, tag="activate-format"):
@@ -148,6 +164,8 @@ Action = (
     | Pause
     | Resume
     | Withdraw
+    | Erase
+    | SetRetention
     | Close
     | ActivateFormat
     | SetLifetimeCap

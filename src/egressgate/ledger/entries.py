@@ -85,6 +85,12 @@ def verify_inline_payload(entry: ReleaseEntry, payload: bytes, size_bytes: int) 
         raise VerificationError("charge", detail)
 
 
+def verify_retained_payload(entry: ReleaseEntry, payload: bytes, size_bytes: int) -> None:
+    """Like `verify_inline_payload`, but accept a leaf whose payload was erased or has expired."""
+    if payload or entry.payload_sha256 is None:
+        verify_inline_payload(entry, payload, size_bytes)
+
+
 class PayloadLostEntry(Entry, frozen=True, kw_only=True, tag="payload-lost"):
     """No replica and no shard has the file of an earlier release. The release stays charged."""
 

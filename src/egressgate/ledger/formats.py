@@ -20,6 +20,7 @@ class LogFeature(enum.Enum):
     PAYLOAD_FILES = "a payload file, or the entry of its loss"
     SUCCESSOR_START = "a start-successor command"
     BRANCH_SPEND = "a branch-spend entry"
+    ERASURE = "an erasure or a retention period"
 
 
 FIRST_FORMATS = {
@@ -31,6 +32,7 @@ FIRST_FORMATS = {
     LogFeature.PAYLOAD_FILES: 3,
     LogFeature.SUCCESSOR_START: 3,
     LogFeature.BRANCH_SPEND: 3,
+    LogFeature.ERASURE: 3,
 }
 
 

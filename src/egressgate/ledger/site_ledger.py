@@ -31,6 +31,7 @@ from egressgate.ledger.entries import (
     ReleaseEntry,
     StopEntry,
 )
+from egressgate.ledger.erasure import ErasurePolicy
 from egressgate.ledger.forfeit import build_forfeited_period, compute_earlier_rho
 from egressgate.ledger.formats import FIRST_FORMATS, LOG_FORMAT, LogFeature
 from egressgate.ledger.log_state import (
@@ -85,6 +86,7 @@ class SiteLedger(LogState, kw_only=True, dict=True):
     forfeit: commands.Forfeit | None = None  # As the owner stated it.
     earlier_rho: int = 0  # The spend of earlier generations. No lifetime cap counts less.
     branch_charges: tuple[commands.BranchCharge, ...] = ()  # Those that `earlier_rho` includes.
+    erasure_policy: ErasurePolicy = ErasurePolicy()
     # The released keys of the last MAX_LOOKBACK_DAYS: for each window's ordinal, a little-endian bit set
     # over `query_bits`. Duplicates are thus rejected without any index on disk.
     query_bits: dict[str, int] = {}  # noqa: RUF012 (msgspec copies an empty default for each instance)
@@ -451,7 +453,7 @@ class SiteLedger(LogState, kw_only=True, dict=True):
             action.plan_sha256 if isinstance(action, commands.ApprovePlan | commands.StartSuccessor) else None
         ):
             raise VerificationError("plan", "the payload is not the plan that the command approves")
-        if self.is_closed and not isinstance(action, commands.Withdraw):
+        if self.is_closed and not isinstance(action, commands.Withdraw | commands.SetRetention):
             raise VerificationError("closed", "the owner closed this site")
         match action:
             case SetBudget():
@@ -477,6 +479,9 @@ class SiteLedger(LogState, kw_only=True, dict=True):
                 self.require_feature(LogFeature.LIFETIME_CAP)
                 self.verify_lifetime_cap(action)
                 self.lifetime_cap = self._include_earlier_rho(action)
+            case commands.Erase() | commands.SetRetention():
+                self.require_feature(LogFeature.ERASURE)
+                self.erasure_policy = self.erasure_policy.apply_command(action, entry.time)
             case commands.StartSuccessor():
                 self._start_successor(action, payload)
         self.next_sequence += 1

@@ -232,6 +232,8 @@ def _describe_action(action: commands.Action, state: SiteLedger) -> str:
         case commands.StartSuccessor():
             settings = [_describe_action(setting, state) for setting in _list_settings(action)]
             return ". ".join(["Began paused, with the open period forfeited", *settings])
+        case commands.SetRetention():
+            return f"The vendor must delete each payload {action.days} days after its window."
         case commands.Withdraw():
             windows = f"{action.first_window or 'up'} to {action.last_window or 'the day of the withdrawal'}"
             queries = ", ".join(action.queries) or "all queries"
