@@ -22,6 +22,7 @@ from tests.simulation.admin.generator import draw_steps
 from tests.simulation.admin.schedule import draw_file_steps, run_admin_file_seed, run_admin_seed, run_steps
 from tests.simulation.admin.shrinking import find_failure, shrink_failure
 from tests.simulation.admin.steps import format_steps, parse_steps
+from tests.simulation.admin.vendor_credentials import draw_vendor_steps, run_admin_vendor_seed
 from tests.simulation.outcome import RunSummary
 from tests.simulation.raft import mutations as raft_mutations
 from tests.simulation.raft.core_schedule import run_core_seed
@@ -46,6 +47,7 @@ SIMULATORS = {
     "restore-files": functools.partial(run_file_seed, schedule_type=FileRestoreSchedule),
     "admin": run_admin_seed,
     "admin-files": run_admin_file_seed,
+    "admin-vendor": run_admin_vendor_seed,
     "shard": run_shard_seed,
     "rosters": run_roster_seed,
     "node": run_node_seed,
@@ -113,7 +115,8 @@ def replay_seed(arguments: argparse.Namespace) -> int:
 def shrink_seed(arguments: argparse.Namespace) -> int:
     logging.disable(logging.WARNING)
     seed = arguments.seed
-    steps = draw_file_steps(seed) if arguments.simulator == "admin-files" else draw_steps(seed)
+    variants = {"admin-files": draw_file_steps, "admin-vendor": draw_vendor_steps}
+    steps = variants.get(arguments.simulator, draw_steps)(seed)
     with apply_mutation(arguments.mutation):
         if (error := find_failure(seed, steps)) is None:
             print(f"admin seed {seed} passes")

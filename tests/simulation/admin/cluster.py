@@ -13,6 +13,7 @@ from egressgate.cluster.provisioning import SiteDefinition, provision_cluster
 from egressgate.gate import server as gate_server
 from egressgate.ledger.commands import ActivateFormat, SetBudget
 from egressgate.modellog import server as model_log_server
+from egressgate.node.revocations import REVOCATIONS_FILE_NAME, RevocationsReader
 from egressgate.owner.bootstrap import sign_bootstrap
 from egressgate.privacy.plan import parse_plan_toml
 from egressgate.provision.layout import Address, NodeLayout, NodeSettings, SiteLayout, VendorLayout
@@ -168,7 +169,13 @@ class Cluster:
             self._world.network.server_identities[node.address.format_socket(0)] = identity
             check = functools.partial(check_connection, self._world.network)
             create_service = _load_service_factory(node.role, parent / node.directory_name / "node.toml")
-            return create_service(dataclasses.replace(environment, check_connection=check), peers)
+            reader = RevocationsReader(parent / node.directory_name / "tls" / REVOCATIONS_FILE_NAME)
+            return create_service(
+                dataclasses.replace(
+                    environment, check_connection=check, get_revocations=reader.get_revocations
+                ),
+                peers,
+            )
 
         names = [member.address.format_socket(0) for member in members]
         return Host(self._world, node.address.format_socket(0), create_program, names)

@@ -24,6 +24,8 @@ from tests.simulation.system.schedule import forbid_error_logs
 _GROUPS_BY_ACTION = {
     "own-witness": "witnesses-site",
     "propose": "shard-1",
+    "revoke-operator": "shard-1",
+    "rotate-vendor-key": "shard-1",
     "set-witnesses": "witnesses-1",
     "destroy-witnesses": "witnesses-1",
 }
