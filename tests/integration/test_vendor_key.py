@@ -24,6 +24,7 @@ from tests.integration.test_proposals import (
 from tests.integration.test_vendor_authority import install_files
 from tests.support.cluster import SITE, run_cli
 from tests.support.machines import MachineCluster, allocate_addresses, provision_machines
+from tests.support.soft_hsm import SoftToken
 
 ROTATION = ("operator", "vendor", "rotate-key")
 
@@ -78,6 +79,8 @@ def test_former_key_admits_only_the_sites_of_the_registry(tmp_path):
         result = run_cli(*ROTATION[1:], "--config", stolen_config, expected_exit_code=2)
         assert "lacks the newest vendor key" in result.stderr
 
+        cluster.run_as("operator", "vendor", "renew-certificates", "--new-authority")
+        install_files(cluster)
         add_shard(cluster)
         start_site(cluster, "late", cluster.operator_config)
         for site in (SITE, "late"):
@@ -86,9 +89,32 @@ def test_former_key_admits_only_the_sites_of_the_registry(tmp_path):
         cluster.start_nodes(names)
         cluster.run_as("operator", "model", "merge", "--label", "second")
         assert cluster.run_as("auditor", "audit", site="late")["proposals"] == []
-        assert list_acceptances(cluster, "vendor_key") == ["accepted", "pending"]  # By name.
+        for kind in ("vendor_key", "authority"):
+            assert list_acceptances(cluster, kind) == ["accepted", "pending"]  # By name.
         shutil.rmtree(tmp_path / "vendor/registry")
         assert cluster.run_as("operator", "vendor", "rebuild-registry")["restored_sites"] == ["late", SITE]
+
+
+def test_new_key_can_be_in_a_token(create_cluster, tmp_path, monkeypatch):
+    key_file = SoftToken(tmp_path / "token", monkeypatch).create_linked_key("vendor", "vendor-2030")
+    cluster, directory = create_cluster(), tmp_path / "late"
+    initialize_site(directory, SiteLayout(name="late", replicas=allocate_addresses(21, 22, 23)))
+    enrolment = (
+        "operator",
+        "vendor",
+        "enrol",
+        directory / REQUEST_FILE_NAME,
+        "--output",
+        tmp_path / "response",
+    )
+    cluster.run_as(*enrolment)
+
+    key = cluster.run_as(*ROTATION, "--new-key", key_file)["vendor_key"]
+    for options in ((), ("--new-key", key_file)):
+        assert "--new-key" in str(cluster.run_as(*ROTATION, *options, expected_exit_code=2))
+    cluster.run_as(*enrolment)
+    chain = join_site(directory, (tmp_path / "response").read_text(), key, build_budget(), DEFAULT_PLAN)
+    assert key.startswith("vendor-2030+") and chain.enrolment.vendor_key != key
 
 
 def test_each_site_gets_proposals_under_the_key_that_it_trusts(tmp_path):

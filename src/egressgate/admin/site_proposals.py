@@ -30,6 +30,7 @@ from egressgate.errors import (
     InputError,
     NotFoundError,
     UnavailableError,
+    VerificationError,
 )
 from egressgate.ledger.canonical import compute_digest
 from egressgate.ledger.chain import RosterChain, Trust
@@ -209,7 +210,15 @@ async def _probe_targets(
 
 def _probe_from_gate(config_file: Path, note: str, timeout_seconds: float) -> list[str]:
     owner, request = Owner(config_file, timeout_seconds), ProbeRequest(proposal=note)
-    return owner.run_operation(lambda session: session.call_endpoint(PROBE_PROPOSAL, request)).failures
+    try:
+        return owner.run_operation(lambda session: session.call_endpoint(PROBE_PROPOSAL, request)).failures
+    except VerificationError as error:
+        if error.check != "service-proposal-signature":
+            raise
+        raise ConflictError(
+            "the gate lacks the owner's acceptance of the vendor key; upgrade it, or if it was restored, "
+            "run `egressgate gate recover`"
+        ) from error
 
 
 def _edit_configs(roster_editor: RosterEditor, proposal: ServiceProposal) -> list[Path]:

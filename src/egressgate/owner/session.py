@@ -21,7 +21,7 @@ from egressgate.ledger.canonical import compute_digest
 from egressgate.ledger.commands import Action, Close, Command, Pause, PlanProposal, Resume
 from egressgate.ledger.period import SECONDS_PER_DAY
 from egressgate.ledger.site_ledger import SiteLedger
-from egressgate.ledger.statement import parse_statement
+from egressgate.ledger.statement import parse_statement, select_signature
 from egressgate.ledger.vendor_trust import list_vendor_keys
 from egressgate.owner.acknowledgement import verify_acknowledgement
 from egressgate.owner.archive import Archive, CommandCopy
@@ -180,6 +180,8 @@ async def fetch_proposal(session: LogSession) -> Plan | None:
     if reply.proposal is None or reply.plan is None:
         return None
     vendor_key = list_vendor_keys(session.archive.read_chain())[-1]
+    if select_signature(reply.proposal, vendor_key) is None:  # A restored gate may trust a former key.
+        return None
     proposal = parse_statement(reply.proposal, PlanProposal).verify_signer(vendor_key)
     if proposal.plan_sha256 != compute_digest(reply.plan):
         raise VerificationError("plan-proposal", "the plan is not the one that the vendor signed")

@@ -81,10 +81,10 @@ class ProposalReader:
 async def fetch_service_note(
     model_log: GroupClient, chain: RosterChain, timeout_seconds: float
 ) -> str | None:
-    """Return the site's `ServiceProposal`, which the caller must verify, unless a former key signed it."""
+    """Return the site's `ServiceProposal`, which the caller must verify, if it names the trusted key."""
     request = SiteProposalRequest(slot=chain.enrolment.slot or 0, origin=chain.enrolment.origin)
     note = (await model_log.call(READ_SERVICE_PROPOSAL, request, timeout_seconds)).proposal
-    return None if note and any(select_signature(note, key) for key in list_vendor_keys(chain)[:-1]) else note
+    return select_signature(note, list_vendor_keys(chain)[-1]) if note else None
 
 
 async def fetch_model_chain(
