@@ -1,4 +1,4 @@
-"""One release across one slow, distant or faulty link: its time, and the copies that the link carries.
+"""A release or a pull across a slow, distant or faulty link: its time, and the copies that the link carries.
 
     python -m benchmarks.chunk_transfer --link shard --size-mib 4 --mbit 1 [--nginx] [--reset every]
     unshare --net python -m benchmarks.chunk_transfer --link gate --mbit 1 1000 --round-trip-ms 250
@@ -18,6 +18,7 @@ import os
 import re
 import socket
 import subprocess
+import sys
 import tempfile
 import time
 from collections.abc import Iterator
@@ -34,7 +35,11 @@ from egressgate.cluster.local import ClusterOptions, provision_local_cluster
 from egressgate.privacy.plan import VALUE_SIZE_BYTES, Plan, Query
 from egressgate.releaser.client import ReleaseClient
 
-GROUPS = {"gate": "site-0000-gate", "shard": "shard-0"}  # The server's side of each link.
+GROUPS = {
+    "gate": "site-0000-gate",
+    "shard": "shard-0",
+    "model": "model-log",
+}  # The server's side of each link.
 PROXY_TIMEOUT_SECONDS = 15
 RESET_COUNTS = {"never": 0, "once": 1, "every": 100}
 _PACKET_HEADER_BYTES = 52
@@ -43,7 +48,8 @@ _PACKET_HEADER_BYTES = 52
 class KernelLink:
     """Routes the loopback traffic of some ports through two TUN devices."""
 
-    def __init__(self, round_trip_ms: int) -> None:
+    def __init__(self, round_trip_ms: int, *, is_upload: bool) -> None:
+        self._device = "uplink" if is_upload else "downlink"  # The one that is limited and counted.
         self._round_trip_ms = round_trip_ms
 
     @contextlib.contextmanager
@@ -75,11 +81,12 @@ class KernelLink:
             f"rate {mbit}mbit burst {max(3000, round(250 * mbit))} latency {max(50, self._round_trip_ms)}ms"
         )
         run_commands(
-            "tc qdisc replace dev uplink root pfifo", f"tc qdisc replace dev uplink root tbf {bucket}"
+            f"tc qdisc replace dev {self._device} root pfifo",
+            f"tc qdisc replace dev {self._device} root tbf {bucket}",
         )
 
     def count_bytes(self) -> int:
-        [counters] = json.loads(run_commands("tc -json -statistics qdisc show dev uplink"))
+        [counters] = json.loads(run_commands(f"tc -json -statistics qdisc show dev {self._device}"))
         return counters["bytes"] - _PACKET_HEADER_BYTES * counters["packets"]
 
 
@@ -110,6 +117,21 @@ async def release_totals(cluster: Cluster, size_bytes: int, age_days: int) -> No
         raise ValueError(f"the release is {release.status}: {release.reason}")
 
 
+def merge_releases(cluster: Cluster) -> None:
+    _run_model_command("merge", "--label", "first", "--config", cluster.directory / "vendor/operator.toml")
+
+
+def pull_model(cluster: Cluster) -> int:
+    """Return the model's size in bytes."""
+    model_file, config_file = cluster.directory / "model", cluster.directory / "sites/site-0000/auditor.toml"
+    _run_model_command("pull", "--output", model_file, "--config", config_file)
+    return model_file.stat().st_size
+
+
+def _run_model_command(*arguments: str | Path) -> None:
+    subprocess.check_output([sys.executable, "-m", "egressgate", "model", *arguments])
+
+
 def list_reset_offsets(size_bytes: int, reset_count: int) -> list[float]:
     return [0.9 * size_bytes * (index + 1) for index in range(reset_count)]
 
@@ -125,9 +147,12 @@ def read_peak_mib(cluster: Cluster) -> dict[str, int]:
 
 def measure_link(arguments: argparse.Namespace, directory: Path, stack: contextlib.ExitStack) -> None:
     size_bytes, group = round(arguments.size_mib * 2**20), GROUPS[arguments.link]
-    link = None if arguments.round_trip_ms is None else KernelLink(arguments.round_trip_ms)
+    is_upload = arguments.link != "model"
+    link = (
+        None if arguments.round_trip_ms is None else KernelLink(arguments.round_trip_ms, is_upload=is_upload)
+    )
     provision_local_cluster(directory, ClusterOptions(site_count=1, plan=build_plan(size_bytes)))
-    cluster, proxy = Cluster(directory), CountingProxy()
+    cluster, proxy = Cluster(directory), CountingProxy(is_upload=is_upload)
     proxy.request_timeout_seconds = PROXY_TIMEOUT_SECONDS
     if link:
         ports = [urlsplit(node.url).port for node in cluster.nodes if node.group == group]
@@ -136,6 +161,10 @@ def measure_link(arguments: argparse.Namespace, directory: Path, stack: contextl
         stack.enter_context(insert_proxies(cluster, group, proxy, "nginx" if arguments.nginx else None))
     stack.callback(cluster.stop_nodes)
     cluster.restart_nodes()
+    if not is_upload:
+        uvloop.run(release_totals(cluster, size_bytes, 0))
+        merge_releases(cluster)
+        size_bytes = pull_model(cluster)
     cases = itertools.product(arguments.mbit, arguments.reset, range(arguments.repeats))
     for age_days, (mbit, reset, _) in enumerate(cases):
         time.sleep(3)  # Earlier requests end, and TCP starts slowly again, as in each night.
@@ -145,7 +174,10 @@ def measure_link(arguments: argparse.Namespace, directory: Path, stack: contextl
         proxy.forwarded_bytes = proxy.timeout_count = 0
         proxy.reset_offsets = list_reset_offsets(size_bytes, RESET_COUNTS[reset])
         start_time = time.perf_counter()
-        uvloop.run(release_totals(cluster, size_bytes, age_days))
+        if is_upload:
+            uvloop.run(release_totals(cluster, size_bytes, age_days))
+        else:
+            pull_model(cluster)
         seconds = time.perf_counter() - start_time
         time.sleep(1)  # A redundant copy may still be on its way.
         result = {

@@ -1,14 +1,15 @@
-"""Deliveries through a real nginx in front of each shard replica. Skipped where nginx is not installed."""
+"""Releases and pulls through a real nginx in front of each replica. Skipped where nginx is not installed."""
 
 import asyncio
 import contextlib
 import datetime
-import subprocess
 from collections.abc import Iterator
 from pathlib import Path
 
 import pytest
 
+from benchmarks import chunk_transfer
+from benchmarks.link_proxies import CountingProxy, format_nginx_server, insert_proxies, run_nginx
 from egressgate.cluster.local import ClusterOptions, provision_local_cluster
 from egressgate.cluster.ports import LOOPBACK_HOST, allocate_ports
 from egressgate.privacy.plan import Plan, Query
@@ -34,16 +35,6 @@ WIDE_PLAN = Plan(
         ),
     ),
 )
-# A single process keeps the caller's user. `user` only replaces a default group that may not exist.
-NGINX_CONFIG = """
-user root; daemon off; master_process off; pid nginx.pid; error_log stderr; events {}
-http {
-  access_log access.log;
-  client_body_temp_path tmp; proxy_temp_path tmp; fastcgi_temp_path tmp; uwsgi_temp_path tmp;
-  scgi_temp_path tmp; proxy_ssl_protocols TLSv1.3;
-  %s
-}
-"""
 
 
 class ShardProxy:
@@ -57,26 +48,16 @@ class ShardProxy:
         for node, port in zip(nodes, allocate_ports(len(nodes)), strict=True):
             config = load_config(cluster.directory / node.config_file, ShardConfig)
             update_node_config(cluster.directory, node, listen=f"{LOOPBACK_HOST}:{port}")
-            self._servers[config.listen] = (
-                f"server {{ listen {config.listen} ssl; ssl_protocols TLSv1.3;"
-                f" ssl_certificate {config.tls.certificate_file}; ssl_certificate_key {config.tls.key_file};"
-                f" location / {{ proxy_pass https://{LOOPBACK_HOST}:{port}; }} }}"
+            self._servers[config.listen] = format_nginx_server(
+                config.listen, f"{LOOPBACK_HOST}:{port}", config.tls
             )
 
     @contextlib.contextmanager
     def run_nginx(self, directives: str = "") -> Iterator[None]:
-        (self._directory / "nginx.conf").write_text(
-            NGINX_CONFIG % "\n".join([directives, *self._servers.values()])
-        )
-        with subprocess.Popen(
-            [str(NGINX), "-p", self._directory, "-c", "nginx.conf", "-e", "stderr"]
-        ) as process:
-            try:
-                wait_until(lambda: process.poll() is not None or all(map(is_listening, self._servers)))
-                assert process.poll() is None
-                yield
-            finally:
-                process.terminate()
+        with run_nginx(str(NGINX), self._directory, [directives, *self._servers.values()]) as process:
+            wait_until(lambda: process.poll() is not None or all(map(is_listening, self._servers)))
+            assert process.poll() is None
+            yield
 
     def count_refusals(self) -> int:
         return (self._directory / "access.log").read_text().count('" 413 ')
@@ -118,3 +99,25 @@ def test_backlog_passes_the_default_body_limit_and_doctor_names_a_smaller_one(tm
             assert cluster.run_as("auditor", "audit")["state"] == "ok"
     finally:
         cluster.stop_nodes()
+
+
+def test_release_and_pull_of_4_mib_pass_the_default_body_limit_and_a_reset(tmp_path: Path) -> None:
+    """The simulator's tests have the exact bounds, because a saturated machine can cause a hedge."""
+    size_bytes = 4 * 2**20
+    provision_local_cluster(
+        tmp_path, ClusterOptions(site_count=1, plan=chunk_transfer.build_plan(size_bytes))
+    )
+    cluster = RunningCluster(tmp_path)
+    proxies = {link: CountingProxy(is_upload=link != "model") for link in chunk_transfer.GROUPS}
+    with contextlib.ExitStack() as stack:
+        for link, proxy in proxies.items():
+            proxy.reset_offsets = chunk_transfer.list_reset_offsets(size_bytes, 1)
+            stack.enter_context(insert_proxies(cluster, chunk_transfer.GROUPS[link], proxy, str(NGINX)))
+        stack.callback(cluster.stop_nodes)
+        cluster.restart_nodes()
+        asyncio.run(chunk_transfer.release_totals(cluster, size_bytes, 1))
+        chunk_transfer.merge_releases(cluster)
+        assert chunk_transfer.pull_model(cluster) > size_bytes
+    for proxy in proxies.values():
+        # A transfer that restarted from its first byte would carry 1.9 copies.
+        assert not proxy.reset_offsets and size_bytes < proxy.forwarded_bytes < 1.9 * size_bytes

@@ -5,8 +5,8 @@ from collections.abc import Awaitable, Callable
 from egressgate.api.gate import RandomId
 from egressgate.api.log import Message
 from egressgate.api.payloads import ChunkData, ChunkIndex, Chunks, MissingChunks
-from egressgate.ledger.canonical import Count
-from egressgate.ledger.payload_file import PayloadFile
+from egressgate.ledger.canonical import Count, Digest
+from egressgate.ledger.payload_file import FileSize, PayloadFile
 from egressgate.limits import MAX_CHUNK_REQUEST_BYTES
 from egressgate.transport.chunk_transfer import download_payload
 from egressgate.transport.rpc import Endpoint
@@ -21,7 +21,9 @@ class ReleaseChunksRequest(Message, frozen=True, kw_only=True):
 
 class TotalsChunks(Message, frozen=True, kw_only=True):
     reading_id: RandomId
-    file: PayloadFile  # Of the concatenated totals of one reading of the outcomes.
+    # Of the concatenated totals of one reading of the outcomes. Their chunks need no digests of their own.
+    size_bytes: FileSize
+    sha256: Digest
     start: ChunkIndex
     data: ChunkData
 

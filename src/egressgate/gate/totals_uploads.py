@@ -1,17 +1,18 @@
 """Un-noised totals that arrive in chunks. They exist only in the leader's memory."""
 
 import asyncio
+import hashlib
 import itertools
-from dataclasses import dataclass, field
+import mmap
 
 from egressgate.api.gate import TotalsUpload
 from egressgate.api.gate_files import TotalsChunks
 from egressgate.api.payloads import MissingChunks
-from egressgate.errors import InputError, UnavailableError
+from egressgate.errors import InputError, UnavailableError, VerificationError
 from egressgate.gate.periods import GateLog
 from egressgate.gate.sequencer import stores_payload_files
-from egressgate.ledger.payload_file import ChunkBuffer
-from egressgate.limits import MAX_INLINE_TOTALS_BYTES
+from egressgate.ledger.payload_file import count_chunks
+from egressgate.limits import CHUNK_SIZE_BYTES, MAX_INLINE_TOTALS_BYTES
 from egressgate.privacy.plan import MAX_PLAN_VALUE_COUNT, VALUE_SIZE_BYTES
 from egressgate.transport.timing import MAX_CALL_SECONDS
 
@@ -23,12 +24,27 @@ IDLE_TIMEOUT_SECONDS = MAX_CALL_SECONDS
 _UploadKey = tuple[bytes, str]  # The reading's ID, and the digest of its totals.
 
 
-@dataclass(slots=True, repr=False)
 class _ReceivedTotals:
-    size_bytes: int
-    content: ChunkBuffer | bytes  # The bytes, once they have matched the whole digest.
-    lock: asyncio.Lock = field(default_factory=asyncio.Lock)
-    expiry_timer: asyncio.TimerHandle | None = None
+    """One upload. Its anonymous mapping takes memory only as chunks arrive, and needs no final copy."""
+
+    def __init__(self, size_bytes: int) -> None:
+        self.size_bytes = size_bytes
+        self.content = memoryview(mmap.mmap(-1, size_bytes, mmap.MAP_PRIVATE))
+        self.missing_chunks = set(range(count_chunks(size_bytes)))
+        self.sha256: str | None = None  # Computed once no chunk is missing.
+        self.lock = asyncio.Lock()
+        self.expiry_timer: asyncio.TimerHandle | None = None
+
+    def write_chunks(self, start: int, data: bytes) -> None:
+        """Complete totals never change, so their digest stays valid."""
+        chunks, offset = range(start, start + count_chunks(len(data))), start * CHUNK_SIZE_BYTES
+        if offset + len(data) != min(chunks.stop * CHUNK_SIZE_BYTES, self.size_bytes):
+            raise InputError(
+                f"{len(data)} bytes from chunk {start} are not whole chunks of {self.size_bytes} bytes"
+            )
+        if not self.missing_chunks.isdisjoint(chunks):
+            self.content[offset : offset + len(data)] = data
+            self.missing_chunks.difference_update(chunks)
 
 
 class TotalsUploads:
@@ -40,14 +56,13 @@ class TotalsUploads:
         self._log.require_leadership()
         if not self._log.is_checked:
             raise UnavailableError(self._log.delay_reason or "the log has not passed its rollback check yet")
-        key, size_bytes = (message.reading_id, message.file.sha256), message.file.size_bytes
+        key, size_bytes = (message.reading_id, message.sha256), message.size_bytes
         if key not in self._uploads:
             self._check_capacity(size_bytes)
-            self._uploads[key] = _ReceivedTotals(size_bytes, ChunkBuffer(message.file))
-        if isinstance(buffer := self._renew_upload(key).content, bytes):
-            return MissingChunks(indexes=[])
-        buffer.write_chunks(message.start, message.data)
-        return MissingChunks(indexes=buffer.list_missing_chunks())
+            self._uploads[key] = _ReceivedTotals(size_bytes)
+        upload = self._renew_upload(key)
+        upload.write_chunks(message.start, message.data)
+        return MissingChunks(indexes=sorted(upload.missing_chunks))
 
     async def find_totals(self, reference: TotalsUpload) -> dict[str, memoryview] | None:
         """Return the totals by query, or None if a chunk is missing."""
@@ -56,12 +71,16 @@ class TotalsUploads:
         upload, sizes = self._renew_upload(key), reference.sizes_bytes
         if sum(sizes.values()) != upload.size_bytes:
             raise InputError(f"sizes_bytes does not add up to the {upload.size_bytes} bytes of the upload")
+        if upload.missing_chunks:
+            return None
+        view = upload.content.toreadonly()
         async with upload.lock:
-            if isinstance(upload.content, ChunkBuffer):
-                if upload.content.list_missing_chunks():
-                    return None
-                upload.content = await self._log.environment.run_in_worker(upload.content.build_payload)
-            view = memoryview(upload.content)
+            if upload.sha256 is None:
+                upload.sha256 = await self._log.environment.run_in_worker(
+                    lambda: hashlib.sha256(view).hexdigest()
+                )
+        if upload.sha256 != reference.sha256:
+            raise VerificationError("payload-digest", "the uploaded totals do not match their sha256")
         ends = itertools.accumulate(sizes.values())
         return {query: view[end - sizes[query] : end] for query, end in zip(sizes, ends, strict=True)}
 

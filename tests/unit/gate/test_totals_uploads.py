@@ -8,8 +8,13 @@ import pytest
 
 from egressgate.api.gate import RELEASE, TotalsUpload
 from egressgate.api.gate_files import READ_RELEASE_CHUNKS, UPLOAD_TOTALS, ReleaseChunksRequest, TotalsChunks
-from egressgate.errors import AuthorizationError, NotFoundError, UnavailableError, VerificationError
-from egressgate.ledger.payload_file import describe_payload
+from egressgate.errors import (
+    AuthorizationError,
+    InputError,
+    NotFoundError,
+    UnavailableError,
+    VerificationError,
+)
 from egressgate.limits import CHUNK_SIZE_BYTES
 from egressgate.privacy.noise import SAMPLERS
 from egressgate.releaser.sending.totals_sender import TotalsSender
@@ -86,13 +91,15 @@ async def test_upload_leaves_a_paused_leader_within_three_seconds(site):
 @simulate_site()
 async def test_totals_need_their_reading_their_whole_digest_and_the_releaser_role(site):
     data, sizes = TOTAL * 5, {"tasks": 8, "update": 32}
-    file = msgspec.structs.replace(describe_payload(data), sha256="0" * 64)
-    chunks = TotalsChunks(reading_id=bytes(16), file=file, start=0, data=data)
+    chunks = TotalsChunks(reading_id=bytes(16), size_bytes=len(data), sha256="0" * 64, start=0, data=data)
     with pytest.raises(AuthorizationError):
         await site.call_gate("auditor", UPLOAD_TOTALS, chunks)
+    for changes in ({"start": 1}, {"data": data[1:]}, {"data": data * 2}):
+        with pytest.raises(InputError, match="not whole chunks"):
+            await site.call_gate("releaser", UPLOAD_TOTALS, msgspec.structs.replace(chunks, **changes))
     assert (await site.call_gate("releaser", UPLOAD_TOTALS, chunks)).indexes == []
     for reading_id, error_type in ((b"x" * 16, NotFoundError), (bytes(16), VerificationError)):
-        upload = TotalsUpload(reading_id=reading_id, sha256=file.sha256, sizes_bytes=sizes)
+        upload = TotalsUpload(reading_id=reading_id, sha256=chunks.sha256, sizes_bytes=sizes)
         with pytest.raises(error_type):
             await site.call_gate(
                 "releaser", RELEASE, site.build_request(totals=dict.fromkeys(sizes, b""), upload=upload)
