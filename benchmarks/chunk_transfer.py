@@ -14,7 +14,6 @@ import datetime
 import itertools
 import json
 import math
-import os
 import re
 import socket
 import subprocess
@@ -32,6 +31,7 @@ from benchmarks import fleet_measurements as measure
 from benchmarks.link_proxies import CountingProxy, insert_proxies
 from egressgate.cluster.control import Cluster
 from egressgate.cluster.local import ClusterOptions, provision_local_cluster
+from egressgate.privacy.encodings import Encoding
 from egressgate.privacy.plan import VALUE_SIZE_BYTES, Plan, Query
 from egressgate.releaser.client import ReleaseClient
 
@@ -94,11 +94,17 @@ def run_commands(*commands: str) -> str:
     return "".join(subprocess.check_output(command.split(), text=True) for command in commands)
 
 
-def build_plan(size_bytes: int) -> Plan:
-    """The totals and the payload both have `size_bytes`."""
+def build_plan(size_bytes: int, encoding: Encoding = "int64") -> Plan:
+    """The totals have `size_bytes`, and so has a payload in int64."""
     tensors = {"weights": (size_bytes // VALUE_SIZE_BYTES,)}
     query = Query(
-        name="adapter", kind="vector_sum", column="update", tensors=tensors, encoding="int64", clip_norm=1
+        name="adapter",
+        kind="vector_sum",
+        table="updates",
+        column="update",
+        tensors=tensors,
+        encoding=encoding,
+        clip_norm=1,
     )
     return Plan(privacy_unit="contract_id", queries=(query,))
 
@@ -139,7 +145,7 @@ def list_reset_offsets(size_bytes: int, reset_count: int) -> list[float]:
 def read_peak_mib(cluster: Cluster) -> dict[str, int]:
     """Return the largest peak of resident memory in each role."""
     peaks: dict[str, int] = {}
-    for pid, label in (measure.label_processes(cluster.get_status()) | {os.getpid(): "releaser"}).items():
+    for pid, label in (measure.label_processes(cluster.get_status())).items():
         peak_kib = int(re.findall(r"VmHWM:\s*(\d+)", Path(f"/proc/{pid}/status").read_text())[0])
         peaks[label] = max(peaks.get(label, 0), peak_kib // 1024)
     return peaks

@@ -154,10 +154,8 @@ def insert_proxies(
 ) -> Iterator[None]:
     """Put `proxy`, and then nginx, at the address of each stopped node of `group`, which gets another."""
     nodes = [node for node in cluster.nodes if node.group == group]
-    client_file = {"gate": f"sites/{nodes[0].site}/releaser.toml", "model-log": "vendor/operator.toml"}.get(
-        nodes[0].role
-    )
-    client_tls = _read_tls_config(cluster.directory / client_file) if client_file else None
+    client_file = f"sites/{nodes[0].site}/releaser.toml" if nodes[0].site else "vendor/operator.toml"
+    client_tls = _read_tls_config(cluster.directory / client_file)
     routes, servers = {}, []
     for node, port in zip(nodes, allocate_ports(len(nodes)), strict=True):
         settings = tomllib.loads((config_file := cluster.directory / node.config_file).read_text())

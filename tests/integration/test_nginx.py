@@ -3,10 +3,12 @@
 import asyncio
 import contextlib
 import datetime
+import tomllib
 from collections.abc import Iterator
 from pathlib import Path
 
 import pytest
+import tomli_w
 
 from benchmarks import chunk_transfer
 from benchmarks.link_proxies import CountingProxy, format_nginx_server, insert_proxies, run_nginx
@@ -16,7 +18,7 @@ from egressgate.privacy.plan import Plan, Query
 from egressgate.releaser.client import ReleaseClient
 from egressgate.shard.config import ShardConfig
 from egressgate.transport.config import load_config
-from tests.load.proxy_setup import update_node_config
+from tests.load.proxy_setup import read_node_config, update_node_config
 from tests.support.cluster import SITE, START_TIME, TODAY, RunningCluster, wait_until, write_outcomes
 from tests.support.machines import NGINX, is_listening
 
@@ -101,8 +103,15 @@ def test_backlog_passes_the_default_body_limit_and_doctor_names_a_smaller_one(tm
         cluster.stop_nodes()
 
 
+@contextlib.contextmanager
+def reset_transfer(proxy: CountingProxy, size_bytes: int) -> Iterator[None]:
+    """A restart would carry 1.9 copies. The simulator checks the exact bounds, as load can cause a hedge."""
+    proxy.forwarded_bytes, proxy.reset_offsets = 0, chunk_transfer.list_reset_offsets(size_bytes, 1)
+    yield
+    assert not proxy.reset_offsets and size_bytes < proxy.forwarded_bytes < 1.9 * size_bytes
+
+
 def test_release_and_pull_of_4_mib_pass_the_default_body_limit_and_a_reset(tmp_path: Path) -> None:
-    """The simulator's tests have the exact bounds, because a saturated machine can cause a hedge."""
     size_bytes = 4 * 2**20
     provision_local_cluster(
         tmp_path, ClusterOptions(site_count=1, plan=chunk_transfer.build_plan(size_bytes))
@@ -111,13 +120,16 @@ def test_release_and_pull_of_4_mib_pass_the_default_body_limit_and_a_reset(tmp_p
     proxies = {link: CountingProxy(is_upload=link != "model") for link in chunk_transfer.GROUPS}
     with contextlib.ExitStack() as stack:
         for link, proxy in proxies.items():
-            proxy.reset_offsets = chunk_transfer.list_reset_offsets(size_bytes, 1)
             stack.enter_context(insert_proxies(cluster, chunk_transfer.GROUPS[link], proxy, str(NGINX)))
         stack.callback(cluster.stop_nodes)
         cluster.restart_nodes()
-        asyncio.run(chunk_transfer.release_totals(cluster, size_bytes, 1))
+        with reset_transfer(proxies["gate"], size_bytes), reset_transfer(proxies["shard"], size_bytes):
+            asyncio.run(chunk_transfer.release_totals(cluster, size_bytes, 1))
         chunk_transfer.merge_releases(cluster)
-        assert chunk_transfer.pull_model(cluster) > size_bytes
-    for proxy in proxies.values():
-        # A transfer that restarted from its first byte would carry 1.9 copies.
-        assert not proxy.reset_offsets and size_bytes < proxy.forwarded_bytes < 1.9 * size_bytes
+        # nginx presents the releaser's certificate, so the auditor reaches the gate directly.
+        gates = (read_node_config(tmp_path, node) for node in cluster.nodes if node.role == "gate")
+        settings = tomllib.loads((config_file := cluster.get_config("auditor")).read_text())
+        settings["gate_urls"] = [f"https://{gate['listen']}" for gate in gates]
+        config_file.write_text(tomli_w.dumps(settings))
+        with reset_transfer(proxies["model"], size_bytes):
+            assert chunk_transfer.pull_model(cluster) > size_bytes

@@ -9,6 +9,7 @@ from egressgate.gate.periods import GateLog
 from egressgate.ledger.roster import Mirror
 from egressgate.node.backoff import Backoff
 from egressgate.signedlog.mirror_upload import upload_missing_files
+from egressgate.transport.throttling import RequestTooLargeError
 
 
 class _IncompleteHead(NamedTuple):
@@ -50,7 +51,12 @@ class FileDeliverer:
 
     async def _upload_files(self) -> None:
         mirror, head, first_new_index = self._pending.pop(generation := next(iter(self._pending)))
-        await upload_missing_files(self._log, mirror, generation, head, first_new_index)
+        try:
+            await upload_missing_files(self._log, mirror, generation, head, first_new_index)
+        except RequestTooLargeError as error:
+            raise RequestTooLargeError(
+                f"raise the request body limit of the proxy (client_max_body_size in nginx) to 1 MiB: {error}"
+            ) from error
         if self._uploaded_heads.get(generation) == head:
             raise UnavailableError(
                 f"no majority of the shard has every payload file from entry {head.receipted_size} yet"
