@@ -26,6 +26,7 @@ from egressgate.ledger.commands import Action, ActivateFormat, Command, Pause, R
 from egressgate.ledger.entries import CommandEntry
 from egressgate.ledger.formats import LOG_FORMAT, LogFeature
 from egressgate.ledger.period import convert_to_date
+from egressgate.ledger.roster import Roster
 from egressgate.ledger.site_ledger import SiteLedger
 from egressgate.ledger.statement import parse_statement
 from egressgate.node.backoff import Backoff
@@ -168,6 +169,14 @@ def check_bootstrap(log: GateLog, bootstrap: Bootstrap) -> None:
         raise UnavailableError(
             log.delay_reason or "the gate has not yet logged the commands in bootstrap_file"
         )
+
+
+async def change_roster(log: GateLog, bootstrap: Bootstrap, roster_note: str) -> Acknowledgement:
+    """The first owner key signed the commands of `bootstrap`, so its rotation must follow them."""
+    await log.confirm_leadership()
+    if parse_statement(roster_note, Roster).body.owner_key != log.store.state.chain.roster.owner_key:
+        check_bootstrap(log, bootstrap)
+    return await log.change_roster(roster_note)
 
 
 def _is_bootstrap_pending(log: GateLog, bootstrap: Bootstrap) -> bool:

@@ -110,11 +110,17 @@ async def recover_from_chain(log: GateLog, request: ChainRecoveryRequest) -> Cha
 
 
 def _can_override_follow(log: GateLog, archived: RosterChain) -> bool:
-    """Without witnesses, a log can add one lost link, if it awaits no handover and its shard stays."""
+    """Without witnesses, a log can add one lost link, if it awaits no handover and its shard stays.
+
+    An emptied log must also keep the owner key that signed its first commands.
+    """
     chain, is_settled = log.store.state.chain, log.store.state.outgoing_epoch is None
     lost_rosters = archived.rosters[len(chain.notes) :]
     return len(lost_rosters) <= 1 and all(
-        is_settled and each.mirror == chain.roster.mirror for each in lost_rosters
+        is_settled
+        and each.mirror == chain.roster.mirror
+        and (log.store.state.budget is not None or each.owner_key == chain.roster.owner_key)
+        for each in lost_rosters
     )
 
 

@@ -29,6 +29,7 @@ from egressgate.gate import recovery, successor
 from egressgate.gate.access import check_client_certificate, get_roster_view
 from egressgate.gate.commands import (
     FORMAT_FEATURES,
+    change_roster,
     check_bootstrap,
     read_command,
     read_time,
@@ -132,7 +133,9 @@ class GateService:
             REPORT_SERIALS, lambda message, _: record_serials(log, message), ("releaser", "owner")
         )
         router.add_endpoint(GET_STOP, lambda *_: read_stop_state(log), ("auditor", "owner"))
-        router.add_endpoint(CHANGE_ROSTER, lambda message, _: log.change_roster(message.roster), owner)
+        router.add_endpoint(
+            CHANGE_ROSTER, lambda message, _: change_roster(log, self._bootstrap, message.roster), owner
+        )
         router.add_endpoint(gate.GET_PROPOSAL, self._get_proposal, owner)
         router.add_endpoint(LIST_OUTBOUND_AUTHORITIES, lambda *_: list_outbound_authorities(log), owner)
         router.add_endpoint(PROBE_PROPOSAL, lambda message, _: probe_proposal(log, message), owner)

@@ -1,7 +1,7 @@
 """Verification that a log acknowledged one of its owner's statements."""
 
 from egressgate.api.log import Acknowledgement
-from egressgate.errors import VerificationError
+from egressgate.errors import UnavailableError, VerificationError
 from egressgate.ledger.chain import verify_chain
 from egressgate.ledger.entries import CommandEntry
 from egressgate.ledger.log_state import GenesisEntry, RosterEntry
@@ -17,6 +17,8 @@ def verify_acknowledgement(acknowledgement: Acknowledgement, archive: Archive, s
     chain = verify_chain(acknowledgement.roster_notes).verify_anchor(archive.anchor)
     is_last_link = statement_note == chain.notes[-1]  # A recovery logs the lost rosters again, one by one.
     if chain.select_longer(archive.read_chain()).notes != chain.notes and not is_last_link:
+        if len(chain.notes) >= archive.count_witnessed_links():
+            raise UnavailableError(f"the proof lacks roster {len(chain.notes)}, which is not witnessed yet")
         raise VerificationError("roster-rollback", f"the proof uses the replaced roster {chain.roster.epoch}")
 
     # 2. The log key, a replica majority and a witness quorum signed the checkpoint.

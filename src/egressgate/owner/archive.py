@@ -90,19 +90,14 @@ class Archive:
         chain = verify_chain(roster_notes).verify_anchor(self.anchor)
         stored_chain, stored_count = self.find_chain(), 0
         if stored_chain is not None:
-            chain, stored_count = stored_chain.select_longer(chain), self._count_witnessed_links()
+            chain, stored_count = stored_chain.select_longer(chain), self.count_witnessed_links()
         count = max(stored_count, len(roster_notes) if witnessed_count is None else witnessed_count)
         if (chain, count) != (stored_chain, stored_count):
             copy = _ChainCopy(roster_notes=chain.notes, unconfirmed_count=len(chain.notes) - count)
             write_json_file(self.directory / "rosters.json", copy)
         return chain
 
-    def add_ledger_chain(self, ledger: SiteLedger) -> RosterChain:
-        """Like `extend_chain`, for a gate's committed state. Its last change may still await a handover."""
-        notes = ledger.roster_notes
-        return self.extend_chain(notes, len(notes) - (ledger.outgoing_epoch is not None))
-
-    def _count_witnessed_links(self) -> int:
+    def count_witnessed_links(self) -> int:
         copy = read_json_file(self.directory / "rosters.json", _ChainCopy)
         return len(copy.roster_notes) - copy.unconfirmed_count
 
@@ -111,12 +106,12 @@ class Archive:
         stored_chain = self.find_chain()
         if stored_chain is None or not (epoch := find_fork_epoch(stored_chain.notes, roster_notes)):
             return 0
-        witnessed_rosters = stored_chain.rosters[epoch - 1 : max(epoch, self._count_witnessed_links())]
+        witnessed_rosters = stored_chain.rosters[epoch - 1 : max(epoch, self.count_witnessed_links())]
         if witnessed_rosters[-1].owner_key != witnessed_rosters[0].owner_key:
             raise VerificationError(
                 "roster-fork",
                 f"the gate's roster {epoch} was signed by an owner key that {self.directory} has replaced; "
-                "unless that key is stolen, restore a backup of the archive without that rotation",
+                "unless that key is stolen, restore the owner's archive and keys from before that rotation",
             )
         chain = verify_chain(roster_notes).verify_anchor(self.anchor)
         abandoned_file = self.directory / f"rosters-abandoned-{stored_chain.head_sha256[:16]}.json"
@@ -154,7 +149,7 @@ class Archive:
 
     def has_lost_pause(self, ledger: SiteLedger, *, is_diverged: bool = False) -> bool:
         """Return whether `ledger` lacks a confirmed pause or closure that no confirmed resume follows."""
-        generation = self.add_ledger_chain(ledger).roster.generation
+        generation = self.extend_chain(ledger.roster_notes, witnessed_count=0).roster.generation
         if self.list_lost_closure_files(ledger):
             return True
         is_same_log = generation == ledger.chain.roster.generation and not is_diverged

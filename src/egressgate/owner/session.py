@@ -66,10 +66,17 @@ async def fetch_policy(session: LogSession) -> gate.PolicyReply:
             f"the gate and the owner's archive have different rosters of epoch {epoch}, so one of them was "
             "restored from a backup; run `egressgate gate recover`"
         )
-    session.archive.add_ledger_chain(reply.ledger)
+    session.archive.extend_chain(reply.ledger.roster_notes, _count_witnessed_links(reply))
     if reply.ledger.is_closed:
         session.archive.confirm_closure(reply.ledger.chain.roster.generation)
     return reply
+
+
+def _count_witnessed_links(reply: gate.PolicyReply) -> int:
+    """Omit a last link that awaits its handover, or an override that no checkpoint has followed."""
+    ledger, named_head = reply.ledger, reply.ledger.chain.roster.last_witnessed
+    awaits_checkpoint = named_head is not None and reply.last_witnessed in (None, named_head)
+    return len(ledger.roster_notes) - (ledger.outgoing_epoch is not None or awaits_checkpoint)
 
 
 async def fetch_current_ledger(session: LogSession) -> SiteLedger:

@@ -9,6 +9,7 @@ from collections.abc import Callable
 from tests.simulation.admin import actions
 from tests.simulation.admin.cluster import RECHECK_INTERVAL_SECONDS
 from tests.simulation.admin.command_runner import CommandResult
+from tests.simulation.admin.directories import write_files
 from tests.simulation.admin.facts import Fact
 from tests.simulation.admin.simulation import Simulation
 from tests.simulation.admin.spend_check import check_lifetime_spend, compute_known_rho
@@ -135,12 +136,18 @@ def _recover_gate(simulation: Simulation) -> CommandResult:
                 host.restore_backup(EMPTY_BACKUP)
                 host.start_process()
                 break
-    if simulation.oracle.may_site_fork and "a backup of the archive without that rotation" in str(result):
+    if simulation.oracle.may_site_fork and "archive and keys from before that rotation" in str(result):
         # No key is stolen here (journal/undecidable-owner-rotation.md).
         chain_file = cluster.site_directory / "owner/archive/rosters.json"
         first_notes = json.loads(chain_file.read_bytes())["roster_notes"][:1]
         chain_file.write_text(json.dumps({"format": 1, "roster_notes": first_notes}))
+        for name, backup in simulation.backups.items():
+            keys = (key for path, key in backup.owner_files.items() if path.startswith("owner/keys/"))
+            for index, key in enumerate(keys):
+                write_files(cluster.site_directory, {f"owner/keys/{name}-{index}.key": key})
         return actions.recover_gate(simulation)
+    if not cluster.groups["witnesses-0"] and "--skip-lost-witnesses" in str(result):
+        _override_lost_witnesses(simulation)  # The new witnesses have shown a loss, after the first override.
     return result
 
 

@@ -221,4 +221,19 @@ REGRESSION_CASES = [
         "backup b0; rotate-owner; backup b1; restore b0 witnesses shard-0 owner gate; rotate-auditor; "
         "restore b1 owner",
     ),
+    (2030, "rotate-owner; restore empty gate witnesses shard-0; clock gate -1; recover"),
+    (
+        2300419,
+        "backup a; rotate-replicas 012; down shard-0; restore a gate witnesses owner; rotate-replicas 01",
+    ),
+    (
+        2300639,
+        "backup a; destroy-witnesses@37; revoke-releaser; set-witnesses 1; restore a gate shard-0 owner",
+    ),
+    (
+        2300831,
+        "backup b0; rotate-auditor; backup b1; restore b0 witnesses shard-0 owner gate; rotate-owner; "
+        "restore b1 gate witnesses shard-0",
+    ),
+    (2301463, "backup a; close; down witnesses; restore a owner; rotate-replicas 012; close"),
 ]
