@@ -189,6 +189,16 @@ class FileRestoreSchedule(RestoreSchedule):
     def __init__(self, seed: int, cleanup: contextlib.ExitStack) -> None:
         super().__init__(seed, cleanup)
         self._files = FileRecorder(self.deployment, self._recorder)
+        self._destroyed_names: set[str] = set()  # A later restore may bring such a file back, after its loss.
+        for host in self._site.hosts:
+            host.restore_backup = functools.partial(self._restore_host, host.restore_backup)
+
+    def _restore_host(self, restore_backup, backup) -> None:
+        restore_backup(backup)
+        self._destroyed_names.update(name for name in self._files.payloads if not self._has_copy(name))
+
+    def _has_copy(self, name: str) -> bool:
+        return any(self._files.holds_payload(host, name) for host in self.deployment.hosts)
 
     async def _recover_and_check(self) -> None:
         await super()._recover_and_check()
@@ -199,7 +209,7 @@ class FileRestoreSchedule(RestoreSchedule):
             if log.is_payload_lost(leaf.generation, leaf.leaf_index):
                 self._history.counts["lost payloads"] += 1
                 name = leaf.files[0].name
-                has_copy = any(self._files.holds_payload(host, name) for host in self.deployment.hosts)
+                has_copy = name not in self._destroyed_names and self._has_copy(name)
                 require(
                     not has_copy, "needless-loss", f"entry {leaf.leaf_index} of generation {leaf.generation}"
                 )
