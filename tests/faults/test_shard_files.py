@@ -126,7 +126,8 @@ def test_full_quota_delays_a_file_but_no_withdrawal(cluster: FaultyCluster) -> N
     window = TODAY - datetime.timedelta(days=1)
     cluster.run_as("owner", "policy", "withdraw", "--from", window, "--to", window)
     status = read_fleet_site(cluster, 2)
-    assert status["outstanding_queries"] == ["adapter"] and "site_quota_mib" in status["unavailable_reason"]
+    assert (status["state"], status["outstanding_queries"]) == ("partial", ["adapter"])
+    assert "site_quota_mib" in status["unavailable_reason"]
     error = cluster.run_as("operator", "model", "merge", "--label", "first", expected_exit_code=75)["error"]
     assert "withdrawal" in error["message"]
     assert [row["vendor_copy"] for row in cluster.run_as("auditor", "audit")["releases"]] == ["stored", None]

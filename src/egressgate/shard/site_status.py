@@ -43,15 +43,11 @@ _STATES_BY_REFUSAL: dict[str, vendor.WindowState] = {
 SiteMirror = MirrorState[SiteLedger]
 
 
-class _Arrival(NamedTuple):
-    time: int  # Of the receipt.
-    plan_sha256: str
-
-
 class _Releases(NamedTuple):
     """Those of one window, in log order."""
 
-    arrivals: dict[str, _Arrival]  # By query name.
+    plan_digests: list[str]
+    arrival_times: dict[str, int]  # Those of the receipts, by query name.
     outstanding_queries: list[str]
     lost_queries: list[str]
 
@@ -68,14 +64,14 @@ async def build_window_status(
         replica.quota.find_file_refusal(snapshot.key, (mirror.generation, sizes[mirror.origin].majority))
         for mirror in mirrors
     ]
-    arrivals, outstanding_queries, lost_queries = await history.find_releases(snapshot, sizes)
+    plan_digests, arrivals, outstanding_queries, lost_queries = await history.find_releases(snapshot, sizes)
 
     def list_missing(plan: bytes | None) -> list[str]:
         return [query for query in _list_queries(plan, window) if query not in arrivals]
 
     # 1. The plan is that of the releases, or else that of the night.
-    if arrivals:
-        digests = dict.fromkeys(arrival.plan_sha256 for arrival in reversed(arrivals.values()))
+    if plan_digests:
+        digests = dict.fromkeys(reversed(plan_digests))
         plan = min(map(replica.store.find_plan, digests), key=lambda plan: len(list_missing(plan)))
     else:
         plan = (await history.find_policy(())).plan
@@ -92,7 +88,7 @@ async def build_window_status(
             state = "partial"
         elif refusal := await history.find_refusal(missing or list(queries)):
             state = refusal
-        elif arrivals:
+        elif plan_digests:
             state = "partial"
         elif not await history.has_joined():
             state = "not-joined"
@@ -106,7 +102,7 @@ async def build_window_status(
         plan_sha256=compute_digest(ledger.plan) if ledger.plan else None,
         rho_remaining=ledger.period.rho_cap - ledger.period.rho_spent if ledger.period else None,
         last_delivery_time=max(mirror.receipt_time for mirror in mirrors),
-        arrival_time=max((arrival.time for arrival in arrivals.values()), default=None),
+        arrival_time=max(arrivals.values(), default=None),
         missing_queries=[] if state == "not-joined" else missing,
         outstanding_queries=outstanding_queries or msgspec.UNSET,
         lost_queries=lost_queries or msgspec.UNSET,
@@ -140,7 +136,7 @@ class _SiteHistory:
 
     async def find_releases(self, snapshot: Snapshot, sizes: Mapping[str, CompleteSizes]) -> _Releases:
         """A release has arrived once a majority holds its payload and every earlier one."""
-        releases = _Releases({}, [], [])
+        releases = _Releases([], {}, [], [])
         for mirror in self._mirrors:
             pending = {
                 name for name in mirror.ledger.query_bits if mirror.ledger.is_released(self._window, name)
@@ -151,10 +147,11 @@ class _SiteHistory:
                 for leaf_index, leaf in enumerate(record.leaves[index - record.start :], index):
                     entry = SiteLedger.decode_entry(leaf.entry)
                     if isinstance(entry, ReleaseEntry) and entry.window == self._window:
+                        releases.plan_digests.append(entry.plan_sha256)
                         if entry.file and not snapshot.is_file_needed(mirror.generation, leaf_index):
                             releases.lost_queries.append(entry.query)
                         elif leaf_index < sizes[mirror.origin].majority:
-                            releases.arrivals[entry.query] = _Arrival(record.time, entry.plan_sha256)
+                            releases.arrival_times[entry.query] = record.time
                         else:
                             releases.outstanding_queries.append(entry.query)
                         pending.discard(entry.query)
