@@ -41,16 +41,15 @@ manifests on a cluster, or `OutcomeWriter` on real NFS. The leads on overload an
 - A gate hashes its files at 100 kB/s, so it finds a flipped bit in an unread file only after about three hours for each GB.
 - The model log keeps weights and optimiser state in its Raft records, so a version's upload and `model pull` are single requests, and the machinery for large Raft records remains. `ModelLedger.list_files` would give them replication and repair.
 - A follower forwards chunks of totals over its consensus connection, if the releaser does not reach the leader itself.
-- A bundle cannot include files.
-- A receipt passes a lost payload, so its release is reported as `delivered`, with the warning `payload-lost`.
 - The transfer was not measured on real shaped links, nor a gate's memory at 16,777,216 values.
 
 ## Payload files on shards
 
-- Before files are switched on, move [payload-delivery.md](payload-delivery.md) into the user docs, with `payload-lost` and `egressgate_shard_missing_files`, and run it on real processes.
 - Relayed chunks use the consensus connection. A site's fair share limits its uploads to 16 MiB/s.
-- A full quota refuses the entries too, and a lost file's reservation is never refunded. Inline entries can still fill a shard's only small disk.
-- A merge downloads a site's files one at a time, also withdrawn ones. `fleet status` judges files by the replica that answers.
+- `site close` and a change of witnesses wait for a receipt, and so for a file that the quota refuses, although the shard stores their entries. Neither was tried on real processes, nor was a full disk.
+- A shard replica without space for a file does not answer that it lacks it, so no loss is logged until it has space. The files of a dropped branch are never deleted.
+- A merge of files was not timed beside one of inline payloads on a quiet machine. It also downloads the files of sites that `--max-input-bytes` then defers.
+- The runbook's restore of a payload file from a backup is untried, and `promtool` has not run the test of `EgressgatePayloadFilesMissing`. The independent checker does not verify a bundle's seal.
 - The model log's mirror has no files.
 - The chunked upload of totals is on, and no independent tester has tried it. The threat model does not list the requests for chunks.
 

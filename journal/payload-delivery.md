@@ -35,3 +35,6 @@ On real processes, with a load average of 49 on 32 cores (`python -m benchmarks.
 | `verify` of that bundle | 0.87, 0.93, 1.03 |
 
 The whole data directory had 1.02 times the payloads' bytes, on each gate replica and each shard replica.
+
+A merge of 340 sites, 7 nights and a million int8 values (4,760 files) took 47 s and 69 s of CPU time, in 202 MiB and six readers of up to 84 MiB. `model verify` took 48 s.
+The load average was 50 to 80. To save disk space, each site repeated one payload, and the replicas' files were hard links. The same week had taken 13 s with inline payloads under another load, so the two do not compare.
