@@ -26,6 +26,7 @@ The forfeit covers the witnesses' branch. The ledger lists the tree heads whose 
 
 - A successor's statement has a charge for each copy that the recovery saw. Each charge carries its own rho, so sources combine as a union.
 - If the witnesses' last trees contradict the gate's copy, the forfeit starts at the last tree that they share, and the gate's later releases are charged.
+- If the gate has all that the witnesses hold, the forfeit covers a shard's branch that continues the last receipt instead. Without this, one test counted three periods where two were possible.
 - Afterwards, the leader logs `branch-spend` for a new copy. Late entries cost nothing if they reach the head that the successor names, or if the witnesses list them before it.
   That proof is logged as a charge of 0, because the witnesses may be replaced later.
 

@@ -46,6 +46,11 @@ CASES_BY_MUTATION = {
         "false-accusation",
         "release 6; audit; backup a; down shard-0; release 0; restore a gate",
     ),
+    "lifetime-cap-is-ignored": ("over-lifetime-cap", "lifetime-cap 8"),
+    "successor-closes-no-window": (
+        "second-payload",
+        "skip-days 40; backup a; release 0; restore a gate shard-0; recover; skip-days 4",
+    ),
     "recovery-drops-stop": ("stop-lost", "backup a; down witnesses; pause; restore a gate"),
     "revocation-is-not-confirmed": (
         "revoked-key-served",

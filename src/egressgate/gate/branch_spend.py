@@ -30,18 +30,30 @@ logger = logging.getLogger(__name__)
 
 
 class WitnessedFork(NamedTuple):
-    """The witnesses hold another branch of `generation` than the gate's copy."""
+    """The lost entries of `generation` continue another branch than the gate's copy."""
 
     generation: int
     shared_size: int  # Both branches have at least these first entries.
-    head: TreeHead | None  # The end of a shard's copy of the witnesses' branch.
+    head: TreeHead | None  # The end of a shard's copy of that branch.
 
 
 async def find_witnessed_fork(log: GateLog, chain: RosterChain, generation: int) -> WitnessedFork | None:
-    """Return None unless a witness contradicts the gate's copy, and no quorum confirms it."""
+    """Return None if the forfeit must cover a continuation of the gate's own copy."""
     trees_by_key = await log.refiller.fetch_cosigned_trees(chain, generation, waits_for_all=False)
     comparison = compare_witness_trees(log, chain, generation, trees_by_key)
     if comparison.is_confirmed or not comparison.contradictions:
+        head = log.store.heads[generation]
+        is_complete = (
+            comparison.is_confirmed
+            and chain.roster.has_witness_quorum(trees_by_key)
+            and all(tree.size <= head.witnessed_size for trees in trees_by_key.values() for tree in trees)
+        )
+        # If the gate has all of its own branch, only a shard's can have lost entries.
+        for branch in log.refiller.conflicting_branches if is_complete else ():
+            if branch.generation == generation and branch.fork_index >= head.delivered_size:
+                return WitnessedFork(
+                    generation, branch.fork_index, _convert_to_head(branch.state.build_checkpoint())
+                )
         return None
     shared_size, trees = max(comparison.contradictions, key=lambda pair: pair[1][-1].size)
     for branch in log.refiller.conflicting_branches:

@@ -26,6 +26,11 @@ async def _copy_no_ended_generation(copier, chain, generation, mirror, copy=Mirr
     return CopyResult() if has_ended else await copy(copier, chain, generation, mirror)
 
 
+def _open_period_without_closing(ledger, entry, open_period=site_ledger.SiteLedger._open_period):
+    open_period(ledger, entry)
+    ledger.closed_through = None
+
+
 def _forfeit_one_day(forfeit, time_seconds):
     return replace(build_forfeited_period(forfeit, time_seconds), end=time_seconds + SECONDS_PER_DAY)
 
@@ -63,4 +68,10 @@ MUTATIONS.add_mutation(
 MUTATIONS.add_mutation(
     "successor-names-no-checkpoint",
     (gate_recovery, "_select_last_witnessed", lambda *_: TreeHead(0, EMPTY_ROOT.hex())),
+)
+MUTATIONS.add_mutation(
+    "lifetime-cap-is-ignored", (site_ledger.SiteLedger, "compute_remaining_lifetime_rho", lambda _: None)
+)
+MUTATIONS.add_mutation(
+    "successor-closes-no-window", (site_ledger.SiteLedger, "_open_period", _open_period_without_closing)
 )

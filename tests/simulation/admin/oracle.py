@@ -212,8 +212,10 @@ class Oracle(FactTable):
         """Return whether every period has ended that can have been open when that budget was set."""
         return self.get_today() >= self._period_ends[budget_fact]
 
-    def _is_rollback_unwitnessed(self) -> bool:
-        return not all(fact.is_held_by("gate", "witnesses") for fact in self.list_facts("checkpoint"))
+    def _is_rollback_unwitnessed(self, first_origin: str = "") -> bool:
+        """A successor's checkpoint forks no earlier generation, whose origin sorts before `first_origin`."""
+        facts = (each for each in self.list_facts("checkpoint") if each.value.origin >= first_origin)
+        return not all(fact.is_held_by("gate", "witnesses") for fact in facts)
 
     def _list_checkpoints(self, origin: str, max_size: int) -> list[Fact]:
         facts = self.list_facts("checkpoint")
@@ -225,8 +227,8 @@ class Oracle(FactTable):
                 self._checkpoints[text] = self.add_fact("model-checkpoint")
                 self._checkpoints[text].confirm_holders("model-log", "shard-0")
             else:
-                self.may_site_fork |= self._is_rollback_unwitnessed()
                 origin, size, _ = text.decode().split("\n")
+                self.may_site_fork |= self._is_rollback_unwitnessed(origin)
                 self._checkpoints[text] = self.add_fact("checkpoint", _Checkpoint(origin, int(size)))
                 self._checkpoints[text].confirm_holders("gate")
         self._checkpoints[text].holders.add("witnesses")
