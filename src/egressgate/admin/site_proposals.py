@@ -30,10 +30,12 @@ from egressgate.errors import (
     InputError,
     NotFoundError,
     UnavailableError,
+    UpgradeNeededError,
     VerificationError,
 )
 from egressgate.ledger.canonical import compute_digest
 from egressgate.ledger.chain import RosterChain, Trust
+from egressgate.ledger.formats import LOG_FORMAT
 from egressgate.ledger.roster import Roster, Witness
 from egressgate.ledger.service_proposal import (
     ServiceProposal,
@@ -51,7 +53,7 @@ from egressgate.provision.site import AUDITOR_CONFIG_FILE_NAME
 from egressgate.transport.config import load_config, load_signing_key
 from egressgate.transport.group_client import GroupClient, ShardClient
 from egressgate.transport.http_client import create_outbound_client
-from egressgate.transport.rpc import Endpoint, Message, Reply
+from egressgate.transport.rpc import Endpoint, Message, Reply, call_endpoint
 from egressgate.transport.signed import Credentials
 from egressgate.transport.timing import CALL_TIMEOUT_SECONDS, POLL_INTERVAL_SECONDS
 from egressgate.witness.config import WitnessConfig
@@ -162,6 +164,32 @@ def _accept_services(
     new_chain = editor.read_archived_chain()
     _call_vendor(config, lambda peers: _wait_for_mirror(peers, new_chain, result.index or 0, timeout_seconds))
     return AcceptedProposal(roster=result.roster, changes=changes, changed_files=changed_files)
+
+
+def require_shard_format(config_file: Path, chain: RosterChain) -> None:
+    """Raise if a shard replica says that it cannot read `LOG_FORMAT`. An outage must not block the owner."""
+    mirror = chain.list_mirrors()[-1]
+
+    async def find_older_url(peers: Peers, url: str) -> str | None:
+        credentials = peers.create_credentials(mirror.shard, mirror.key)
+        with contextlib.suppress(EgressGateError):
+            reply = await call_endpoint(
+                peers.outbound_http, url, shard.READ_LOG_FORMAT, Empty(), CALL_TIMEOUT_SECONDS, credentials
+            )
+            return url if reply.log_format < LOG_FORMAT else None
+        return None
+
+    async def list_older_urls(peers: Peers) -> list[str]:
+        return list(filter(None, await asyncio.gather(*(find_older_url(peers, url) for url in mirror.urls))))
+
+    try:
+        urls = _call_vendor(load_auditor_config(config_file), list_older_urls)
+    except InputError:  # This machine lacks the auditor's settings.
+        return
+    if urls:
+        raise UpgradeNeededError(
+            f"nothing was changed: format {LOG_FORMAT} needs the vendor to upgrade {', '.join(urls)}"
+        )
 
 
 def _call_vendor(config: AuditorConfig, operation: Callable[[Peers], Awaitable[Result]]) -> Result:

@@ -221,7 +221,7 @@ def _release_in_new_period(simulation: Simulation) -> None:
 
 
 def _check_deliveries(simulation: Simulation, expected_digests: set[str]) -> None:
-    if simulation.oracle.may_fork:
+    if simulation.oracle.may_site_fork:
         return
     directory = actions.copy_credentials(simulation)  # No stored copy makes up for a lost entry.
     for _ in range(_ATTEMPT_COUNT):
