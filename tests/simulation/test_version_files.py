@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import dataclasses
 from collections import Counter
 from collections.abc import Callable, Sequence
 from unittest.mock import patch
@@ -17,12 +18,12 @@ from egressgate.errors import RefusedError, UnavailableError, UpgradeNeededError
 from egressgate.limits import MAX_CHUNK_REQUEST_BYTES
 from egressgate.lineage.model_file import decode_model, encode_model
 from egressgate.lineage.recipe import Recipe
-from egressgate.modellog.mirror import ModelMirror
 from egressgate.privacy.plan import decode_plan
+from egressgate.signedlog.features import FeatureNegotiator
 from egressgate.signedlog.orphan_files import SWEEP_INTERVAL_SECONDS
 from egressgate.transport.interfaces import Request, Response
 from tests.simulation.runtime.host import Host
-from tests.simulation.runtime.loop import wait_until
+from tests.simulation.runtime.loop import get_loop_seconds, wait_until
 from tests.simulation.system.clients import SiteClients, create_auditor
 from tests.simulation.system.deployment import PLAN, Deployment
 from tests.simulation.test_model_recovery import Operator, restore_hosts
@@ -49,7 +50,7 @@ class Traffic:
 
 async def add_large_version(deployment: Deployment, timeout_seconds: float = 60) -> VersionResult:
     model = encode_model({"update": np.ones(4), "frozen": FROZEN_TENSOR})
-    session = Operator(deployment).open_session(timeout_seconds)
+    session = dataclasses.replace(Operator(deployment).open_session(timeout_seconds), has_deadline=False)
     return await initialize_model(session, "initial", decode_plan(PLAN), model)
 
 
@@ -230,7 +231,7 @@ async def test_files_of_an_aborted_upload_are_deleted(deployment: Deployment, _:
 async def test_version_from_a_rolling_upgrade_is_inline_and_is_pulled_in_chunks(
     deployment: Deployment, _: SiteClients
 ) -> None:
-    with patch.object(ModelMirror, "require_file_support", side_effect=UpgradeNeededError("upgrade needed")):
+    with patch.object(FeatureNegotiator, "require_feature", side_effect=UpgradeNeededError("upgrade needed")):
         operator = await start_with_large_version(deployment)
     assert not any(host.program.log.store.files.leaves for host in operator.hosts)
     await merge_releases(operator.open_session(60), "next")
@@ -238,3 +239,24 @@ async def test_version_from_a_rolling_upgrade_is_inline_and_is_pulled_in_chunks(
     with contextlib.ExitStack() as cleanup:
         await create_auditor(deployment, deployment.sites[0], cleanup).pull_model(1)
     assert 1 <= traffic.count_copies(model_log.READ_MODEL_CHUNKS.path) < 1.05
+
+
+@pytest.mark.parametrize("slow_path", ["followers", "mirror"])
+def test_timeout_of_a_submission_follows_the_leaders_copies(slow_path: str) -> None:
+    bytes_per_second, timeout_seconds = 125_000, 15
+
+    @simulate_deployment
+    async def submit_slowly(deployment: Deployment, _: SiteClients) -> None:
+        await wait_until_ready(deployment)
+        network, start_seconds = deployment.world.network, get_loop_seconds()
+        if slow_path == "followers":
+            network.faults.bytes_per_second = bytes_per_second
+        else:
+            for source in deployment.model_log.hosts:
+                network.slow_links |= {
+                    (source.name, host.name): bytes_per_second for host in deployment.shard_hosts
+                }
+        assert (await add_large_version(deployment, timeout_seconds)).version == 1
+        assert get_loop_seconds() - start_seconds > timeout_seconds
+
+    submit_slowly()

@@ -9,13 +9,22 @@ from tests.upgrade.fleet import Fleet
 from tests.upgrade.interface import compare_interfaces
 from tests.upgrade.mixed_faults import check_mixed_faults
 from tests.upgrade.mixed_gates import check_mixed_gates
+from tests.upgrade.model_files import check_model_files
 from tests.upgrade.payload_files import check_payload_files
 from tests.upgrade.rolling import RollingUpgrade
 
 parser = argparse.ArgumentParser(prog="python -m tests.upgrade", description=__doc__)
 parser.add_argument(
     "check",
-    choices=["vendor-first", "mixed-faults", "mixed-gates", "credentials", "payload-files", "interface"],
+    choices=[
+        "vendor-first",
+        "mixed-faults",
+        "mixed-gates",
+        "credentials",
+        "payload-files",
+        "model-files",
+        "interface",
+    ],
 )
 parser.add_argument(
     "released_python", type=Path, help="the Python of an environment that has the last release"
@@ -31,6 +40,8 @@ elif options.check == "mixed-gates":
     check_mixed_gates(fleet)
 elif options.check == "payload-files":
     check_payload_files(fleet)
+elif options.check == "model-files":
+    check_model_files(fleet)
 elif options.check == "credentials":
     check_vendor_credentials(fleet)
 else:

@@ -51,6 +51,7 @@ from egressgate.lineage.version_payload import (
 from egressgate.transport.chunk_transfer import download_chunks, require_chunk_count, upload_chunks
 from egressgate.transport.interfaces import HttpClient
 from egressgate.transport.rpc import Endpoint, Message, Reply, call_endpoint
+from egressgate.transport.timing import CALL_TIMEOUT_SECONDS
 
 MAX_USAGE_BYTES = 60 * 2**20
 MAX_INLINE_VERSION_BYTES = 32 * 2**20
@@ -234,8 +235,24 @@ class ModelLogClient:
             for file, data in contents.items():
                 await self._upload_file(file, data)
             with contextlib.suppress(NotFoundError):
-                return await self._submit_record(version)
+                return await self._submit_while_copying(version)
         raise UnavailableError(f"the model log's leader changed after each of {MAX_UPLOAD_COUNT} uploads")
+
+    async def _submit_while_copying(self, version: FileVersion) -> None:
+        """Restart the timeout while the leader copies chunks to its followers or its mirror."""
+        progress = await self.call_leader(vendor.READ_COPY_PROGRESS, Empty())
+        for _ in range(sum(file.chunk_count for file in version.payload_files)):
+            try:
+                return await self._submit_record(version)
+            except UnavailableError:
+                earlier_progress = progress
+                with contextlib.suppress(UnavailableError):
+                    progress = await self._group.call(
+                        vendor.READ_COPY_PROGRESS, Empty(), CALL_TIMEOUT_SECONDS
+                    )
+                if progress == earlier_progress:
+                    raise
+        return await self._submit_record(version)
 
     async def _submit_record(self, version: StoredVersion) -> None:
         await self.call_leader(

@@ -176,6 +176,10 @@ class VersionChunks(Message, frozen=True, kw_only=True):
     data: ChunkData  # If it is empty, the request only asks for the missing chunks.
 
 
+class CopyProgress(Message, frozen=True, kw_only=True):
+    range_count: Count  # The ranges of chunks that the leader's process has sent to its peers and its mirror.
+
+
 class VersionChunksRequest(VersionRequest, frozen=True, kw_only=True):
     file_index: Count  # In `FileVersion.payload_files`.
     start: ChunkIndex
@@ -202,6 +206,7 @@ RESERVE_SLOT = Endpoint("/v1/reserve-slot", SlotReservation, SlotReservation)
 # Idempotent. No later reservation returns a slot below `next_slot`.
 RECORD_SLOTS = Endpoint("/v1/record-slots", AssignedSlots, Empty)
 READ_VERSION = Endpoint("/v1/version", VersionRequest, EncodedVersion)
+READ_COPY_PROGRESS = Endpoint("/v1/copy-progress", Empty, CopyProgress)
 READ_VERSION_CHUNKS = Endpoint("/v1/version-chunks", VersionChunksRequest, Chunks)
 UPLOAD_VERSION_CHUNKS = Endpoint(
     "/v1/upload-version-chunks", VersionChunks, MissingChunks, MAX_CHUNK_REQUEST_BYTES

@@ -77,6 +77,7 @@ def merge_model(
 ) -> None:
     """Add a version from the releases that were delivered since the last merge."""
     from egressgate.aggregator.versions import merge_preview, merge_releases, preview_merge
+    from egressgate.lineage.preview import strip_tensors
 
     if output_file is not None and not is_dry_run:
         raise InputError("--output needs --dry-run")
@@ -100,7 +101,7 @@ def merge_model(
         _print_preview(preview, output_file, is_json)
         return
     if pin_file is not None:
-        pinned = _read_model_file(pin_file, _MAX_PREVIEW_BYTES)
+        pinned = strip_tensors(_read_model_file(pin_file, _MAX_PREVIEW_BYTES))
         result = run_operation(
             config, lambda session: merge_preview(session, label, pinned, max_input_bytes), timeout_seconds
         )

@@ -40,6 +40,11 @@ def decode_pin(preview: bytes) -> MergePin:
         raise InputError(f"the dry run's metadata is invalid: {error}") from error
 
 
+def strip_tensors(preview: bytes) -> bytes:
+    """Return a small file with the same pin."""
+    return encode_model({}, read_metadata(preview) or None)
+
+
 def refuse_preview(model: bytes) -> None:
     if _METADATA_KEY in read_metadata(model):
         raise InputError(

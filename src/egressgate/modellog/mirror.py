@@ -16,7 +16,6 @@ from egressgate.errors import (
     NotLeaderError,
     RefusedError,
     UnavailableError,
-    UpgradeNeededError,
 )
 from egressgate.ledger.chain import RosterNotes, verify_chain
 from egressgate.ledger.log_state import LogState
@@ -38,6 +37,7 @@ class ModelMirror:
     def __init__(self, log: SignedLog[ModelLedger]) -> None:
         self._log = log
         self.mirror_size = 0  # As this replica last saw it, while it led.
+        self.sent_range_count = 0
         self._lost_indexes: set[int] = set()  # Of the leaves whose files a search has not found.
         self._delivery_lock = asyncio.Lock()
         self._recovery_lock = asyncio.Lock()
@@ -80,10 +80,8 @@ class ModelMirror:
     async def require_file_support(self, file: PayloadFile) -> None:
         """Raise unless the mirror accepts files. Otherwise a version with `file` could not be witnessed."""
         if self.has_mirror:
-            with self._report_mirror_failure(), contextlib.suppress(NotFoundError):
+            with self._report_mirror_failure():
                 await self._log.get_mirror().stage_model_chunks(self._log.store.state.size, file, 0, b"")
-                return
-            raise UpgradeNeededError("upgrade needed: the shard that mirrors the model log stores no files")
 
     async def prepare_witnessing(self, state: LogState) -> None:
         # Every replica can build the genesis entry again from its `bootstrap_file`.
@@ -189,7 +187,9 @@ class ModelMirror:
     async def _upload_file(self, index: int, file: PayloadFile) -> None:
         async def send_range(chunks: range) -> list[int]:
             data = await self._log.read_chunks(file, chunks) if chunks else b""
-            return await self._log.get_mirror().stage_model_chunks(index, file, chunks.start, data)
+            missing = await self._log.get_mirror().stage_model_chunks(index, file, chunks.start, data)
+            self.sent_range_count += bool(chunks)
+            return missing
 
         await upload_chunks(file, send_range, MAX_CALL_SECONDS, (), fails_fast=True)
 

@@ -151,6 +151,7 @@ class ModelLogService:
         router.add_endpoint(REPORT_SERIALS, lambda message, _: record_serials(self.log, message), roles)
         router.add_endpoint(vendor.SUBMIT_VERSION, self._writer.submit_version, roles)
         router.add_endpoint(vendor.UPLOAD_VERSION_CHUNKS, self._writer.write_chunks, roles)
+        router.add_endpoint(vendor.READ_COPY_PROGRESS, self._writer.read_progress, roles)
         router.add_endpoint(vendor.READ_VERSION_CHUNKS, self._read_version_chunks, roles)
         router.add_endpoint(vendor.RESERVE_SLOT, lambda message, _: reserve_slot(self.log, message), roles)
         router.add_endpoint(vendor.RECORD_SLOTS, lambda message, _: record_slots(self.log, message), roles)

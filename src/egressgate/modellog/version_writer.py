@@ -3,7 +3,7 @@
 import contextlib
 
 from egressgate.api import vendor
-from egressgate.api.log import Acknowledgement
+from egressgate.api.log import Acknowledgement, Empty
 from egressgate.api.payloads import MissingChunks
 from egressgate.errors import ConflictError, NotFoundError, UnavailableError, VerificationError
 from egressgate.ledger.payload_file import PayloadFile
@@ -43,6 +43,11 @@ class VersionWriter:
         except OSError as error:
             raise UnavailableError(f"the leader cannot store a file of the version: {error}") from error
         return MissingChunks(indexes=indexes)
+
+    async def read_progress(self, _message: Empty, _: Request) -> vendor.CopyProgress:
+        self._log.require_leadership()
+        range_count = self._log.peer_files.served_range_count + self._mirror.sent_range_count
+        return vendor.CopyProgress(range_count=range_count)
 
     async def submit_version(self, request: vendor.EncodedVersion, _: Request) -> Acknowledgement:
         log = self._log

@@ -30,6 +30,7 @@ class PeerFiles:
     """`find_store` returns the store that has a `directory_name`, if this member has one."""
 
     def __init__(self, peers: PeerNetwork, find_store: Callable[[str], PayloadStore | None]) -> None:
+        self.served_range_count = 0
         self._peers = peers
         self._find_store = find_store
         self._latency = ChunkLatency()
@@ -76,9 +77,11 @@ class PeerFiles:
         """Return the requested chunks, or nothing if this member lacks one of them."""
         store = self._find_store(request.directory_name)
         try:
-            return await store.read_chunks(request.file, range(request.start, request.end)) if store else b""
+            data = await store.read_chunks(request.file, range(request.start, request.end)) if store else b""
         except NotFoundError:
             return b""
+        self.served_range_count += 1
+        return data
 
     async def _copy_range(
         self, store: PayloadStore, file: PayloadFile, member_ids: list[int], chunks: range

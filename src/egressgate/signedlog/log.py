@@ -77,6 +77,7 @@ class SignedLog(Generic[State]):
         self.environment = environment
         self.store: LogView[State] = replica.store
         self.payloads = replica.payloads
+        self.peer_files = replica.peer_files
         self.replicate_files = replica.prefetcher.replicate_files
         self.is_payload_lost = replica.store.is_payload_lost
         self.file_repairer = FileRepairer(replica)

@@ -8,9 +8,10 @@ from typing import Any
 import msgspec
 import pytest
 
-from egressgate.aggregator import merge_releases
-from egressgate.api import model_log
-from egressgate.errors import UnavailableError
+from egressgate.aggregator import list_versions, merge_releases, model_log_client
+from egressgate.api import model_log, shard
+from egressgate.errors import AuthorizationError, RefusedError, UnavailableError
+from egressgate.ledger.payload_file import describe_payload
 from egressgate.limits import MAX_INLINE_PAYLOAD_BYTES
 from egressgate.lineage import version_payload
 from egressgate.lineage.model_ledger import SiteUsage, UsageTree, VersionPayload
@@ -26,7 +27,7 @@ from tests.simulation.system.deployment import Deployment
 from tests.simulation.test_model_recovery import restore_hosts, start_with_one_version
 from tests.simulation.test_system import simulate_deployment
 from tests.support.site_log import SiteLogBuilder
-from tests.unit.aggregator.vendor import SimulatedVendor, run_scenario
+from tests.unit.aggregator.vendor import SimulatedVendor, run_scenario, simulate_vendor
 
 BUILD_SECONDS = 5  # Several election timeouts.
 
@@ -165,3 +166,43 @@ def test_largest_fleet_has_a_small_record_and_is_decoded_in_pages(monkeypatch: p
     monkeypatch.setattr(version_payload, "_decode_value", record_value)
     assert decode_usage(contents[version.usage_file]).sites == sites
     assert max(len(value) for value in values if isinstance(value, list)) < len(sites) / 100
+
+
+@simulate_vendor()
+async def test_site_cannot_send_its_shard_a_file_before_the_entry(vendor: SimulatedVendor) -> None:
+    site, data = vendor.sites[0], b"noise"
+    request = shard.ModelChunkDelivery(
+        roster_notes=site.ledger.roster_notes,
+        generation=0,
+        index=9,
+        file=describe_payload(data),
+        start=0,
+        data=data,
+    )
+    with pytest.raises(AuthorizationError, match="only a replica of the model log"):
+        await vendor.call_shard(site, shard.STAGE_MODEL_CHUNKS, request)
+
+
+@pytest.mark.parametrize(
+    ("changes", "message"),
+    [
+        ({"sites": ()}, "wrong usage root"),
+        ({"optimizer_state": b"state"}, "optimizer state is not"),
+        ({"model": (2).to_bytes(8, "little") + b"{}"}, "the model is not"),
+    ],
+)
+def test_version_whose_files_contradict_its_manifest_is_refused(
+    changes: dict[str, Any], message: str, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    async def submit_version(vendor: SimulatedVendor) -> None:
+        with pytest.raises(RefusedError, match=message):
+            await merge_releases(vendor.session, "week")
+        assert await list_versions(vendor.session) == []
+
+    monkeypatch.setattr(model_log_client, "MAX_INLINE_PAYLOAD_BYTES", 0)
+    monkeypatch.setattr(
+        model_log_client,
+        "split_version",
+        lambda payload: split_version(msgspec.structs.replace(payload, **changes)),
+    )
+    run_scenario(submit_version)
