@@ -6,6 +6,7 @@
 Without `--round-trip-ms`, a TCP proxy limits the rate, and ends each request after 15 s. With it, real
 TCP crosses `emulated_hosts/delay_link.c` and a token bucket, which needs root and a private network.
 Copies include TLS, all requests on that link, and retransmissions, but not the headers of packets.
+With `--link peers`, both followers of the gate share the link, so it carries two copies.
 """
 
 import argparse
@@ -152,16 +153,20 @@ def read_peak_mib(cluster: Cluster) -> dict[str, int]:
 
 
 def measure_link(arguments: argparse.Namespace, directory: Path, stack: contextlib.ExitStack) -> None:
-    size_bytes, group = round(arguments.size_mib * 2**20), GROUPS[arguments.link]
+    size_bytes, group = round(arguments.size_mib * 2**20), GROUPS.get(arguments.link)
     is_upload = arguments.link != "model"
     link = (
-        None if arguments.round_trip_ms is None else KernelLink(arguments.round_trip_ms, is_upload=is_upload)
+        None
+        if arguments.round_trip_ms is None
+        else KernelLink(arguments.round_trip_ms, is_upload=arguments.link in ("gate", "shard"))
     )
     provision_local_cluster(directory, ClusterOptions(site_count=1, plan=build_plan(size_bytes)))
     cluster, proxy = Cluster(directory), CountingProxy(is_upload=is_upload)
     proxy.request_timeout_seconds = PROXY_TIMEOUT_SECONDS
     if link:
         ports = [urlsplit(node.url).port for node in cluster.nodes if node.group == group]
+        if group is None:  # A node's port for its peers follows that of its URL.
+            ports = [urlsplit(node.url).port + 1 for node in cluster.nodes if node.role == "gate"]
         stack.enter_context(link.route_ports(ports, directory))
     if not link or arguments.nginx or arguments.reset != ["never"]:
         stack.enter_context(insert_proxies(cluster, group, proxy, "nginx" if arguments.nginx else None))
@@ -195,14 +200,21 @@ def measure_link(arguments: argparse.Namespace, directory: Path, stack: contextl
             "proxy_timeouts": proxy.timeout_count,
         }
         print(json.dumps(result), flush=True)
-    print(json.dumps({"peak_mib": read_peak_mib(cluster)}))
+    gates = [node for node in cluster.get_status() if node.role == "gate"]
+    print(
+        json.dumps(
+            {"peak_mib": read_peak_mib(cluster), "gate_term": measure.sum_metric(gates[:1], "raft_term")}
+        )
+    )
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(
         description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
     )
-    parser.add_argument("--link", choices=GROUPS, default="shard", help="the servers at the link's far end")
+    parser.add_argument(
+        "--link", choices=[*GROUPS, "peers"], default="shard", help="the servers at the link's far end"
+    )
     parser.add_argument("--size-mib", type=float, default=4)
     parser.add_argument("--mbit", type=float, nargs="+", default=[10])
     parser.add_argument("--round-trip-ms", type=int)
@@ -212,6 +224,9 @@ def main() -> None:
     )
     parser.add_argument("--repeats", type=int, default=1, help="of each case; at most 35 releases in all")
     arguments = parser.parse_args()
+    has_proxy = arguments.round_trip_ms is None or arguments.nginx or arguments.reset != ["never"]
+    if arguments.link == "peers" and has_proxy:
+        parser.error("--link peers needs --round-trip-ms, and supports neither --nginx nor --reset")
     if arguments.round_trip_ms is not None:
         if run_commands("ip link show up"):
             parser.error("--round-trip-ms changes the routes, so it needs `unshare --net`")
