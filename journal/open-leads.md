@@ -46,10 +46,10 @@ manifests on a cluster, or `OutcomeWriter` on real NFS. The leads on overload an
 ## Payload files on shards
 
 - Relayed chunks use the consensus connection. A site's fair share limits its uploads to 16 MiB/s.
-- `site close` and a change of witnesses wait for a receipt, and so for a file that the quota refuses, although the shard stores their entries. Neither was tried on real processes, nor was a full disk.
+- The final bundle of `site close`, and probably a change of witnesses, wait for a receipt, and so for a file that the quota refuses. A shard's full disk was tried only in the simulator.
 - A shard replica without space for a file does not answer that it lacks it, so no loss is logged until it has space. The files of a dropped branch are never deleted.
 - A merge of files was not timed beside one of inline payloads on a quiet machine. It also downloads the files of sites that `--max-input-bytes` then defers.
-- The runbook's restore of a payload file from a backup is untried, and `promtool` has not run the test of `EgressgatePayloadFilesMissing`. The independent checker does not verify a bundle's seal.
+- `promtool` has not run the test of `EgressgatePayloadFilesMissing`. The independent checker does not verify a bundle's seal.
 - The model log's mirror has no files.
 - The chunked upload of totals is on, and no independent tester has tried it. The threat model does not list the requests for chunks.
 
