@@ -90,3 +90,10 @@ manifests on a cluster, or `OutcomeWriter` on real NFS. The leads on overload an
   | `delivery_stalls_shard`, `small_checkpoints_stall_witness` | A new log has one more command, and `MAX_EPOCH_COUNT` is `MAX_FORMAT_2_LINK_COUNT`. They pass with that change |
 
   The scenario `slow_dns_restart` enrols before the services run, which now exits with 75. The mixed load generator needs `--resume`, `roster_base` and `stop` entries. Neither was run.
+
+## The vendor's credentials
+
+- A version that a thief built with an altered program stays in the model log. Whether its usage records can block a site or later merges is not examined.
+- Nothing confirms that a witness has `revocations.json`, or that a site's auditor and own witness have a new authority.
+- Not tested: a new authority after the old one has expired, these commands with an offline owner key, and the cost to a large merge of the shard's extra majority read.
+- "A key leaked" has no row for the directory of a shard, a witness or a model-log replica.
