@@ -66,3 +66,38 @@ Since new draws hit each bug so rarely, one seed in four now varies a sequence t
 | That an owner with a restored, revoked certificate can override lost witnesses | The healing regained access only after the override. It now does so before it too |
 | That `gate recover` adopts a forked chain without the archive's witnessed owner rotation | That is [undecidable](undecidable-owner-rotation.md). The healing follows the error's advice |
 | That `gate recover` and `policy resume` alone heal everything | The docs name further steps: repeat a lost withdrawal or closure, copy a former key back, and empty a shard replica on the other branch of a fork |
+
+## An independent check of the oracle
+
+A reviewer (a model) who wrote neither the oracle nor these corrections planted a defect for each property. `make test` requires each to be caught.
+
+| Property | Planted defects | The check that fails |
+| --- | --- | --- |
+| Budget, and one payload | A short forfeit; an ignored lifetime cap; an uncharged branch, in two ways; no closed window | `over-budget`, `over-lifetime-cap`, `spend-omitted`, `second-payload` |
+| Nothing is lost | Late entries are not copied before a move | `release-lost` |
+| Commands still bind | A dropped withdrawal, stop or repeated closure; an unconfirmed revocation | `merged-after-withdrawal`, `stop-lost`, `closure-lost`, `revoked-key-served` |
+| No accusation | A successor names no checkpoint | `false-accusation` |
+| Healing works | No successor starts | `healed-release-fails` |
+
+The six corrections hold. The last four apply only to seeds with the restore or fork that justifies them. For a lost owner rotation, the healing shortens the archive's chain
+instead of restoring a backup, so it does not test the error's advice literally. Four other parts were wrong or too weak:
+
+| Finding | Change |
+| --- | --- |
+| Nothing compared the lifetime spend with the releases of all branches | `spend_check.py` does |
+| A shard counted as a holder of a lost release once another entry had its index | It no longer does |
+| A successor's checkpoint counted as a possible fork, which disabled three properties | Only one of the same or an earlier generation does |
+| A possible fork of the model log disabled the check of the site's deliveries | Only one of the site's log does |
+
+After these changes, 200 new seeds passed. In 47 of them a log may still have forked, and such a seed is not checked for accusations, nor for losses if the log is the site's.
+That is the oracle's largest gap. It also does not see a release that only the current shard keeps, because the audit reads it there.
+
+## What the redesign removed
+
+| Note | Lines of `src` deleted | Added | Stored states removed |
+| --- | --- | --- | --- |
+| [The successor's statement](successor-statement.md) | 804 | 1,007 | 2 |
+| [Roster delivery](roster-delivery.md) | About 640 | About 1,220 | 2 |
+| [No directory is an authority](directory-is-no-authority.md) | About 340 | About 530 | 5 |
+
+So about 1,780 lines and nine stored states went, and the code still grew.

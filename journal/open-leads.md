@@ -64,10 +64,9 @@ manifests on a cluster, or `OutcomeWriter` on real NFS. The leads on overload an
 
 ## What remains of inputs, reports and recovery
 
-- **These come first.** At `d846ecdc`, 18 of about 10,600 new `admin` seeds failed, and one of those has since been fixed. `KNOWN_FAILURES` has the shrunk ones, among them a false `roster-fork` and a lost closure.
-  Seeds 1000658, 1100847, 1104452, 1104599, 1106219, 1106384 and 1106747 fail in `gate recover` at that commit, and are neither shrunk nor expected failures.
-  The README's rows on a stale `replica-serials.json`, a forked roster chain and a late forked branch are open too.
-- On 0.4.0, the simulator rediscovered four of the eight scripted bugs. Nobody has checked [the corrections of its oracle](admin-simulation.md) independently.
+- On 0.4.0, the simulator rediscovered four of the eight scripted bugs. In about one seed in four, a log may have forked, and [its oracle checks less](admin-simulation.md).
+- The [roster's proof](roster-proof.md) adds a round trip to a release by the command or the API, and was not timed. The vendor's operator has no such proof of the model log's replicas.
+- Untried: the gate, the witnesses and the shard restored to an unwitnessed rotation of the log key, after the former key was deleted. It probably needs that key from a backup.
 - No history was recorded under the independent mixed load after these redesigns, and the small night was not timed.
 - Deduplication in an object store can take a second pass at the default memory limit, and was not timed there. Large Parquet objects are downloaded again for their digest.
 - `policy activate-format` and a successor log do not check the shard's version. Releases then stay `logged` until every shard replica is upgraded.
