@@ -367,7 +367,8 @@ class SignedLog(Generic[State]):
         """Append the next link of the roster chain, unless it is logged already, and await its handover."""
         await self.confirm_leadership()
         roster = parse_statement(roster_note, Roster).body
-        if roster.epoch == len(self.store.state.roster_notes) + 1 and not self.is_checked:
+        lacks_witnesses = not self.is_checked or self.delay_reason is not None
+        if roster.epoch == len(self.store.state.roster_notes) + 1 and lacks_witnesses:
             await self._commit_lost_link(roster_note)
         state = self.store.state
         if roster_note not in state.roster_notes:

@@ -106,7 +106,7 @@ def _override_lost_witnesses(simulation: Simulation) -> None:
     actions.set_witnesses(simulation, "1", "override", "operator")
     _recover_owner_access(simulation)
     if simulation.counts["restores of gate"]:
-        actions.recover_gate(simulation, "skip-lost-witnesses")
+        _recover_with_matching_archive(simulation, "skip-lost-witnesses")
     for _ in range(_ATTEMPT_COUNT):
         if actions.set_witnesses(simulation, "1", "override").exit_code != 75:
             break
@@ -124,7 +124,7 @@ def _recover_model_log(simulation: Simulation) -> bool:
 
 def _recover_gate(simulation: Simulation) -> CommandResult:
     """If no shard majority holds either branch of a fork, the vendor empties a replica with the other one."""
-    result, cluster = actions.recover_gate(simulation), simulation.cluster
+    result, cluster = _recover_with_matching_archive(simulation), simulation.cluster
     if simulation.oracle.may_site_fork and "replicas hold conflicting branches" in str(result):
         entries = [
             each
@@ -136,6 +136,13 @@ def _recover_gate(simulation: Simulation) -> CommandResult:
                 host.restore_backup(EMPTY_BACKUP)
                 host.start_process()
                 break
+    if not cluster.groups["witnesses-0"] and "--skip-lost-witnesses" in str(result):
+        _override_lost_witnesses(simulation)  # The new witnesses have shown a loss, after the first override.
+    return result
+
+
+def _recover_with_matching_archive(simulation: Simulation, option: str = "") -> CommandResult:
+    result, cluster = actions.recover_gate(simulation, option), simulation.cluster
     if simulation.oracle.may_site_fork and "archive and keys from before that rotation" in str(result):
         # No key is stolen here (journal/undecidable-owner-rotation.md).
         chain_file = cluster.site_directory / "owner/archive/rosters.json"
@@ -145,9 +152,7 @@ def _recover_gate(simulation: Simulation) -> CommandResult:
             keys = (key for path, key in backup.owner_files.items() if path.startswith("owner/keys/"))
             for index, key in enumerate(keys):
                 write_files(cluster.site_directory, {f"owner/keys/{name}-{index}.key": key})
-        return actions.recover_gate(simulation)
-    if not cluster.groups["witnesses-0"] and "--skip-lost-witnesses" in str(result):
-        _override_lost_witnesses(simulation)  # The new witnesses have shown a loss, after the first override.
+        return actions.recover_gate(simulation, option)
     return result
 
 
