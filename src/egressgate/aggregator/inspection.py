@@ -1,13 +1,14 @@
 """The operations that read model versions: list, show, recompute, and export their statistics."""
 
 import contextlib
+import dataclasses
 import datetime
-from collections.abc import AsyncIterator
-from dataclasses import dataclass
+from collections.abc import AsyncIterator, Callable
 
 from msgspec.structs import asdict, replace
 
 from egressgate.aggregator.earlier_entries import drop_excluded_updates
+from egressgate.aggregator.erased_inputs import ErasedInputs, refuse_erased_inputs, summarize_erased_inputs
 from egressgate.aggregator.file_reader import limit_downloads
 from egressgate.aggregator.inventory import SiteLocations, locate_sites
 from egressgate.aggregator.lost_payloads import check_lost_payloads
@@ -29,15 +30,16 @@ from egressgate.errors import InputError, NotFoundError, UnavailableError, Verif
 from egressgate.lineage.manifest import compute_staleness, decode_manifest, list_inheriting_versions
 from egressgate.lineage.model_ledger import LoggedVersion, verify_sites
 from egressgate.lineage.recipe import Recipe
-from egressgate.lineage.release_table import Definitions, ReleaseStore
+from egressgate.lineage.release_table import Definitions, ReleaseStore, sort_definitions
 from egressgate.lineage.statistics import Statistic
+from egressgate.lineage.usage import ExclusionReason
 from egressgate.lineage.version_builder import MergeInput, VersionHeader, build_merge, build_payload
 from egressgate.lineage.version_payload import FileVersion, FleetUsage, split_version
 from egressgate.privacy.plan import Plan
 from egressgate.transport.group_client import ShardClient
 
 
-@dataclass(frozen=True, slots=True)
+@dataclasses.dataclass(frozen=True, slots=True)
 class Recomputation:
     """A version that was rebuilt, bit for bit, from the releases that it lists.
 
@@ -47,6 +49,8 @@ class Recomputation:
     summary: VersionSummary
     site_count: int  # Enrolled when the version was added.
     statistics: list[Statistic]
+    # If there are any, nothing was rebuilt, and `statistics` is empty.
+    erased_inputs: tuple[ErasedInputs, ...] = ()
 
 
 async def list_versions(session: Session) -> list[VersionSummary]:
@@ -105,15 +109,26 @@ async def recompute_version(session: Session, version: int | None = None) -> Rec
 
 @contextlib.asynccontextmanager
 async def open_recomputation(
-    session: Session, version: int | None, locations: SiteLocations | None = None
+    session: Session,
+    version: int | None,
+    locations: SiteLocations | None = None,
+    *,
+    allows_erased: bool = False,
 ) -> AsyncIterator[tuple[Recomputation, Definitions]]:
-    """Also yield the releases that the version used, whose values can be read until the block ends."""
+    """Also yield the releases that the version used, whose values can be read until the block ends.
+
+    If some are erased, raise `NotFoundError`, or with `allows_erased` yield the others.
+    """
     with open_release_store() as store:
-        yield await _rebuild_version(session, version, store, locations)
+        yield await _rebuild_version(session, version, store, locations, allows_erased)
 
 
 async def _rebuild_version(
-    session: Session, version: int | None, store: ReleaseStore, locations: SiteLocations | None
+    session: Session,
+    version: int | None,
+    store: ReleaseStore,
+    locations: SiteLocations | None,
+    allows_erased: bool,
 ) -> tuple[Recomputation, Definitions]:
     async with session.limit_duration("recomputing the version"):
         history = await session.model_log_client.fetch_history()
@@ -127,6 +142,18 @@ async def _rebuild_version(
         source = await _read_listed_ranges(
             session, history, logged, payload, previous, store, locations, recipe
         )
+        if erased_inputs := _list_erased_inputs(logged, payload, source):
+            if not allows_erased:
+                refuse_erased_inputs(erased_inputs)
+            result = Recomputation(summarize_version(logged), len(payload.sites), [], tuple(erased_inputs))
+            return result, _select_remaining(payload, source)
+        # Retention depends on the merge's date, so only the version can say whose had ended.
+        erased = _select_exclusions(payload, lambda reason: reason == "erased")
+        sites = {
+            slot: dataclasses.replace(site, erased_positions=erased[slot])
+            for slot, site in source.sites.items()
+        }
+        source = dataclasses.replace(source, sites=sites)
         earlier_versions = history.versions[: logged.manifest.version - 1]
         await drop_excluded_updates(session.model_log_client, earlier_versions, source.sites)
         if recipe is None:
@@ -163,6 +190,46 @@ async def _rebuild_version(
             "recomputation", f"version {manifest.version} has other release counts or model bytes"
         )
     return Recomputation(summarize_version(logged), len(payload.sites), statistics), definitions
+
+
+def _select_exclusions(
+    payload: FleetUsage, is_selected: Callable[[ExclusionReason], bool]
+) -> dict[int, frozenset[tuple[int, int]]]:
+    """Return the generations and indexes, by slot."""
+    return {
+        usage.slot: frozenset(
+            (generation, item.index)
+            for generation, usage_range in enumerate(usage.ranges)
+            for item in usage_range.exclusions
+            if is_selected(item.reason)
+        )
+        for usage in payload.sites
+    }
+
+
+def _list_erased_inputs(logged: LoggedVersion, payload: FleetUsage, source: MergeInput) -> list[ErasedInputs]:
+    """Every exclusion but "absurd" follows from the entries alone."""
+    unread = _select_exclusions(payload, lambda reason: reason != "absurd")
+    needed = {
+        slot: positions
+        for slot, site in source.sites.items()
+        if (positions := site.erased_positions - unread[slot])
+    }
+    if not needed:
+        return []
+    erased = {
+        digest: each.select_rows(each.find_positions(needed)) for digest, each in source.definitions.items()
+    }
+    releases = _list_releases(payload, dataclasses.replace(source, definitions=erased))
+    return summarize_erased_inputs(logged.manifest.version, releases)
+
+
+def _select_remaining(payload: FleetUsage, source: MergeInput) -> Definitions:
+    """Return the releases that the version used, and whose payloads still exist."""
+    excluded = _select_exclusions(payload, lambda _: True)
+    omitted = {slot: site.erased_positions | excluded[slot] for slot, site in source.sites.items()}
+    remainders = (each.select_rows(~each.find_positions(omitted)) for each in source.definitions.values())
+    return sort_definitions(each for each in remainders if len(each.rows))
 
 
 async def _fetch_previous(session: Session, history: History, logged: LoggedVersion) -> FleetUsage | None:

@@ -9,7 +9,7 @@ from collections.abc import Mapping
 from egressgate.aggregator.mirror_heads import SiteRead
 from egressgate.aggregator.model_log_client import ModelLogClient
 from egressgate.errors import UnavailableError
-from egressgate.ledger.commands import Withdraw
+from egressgate.ledger.commands import Erase, Withdraw
 
 
 async def fail_lost_withdrawals(
@@ -32,7 +32,10 @@ async def fail_lost_withdrawals(
             _format_command(each.selection)
             for each in ranges[read.enrolment.origin]
             if reads[slot].cursor_position < each.position <= read.withdrawal.position
-            and not any(selection.covers_range(each.selection) for selection in logged)
+            and not any(
+                isinstance(selection, type(each.selection)) and selection.covers_range(each.selection)
+                for selection in logged
+            )
         ]
         if commands:
             read.releases = None
@@ -45,4 +48,6 @@ async def fail_lost_withdrawals(
 def _format_command(selection: Withdraw) -> str:
     options = [f"--from {selection.first_window}"] if selection.first_window else []
     options += [f"--to {selection.last_window}", *(f"--query {name}" for name in selection.queries)]
-    return f"`egressgate policy withdraw {' '.join(options)}`"
+    return (
+        f"`egressgate policy {'erase' if isinstance(selection, Erase) else 'withdraw'} {' '.join(options)}`"
+    )

@@ -11,9 +11,10 @@ from egressgate.api import vendor
 from egressgate.api.merge_state import RegisteredWithdrawal
 from egressgate.errors import EgressGateError, UnavailableError, VerificationError
 from egressgate.ledger.chain import RosterChain, TrustAnchor, verify_chain
+from egressgate.ledger.erasure import ErasedWindows
 from egressgate.ledger.roster import Enrolment, Mirror, Roster
 from egressgate.lineage.model_ledger import RosterHead
-from egressgate.lineage.releases import SiteReleases
+from egressgate.lineage.releases import DecodedRelease, SiteReleases
 from egressgate.tlog.merkle import EMPTY_ROOT, Frontier
 from egressgate.tlog.note import parse_note
 from egressgate.transport.group_client import ShardClient
@@ -40,6 +41,9 @@ class SiteRead:
     fresh_versions: list[int] | None = None  # If set, no update on another base version is downloaded.
     # By generation: the mirror's newest checkpoint, if missing payload files keep the selected head below it.
     unreceipted_heads: dict[int, Head] = field(default_factory=dict)
+    # By generation, from the shard: the windows whose payloads no operation may use, and the expired prefix.
+    erased_windows: dict[int, ErasedWindows] = field(default_factory=dict)
+    expired_sizes: dict[int, int] = field(default_factory=dict)
     releases: SiteReleases | None = None
     error: EgressGateError | None = None  # Set exactly when `releases` is not.
     missing_position: LogPosition | None = None  # The end of a range that the mirror could not return.
@@ -48,6 +52,12 @@ class SiteRead:
     roster: Roster | None = None  # The mirror's newest.
     unavailable_reason: str | None = None  # From the shard.
     witnessed: WitnessVerdict = field(default_factory=WitnessVerdict)
+
+    def is_erased(self, release: DecodedRelease) -> bool:
+        windows = self.erased_windows.get(release.generation)
+        return release.index < self.expired_sizes.get(release.generation, 0) or (
+            windows is not None and windows.matches_release(release.first_window, release.window)
+        )
 
     def record_missing_range(self, item: vendor.LeafRange) -> None:
         self.missing_position = LogPosition(item.generation, item.end)
@@ -129,6 +139,13 @@ class HeadReader:
                     f"the mirror of {read.enrolment.site} is unavailable: {read.unavailable_reason}"
                 )
 
+    async def fetch_erasures(self, reads: Sequence[SiteRead]) -> None:
+        """Set what the shard has erased or expired of each read, whose `heads` are already known."""
+        repeats = [SiteRead(read.slot, read.enrolment, []) for read in reads]
+        await self._fetch_mirrored(repeats)
+        for read, repeat in zip(reads, repeats, strict=True):
+            read.erased_windows, read.expired_sizes = repeat.erased_windows, repeat.expired_sizes
+
     async def detect_lost_entries(self, reads: Sequence[SiteRead]) -> None:
         """After `fetch_heads`, make `is_behind` true for each read whose mirror has since become shorter."""
         repeats = [SiteRead(read.slot, read.enrolment, []) for read in reads]
@@ -199,6 +216,10 @@ def _select_heads(read: SiteRead, logs: Sequence[vendor.MirroredLog]) -> None:
         roster = chain.roster
         checkpoint = roster.verify_checkpoint(parse_note(log.checkpoint))
         mirrored[roster.generation] = (checkpoint.size, checkpoint.root)
+        if log.erased_windows:
+            read.erased_windows[roster.generation] = log.erased_windows
+        if log.expired_size:
+            read.expired_sizes[roster.generation] = log.expired_size
         if log.receipted_checkpoint is not None and read.includes_files:
             read.unreceipted_heads[roster.generation] = mirrored[roster.generation]
             mirrored[roster.generation] = _verify_earlier_checkpoint(chain, log.receipted_checkpoint)

@@ -80,6 +80,7 @@ class _ShardReader:
             batch = queue.popleft()
             try:
                 unpinned = [read for read in batch if read.heads is None]
+                await self._heads.fetch_erasures([read for read in batch if read.heads is not None])
                 await self._heads.fetch_heads(unpinned)
                 self._heads.fail_unconfirmed_reads(unpinned)
                 verifiers = {read.slot: _create_verifier(read) for read in batch if read.error is None}
@@ -122,6 +123,9 @@ class _ShardReader:
                     plan = await self._load_plan(digest)
                     if base_version is not None and list_update_digests(plan, names):
                         base_versions.add(base_version)
+                for release in verifier.erased_releases:
+                    query = self._plans[release.plan_sha256].get_query(release.query)
+                    self._store.add_file_release(release, query.payload_size_bytes, None)
             except (VerificationError, NotFoundError) as error:
                 read.error = error
             else:
@@ -173,7 +177,8 @@ class _ShardReader:
 
 def _create_verifier(read: SiteRead) -> RangeVerifier:
     new_generations = (read.heads or [])[len(read.cursors) :]
-    return RangeVerifier(read.slot, [*read.cursors, *(Frontier() for _ in new_generations)])
+    is_erased = read.is_erased if read.erased_windows or read.expired_sizes else None
+    return RangeVerifier(read.slot, [*read.cursors, *(Frontier() for _ in new_generations)], is_erased)
 
 
 def _list_pending_ranges(

@@ -1,9 +1,11 @@
 """The statistics of a range of versions, each recomputed and checked against its manifest."""
 
+import functools
 from collections import defaultdict
 from collections.abc import Sequence
 from dataclasses import dataclass
 
+from egressgate.aggregator.erased_inputs import ErasedInputs
 from egressgate.aggregator.inspection import open_recomputation
 from egressgate.aggregator.inventory import locate_sites
 from egressgate.aggregator.session import Session
@@ -22,6 +24,7 @@ class StatisticsExport:
     release_count: int
     statistics: list[PooledStatistic]
     ratios: list[PooledRatio]
+    erased_inputs: tuple[ErasedInputs, ...] = ()  # If there are any, every figure above omits them.
 
 
 async def export_statistics(
@@ -32,11 +35,13 @@ async def export_statistics(
     *,
     include_updates: bool = False,
     include_wide_values: bool = False,
+    allow_partial: bool = False,
 ) -> StatisticsExport:
     """Combine the versions from `first_version` to `last_version`, one at a time.
 
     The last is the newest by default, and the first is the last. `ratios` holds pairs of query names.
     An update of more than 65,536 values lists them only with `include_wide_values`.
+    A version with erased inputs raises `NotFoundError`, unless `allow_partial` is set.
     """
     history = await session.model_log_client.fetch_history()
     last = history.get_version(last_version).manifest
@@ -68,9 +73,14 @@ async def export_statistics(
     locations = await locate_sites(session)  # Once, because it waits for each unreachable shard.
     versions, release_count = range(first_version, last.version + 1), 0
     earlier_digests, has_later_name = set[str](), False
+    erased_inputs: list[ErasedInputs] = []
+    open_version = functools.partial(
+        open_recomputation, session, locations=locations, allows_erased=allow_partial
+    )
     for version in versions:
-        async with open_recomputation(session, version, locations) as (result, definitions):
-            release_count += result.summary.release_count
+        async with open_version(version) as (result, definitions):
+            release_count += sum(len(definition.rows) for definition in definitions.values())
+            erased_inputs += result.erased_inputs
             for digest, definition in definitions.items():
                 if include_updates or definition.query.kind != "vector_sum":
                     for part in definition.split_by_cadence():
@@ -84,7 +94,7 @@ async def export_statistics(
     if has_later_name:  # The pairs lack the releases from before a query got its name.
         pairs.clear()
         for version in versions:
-            async with open_recomputation(session, version, locations) as (_, definitions):
+            async with open_version(version) as (_, definitions):
                 add_pairs(definitions, version)
     if missing := set(ratios) - {key[0] for key in pairs}:
         names = min(missing)
@@ -99,6 +109,7 @@ async def export_statistics(
         label=last.label,
         enrolled_site_count=result.site_count,
         release_count=release_count,
+        erased_inputs=tuple(erased_inputs),
         statistics=[item.get_statistic() for item in statistics.values()],
         ratios=[
             compute_pooled_ratio(key[0], numerator.get_statistic(), denominator.get_statistic())

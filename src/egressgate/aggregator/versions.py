@@ -27,7 +27,7 @@ from egressgate.aggregator.version_attempt import (
     start_attempt,
 )
 from egressgate.api.merge_state import MergeReport, Positions, RegisteredWithdrawal
-from egressgate.errors import ConflictError, InputError, UnavailableError, VerificationError
+from egressgate.errors import ConflictError, InputError, RefusedError, UnavailableError, VerificationError
 from egressgate.ledger.canonical import compute_digest
 from egressgate.ledger.roster import TreeHead
 from egressgate.lineage.algorithms import ALGORITHMS, MERGE_ALGORITHM, PUBLISH_ALGORITHM
@@ -192,6 +192,15 @@ async def merge_preview(
             )
         refuse_later_withdrawals(output.definitions, later_reads)
         if (digest := compute_digest(output.payload.model)) != pin.model_sha256:
+            if sites := [
+                later_reads[slot].enrolment.site
+                for slot, site in source.sites.items()
+                if site.erased_positions
+            ]:
+                raise RefusedError(
+                    f"since the dry run, payloads of {' or '.join(sites[:5])} may have been erased or passed "
+                    "their retention, and the model differs; run the dry run again"
+                )
             raise VerificationError(
                 "recomputation", f"the dry run gave {pin.model_sha256}; its releases give {digest}"
             )

@@ -1,5 +1,7 @@
 """A shard's endpoints for erasure. They are signed like those of `api/shard.py`, and serve former sites."""
 
+from collections.abc import Iterable
+
 from msgspec.structs import replace
 
 from egressgate.api.log import MAX_ROSTER_CHAIN_BYTES, Empty, Message
@@ -10,6 +12,7 @@ from egressgate.ledger.chain import RosterChain
 from egressgate.ledger.commands import Command, Erase, SetRetention
 from egressgate.ledger.entries import CommandEntry
 from egressgate.ledger.erasure import ErasurePolicy
+from egressgate.ledger.log_state import Entry
 from egressgate.ledger.period import convert_to_date
 from egressgate.ledger.site_ledger import SiteLedger
 from egressgate.ledger.statement import verify_any_signer
@@ -40,6 +43,10 @@ class ErasureNotice(MirrorRequest, frozen=True, kw_only=True):
         last_window = convert_to_date(entry.time or self.start_time)
         rules = tuple(replace(rule, last_window=last_window) for rule in policy.retention_rules)
         return replace(policy, retention_rules=rules)
+
+
+def find_start_time(entries: Iterable[Entry]) -> int:
+    return next((entry.time for entry in entries if entry.time), 0)
 
 
 class ErasureReply(Message, frozen=True, kw_only=True):

@@ -164,6 +164,8 @@ class SendRecord(msgspec.Struct, frozen=True, array_like=True):
     chunk_start: int | None = None
     chunk_end: int | None = None
     chunk_digests: bytes | None = None  # In a delivery: the concatenated SHA-256 digests of its chunks.
+    # In a delivery of leaves: a little-endian bit set, from `start`, of those sent without their payloads.
+    omitted_payloads: bytes | None = None
 
 
 class JournalRequest(Message, frozen=True, kw_only=True):

@@ -20,6 +20,7 @@ from egressgate.api.payloads import ChunkData, ChunkIndex, Chunks, MissingChunks
 from egressgate.ledger.canonical import Count, Digest
 from egressgate.ledger.chain import MAX_CHAIN_BYTES, RosterNotes
 from egressgate.ledger.entries import ModelVersion
+from egressgate.ledger.erasure import ErasedWindows
 from egressgate.ledger.log_state import Leaf
 from egressgate.ledger.payload_file import PayloadFile
 from egressgate.limits import MAX_CHUNK_REQUEST_BYTES
@@ -47,6 +48,8 @@ class MirroredLog(Message, frozen=True, kw_only=True, omit_defaults=True):
     checkpoint: bytes
     # Set while no majority holds some payload file: the last checkpoint before it, or empty if there is none.
     receipted_checkpoint: bytes | None = None
+    erased_windows: ErasedWindows | None = None  # On the shard's date. It may not have removed them yet.
+    expired_size: Count = 0  # The vendor has expired the payloads below this index.
 
 
 class MirroredLogs(Message, frozen=True, kw_only=True):

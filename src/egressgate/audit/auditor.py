@@ -30,6 +30,7 @@ from egressgate.audit.reports.builder import VerifiedRecords, build_report, buil
 from egressgate.audit.reports.release_detail import ReleaseDetail, describe_release
 from egressgate.audit.reports.report import AuditReport, Delivery, Traffic
 from egressgate.audit.reports.warnings import assess_conditions
+from egressgate.audit.sources.erasure_reader import ErasureReader
 from egressgate.audit.sources.journal_reader import JournalReader
 from egressgate.audit.sources.model_reader import ModelReader
 from egressgate.audit.sources.payload_reader import PayloadReader
@@ -107,7 +108,8 @@ class Auditor:
         self._proposals = ProposalReader(
             site, self._peers, self._model.client, lambda: self._model.history.chain
         )
-        self._records = VerifiedRecords(site, receipts, self._model.history)
+        self._erasures = ErasureReader(site, self._store, self._peers, config.gate_urls)
+        self._records = VerifiedRecords(site, receipts, self._model.history, self._erasures.statements)
         self._verified_versions: set[int] = set()
         self._compared_position = (0, 0)  # The merged position for which the site log was last read again.
         self._lock = asyncio.Lock()  # Held by a cross-check, and by `pull_model`.
@@ -302,6 +304,7 @@ class Auditor:
 
     def _load_stored(self) -> None:
         self._site.load_stored()
+        self._erasures.load_stored()
         if self._records.site.copies:
             self._model.follower.load_stored()
 
@@ -332,7 +335,9 @@ class Auditor:
         findings.merge(assess_usage(site, model, self._site.is_confirmed, self._verified_versions))
         await self._site.read_stop(timeout_seconds)
         # 4. The journals come last, so that they cover every receipt.
-        findings.merge(await self._journals.reconcile_journals(timeout_seconds))
+        findings.merge(payload_findings := await self._erasures.restore_payloads(timeout_seconds))
+        if payload_findings.state == "ok":
+            findings.merge(await self._journals.reconcile_journals(timeout_seconds))
         findings.merge(self._model.assess_view())
         self._cross_check_findings, self._status = findings, None
         self._compared_position = merged_position
@@ -355,6 +360,8 @@ class Auditor:
         model_check = asyncio.create_task(self._model.cross_check(timeout_seconds, time_seconds))
         try:
             findings = await self._site.read_mirror(timeout_seconds)
+            if findings.state == "ok":
+                findings.merge(await self._erasures.read_statements(timeout_seconds))
             await model_check
         finally:
             model_check.cancel()

@@ -13,6 +13,7 @@ import msgspec
 from egressgate.audit.bundles import records
 from egressgate.audit.bundles.file_verifier import verify_files
 from egressgate.audit.bundles.writer import build_seal
+from egressgate.audit.checks.erasures import verify_statement
 from egressgate.audit.checks.fork_evidence import (
     EVIDENCE_FORMAT,
     EVIDENCE_TYPE,
@@ -31,6 +32,7 @@ from egressgate.audit.reports.warnings import assess_conditions
 from egressgate.errors import FormatError, InputError, UpgradeNeededError, VerificationError
 from egressgate.ledger.canonical import decode_canonical
 from egressgate.ledger.chain import Trust
+from egressgate.ledger.formats import LogFeature
 from egressgate.ledger.log_state import Leaf
 from egressgate.ledger.statement import SignedStatement, parse_statement
 from egressgate.lineage.site_lineage import LineageItem
@@ -132,14 +134,23 @@ class _BundleVerifier:
         while self._is_next(records.LeafRecord):
             generation = self._verify_generation()
             receipt_notes[generation] = [record.note for record in self._take_group(records.ReceiptRecord)]
+        log = site.newest_copy
+        if log is not None and log.absent_indexes and not log.state.supports_feature(LogFeature.ERASURE):
+            raise VerificationError(
+                "payload-digest", f"at index {log.absent_indexes[0]}, the payload is missing"
+            )
         # 2. Each receipt is that of an enrolled shard, for a prefix of its generation, in order.
         for generation, notes in receipt_notes.items():
             self._verify_receipts(generation, notes)
         # 3. The model log replays up to a witnessed checkpoint, with this site's record for every version.
         if self._is_next(records.ModelEntryRecord):
             self._verify_model_log()
-        # 4. Each included file is whole, and is the one that its release names.
+        # 4. A shard of the site signed each statement of erasure, and each file is that of its release.
         has_files = bundle_format >= records.FILES_BUNDLE_FORMAT
+        if has_files and site.chain is not None:
+            for record in self._take_group(records.ErasureRecord):
+                statement = verify_statement(site.chain, record.note)
+                self._records.erasure_statements[statement.mirror.key] = statement
         checked_positions = verify_files(site, self._take_group(records.ChunkRecord) if has_files else ())
         forks = [verify_evidence(evidence, self._trust) for evidence in self._take_group(ForkEvidence)]
         verdicts = list(itertools.islice(self._take_group(records.VerdictRecord), 2))

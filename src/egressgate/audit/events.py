@@ -50,6 +50,7 @@ class _Cursor(msgspec.Struct, kw_only=True):
     checks: list[str] = []
     proposal_digests: list[str] = []  # Of the pending proposals that have an event.
     proposal_counts: dict[str, int] = {}  # The events of each proposal, by digest.
+    erasure_digests: list[str] = []  # Of the shards' newest statements that have an event.
     # The byte range of the unwritten events in the verdict file.
     verdict_start_offset: int = 0
     verdict_end_offset: int = 0
@@ -198,6 +199,7 @@ def _list_events(records: VerifiedRecords, summary: AuditReport, cursor: _Cursor
         yield from _list_entry_events(generation, records.site, summary, cursor)
         yield from _list_delivery_events(generation, records, cursor)
     yield from _list_version_events(records, cursor)
+    yield from _list_erasure_events(summary, cursor)
     yield from _list_proposal_events(summary, cursor)
 
 
@@ -223,7 +225,7 @@ def _list_entry_events(
             fields = ("window", "query", "payload_sha256", "plan_sha256", "rho", "base_version")
             event_type, details = "release", {name: getattr(entry, name) for name in fields}
             details |= {
-                "size_bytes": entry.file.size_bytes if entry.file else size_bytes,
+                "size_bytes": size_bytes or log.find_payload_size(index, entry),
                 "first_window": entry.get_first_window(),
             }
         elif isinstance(entry, PayloadLostEntry):
@@ -296,6 +298,20 @@ def _list_version_events(records: VerifiedRecords, cursor: _Cursor) -> Iterator[
                 for generation, span in enumerate(usage.ranges)
             ],
         }
+
+
+def _list_erasure_events(summary: AuditReport, cursor: _Cursor) -> Iterator[Event]:
+    rows = {compute_digest(row.note.encode()): row for row in summary.erasure_statements}
+    cursor.erasure_digests = [digest for digest in cursor.erasure_digests if digest in rows]
+    for digest, row in rows.items():
+        if digest not in cursor.erasure_digests:
+            cursor.erasure_digests.append(digest)
+            yield {
+                "type": "erasure",
+                "id": f"{summary.origin}/erasure/{digest}",
+                "time": row.signed_at,
+                "vendor_copy": "erased",
+            } | {name: getattr(row, name) for name in ("shard", "windows", "expired_sizes", "note")}
 
 
 def _list_proposal_events(summary: AuditReport, cursor: _Cursor) -> Iterator[Event]:

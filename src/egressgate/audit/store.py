@@ -28,7 +28,13 @@ BUSY_TIMEOUT_SECONDS = 60.0
 # A "provisional-receipt" repeats a "receipt" that only the shard has served. If the gate commits another, it
 # becomes a "superseded-receipt", which no report uses, but which remains evidence of the shard's claim.
 RecordKind = Literal[
-    "receipt", "provisional-receipt", "superseded-receipt", "journal", "site-checkpoint", "model-checkpoint"
+    "receipt",
+    "provisional-receipt",
+    "superseded-receipt",
+    "journal",
+    "site-checkpoint",
+    "model-checkpoint",
+    "erasure",
 ]
 
 _SCHEMA = f"""
@@ -179,6 +185,20 @@ class AuditStore:
         """Durably add each record whose generation and number are new."""
         with self._open_transaction("IMMEDIATE"):
             self._connection.executemany(_ADD_RECORD, [(kind, *record) for record in records])
+
+    def replace_record(self, kind: RecordKind, generation: int, number: int, data: bytes) -> None:
+        with self._open_transaction("IMMEDIATE"):
+            self._connection.execute(
+                "REPLACE INTO records VALUES (?, ?, ?, ?)", (kind, generation, number, data)
+            )
+
+    def restore_payloads(self, generation: int, payloads: dict[int, bytes]) -> None:
+        """Durably add verified `payloads`, by index, to leaves of the site log."""
+        statement = "UPDATE leaves SET payload = ? WHERE log = 'site' AND generation = ? AND leaf_index = ?"
+        with self._open_transaction("IMMEDIATE"):
+            self._connection.executemany(
+                statement, [(data, generation, index) for index, data in payloads.items()]
+            )
 
     def delete_record(self, kind: RecordKind, generation: int, number: int) -> None:
         with self._open_transaction("IMMEDIATE"):

@@ -2,6 +2,7 @@
 
 from egressgate.audit.checks.periods import PeriodRow
 from egressgate.audit.reports import formatting
+from egressgate.audit.reports.erasure_rows import describe_erasure, describe_statement
 from egressgate.audit.reports.formatting import format_count, format_epsilon, format_size, format_time
 from egressgate.audit.reports.release_detail import ReleaseDetail
 from egressgate.audit.reports.report import AuditReport, ReleaseFilter, ReleaseRow
@@ -58,6 +59,7 @@ def format_report(report: AuditReport, selection: ReleaseFilter, has_all_rows: b
         ("When", _describe_times(releases, is_complete)),
         *_list_budget_answers(report),
         ("Models", _describe_models(report, releases, is_complete)),
+        *_list_erasure_answers(report, has_all_rows),
         *_list_policy_answers(report, has_all_rows),
     ]
     sections = [format_verdict(report), _format_fields(answers)]
@@ -159,7 +161,7 @@ def _format_payload(detail: ReleaseDetail, has_all_values: bool) -> tuple[str, s
     """Return the first values, or all, and the bytes that encode them."""
     query = detail.definition
     if detail.payload is None:
-        return "in a file that is lost or unavailable", "not downloaded"
+        return "in a payload that is lost or unavailable", "not downloaded"
     values = decode_first_values(query, detail.payload, query.size if has_all_values else SUMMARY_VALUE_COUNT)
     labels = [f"{label}=" for label in query.categories or ()] or [""] * len(values)
     text = ", ".join(f"{label}{value:.6g}" for label, value in zip(labels, values, strict=False))
@@ -220,6 +222,15 @@ def _list_budget_answers(report: AuditReport) -> list[tuple[str, str]]:
     if lifetime.cap_epsilon is not None:
         loss += f"; capped at epsilon {lifetime.cap_epsilon:g}, delta {lifetime.cap_delta:g}"
     return [*answers, ("Lifetime", loss)]
+
+
+def _list_erasure_answers(report: AuditReport, has_all_rows: bool) -> list[tuple[str, str]]:
+    rows = report.erasures if has_all_rows else report.erasures[-SUMMARY_CHANGE_COUNT:]
+    lines = [f"{row.logged_at.date()}, index {row.index}, {describe_erasure(row)}" for row in rows]
+    if len(rows) < len(report.erasures):
+        lines.append(f"--all lists {len(report.erasures) - len(rows):,} more.")
+    lines += map(describe_statement, report.erasure_statements)
+    return [("" if number else "Erasure", line) for number, line in enumerate(lines)]
 
 
 def _list_policy_answers(report: AuditReport, has_all_rows: bool) -> list[tuple[str, str]]:

@@ -1,6 +1,5 @@
 """`egressgate policy`: the owner's budget and plan. Its other commands are in `policy_*.py`."""
 
-import sys
 from dataclasses import asdict
 from pathlib import Path
 from typing import Annotated
@@ -11,7 +10,7 @@ import typer
 from egressgate.admin.owner_audit import audit_earlier_rho
 from egressgate.admin.site_proposals import fetch_pending_proposals
 from egressgate.api.log import Acknowledgement
-from egressgate.cli import policy_keys, policy_releases
+from egressgate.cli import policy_erasure, policy_keys, policy_releases
 from egressgate.cli.budget_options import BudgetOptions, MaxQueryCountOption
 from egressgate.cli.common import (
     ConfigOption,
@@ -23,7 +22,13 @@ from egressgate.cli.common import (
     print_result,
 )
 from egressgate.cli.option_groups import expand_option_groups
-from egressgate.cli.policy_text import EXAMPLE_CONFIG, describe_change, format_policy, print_change
+from egressgate.cli.policy_text import (
+    EXAMPLE_CONFIG,
+    confirm_change,
+    describe_change,
+    format_policy,
+    print_change,
+)
 from egressgate.errors import ConflictError, EgressGateError, InputError
 from egressgate.ledger import plan_text
 from egressgate.ledger.formats import LOG_FORMAT, find_plan_format_error
@@ -202,6 +207,7 @@ def approve_plan(
 
 
 app.add_typer(policy_releases.app)
+app.add_typer(policy_erasure.app)
 app.add_typer(policy_keys.app)
 
 
@@ -222,17 +228,5 @@ def _submit_change(
         return build_change(current)
 
     if sentences := list_sentences(policy):
-        _confirm_change(owner, sentences, is_confirmed)
+        confirm_change(owner, sentences, is_confirmed, "weaken the policy in this way")
     return owner.change_limits(build_confirmed_change)
-
-
-def _confirm_change(owner: Owner, sentences: list[str], is_confirmed: bool) -> None:
-    """Show the weakenings in `sentences`, and raise unless the owner confirms them."""
-    if not is_confirmed and not sys.stdin.isatty():
-        raise InputError(f"nothing was changed. {' '.join(sentences)} Confirm that with --yes")
-    print_progress("\n".join(sentences))
-    if not is_confirmed:
-        print_progress("Type yes to weaken the policy in this way:")
-        if sys.stdin.readline().strip().lower() not in ("y", "yes"):
-            raise InputError("nothing was changed, because the change was not confirmed")
-        owner.share_timeout()  # The wait for the answer does not count.

@@ -2,12 +2,14 @@
 
 import datetime
 import time
+from pathlib import Path
 from typing import Annotated
 
 import msgspec
 import typer
 
 from egressgate.admin.withdrawal import audit_withdrawal, complete_withdrawal
+from egressgate.api.log import Acknowledgement
 from egressgate.api.stop import StopReply
 from egressgate.cli.common import (
     ConfigOption,
@@ -27,7 +29,7 @@ from egressgate.cli.policy_text import (
     print_change,
 )
 from egressgate.errors import InputError
-from egressgate.ledger.commands import Withdraw
+from egressgate.ledger.commands import Erase, Withdraw
 from egressgate.owner.client import Owner
 from egressgate.owner.withdrawal import limit_selection
 from egressgate.transport.timing import DEFAULT_TIMEOUT_SECONDS
@@ -35,6 +37,15 @@ from egressgate.transport.timing import DEFAULT_TIMEOUT_SECONDS
 app = create_app()
 
 _DATE_FORMATS = ["%Y-%m-%d"]
+FirstWindowOption = Annotated[
+    datetime.datetime | None, typer.Option("--from", formats=_DATE_FORMATS, help="The first window.")
+]
+LastWindowOption = Annotated[
+    datetime.datetime | None,
+    typer.Option(
+        "--to", formats=_DATE_FORMATS, help="The last window: today (UTC), which is the default, or earlier."
+    ),
+]
 
 
 @app.command("pause", epilog=format_example(f"egressgate policy pause {EXAMPLE_CONFIG}"))
@@ -85,17 +96,8 @@ def resume_releases(
 )
 def withdraw_releases(
     config: ConfigOption,
-    first_window: Annotated[
-        datetime.datetime | None, typer.Option("--from", formats=_DATE_FORMATS, help="The first window.")
-    ] = None,
-    last_window: Annotated[
-        datetime.datetime | None,
-        typer.Option(
-            "--to",
-            formats=_DATE_FORMATS,
-            help="The last window: today (UTC), which is the default, or earlier.",
-        ),
-    ] = None,
+    first_window: FirstWindowOption = None,
+    last_window: LastWindowOption = None,
     queries: Annotated[list[str] | None, typer.Option("--query", metavar="NAME")] = None,
     is_all: Annotated[bool, typer.Option("--all", help="Every window and query.")] = False,
     timeout_seconds: TimeoutOption = DEFAULT_TIMEOUT_SECONDS,
@@ -117,9 +119,17 @@ def withdraw_releases(
         raise InputError("give either --all, or any of --from, --to and --query")
     owner, deadline = Owner(config, timeout_seconds), time.monotonic() + timeout_seconds
     acknowledgement = complete_withdrawal(owner, config, selection, deadline)
+    print_result(*describe_withdrawal(owner, config, selection, acknowledgement, deadline), is_json)
+
+
+def describe_withdrawal(
+    owner: Owner, config: Path, selection: Withdraw, acknowledgement: Acknowledgement, deadline: float
+) -> tuple[dict[str, object], str]:
+    """Audit what the acknowledged command matched, and return the JSON result and the text."""
+    subject = "The erasure" if isinstance(selection, Erase) else "The withdrawal"
     selection = limit_selection(selection, acknowledgement)
     effect = audit_withdrawal(config, selection, acknowledgement, deadline - time.monotonic())
-    result, text = describe_change(owner, acknowledgement, "The withdrawal")
+    result, text = describe_change(owner, acknowledgement, subject)
     result |= {"first_window": selection.first_window, "last_window": selection.last_window}
     text += f"\n{format_effect(effect, selection.last_window)}"
-    print_result(result | msgspec.structs.asdict(effect), text, is_json)
+    return result | msgspec.structs.asdict(effect), text

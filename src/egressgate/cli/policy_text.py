@@ -1,12 +1,14 @@
 """The text output of `egressgate policy`."""
 
 import datetime
+import sys
 from collections.abc import Sequence
 
 from egressgate.admin.withdrawal import WithdrawalEffect
 from egressgate.api.log import Acknowledgement
 from egressgate.api.stop import Stop, StopReply
-from egressgate.cli.common import escape_text, format_table, print_result
+from egressgate.cli.common import escape_text, format_table, print_progress, print_result
+from egressgate.errors import InputError
 from egressgate.ledger.cadence import is_due
 from egressgate.ledger.commands import SetBudget
 from egressgate.ledger.formats import FIRST_FORMATS, LogFeature
@@ -116,6 +118,12 @@ def format_policy(policy: Policy, proposal_lines: Sequence[str] = ()) -> str:
             1, compute_rho_cap(cap.epsilon, cap.delta)
         )
         rows["Lifetime"] = f"epsilon {cap.epsilon} at delta {cap.delta}; {1 - remaining_ratio:.1%} spent"
+    if policy.retention_days is not None:
+        rows["Retention"] = f"the vendor deletes each payload {policy.retention_days:,} days after its window"
+    if policy.erasures:
+        rows["Erased"] = ", ".join(
+            f"{each.first_window or 'up'} to {each.last_window}" for each in policy.erasures
+        )
     if policy.next_budget is not None:
         rows["Next budget"] = _format_budget(policy.next_budget)
     if policy.next_plan_sha256 is not None:
@@ -132,3 +140,15 @@ def _format_budget(budget: SetBudget) -> str:
         f"epsilon {budget.epsilon} at delta {budget.delta} each {budget.period_length}, shared by {runs}; "
         f"windows up to {budget.lookback_days} days old{cap}"
     )
+
+
+def confirm_change(owner: Owner, sentences: list[str], is_confirmed: bool, effect: str) -> None:
+    """Show `sentences`, and raise unless the owner confirms them."""
+    if not is_confirmed and not sys.stdin.isatty():
+        raise InputError(f"nothing was changed. {' '.join(sentences)} Confirm that with --yes")
+    print_progress("\n".join(sentences))
+    if not is_confirmed:
+        print_progress(f"Type yes to {effect}:")
+        if sys.stdin.readline().strip().lower() not in ("y", "yes"):
+            raise InputError("nothing was changed, because the change was not confirmed")
+        owner.share_timeout()  # The wait for the answer does not count.

@@ -86,6 +86,9 @@ def show_statistics(
     is_by_base_version: Annotated[
         bool, typer.Option("--by-base-version", help="In the CSV file, give each base version its own rows.")
     ] = False,
+    allow_partial: Annotated[
+        bool, typer.Option("--allow-partial", help="If payloads were erased, use the remaining releases.")
+    ] = False,
     timeout_seconds: OptionalTimeoutOption = None,
     is_json: JsonOption = False,
 ) -> None:
@@ -104,15 +107,18 @@ def show_statistics(
             pairs,
             include_updates=has_updates,
             include_wide_values=bool(include_updates),
+            allow_partial=allow_partial,
         ),
         timeout_seconds,
     )
     if csv_file is not None:
         output = io.StringIO()
-        writer = csv.DictWriter(output, CSV_HEADER)
+        erased_count = sum(each.release_count for each in result.erased_inputs)
+        partial_cells = {"erased_release_count": erased_count} if erased_count else {}
+        writer = csv.DictWriter(output, (*CSV_HEADER, *partial_cells))
         writer.writeheader()
         writer.writerows(
-            {name: escape_cell(cell) for name, cell in row.items()}
+            {name: escape_cell(cell) for name, cell in (row | partial_cells).items()}
             for row in _list_csv_rows(result, is_by_base_version)
         )
         write_output_file(csv_file, output.getvalue().encode())
@@ -200,6 +206,10 @@ def _format_export(result: "StatisticsExport") -> str:
     )
     parts = [
         f"{versions} {result.version} ({result.label}): {result.release_count:,} releases",
+        *(
+            f"PARTIAL: these figures omit erased inputs of version {each.version}: {each.format_text()}"
+            for each in result.erased_inputs
+        ),
         format_table(header, _list_text_rows(result)),
     ]
     if result.ratios:

@@ -22,7 +22,16 @@ from egressgate.gate.periods import (
 )
 from egressgate.gate.policy_version import check_policy_version, get_policy_version
 from egressgate.gate.withdrawals import exceeds_date, find_command_index, select_withdrawal_time
-from egressgate.ledger.commands import Action, ActivateFormat, Command, Pause, Resume, SetBudget, Withdraw
+from egressgate.ledger.commands import (
+    Action,
+    ActivateFormat,
+    Command,
+    Pause,
+    Resume,
+    SetBudget,
+    SetRetention,
+    Withdraw,
+)
 from egressgate.ledger.entries import CommandEntry
 from egressgate.ledger.formats import LOG_FORMAT, LogFeature
 from egressgate.ledger.period import convert_to_date
@@ -83,8 +92,9 @@ async def submit_command(
         log_command(command.action, index)
     await end_stop(log, command_note)
     # A merge reads only the mirror, so a withdrawal binds later merges once the shard holds its entry.
-    if isinstance(command.action, Withdraw) and deliverer is not None:
-        await deliverer.wait_for_withdrawal(generation, index)
+    if isinstance(command.action, Withdraw | SetRetention) and deliverer is not None:
+        subject = "withdrawal" if isinstance(command.action, Withdraw) else "retention period"
+        await deliverer.wait_for_withdrawal(generation, index, subject)
     return await log.acknowledge_leaf(index)
 
 

@@ -19,6 +19,7 @@ from egressgate.gate.periods import GateLog
 from egressgate.ledger.log_state import Leaf
 from egressgate.ledger.roster import Mirror
 from egressgate.node.backoff import Backoff
+from egressgate.signedlog.erased_payloads import omit_erased_payloads
 from egressgate.signedlog.records import StoreCheckpoint
 from egressgate.transport.throttling import RequestTooLargeError
 from egressgate.transport.timing import (
@@ -53,14 +54,14 @@ class Deliverer:
     def delay_reason(self) -> str | None:
         return (self._backoff.delay_reason or self.files.backoff.delay_reason) if self._is_running else None
 
-    async def wait_for_withdrawal(self, generation: int, index: int) -> None:
+    async def wait_for_withdrawal(self, generation: int, index: int, subject: str = "withdrawal") -> None:
         if not await self._log.wait_as_leader(
             lambda: self._is_entry_mirrored(generation, index),
             MIN_PAUSE_SECONDS if self._is_running and self._backoff.delay_reason else CALL_TIMEOUT_SECONDS,
         ):
             detail = f"; {reason}" if (reason := self.delay_reason) else ""
             raise UnavailableError(
-                f"the withdrawal is logged, but the aggregator has not received it yet{detail}"
+                f"the {subject} is logged, but the aggregator has not received it yet{detail}"
             )
 
     def _is_entry_mirrored(self, generation: int, index: int) -> bool:
@@ -194,7 +195,8 @@ class Deliverer:
         """Return None if the range was too large for a proxy, and a smaller one can be sent."""
         leaves, checkpoint = self._read_range(generation, start)
         try:
-            reply = await self._log.get_mirror().send_leaves(start, leaves, checkpoint)
+            retained = omit_erased_payloads(self._log.store.state, leaves, self._log.estimate_time())
+            reply = await self._log.get_mirror().send_leaves(start, retained, checkpoint)
         except (NotLeaderError, CorruptStateError):
             raise
         except UnavailableError as error:

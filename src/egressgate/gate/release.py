@@ -18,6 +18,7 @@ from egressgate.gate.sequencer import Sequencer
 from egressgate.gate.totals_uploads import TotalsUploads
 from egressgate.ledger.chain import verify_chain
 from egressgate.ledger.entries import ReleaseEntry, format_plan_key, format_release_key
+from egressgate.ledger.log_state import is_payload_omitted
 from egressgate.tlog.merkle import build_inclusion_proofs
 from egressgate.transport.timing import MIN_OVERDUE_SECONDS
 
@@ -186,7 +187,7 @@ def _build_reply(
                 proof=proofs[index],
                 reason=None if index < receipted_size else delay_reason,
             )
-            if not leaf.payload and log.is_payload_lost(generation, index):
+            if not leaf.payload and (is_payload_omitted(leaf) or log.is_payload_lost(generation, index)):
                 outcome = msgspec.structs.replace(outcome, status="lost", reason=_LOSS_REASON)
         elif query in refusals and query not in positions:
             outcome = ReleaseOutcome(query=query, status="refused", reason=refusals[query])

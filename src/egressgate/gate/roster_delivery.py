@@ -14,7 +14,7 @@ from egressgate.transport.timing import MAX_PAUSE_SECONDS, MIN_PAUSE_SECONDS
 ROSTER_DELIVERY_FEATURE = "roster-delivery"
 # By the epoch of a move: the digest of the former shard's newest link, or nothing if that link is the move.
 _FORMER_MIRROR_SETTING = "former-mirror/1/{}"
-_MAX_FORMER_RETRY_SECONDS = 3600.0  # The vendor may have removed the shard.
+MAX_FORMER_RETRY_SECONDS = 3600.0  # The vendor may have removed the shard.
 
 logger = logging.getLogger(__name__)
 
@@ -52,7 +52,7 @@ async def _deliver_chain(log: GateLog, chain: RosterChain, move_epoch: int | Non
             shard = "the shard" if move_epoch is None else "a shard that the site left"
             logger.warning("%s lacks roster %d: %s", shard, chain.roster.epoch, error)
         await asyncio.sleep(retry_seconds)
-        retry_seconds = min(2 * retry_seconds, _MAX_FORMER_RETRY_SECONDS if move_epoch else MAX_PAUSE_SECONDS)
+        retry_seconds = min(2 * retry_seconds, MAX_FORMER_RETRY_SECONDS if move_epoch else MAX_PAUSE_SECONDS)
 
 
 async def _update_present_mirror(log: GateLog, chain: RosterChain) -> None:

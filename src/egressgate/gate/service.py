@@ -39,6 +39,7 @@ from egressgate.gate.commands import (
 )
 from egressgate.gate.config import GateConfig
 from egressgate.gate.delivery import Deliverer
+from egressgate.gate.erasure_delivery import deliver_erasures_forever
 from egressgate.gate.file_readers import check_requested_files, check_returned_files
 from egressgate.gate.late_entries import LateEntryCopier
 from egressgate.gate.missed_rosters import MissedRosters
@@ -169,6 +170,7 @@ class GateService:
                 ),
                 self._path_checker.check_forever,
                 functools.partial(deliver_rosters_forever, self.log),
+                functools.partial(deliver_erasures_forever, self.log),
             ],
             self.log.refiller.discard_abandoned_successor,
             replica_tasks=[self._missed_rosters.fetch_forever, self._missed_rosters.check_forever],

@@ -80,6 +80,10 @@ class ErasedWindows(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fi
             return True
         return any(each.matches_release(first_window, window, "") for each in self.ranges)
 
+    def covers_range(self, selection: Erase) -> bool:
+        ended = [Erase(last_window=self.ended_through)] if self.ended_through else []
+        return any(each.covers_range(selection) for each in (*self.ranges, *ended))
+
 
 class ErasureStatement(Statement, frozen=True, kw_only=True):
     """A shard's statement that its replicas have removed payloads of every generation of one site."""

@@ -28,6 +28,7 @@ from egressgate.tlog.note import parse_note
 from egressgate.tlog.tiles import MAX_ENTRY_BYTES
 
 ENTRY_FORMAT = 1
+_RELEASE_PREFIX = b'{"type":"release",'
 MAX_RUN_LENGTH = 256  # Bounds the slice that `apply_leaves` copies for each run.
 # Gets a release's entry, its leaf's payload and the size that the plan fixes, and raises to reject the leaf.
 VerifyRelease = Callable[[Any, bytes, int], None]
@@ -100,9 +101,16 @@ def _decode_header(data: bytes) -> _EntryHeader:
         raise FormatError(f"invalid entry: {error}") from error
 
 
+def is_payload_omitted(leaf: Leaf) -> bool:
+    """Return whether the valid `leaf` is a release without its inline payload."""
+    return not leaf.payload and leaf.entry.startswith(_RELEASE_PREFIX) and not _decode_header(leaf.entry).file
+
+
 def verify_payload_digest(leaf: Leaf) -> None:
-    """Check that `leaf.payload` is the one that its entry names, or is empty if the entry names a file."""
+    """Check that `leaf.payload` is the one that its entry names. A release's may be empty."""
     header = _decode_header(leaf.entry)
+    if is_payload_omitted(leaf):
+        return
     if (None if header.file else header.payload_sha256) != compute_payload_digest(leaf.payload):
         raise VerificationError("payload-digest", "a payload does not match its entry")
 

@@ -143,6 +143,15 @@ class Definition:
             is_lost[row] = (generation, index) in sites[slot].lost_positions
         return is_lost
 
+    def find_positions(self, positions: Mapping[int, Collection[tuple[int, int]]]) -> Mask:
+        """Return which releases have one of `positions`: generations and indexes, by slot."""
+        is_listed = np.isin(self.rows["slot"], list(positions))
+        columns = self.rows[is_listed][["slot", "generation", "index"]].tolist()
+        is_listed[np.flatnonzero(is_listed)] = [
+            (generation, index) in positions[slot] for slot, generation, index in columns
+        ]
+        return is_listed
+
     def find_withdrawn(self, withdrawals: Mapping[int, Collection[LoggedWithdrawal]]) -> Mask:
         """Return which releases one of `withdrawals` covers. Those are by slot."""
         is_withdrawn, slots = np.zeros(len(self.rows), np.bool_), self.rows["slot"]

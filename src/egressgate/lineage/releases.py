@@ -1,8 +1,9 @@
 """Releases as a merge reads them: a page at a time, rehashed from a site's cursor."""
 
 import datetime
+import re
 from collections import defaultdict
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
 from hashlib import sha256
 from typing import Literal, NamedTuple
@@ -33,6 +34,7 @@ class DecodedRelease(msgspec.Struct, kw_only=True, eq=False, gc=False, tag_field
     grid_sigma: Count
     base_version: ModelVersion | None = None
     payload_sha256: str | None = None
+    first_window: datetime.date | None = None
     file: ChunkList | None = None
     slot: int = 0
     generation: int = 0
@@ -40,6 +42,7 @@ class DecodedRelease(msgspec.Struct, kw_only=True, eq=False, gc=False, tag_field
     payload: bytes = b""
 
 
+_DIGEST_PATTERN = re.compile("[0-9a-f]{64}")
 _decode_release = msgspec.json.Decoder(DecodedRelease).decode
 
 
@@ -60,6 +63,7 @@ class SiteReleases:
     withdrawals: list[LoggedWithdrawal] = field(default_factory=list)
     base_versions: frozenset[int] = frozenset()  # Of the vector sums.
     lost_positions: set[tuple[int, int]] = field(default_factory=set)  # Generations and indexes of releases.
+    erased_positions: frozenset[tuple[int, int]] = frozenset()  # Erased, past retention or expired.
     # Before the ranges: a successor's withdrawals, if the ranges have releases of its predecessor.
     earlier_withdrawals: list[LoggedWithdrawal] = field(default_factory=list)
     # Before the ranges: the withdrawals since the first Monday of each generation's weekly releases.
@@ -71,12 +75,19 @@ class SiteReleases:
 class RangeVerifier:
     """Hashes one site's leaves. A release that it returns is unproven until `verify_roots` has returned."""
 
-    def __init__(self, slot: int, cursors: Sequence[Frontier]) -> None:
+    def __init__(
+        self,
+        slot: int,
+        cursors: Sequence[Frontier],
+        is_erased: Callable[[DecodedRelease], bool] | None = None,
+    ) -> None:
         self.frontiers = [cursor.copy() for cursor in cursors]
         # The released query names, by generation, window, plan digest and base version.
         self.runs: defaultdict[tuple[int, datetime.date, str, int | None], list[str]] = defaultdict(list)
         self.size_bytes = 0
         self.file_releases: list[tuple[DecodedRelease, ChunkList]] = []
+        self.erased_releases: list[DecodedRelease] = []
+        self._is_erased = is_erased
         self._slot = slot
         self._release_count = 0
         self._other_entries: list[tuple[int, int, bytes]] = []  # With the generation and the index.
@@ -90,7 +101,14 @@ class RangeVerifier:
             except (msgspec.DecodeError, UnicodeDecodeError, RecursionError):
                 self._other_entries.append((generation, index, leaf.entry))
                 continue
-            if release.file is not None:
+            release.slot, release.generation, release.index = slot, generation, index
+            # A gate omits only an erased payload, though in a refill its command may not have arrived yet.
+            if not (leaf.payload or release.file) or (self._is_erased and self._is_erased(release)):
+                if not _DIGEST_PATTERN.fullmatch(release.payload_sha256 or ""):
+                    raise VerificationError("payload-digest", f"entry {index} has an invalid payload_sha256")
+                self.erased_releases.append(release)
+                self._release_count += 1
+            elif release.file is not None:
                 self.file_releases.append((release, release.file))
                 self.size_bytes += release.file.size_bytes
                 self._release_count += 1
@@ -98,7 +116,6 @@ class RangeVerifier:
                 releases.append(release)
             else:
                 raise VerificationError("payload-digest", f"the payload of entry {index} does not match it")
-            release.slot, release.generation, release.index = slot, generation, index
             release.payload = leaf.payload
             self.runs[generation, release.window, release.plan_sha256, release.base_version].append(
                 release.query
@@ -125,5 +142,10 @@ class RangeVerifier:
             (entry.generation, entry.index) for _, _, entry in entries if type(entry) is PayloadLostEntry
         }
         return SiteReleases(
-            self.frontiers, self._release_count, self.size_bytes, withdrawals, lost_positions=losses
+            self.frontiers,
+            self._release_count,
+            self.size_bytes,
+            withdrawals,
+            lost_positions=losses,
+            erased_positions=frozenset((each.generation, each.index) for each in self.erased_releases),
         )

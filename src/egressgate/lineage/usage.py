@@ -17,7 +17,14 @@ from egressgate.lineage.manifest import Manifest, decode_versioned
 from egressgate.tlog.merkle import EMPTY_ROOT
 
 ExclusionReason = Literal[
-    "withdrawn", "excluded-site", "stale", "missing-denominator", "absurd", "model-full", "payload-lost"
+    "withdrawn",
+    "excluded-site",
+    "stale",
+    "missing-denominator",
+    "absurd",
+    "model-full",
+    "payload-lost",
+    "erased",
 ]
 
 EXCLUSION_DESCRIPTIONS: dict[ExclusionReason, str] = {
@@ -28,6 +35,7 @@ EXCLUSION_DESCRIPTIONS: dict[ExclusionReason, str] = {
     "absurd": "it is implausibly long for its denominator",
     "model-full": "the model has no capacity for a tensor of this query definition",
     "payload-lost": "the gate logged that no replica and no shard has its payload",
+    "erased": "its retention had ended, or the owner had erased its payload",
 }
 
 

@@ -75,7 +75,7 @@ def build_merge(
     """To recompute a logged version, pass the reasons of its exclusions."""
     recipe = header.recipe or Recipe()
 
-    # 1. The owner's withdrawals, the operator's exclusions, and lost payloads.
+    # 1. The owner's withdrawals, the operator's exclusions, and lost and erased payloads.
     selection = Selection(dict(source.definitions))
     withdrawals = {
         slot: items
@@ -91,6 +91,9 @@ def build_merge(
         )
         selection.exclude_rows(remainder, remainder.find_lost(source.sites), "payload-lost")
     _apply_earlier_entries(selection, source.sites)
+    erased = {slot: site.erased_positions for slot, site in source.sites.items() if site.erased_positions}
+    for definition in list(selection.definitions.values()) if erased else ():
+        selection.exclude_rows(definition, definition.find_positions(erased), "erased")
 
     # 2. The recipe's exclusions.
     if logged_reasons is None:

@@ -27,6 +27,7 @@ from egressgate.ledger.commands import Close, Withdraw
 from egressgate.ledger.remaining_runs import find_exhausted_cap
 from egressgate.owner.archive import Archive
 from egressgate.owner.config import OwnerConfig
+from egressgate.owner.erasure import build_retention, submit_retention
 from egressgate.owner.files import hold_lock
 from egressgate.owner.limits import BuildChange, LimitChange, submit_activation, submit_limits
 from egressgate.owner.policy import Policy, summarize_policy
@@ -172,6 +173,11 @@ class Owner(LogClient):
         check_selection(selection)
         operation = _retry_after_conflict(lambda session: submit_withdrawal(session, selection))
         return self.run_operation(operation, aborts_on_halt=True)
+
+    def set_retention(self, days: int) -> Acknowledgement:
+        """Return once the shard holds the command to delete each payload `days` days after its window."""
+        retention = build_retention(days)
+        return self.run_operation(lambda session: submit_retention(session, retention), aborts_on_halt=True)
 
     def close_site(self) -> Acknowledgement | None:
         """Refuse new releases permanently. Returns None if the site was already closed."""

@@ -10,7 +10,7 @@ from egressgate.api.gate import PolicyReply
 from egressgate.api.stop import Stop
 from egressgate.errors import InputError
 from egressgate.ledger.canonical import MAX_COUNT, compute_digest
-from egressgate.ledger.commands import ApprovePlan, SetBudget, SetLifetimeCap
+from egressgate.ledger.commands import ApprovePlan, Erase, SetBudget, SetLifetimeCap
 from egressgate.ledger.period import compute_period_bounds, convert_to_days
 from egressgate.ledger.plan_text import PlanExplanation, explain_plan
 from egressgate.ledger.remaining_runs import Cap
@@ -56,6 +56,8 @@ class Policy(msgspec.Struct, frozen=True, kw_only=True):
     is_stop_lost: bool = False  # The owner's archive has a stop, and the gate is releasing.
     next_plan: Plan | None = None
     exhausted_cap: Cap | None = None  # The cap that has no room for a full run.
+    retention_days: int | None = None  # At the vendor.
+    erasures: tuple[Erase, ...] = ()  # Overlapping and adjacent ones are combined.
 
     def get_limits(self, time_seconds: float) -> Limits:
         """Return the limits that a release at `time_seconds` gets."""
@@ -143,6 +145,8 @@ def summarize_policy(reply: PolicyReply) -> Policy:
             is_forfeited=period.is_forfeited,
         ),
         log_format=ledger.log_format,
+        retention_days=ledger.erasure_policy.retention_days,
+        erasures=ledger.erasure_policy.ranges,
         stop_id=None if ledger.is_closed else ledger.stop_id,
         lifetime_cap=ledger.lifetime_cap,
         lifetime_rho_remaining=ledger.compute_remaining_lifetime_rho(),

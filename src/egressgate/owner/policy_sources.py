@@ -19,7 +19,7 @@ from egressgate.ledger.site_ledger import SiteLedger
 from egressgate.owner.archive import CommandCopy
 from egressgate.privacy.plan import decode_plan
 
-_SETTING_NAMES = ("budget", "lifetime_cap", "plan")  # The fields that a later command replaces.
+_SETTING_NAMES = ("budget", "lifetime_cap", "plan", "retention_days")  # A later command replaces these.
 _DAYS_PER_YEAR = 365
 
 
@@ -32,6 +32,7 @@ class SourcePolicy:
     budget: SetBudget | None = None  # The pending one, if there is one.
     lifetime_cap: SetLifetimeCap | None = None
     plan: bytes | None = None
+    retention_days: int | None = None
     withdrawals: frozenset[Withdraw] = frozenset()
     is_closed: bool = False
 
@@ -40,7 +41,7 @@ class SourcePolicy:
 
 
 def combine_policies(policies: Sequence[SourcePolicy]) -> SourcePolicy:
-    """Return the strictest of each limit, every withdrawal, and any closure.
+    """Return the strictest of each limit, the longest retention, every withdrawal, and any closure.
 
     Neither of two plans need be the stricter one, so the plan is that of the source with the most commands.
     """
@@ -53,6 +54,8 @@ def combine_policies(policies: Sequence[SourcePolicy]) -> SourcePolicy:
         budget=_combine_budgets(budgets, plan) if budgets else None,
         lifetime_cap=_combine_guarantees(caps) if caps else None,
         plan=plan,
+        # No command removes a retention period, so a source without one is merely older.
+        retention_days=max(each.retention_days or 0 for each in policies) or None,
         withdrawals=frozenset().union(*(each.withdrawals for each in policies)),
         is_closed=any(each.is_closed for each in policies),
     )
@@ -85,6 +88,7 @@ def read_branch_policy(branch: BranchState) -> SourcePolicy:
         budget=ledger.next_budget or ledger.budget,
         lifetime_cap=ledger.lifetime_cap,
         plan=ledger.next_plan or ledger.plan,
+        retention_days=ledger.erasure_policy.retention_days,
         withdrawals=frozenset(branch.withdrawals),
         is_closed=ledger.is_closed,
     )
@@ -127,6 +131,8 @@ def _read_copy_policy(generation: int, copy: CommandCopy, gate_position: tuple[i
             return dataclasses.replace(policy, budget=action)
         case SetLifetimeCap():
             return dataclasses.replace(policy, lifetime_cap=action)
+        case commands.SetRetention():
+            return dataclasses.replace(policy, retention_days=action.days)
         case commands.ApprovePlan():
             return dataclasses.replace(policy, plan=copy.payload)
         case commands.Close():  # It is irreversible, so it counts only if a log is known to have had it.

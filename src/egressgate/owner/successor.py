@@ -6,7 +6,7 @@ from typing import NamedTuple
 from egressgate.api.successor import Predecessor
 from egressgate.errors import RefusedError
 from egressgate.ledger.canonical import encode_canonical
-from egressgate.ledger.commands import Action, ActivateFormat, StartSuccessor
+from egressgate.ledger.commands import Action, ActivateFormat, SetRetention, StartSuccessor
 from egressgate.ledger.formats import LOG_FORMAT
 from egressgate.ledger.log_state import compute_payload_digest
 from egressgate.owner.archive import Archive, CommandCopy
@@ -79,6 +79,8 @@ def draft_successor(archive: Archive, predecessor: Predecessor, generation: int)
         (start, policy.plan or b""),
         *((withdrawal, b"") for withdrawal in withdrawals),
     ]
+    if policy.retention_days is not None:
+        actions.append((SetRetention(days=policy.retention_days), b""))
     return SuccessorDraft(actions, list_copies(gate_position), list_differing_settings(policies))
 
 

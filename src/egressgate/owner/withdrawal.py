@@ -1,24 +1,28 @@
 """Logs the owner's withdrawal, and waits for the shard's receipt. `admin/withdrawal.py` completes it."""
 
 import contextlib
+from typing import TypeVar
 
 import msgspec
 
 from egressgate.api.commands import LIST_QUERY_NAMES
 from egressgate.api.log import Acknowledgement, Empty
 from egressgate.errors import ConflictError, InputError, NotFoundError
-from egressgate.ledger.commands import Withdraw
+from egressgate.ledger.commands import Erase, Withdraw
 from egressgate.ledger.period import convert_to_date
 from egressgate.ledger.site_ledger import SiteLedger
 from egressgate.owner.archive import CommandCopy
+from egressgate.owner.erasure import check_erasure_format
 from egressgate.owner.session import LogSession, submit_action, submit_note
 from egressgate.owner.stop import fetch_command_base
 from egressgate.privacy.plan import decode_plan
 
+Selection = TypeVar("Selection", bound=Withdraw)
+
 
 def check_selection(selection: Withdraw) -> None:
     try:
-        msgspec.convert(msgspec.to_builtins(selection), Withdraw)
+        msgspec.convert(msgspec.to_builtins(selection), type(selection))
     except msgspec.ValidationError as error:
         raise InputError(f"invalid withdrawal: {error}") from error
     first_window, last_window = selection.first_window, selection.last_window
@@ -28,6 +32,8 @@ def check_selection(selection: Withdraw) -> None:
 
 async def submit_withdrawal(session: LogSession, selection: Withdraw) -> Acknowledgement:
     ledger = await fetch_command_base(session)
+    if isinstance(selection, Erase):
+        check_erasure_format(ledger.log_format)
     await _check_query_names(session, ledger, selection)
     roster = ledger.chain.roster
     # Finishing a withdrawal that timed out must not need a second detached signature.
@@ -39,7 +45,7 @@ async def submit_withdrawal(session: LogSession, selection: Withdraw) -> Acknowl
     return await submit_action(session, ledger, selection)
 
 
-def limit_selection(selection: Withdraw, acknowledgement: Acknowledgement) -> Withdraw:
+def limit_selection(selection: Selection, acknowledgement: Acknowledgement) -> Selection:
     """Return `selection` without the windows after the date of the acknowledged entry."""
     return selection.limit_range(convert_to_date(SiteLedger.decode_entry(acknowledgement.entry).time))
 

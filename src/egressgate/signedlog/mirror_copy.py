@@ -12,7 +12,7 @@ from egressgate.errors import SignatureError, VerificationError
 from egressgate.ledger.abandoned_branches import find_fork_epoch
 from egressgate.ledger.chain import RosterChain
 from egressgate.ledger.commands import Receipt
-from egressgate.ledger.entries import CommandEntry, ReleaseEntry
+from egressgate.ledger.entries import CommandEntry, ReleaseEntry, verify_retained_payload
 from egressgate.ledger.formats import LogFeature
 from egressgate.ledger.log_state import Leaf
 from egressgate.ledger.roster import Mirror, TreeHead
@@ -206,7 +206,7 @@ class MirrorCopier:
         if leaves:
             if size > draft.base_state.size:
                 draft = Draft(store.state)
-                draft.add_leaves(leaves)
+                draft.add_leaves(leaves, verify_release=verify_retained_payload)
             await replica.commit_draft(draft, is_refill=True)
         await replica.commit_record(checkpoint)
         for receipt in _select_verifiable_receipts(store.get_witnessed_chain(), receipts):
@@ -222,10 +222,12 @@ def _verify_page(
     start, roots = draft.state.size, {}
     for note in page.receipts:
         end = parse_statement(note, Receipt).body.size
-        draft.add_leaves(page.leaves[draft.state.size - start : end - start])
+        draft.add_leaves(
+            page.leaves[draft.state.size - start : end - start], verify_release=verify_retained_payload
+        )
         roots[note] = (draft.state.size, draft.state.frontier.compute_root().hex())
     receipted_size = draft.state.size
-    draft.add_leaves(page.leaves[receipted_size - start :])
+    draft.add_leaves(page.leaves[receipted_size - start :], verify_release=verify_retained_payload)
     may_lack_files = draft.state.supports_feature(LogFeature.PAYLOAD_FILES)
     if (receipted_size < draft.state.size and not may_lack_files) or page.checkpoint is None:
         raise VerificationError("receipt", f"the mirror has no receipt for entry {receipted_size}")

@@ -4,6 +4,7 @@ import itertools
 from collections.abc import Callable, Sequence
 from typing import Any
 
+from egressgate.api.erasure import ErasureNotice
 from egressgate.api.shard import MirrorHead, Proposal
 from egressgate.errors import UnavailableError, VerificationError
 from egressgate.ledger.chain import RosterChain
@@ -79,6 +80,9 @@ class MirrorLink:
     async def send_rosters(self, chain: RosterChain, mirror: Mirror | None = None) -> None:
         """Store the final `chain` on `mirror`, by default its own. It then authorises every request there."""
         await self._replica.outbound.send_mirror_rosters(chain, mirror or chain.list_mirrors()[-1])
+
+    async def send_erasure(self, mirror: Mirror, index: int, notice: ErasureNotice) -> None:
+        await self._replica.outbound.send_erasure(mirror, index, notice)
 
     async def stage_model_chunks(self, index: int, file: PayloadFile, start: int, data: bytes) -> list[int]:
         return await self._replica.outbound.stage_model_chunks(index, file, start, data)

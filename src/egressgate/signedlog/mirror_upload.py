@@ -7,6 +7,7 @@ from egressgate.api.shard import MirrorHead
 from egressgate.errors import UnavailableError
 from egressgate.ledger.payload_file import PayloadFile
 from egressgate.ledger.roster import Mirror
+from egressgate.signedlog.erased_payloads import find_erased_leaves
 from egressgate.signedlog.log import SignedLog
 from egressgate.transport.chunk_transfer import upload_chunks
 from egressgate.transport.timing import MAX_CALL_SECONDS
@@ -17,11 +18,17 @@ async def upload_missing_files(
 ) -> None:
     """Upload what `head`, a verified prefix on `mirror`, lists.
 
-    A file that is lost or under repair is skipped. No chunk of a leaf from `first_new_index` has been sent.
+    An erased, lost or damaged file is skipped. No chunk of a leaf from `first_new_index` has been sent.
     """
+
+    def is_erased(index: int) -> bool:
+        leaf = log.store.read_leaf(generation, index)[0]
+        return find_erased_leaves(log.store.state, [leaf], log.estimate_time())[0]
 
     async def send_range(index: int, file_index: int, file: PayloadFile, chunks: range) -> list[int]:
         data = await log.read_chunks(file, chunks) if chunks else b""
+        if is_erased(index):
+            raise UnavailableError(f"the payload file of entry {index} was erased during its upload")
         return await log.get_mirror().send_chunks(mirror, generation, index, file_index, chunks.start, data)
 
     uploaded_count = 0
@@ -33,12 +40,12 @@ async def upload_missing_files(
         for file_index, file in enumerate(
             log.store.state.list_files(log.store.read_leaf(generation, index)[0])
         ):
-            if log.file_repairer.check_presence(file):
+            if not is_erased(index) and log.file_repairer.check_presence(file):
                 send = functools.partial(send_range, index, file_index, file)
                 missing = None if index >= first_new_index else ()
                 await upload_chunks(file, send, MAX_CALL_SECONDS, missing, fails_fast=True)
                 uploaded_count += 1
     if head.missing_indexes and not uploaded_count:
-        message = f"the payload file of entry {head.missing_indexes[0]} is lost or under repair"
+        message = f"the payload file of entry {head.missing_indexes[0]} is erased, or is lost or under repair"
         failure = log.file_repairer.search_failures.get((generation, head.missing_indexes[0]))
         raise UnavailableError(f"{message}: {failure}" if failure else message)

@@ -13,6 +13,7 @@ from collections.abc import Awaitable, Callable, Iterator, Sequence
 from typing import Any, Protocol
 
 from egressgate.api import shard, witness
+from egressgate.api.erasure import ADD_ERASURE, ErasureNotice
 from egressgate.api.gate import SendRecord
 from egressgate.api.roster_proof import SignedReport
 from egressgate.api.rosters import ADD_ROSTER, ChainRequest, add_rosters, call_with_chain, select_first_epoch
@@ -25,7 +26,7 @@ from egressgate.errors import (
 )
 from egressgate.ledger.canonical import MAX_COUNT
 from egressgate.ledger.chain import RosterChain, verify_chain
-from egressgate.ledger.log_state import Leaf, verify_payload_digest
+from egressgate.ledger.log_state import Leaf, is_payload_omitted, verify_payload_digest
 from egressgate.ledger.payload_file import PayloadFile, compute_chunk_digests, count_chunks
 from egressgate.ledger.roster import Mirror, Roster, Witness
 from egressgate.node.environment import Environment
@@ -59,6 +60,8 @@ _OUTBOUND_PATHS = frozenset((witness.ADD_CHECKPOINT_PATH, ADD_ROSTER.path, witne
         shard.READ_PROPOSAL,
         shard.DELIVER_CHUNKS,
         shard.READ_MIRROR_CHUNKS,
+        shard.STAGE_MODEL_CHUNKS,
+        ADD_ERASURE,
     )
 }
 
@@ -396,6 +399,10 @@ class Outbound:
         )
         return (await self._call_mirror(shard.STAGE_MODEL_CHUNKS, message)).indexes
 
+    async def send_erasure(self, mirror: Mirror, index: int, notice: ErasureNotice) -> None:
+        """Send the witnessed entry `index` to `mirror`, a former shard."""
+        await self._call_mirror(ADD_ERASURE, notice, mirror, leaf_index=index)
+
     async def fetch_proposal(self) -> shard.Proposal:
         chain = self._get_chain()
         message = shard.MirrorRequest(roster_notes=chain.notes, generation=chain.roster.generation)
@@ -446,6 +453,8 @@ class Outbound:
         delivery = shard.Delivery(
             roster_notes=chain.notes, generation=generation, start=start, leaves=leaves, checkpoint=note
         )
+        bit_set = sum([1 << offset for offset, leaf in enumerate(leaves) if is_payload_omitted(leaf)])
+        omitted: dict[str, Any] = {"omitted_payloads": bit_set.to_bytes(-(-len(leaves) // 8), "little")}
         return await self._call_mirror(
             shard.DELIVER,
             delivery,
@@ -453,6 +462,7 @@ class Outbound:
             root=checkpoint.root,
             start=start,
             checkpoint=note,
+            **(omitted if bit_set else {}),  # A relay of a log before format 3 may lack the field.
         )
 
     async def _call_mirror(

@@ -11,7 +11,7 @@ from egressgate.ledger.statement import Statement
 
 BUNDLE_TYPE = "egressgate/bundle"
 BUNDLE_FORMAT = 2  # Format 1 has no `VerdictRecord`.
-FILES_BUNDLE_FORMAT = 3  # It adds `ChunkRecord`. Only a bundle that includes files has it.
+FILES_BUNDLE_FORMAT = 3  # It adds `ChunkRecord` and `ErasureRecord`, and is used only for them.
 MAX_LINE_BYTES = 16 * 2**20
 
 
@@ -62,6 +62,10 @@ class ChunkRecord(_Record, frozen=True, tag="payload-chunk"):
     data: bytes
 
 
+class ErasureRecord(_Record, frozen=True, tag="erasure"):
+    note: str  # The newest `ErasureStatement` of one shard.
+
+
 class VerdictRecord(_Record, frozen=True, tag="verdict"):
     """What the exporting audit found. A verifier adds these findings to its own, so they cannot hide one."""
 
@@ -107,6 +111,7 @@ Record = (
     | ReceiptRecord
     | ModelEntryRecord
     | ModelCheckpointRecord
+    | ErasureRecord
     | ChunkRecord
     | ForkEvidence
     | VerdictRecord

@@ -41,6 +41,8 @@ class BundleWriter:
         self._file = file
         self._key = key
         self._digest = hashlib.sha256()
+        if source.erasure_statements:
+            bundle_format = records.FILES_BUNDLE_FORMAT
         self._write_record(records.HeaderRecord(bundle_format))
         # Receipts are counted as written, because another audit may store an older one meanwhile.
         receipt_count = 0
@@ -96,3 +98,5 @@ def _list_records(source: VerifiedRecords, read_leaves: LeafReader) -> Iterator[
                 tuple(node_hash.hex() for node_hash in item.proof),
             )
         yield records.ModelCheckpointRecord(model_log.checkpoint.decode())
+    for statement in source.erasure_statements.values():
+        yield records.ErasureRecord(statement.note)

@@ -15,10 +15,11 @@ from egressgate.audit.findings import LogName
 from egressgate.errors import VerificationError
 from egressgate.ledger.abandoned_branches import find_fork_epoch, is_abandoned
 from egressgate.ledger.chain import RosterChain, TrustAnchor
-from egressgate.ledger.entries import PeriodEntry, ReleaseEntry, verify_inline_payload
+from egressgate.ledger.entries import PeriodEntry, ReleaseEntry, verify_retained_payload
 from egressgate.ledger.log_state import Entry, Leaf, LogState
 from egressgate.ledger.period import Period
 from egressgate.ledger.site_ledger import SiteLedger
+from egressgate.privacy.plan import decode_plan
 from egressgate.tlog.checkpoint import Checkpoint
 from egressgate.tlog.keys import VerifierKey
 from egressgate.tlog.merkle import Frontier, compute_root
@@ -195,6 +196,7 @@ class SiteCopy(LogCopy[SiteLedger]):
         super().__init__(SiteLedger())
         self.final_periods: dict[int, Period] = {}  # Each ended period, by its start.
         self.file_count = 0  # Of the releases whose payloads are files.
+        self.absent_indexes: tuple[int, ...] = ()  # Of the releases that came without their inline payloads.
 
     def clone(self) -> Self:
         clone = super().clone()
@@ -203,11 +205,24 @@ class SiteCopy(LogCopy[SiteLedger]):
 
     def _apply_prefix(self, leaves: list[Leaf]) -> tuple[list[Entry], list[bytes]]:
         period = self.state.period
-        entries, hashes = self.state.apply_run(leaves, verify_inline_payload)
+        entries, hashes = self.state.apply_run(leaves, verify_retained_payload)
         if period is not None and isinstance(entries[0], PeriodEntry):
             self.final_periods[period.start] = period
-        self.file_count += sum([1 for entry in entries if isinstance(entry, ReleaseEntry) and entry.file])
+        has_file = {
+            index: bool(entry.file)
+            for index, (entry, leaf) in enumerate(zip(entries, leaves, strict=False), self.size)
+            if not leaf.payload and isinstance(entry, ReleaseEntry)
+        }
+        self.file_count += sum(has_file.values())
+        self.absent_indexes += tuple([index for index in has_file if not has_file[index]])
         return entries, hashes
+
+    def find_payload_size(self, index: int, entry: ReleaseEntry) -> int:
+        """Return the size that the plan fixes for `entry`, whose leaf may lack its payload."""
+        if entry.file:
+            return entry.file.size_bytes
+        state = next(self.snapshots[earlier] for earlier in reversed(self.snapshots) if earlier < index)
+        return decode_plan(state.plan or b"").get_query(entry.query).payload_size_bytes
 
     def _take_snapshot(self) -> SiteLedger:
         return replace(self.state, frontier=Frontier(), query_bits={}, released_queries={})

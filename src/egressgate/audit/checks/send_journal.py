@@ -16,6 +16,7 @@ from itertools import pairwise
 import msgspec
 
 from egressgate.api import shard, witness
+from egressgate.api.erasure import ADD_ERASURE, ErasureNotice, find_start_time
 from egressgate.api.gate import JournalReply, SendRecord
 from egressgate.api.rosters import ADD_ROSTER, ChainRequest, select_first_epoch, shorten_chain
 from egressgate.audit.checks.chunk_records import rebuild_chunk_request
@@ -23,8 +24,10 @@ from egressgate.audit.checks.log_copy import SiteHistory
 from egressgate.audit.findings import Finding
 from egressgate.audit.store import AuditStore
 from egressgate.errors import UpgradeNeededError, VerificationError
+from egressgate.ledger.canonical import encode_canonical
 from egressgate.ledger.chain import MAX_FORMAT_2_LINK_COUNT, RosterChain, RosterNotes, verify_chain
-from egressgate.ledger.log_state import RosterEntry
+from egressgate.ledger.entries import CommandEntry
+from egressgate.ledger.log_state import Leaf, RosterEntry, is_payload_omitted
 from egressgate.ledger.roster import Roster
 from egressgate.ledger.statement import parse_statement
 from egressgate.tlog.checkpoint import Checkpoint
@@ -49,6 +52,7 @@ _SHARD_ENDPOINTS = (
     shard.READ_PROPOSAL,
     shard.DELIVER_CHUNKS,
     shard.READ_MIRROR_CHUNKS,
+    ADD_ERASURE,
 )
 _PROTOCOL_PATHS = (*_WITNESS_PATHS, *(endpoint.path for endpoint in _SHARD_ENDPOINTS))
 
@@ -104,6 +108,10 @@ class _LostTreeError(Exception):
 
 class _UnloggedRequestError(VerificationError):
     """Only a roster or entries that the log lacks could justify the request."""
+
+
+class _AbsentPayloadError(VerificationError):
+    """Only a payload that the vendor has removed, and that the gate has lost, could justify the request."""
 
 
 def merge_ranges(ranges: list[Range]) -> list[Range]:
@@ -319,7 +327,8 @@ class SendChecker:
             state.record_gap()
             return
         except VerificationError as error:
-            if has_evidence or not isinstance(error, _UnloggedRequestError):
+            lacks_evidence = not has_evidence and isinstance(error, _UnloggedRequestError)
+            if not (lacks_evidence or isinstance(error, _AbsentPayloadError)):
                 violation = Finding("unjustified-send", subject + error.detail)
                 if len(state.violations) < MAX_VIOLATION_COUNT and violation not in state.violations:
                     state.violations.append(violation)
@@ -351,8 +360,8 @@ class SendChecker:
         # 3. The body is one that the log determines.
         if path == shard.DELIVER.path:
             return self._verify_delivery(record)
-        if path in (shard.DELIVER_CHUNKS.path, shard.READ_MIRROR_CHUNKS.path):
-            return self._verify_chunk_request(record, path)
+        if path in (shard.DELIVER_CHUNKS.path, shard.READ_MIRROR_CHUNKS.path, ADD_ERASURE.path):
+            return self._verify_entry_request(record, path)
         if path == witness.ADD_CHECKPOINT_PATH:
             if record.size_bytes > MAX_CHECKPOINT_REQUEST_BYTES:
                 raise VerificationError("journal", "the body is too large for a checkpoint")
@@ -424,19 +433,27 @@ class SendChecker:
         is_decided = self._verify_tree(record, is_witnessed=True)
         if size > self._history.get_size(record.generation):
             return is_decided
+        leaves = list(self._store.read_leaves("site", record.generation, min(start, size), size))
+        omitted_bits = int.from_bytes(record.omitted_payloads or b"", "little")
+        is_omitted = [bool(omitted_bits >> offset & 1) for offset in range(len(leaves))]
         delivery = shard.Delivery(
             roster_notes=self._chain.notes[: epoch + 1],
             generation=record.generation,
             start=start,
-            leaves=list(self._store.read_leaves("site", record.generation, min(start, size), size)),
+            leaves=[Leaf(leaf.entry) if is_omitted[offset] else leaf for offset, leaf in enumerate(leaves)],
             checkpoint=note,
         )
         if not _has_body(record, delivery):
+            for offset, leaf in enumerate(leaves):
+                if not is_omitted[offset] and is_payload_omitted(leaf):
+                    raise _AbsentPayloadError(
+                        "journal", f"the gate lacks the payload of entry {start + offset}"
+                    )
             raise VerificationError("journal", f"the body is not entries {start} to {size - 1} of the log")
         self._justified_sha256 = record.sha256
         return True
 
-    def _verify_chunk_request(self, record: SendRecord, path: str) -> bool:
+    def _verify_entry_request(self, record: SendRecord, path: str) -> bool:
         index, epoch = record.leaf_index, record.epoch
         if index is None or epoch is None or min(index, epoch) < 0 or record.start is not None:
             raise VerificationError("journal", "the request names no entry of the log")
@@ -444,7 +461,18 @@ class SendChecker:
             return self._defer_for_chain(record, f"the log has no roster of epoch {epoch}")
         if index >= self._history.get_size(record.generation):
             return any(generation > record.generation for generation in self._history.copies)
-        entry = self._history.copies[record.generation].entries.read_entry(index)
+        log = self._history.copies[record.generation]
+        entry = log.entries.read_entry(index)
+        if path == ADD_ERASURE.path:
+            notice = ErasureNotice(
+                roster_notes=self._chain.notes[: epoch + 1],
+                generation=record.generation,
+                entry=encode_canonical(entry),
+                start_time=find_start_time(log.control_entries.values()),
+            )
+            if notice.start_time and not (isinstance(entry, CommandEntry) and _has_body(record, notice)):
+                raise VerificationError("journal", f"the body is not the command of entry {index}")
+            return notice.start_time > 0
         request = rebuild_chunk_request(record, path, entry, self._chain.notes[: epoch + 1])
         has_chunks = isinstance(request, shard.ChunkDelivery) and bool(request.data)
         if not _has_body(record, request, compares_digest=not has_chunks):

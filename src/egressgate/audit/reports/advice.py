@@ -155,6 +155,10 @@ _ADVICE = {
         "No replica and no shard had these payloads any more. They stay charged, and may have left before.",
         "No action is needed for privacy. Later merges exclude them. Check the disks of the gate's replicas.",
     ),
+    "erasure-overdue": Advice(
+        "A shard has not signed that it removed payloads which the owner erased, or whose retention ended.",
+        "Check that the gate and the auditor reach that shard, even a former one. Then ask the vendor.",
+    ),
     "still-mergeable": Advice(
         "The site is closed, but the vendor may still train on some of its releases.",
         "Run `egressgate policy withdraw --all`.",

@@ -3,10 +3,11 @@
 import collections
 import functools
 from collections.abc import Collection
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 import msgspec
 
+from egressgate.audit.checks.erasures import Statements, list_erasures
 from egressgate.audit.checks.log_copy import SiteCopy, SiteHistory
 from egressgate.audit.checks.payload_losses import list_lost_positions
 from egressgate.audit.checks.periods import PeriodRow, list_lost_generations, list_periods
@@ -18,6 +19,7 @@ from egressgate.audit.checks.usage import (
     list_versions,
 )
 from egressgate.audit.findings import Assessment, AuditState, Coverage, Verdict
+from egressgate.audit.reports.erasure_rows import build_erasure_row, list_statement_rows, mark_erased_releases
 from egressgate.audit.reports.policy_changes import list_plans, list_policy_changes
 from egressgate.audit.reports.report import (
     AuditReport,
@@ -52,6 +54,7 @@ class VerifiedRecords:
     site: SiteHistory
     receipts: ReceiptIndex
     model: ModelHistory
+    erasure_statements: Statements = field(default_factory=dict)
 
 
 def summarize_findings(assessment: Assessment) -> AuditReport:
@@ -101,6 +104,7 @@ def build_report(
                 row.delivery, row.delivered_at = "lost", None
         elif row.delivery == "delivered" and not is_mirror_behind:
             row.vendor_copy = "stored"
+    mark_erased_releases(records.site, records.erasure_statements, releases)
     return msgspec.structs.replace(
         build_summary(records, assessment, coverage, traffic),
         checked_file_count=len(checked_positions),
@@ -139,6 +143,10 @@ def build_summary(
         journalled_request_count=traffic.request_count if traffic else None,
         journalled_size_bytes=traffic.size_bytes if traffic else None,
         policy_changes=list_policy_changes(site),
+        erasures=list(
+            map(build_erasure_row, list_erasures(site, records.receipts, records.erasure_statements))
+        ),
+        erasure_statements=list_statement_rows(records.erasure_statements),
         plans=list_plans(site),
         witness_threshold=roster.witness_threshold,
         witnesses=[
@@ -211,7 +219,7 @@ def _list_moves(log: SiteCopy) -> list[tuple[int, str]]:
 
 
 def _create_rows(log: SiteCopy, generation: int) -> list[ReleaseRow | None]:
-    convert_time = functools.cache(convert_to_datetime)
+    convert_time, absent_indexes = functools.cache(convert_to_datetime), set(log.absent_indexes)
     return [
         ReleaseRow(
             generation,
@@ -219,12 +227,12 @@ def _create_rows(log: SiteCopy, generation: int) -> list[ReleaseRow | None]:
             entry.window,
             entry.query,
             entry.payload_sha256,
-            entry.file.size_bytes if entry.file else size,
+            size or log.find_payload_size(index, entry),
             entry.rho,
             convert_time(entry.time),
             entry.plan_sha256,
             first_window=entry.get_first_window(),
-            is_payload_verified=not entry.file,
+            is_payload_verified=not entry.file and index not in absent_indexes,
         )
         if isinstance(entry, ReleaseEntry)
         else None

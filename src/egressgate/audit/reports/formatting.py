@@ -47,8 +47,13 @@ def describe_verdict(report: AuditReport, warning_count: int | None = None) -> t
 
 
 def describe_delivery(row: ReleaseRow) -> str:
-    is_lost_later = row.delivery == "delivered" and row.vendor_copy == "lost"
-    return DELIVERY_DESCRIPTIONS[row.delivery] + ", payload lost later" * is_lost_later
+    return DELIVERY_DESCRIPTIONS[row.delivery] + format_copy_suffix(row)
+
+
+def format_copy_suffix(row: ReleaseRow) -> str:
+    if row.vendor_copy == "erased":
+        return ", payload erased"
+    return ", payload lost later" * (row.delivery == "delivered" and row.vendor_copy == "lost")
 
 
 def describe_usage(row: ReleaseRow) -> str:

@@ -9,6 +9,7 @@ import jinja2
 from egressgate.audit.reports import formatting
 from egressgate.audit.reports.advice import group_violations, group_warnings
 from egressgate.audit.reports.budget_chart import build_budget_chart
+from egressgate.audit.reports.erasure_rows import describe_erasure, describe_statement
 from egressgate.audit.reports.payloads import MAX_VALUE_COUNT, PayloadPrefixes
 from egressgate.audit.reports.release_table import STATUS_FILTERS, build_release_table
 from egressgate.audit.reports.report import AuditReport, ReleaseFilter
@@ -35,6 +36,8 @@ def render_html(report: AuditReport, selection: ReleaseFilter, payloads: Payload
         "versions": formatting.format_versions,
         "counted": formatting.format_count,
         "cap": formatting.describe_cap,
+        "erasure": describe_erasure,
+        "statement": describe_statement,
     }
     releases = selection.filter_report(report).releases
     warnings = group_warnings(report)

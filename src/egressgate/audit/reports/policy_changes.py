@@ -233,7 +233,10 @@ def _describe_action(action: commands.Action, state: SiteLedger) -> str:
             settings = [_describe_action(setting, state) for setting in _list_settings(action)]
             return ". ".join(["Began paused, with the open period forfeited", *settings])
         case commands.SetRetention():
-            return f"The vendor must delete each payload {action.days} days after its window."
+            return f"Set the vendor's retention of payloads to {action.days:,} days after their windows"
+        case commands.Erase():
+            windows = f"{action.first_window or 'up'} to {action.last_window or 'the day of the erasure'}"
+            return f"Withdrew unmerged releases and erased the vendor's payloads, windows {windows}"
         case commands.Withdraw():
             windows = f"{action.first_window or 'up'} to {action.last_window or 'the day of the withdrawal'}"
             queries = ", ".join(action.queries) or "all queries"

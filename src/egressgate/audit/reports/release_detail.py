@@ -82,4 +82,4 @@ def describe_release(
         ],
         exclusion_description=EXCLUSION_DESCRIPTIONS[row.exclusion_reason] if row.exclusion_reason else None,
     )
-    return detail if entry.payload_file else detail.add_payload(leaf.payload)
+    return detail.add_payload(leaf.payload) if leaf.payload else detail

@@ -19,6 +19,7 @@ STATUS_FILTERS: dict[str, dict[str, Callable[[ReleaseRow], bool]]] = {
         "no receipt": lambda row: row.delivery in ("sent", "no-receipt"),
         "sent, no receipt yet": lambda row: row.delivery == "sent",
         "payload lost": lambda row: row.vendor_copy == "lost",
+        "payload erased": lambda row: row.vendor_copy == "erased",
     },
     "usage": {
         "merged": lambda row: row.usage == "merged",
@@ -53,7 +54,7 @@ def build_release_table(
                 formatting.format_windows(row),
                 charges.setdefault((row.plan_sha256, row.query, row.rho), len(charges)),
                 format_time(row.logged_at),
-                format_time(row.delivered_at) + ", payload lost later" * (row.vendor_copy == "lost")
+                format_time(row.delivered_at) + formatting.format_copy_suffix(row)
                 if row.delivered_at
                 else formatting.describe_delivery(row),
                 row.model_version or formatting.describe_usage(row),

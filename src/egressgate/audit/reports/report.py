@@ -6,8 +6,10 @@ from typing import Literal
 
 import msgspec
 
+from egressgate.audit.checks.erasures import ErasureStatus
 from egressgate.audit.checks.periods import PeriodRow
 from egressgate.audit.findings import AuditState, Finding, PendingProposal, Verdict, View
+from egressgate.ledger.erasure import ErasedWindows
 from egressgate.ledger.remaining_runs import Cap
 from egressgate.ledger.roster import CLOCK_TOLERANCE_SECONDS
 from egressgate.lineage.usage import ExclusionReason
@@ -21,7 +23,7 @@ _MAX_CLOCK_SKEW = datetime.timedelta(seconds=2 * CLOCK_TOLERANCE_SECONDS)
 # a restored snapshot of a replica erases records without a trace. A receipt passes a lost payload, so
 # unless a version has merged that, it is "lost": none, part or all of it may have arrived before.
 Delivery = Literal["delivered", "sent", "no-receipt", "lost"]
-VendorCopy = Literal["stored", "lost"]
+VendorCopy = Literal["stored", "erased", "lost"]
 # "not-merged" and "withdrawn" hold as of `AuditReport.model_witnessed_at`. The next version may merge the
 # first, and must exclude the second. "unknown" means that a version which was not verified may have used it.
 Usage = Literal["merged", "excluded", "not-merged", "withdrawn", "unknown"]
@@ -45,7 +47,7 @@ class ReleaseRow(msgspec.Struct, gc=False):
     usage: Usage = "unknown"
     first_window: datetime.date | None = None  # The Monday of a weekly release.
     vendor_copy: VendorCopy | None = None  # None if it is unknown or not delivered.
-    is_payload_verified: bool = False  # False for a file that was not downloaded, or that a bundle omits.
+    is_payload_verified: bool = False  # False if the payload was not downloaded, or a bundle omits it.
 
     def discard_late_delivery_time(self, read_at: datetime.datetime) -> None:
         """A version read the release at `read_at`, so a later receipt is that of a repeated delivery."""
@@ -85,6 +87,29 @@ class PolicyChange(msgspec.Struct, frozen=True, kw_only=True):
     signer: str  # The owner's verifier key.
     differences: list[str] = []  # One sentence for each value that changed, with its old and new value.
     weakenings: list[str] = []  # One sentence for each way in which the site is now less protected.
+
+
+class ErasureRow(msgspec.Struct, frozen=True, kw_only=True):
+    """An `erase` or `set-retention` command, and the windows that it has made due so far."""
+
+    generation: int
+    index: int
+    logged_at: datetime.datetime
+    retention_days: int | None  # None for `erase`.
+    first_window: datetime.date | None
+    last_window: datetime.date | None
+    status: ErasureStatus
+    unconfirmed_shards: list[str]  # The present and former ones whose statements do not cover the windows.
+
+
+class ErasureStatementRow(msgspec.Struct, frozen=True, kw_only=True):
+    """A shard's newest statement of erasure. Its signature is verified; its content is the vendor's claim."""
+
+    shard: str
+    signed_at: datetime.datetime
+    windows: ErasedWindows
+    expired_sizes: tuple[int, ...]
+    note: str
 
 
 class PlanRow(msgspec.Struct, frozen=True, kw_only=True):
@@ -170,6 +195,8 @@ class AuditReport(msgspec.Struct, frozen=True, kw_only=True):
     releases: list[ReleaseRow] = []
     versions: list[VersionRow] = []
     policy_changes: list[PolicyChange] = []
+    erasures: list[ErasureRow] = []
+    erasure_statements: list[ErasureStatementRow] = []
     plans: list[PlanRow] = []  # In the order of their first approval.
     witness_threshold: int = 0
     witnesses: list[WitnessRow] = []

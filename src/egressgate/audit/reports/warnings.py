@@ -1,10 +1,12 @@
 """Warnings about a site whose records verify, but whose releases are stuck, refused or still usable."""
 
+from egressgate.audit.checks.erasures import list_erasures
 from egressgate.audit.checks.log_copy import SiteCopy
 from egressgate.audit.checks.payload_losses import list_lost_positions
 from egressgate.audit.checks.usage import find_pending_releases
 from egressgate.audit.findings import Assessment, Finding
 from egressgate.audit.reports.builder import VerifiedRecords
+from egressgate.audit.reports.erasure_rows import build_erasure_row, describe_erasure
 from egressgate.audit.reports.formatting import format_count, format_size, format_time
 from egressgate.audit.reports.report import convert_to_datetime
 from egressgate.ledger.entries import ReleaseEntry
@@ -22,6 +24,7 @@ def assess_conditions(records: VerifiedRecords) -> Assessment:
     findings = (
         _find_overdue_releases(log, delivered_size),
         _find_lost_payloads(records),
+        *_list_overdue_erasures(records),
         _find_exhausted_cap(log),
         _find_mergeable_releases(records) if log.state.is_closed else None,
     )
@@ -47,6 +50,16 @@ def _find_lost_payloads(records: VerifiedRecords) -> Finding | None:
     return Finding(
         "payload-lost", f"the gate logged the loss of {format_count(len(positions), 'payload')}: {entries}"
     )
+
+
+def _list_overdue_erasures(records: VerifiedRecords) -> list[Finding]:
+    return [
+        Finding("erasure-overdue", f"entry {row.index}, {describe_erasure(row)}")
+        for row in map(
+            build_erasure_row, list_erasures(records.site, records.receipts, records.erasure_statements)
+        )
+        if row.status == "overdue"
+    ]
 
 
 def _find_exhausted_cap(log: SiteCopy) -> Finding | None:

@@ -1,0 +1,160 @@
+"""Compares the owner's erasures with the statements of the site's present and former shards."""
+
+import datetime
+from collections.abc import Iterator
+from typing import Literal, NamedTuple
+
+from egressgate.api.erasure import find_start_time
+from egressgate.audit.checks.log_copy import Position, SiteHistory
+from egressgate.audit.checks.receipts import ReceiptIndex
+from egressgate.errors import VerificationError
+from egressgate.ledger.chain import RosterChain
+from egressgate.ledger.commands import Erase, SetRetention
+from egressgate.ledger.entries import CommandEntry
+from egressgate.ledger.erasure import ErasurePolicy, ErasureStatement, RetentionRule
+from egressgate.ledger.log_state import GenesisEntry, RosterEntry
+from egressgate.ledger.period import SECONDS_PER_DAY, convert_to_date
+from egressgate.ledger.roster import Mirror
+from egressgate.ledger.statement import parse_statement, select_signature
+
+ERASURE_TIMEOUT_SECONDS = 3600
+RETENTION_TIMEOUT_SECONDS = SECONDS_PER_DAY  # A shard's date may differ from the witnesses'.
+
+ErasureStatus = Literal["erased", "pending", "overdue"]
+
+
+class VerifiedStatement(NamedTuple):
+    mirror: Mirror
+    body: ErasureStatement
+    note: str
+
+
+Statements = dict[str, VerifiedStatement]  # The newest of each shard, by `Mirror.key`.
+
+
+class PayloadHolder(NamedTuple):
+    """A shard that may hold the site's payloads."""
+
+    mirror: Mirror
+    end_position: Position | None = None  # Of the entry with which the site left it.
+    last_window: datetime.date = datetime.date.max
+
+    def may_hold(self, position: Position) -> bool:
+        return self.end_position is None or position < self.end_position
+
+
+class LoggedErasure(NamedTuple):
+    position: Position
+    time_seconds: int
+    retention_days: int | None
+    selection: Erase | None  # The windows that are due. None if no retention has ended yet.
+    status: ErasureStatus
+    unconfirmed_shards: list[str]
+
+
+def verify_statement(chain: RosterChain, note: str) -> VerifiedStatement:
+    """Check that a shard of `chain` signed `note`, for this site."""
+    signed = parse_statement(note, ErasureStatement)
+    for mirror in chain.list_mirrors():
+        if select_signature(note, mirror.key) and signed.body.origin == chain.enrolment.origin:
+            return VerifiedStatement(mirror, signed.verify_signer(mirror.key), note)
+    raise VerificationError("erasure-signature", "no shard of this site signed the statement for it")
+
+
+def list_payload_holders(site: SiteHistory) -> list[PayloadHolder]:
+    """Return the former shards, and then the present one."""
+    holders: dict[str, PayloadHolder] = {}
+    time_seconds = link_count = 0
+    for generation, log in site.copies.items():
+        for index, entry in log.control_entries.items():
+            if not isinstance(entry, GenesisEntry | RosterEntry):
+                continue
+            rosters, date = log.snapshots[index].chain.rosters, convert_to_date(entry.time or time_seconds)
+            # A genesis entry can bring moves whose own entries were lost.
+            for roster in rosters[max(0, min(link_count, len(rosters)) - 1) :]:
+                if (mirror := roster.mirror) is not None:
+                    holders.pop(mirror.key, None)
+                    for key, holder in holders.items():
+                        if holder.end_position is None:
+                            holders[key] = PayloadHolder(holder.mirror, (generation, index), date)
+                    holders[mirror.key] = PayloadHolder(mirror)
+            link_count = len(rosters)
+        time_seconds = max(time_seconds, log.state.time)
+    return list(holders.values())
+
+
+def list_erasures(site: SiteHistory, receipts: ReceiptIndex, statements: Statements) -> list[LoggedErasure]:
+    """The present is the time that a witness quorum signed, so a bundle yields the same result."""
+    log = site.newest_copy
+    if log is None or not any(each.state.erasure_policy for each in site.copies.values()):
+        return []
+    now_seconds, holders, erasures = log.read_witness_time(), list_payload_holders(site), []
+
+    def is_confirmed(holder: PayloadHolder, selection: Erase | None) -> bool:
+        statement = statements.get(holder.mirror.key)
+        return selection is None or bool(statement and statement.body.windows.covers_range(selection))
+
+    for position, time_seconds, rule in _iterate_rules(site):
+        if isinstance(rule, Erase):
+            pending = [each for each in holders if not is_confirmed(each, rule)]
+            is_overdue = now_seconds - time_seconds >= ERASURE_TIMEOUT_SECONDS
+        else:
+            # A former shard that never got the command's entry has no later release either.
+            keys = (
+                {receipt.mirror_key for receipt in receipts.list_earliest(*position)} if holders[1:] else ()
+            )
+            rules = {
+                each: _limit_rule(rule, each.last_window)
+                if each.end_position is None or each.mirror.key in keys
+                else _limit_rule(rule, min(each.last_window, convert_to_date(time_seconds)))
+                for each in holders
+            }
+            due_seconds = now_seconds - RETENTION_TIMEOUT_SECONDS
+            pending = [
+                each for each in holders if not is_confirmed(each, _find_ended(rules[each], now_seconds))
+            ]
+            is_overdue = time_seconds <= due_seconds and not all(
+                is_confirmed(each, _find_ended(rules[each], due_seconds)) for each in pending
+            )
+        erasures.append(
+            LoggedErasure(
+                position,
+                time_seconds,
+                None if isinstance(rule, Erase) else rule.days,
+                rule if isinstance(rule, Erase) else _find_ended(rule, now_seconds),
+                "erased" if not pending else "overdue" if is_overdue else "pending",
+                [each.mirror.shard for each in pending],
+            )
+        )
+    return erasures
+
+
+def _limit_rule(rule: RetentionRule, last_window: datetime.date) -> RetentionRule:
+    return RetentionRule(rule.days, min(rule.last_window, last_window))
+
+
+def _find_ended(rule: RetentionRule, time_seconds: int) -> Erase | None:
+    window = ErasurePolicy(retention_rules=(rule,)).find_last_ended_window(convert_to_date(time_seconds))
+    return Erase(last_window=window) if window else None
+
+
+def _iterate_rules(site: SiteHistory) -> Iterator[tuple[Position, int, Erase | RetentionRule]]:
+    """Yield each erasure but a successor's repetitions, and the newest generation's retention periods."""
+    seen_ranges: set[Erase] = set()
+    for generation, log in site.copies.items():
+        start_seconds = find_start_time(log.control_entries.values()) or log.read_witness_time()
+        commands = [
+            (index, entry.time, entry.parse_command().action)
+            for index, entry in log.control_entries.items()
+            if isinstance(entry, CommandEntry)
+        ]
+        retention_times = [time for _, time, action in commands if isinstance(action, SetRetention)]
+        replacement_dates = map(convert_to_date, retention_times[1:])
+        for index, time_seconds, action in commands:
+            if isinstance(action, Erase) and (time_seconds or action not in seen_ranges):
+                for selection in ErasurePolicy().apply_command(action, time_seconds).ranges:
+                    seen_ranges.add(selection)
+                    yield (generation, index), time_seconds or start_seconds, selection
+            elif isinstance(action, SetRetention) and log is site.newest_copy:
+                rule = RetentionRule(action.days, next(replacement_dates, datetime.date.max))
+                yield (generation, index), time_seconds or start_seconds, rule

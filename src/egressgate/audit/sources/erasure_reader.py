@@ -1,0 +1,117 @@
+"""Reads each shard's statement of erasure, and from the gate the payloads that a shard no longer served."""
+
+import asyncio
+from collections.abc import Sequence
+
+from msgspec.structs import replace
+
+from egressgate.api.erasure import READ_ERASURE
+from egressgate.api.gate import READ_LEAVES
+from egressgate.api.log import LeavesRequest
+from egressgate.api.shard import MirrorRequest
+from egressgate.audit.checks.erasures import Statements, list_payload_holders, verify_statement
+from egressgate.audit.checks.log_copy import SiteHistory
+from egressgate.audit.findings import Assessment
+from egressgate.audit.sources.peers import Peers, await_reply, record_failure
+from egressgate.audit.sources.site_calls import call_as_site
+from egressgate.audit.store import AuditStore
+from egressgate.errors import EgressGateError, UnavailableError, VerificationError
+from egressgate.ledger.chain import RosterChain
+from egressgate.ledger.formats import LogFeature
+from egressgate.ledger.log_state import compute_payload_digest
+from egressgate.ledger.roster import Mirror
+from egressgate.transport.group_client import GroupClient
+from egressgate.transport.timing import LIVE_SERVER_OVERDUE_SECONDS
+
+
+class ErasureReader:
+    def __init__(self, history: SiteHistory, store: AuditStore, peers: Peers, urls: Sequence[str]) -> None:
+        self.statements: Statements = {}
+        self._history = history
+        self._store = store
+        self._peers = peers
+        self._gate_client = GroupClient(peers.gate_http, urls)
+        self._requested_sizes: dict[int, int] = {}  # By generation: the gate lacks the absent payloads below.
+
+    def load_stored(self) -> None:
+        if (log := self._history.newest_copy) is None:
+            return
+        for _, number, note in self._store.list_records("erasure"):
+            # Another audit may have stored that of a shard which only later entries name.
+            if number < len(log.state.chain.list_mirrors()):
+                try:
+                    statement = verify_statement(log.state.chain, note.decode(errors="replace"))
+                except VerificationError as error:
+                    raise self._store.create_corruption_error(error) from error
+                self.statements[statement.mirror.key] = statement
+
+    async def read_statements(self, timeout_seconds: float) -> Assessment:
+        """A missing statement is no finding here: the erasure stays pending, and then becomes overdue."""
+        assessment, log = Assessment(), self._history.newest_copy
+        if log is None or not log.state.supports_feature(LogFeature.ERASURE):
+            return assessment
+        reads = [
+            self._read_statement(
+                log.state.chain,
+                holder.mirror,
+                assessment,
+                # The vendor may have removed a former shard.
+                min(timeout_seconds, LIVE_SERVER_OVERDUE_SECONDS) if holder.end_position else timeout_seconds,
+            )
+            for holder in list_payload_holders(self._history)
+            if holder.end_position is None or log.state.erasure_policy or self.statements
+        ]
+        await asyncio.gather(*reads)
+        return assessment
+
+    async def _read_statement(
+        self, chain: RosterChain, mirror: Mirror, assessment: Assessment, timeout_seconds: float
+    ) -> None:
+        request = MirrorRequest(roster_notes=chain.notes, generation=chain.roster.generation)
+        client = self._peers.get_shard_client(mirror)
+        try:
+            reply = await call_as_site(self._history, client, READ_ERASURE, request, timeout_seconds)
+        except EgressGateError:
+            return
+        if reply.statement is None:
+            return
+        with record_failure(assessment, mirror.shard, self._store):
+            statement = verify_statement(chain, reply.statement)
+            stored = self.statements.get(key := statement.mirror.key)
+            if stored is None or replace(statement.body, time=stored.body.time) != stored.body:
+                number = [each.key for each in chain.list_mirrors()].index(key)
+                self._store.replace_record("erasure", 0, number, statement.note.encode())
+                self.statements[key] = statement
+
+    async def restore_payloads(self, timeout_seconds: float) -> Assessment:
+        """Complete the leaves that came from a shard, because the send journals cover their payloads."""
+        assessment = Assessment()
+        with record_failure(assessment, "gate", self._store):
+            for generation, log in list(self._history.copies.items()):
+                for index in log.absent_indexes:
+                    if index >= self._requested_sizes.get(generation, 0):
+                        await self._restore_page(generation, index, timeout_seconds)
+        return assessment
+
+    async def _restore_page(self, generation: int, start: int, timeout_seconds: float) -> None:
+        request = LeavesRequest(generation=generation, start=start, end=self._history.get_size(generation))
+        page = await await_reply(
+            self._gate_client.call(
+                READ_LEAVES, request, timeout_seconds, is_download=True, is_stale=lambda page: not page.leaves
+            )
+        )
+        if not page.leaves:
+            raise UnavailableError(f"no entry was served at index {start}")
+        log = self._history.copies[generation]
+        payloads = {
+            index: payload
+            for index in log.absent_indexes
+            if start <= index < start + len(page.leaves) and (payload := page.leaves[index - start].payload)
+        }
+        for index, payload in payloads.items():
+            if compute_payload_digest(payload) != log.entries.read_entry(index).payload_sha256:
+                raise VerificationError("payload-digest", f"the payload of entry {index} does not match it")
+        if payloads:
+            self._store.restore_payloads(generation, payloads)
+            log.absent_indexes = tuple(index for index in log.absent_indexes if index not in payloads)
+        self._requested_sizes[generation] = start + len(page.leaves)
