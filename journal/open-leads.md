@@ -30,7 +30,6 @@ These were seen, but have neither a fix nor a test:
 
 | Part | Observation |
 | --- | --- |
-| Transport | With 512 KiB at 1.5 Mbit/s between releaser and gate, about one release in four sends 3.8 copies, and takes 11 s instead of 3.7 s. The cause was not traced |
 
 Apart from [two units in a container](../docs/deployment.md#what-was-validated), nothing has run under real systemd. Nobody has run the Kubernetes
 manifests on a cluster, or `OutcomeWriter` on real NFS. The leads on overload and timing [have been tried](overload-leads.md).
@@ -40,18 +39,18 @@ manifests on a cluster, or `OutcomeWriter` on real NFS. The leads on overload an
 - No independent tester has tried files at the gate. No planted defect covers the check of files at a replica's start.
 - A gate hashes its files at 100 kB/s, so it finds a flipped bit in an unread file only after about three hours for each GB.
 - The model log keeps weights and optimiser state in its Raft records, so a version's upload and `model pull` are single requests, and the machinery for large Raft records remains. `ModelLedger.list_files` would give them replication and repair.
-- A follower forwards chunks of totals over its consensus connection, if the releaser does not reach the leader itself.
-- The transfer was not measured on real shaped links, nor a gate's memory at 16,777,216 values.
+- Three of four deliveries of 128 MiB at 1 ms on a saturated machine carried 1.1 to 1.22 copies, one with an election. It was not traced. A likely cause: a shard replica answers a probe after 2.5 s, although it is still copying the file from a peer.
+- Each hop waits for the whole file, so 128 MiB take 11 s on loopback, and the loss of the receiving shard replica repeats the upload. `download_payload` hashes on its client's event loop.
+- Totals of up to 128 KiB can still go to every replica on a slow link. Forwarded and relayed chunks ran only in the simulator, and no transfer ran with random packet loss.
 
 ## Payload files on shards
 
-- Relayed chunks use the consensus connection. A site's fair share limits its uploads to 16 MiB/s.
 - The final bundle of `site close`, and probably a change of witnesses, wait for a receipt, and so for a file that the quota refuses. A shard's full disk was tried only in the simulator.
 - A shard replica without space for a file does not answer that it lacks it, so no loss is logged until it has space. The files of a dropped branch are never deleted.
 - A merge of files was not timed beside one of inline payloads on a quiet machine. It also downloads the files of sites that `--max-input-bytes` then defers.
 - `promtool` has not run the test of `EgressgatePayloadFilesMissing`. The independent checker does not verify a bundle's seal.
 - The model log's mirror has no files.
-- The chunked upload of totals is on, and no independent tester has tried it. The threat model does not list the requests for chunks.
+- The chunked upload of totals is on, and no independent tester has tried it.
 
 ## What adapters still lack
 

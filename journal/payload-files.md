@@ -8,7 +8,7 @@ and was downloaded by every auditor. A replay without payloads also dropped thei
 | Rule | Code |
 | --- | --- |
 | One transfer moves all chunks, in requests of at most 1 MiB. It resumes after a failure, and its timeout restarts with each chunk | `transport/chunk_transfer.py` |
-| Totals of over 512 KiB use it too. They stay in the leader's memory, under the random ID of one reading | `gate/totals_uploads.py` |
+| Totals of over 128 KiB use it too. They stay in the leader's memory, under the random ID of one reading | `gate/totals_uploads.py` |
 | The leader copies a file to a majority before it proposes the entry, on connections that carry no consensus | `signedlog/file_prefetch.py` |
 | A follower appends an entry only once its files and their directory are synced | `raft/file_barrier.py` |
 | A replica checks that its files exist when it starts, and hashes them in the background. It is unverified until a peer has replaced a bad one, or all have answered that they lack it | `raft/record_files.py`, `signedlog/file_repair.py` |
@@ -49,8 +49,7 @@ A log that has lost entries for good deletes nothing, because a shard may still 
 
 ## The transfer
 
-Two requests are in flight, each with an eighth of the file, between one and four chunks. That needs no estimate of the rate, and bounds a reset's loss at a quarter of a file of 1 MiB or more.
-It limits one transfer to 1 MiB for each round trip. An adaptive window was not tried.
+[chunk-transfer](chunk-transfer.md) has its window and its measurements.
 
 Totals use the same transfer, into memory. The release request names them by the reading's random ID and their digest, so a poll or a retry of a known key sends no totals.
 
