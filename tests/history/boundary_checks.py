@@ -12,6 +12,7 @@ import msgspec
 
 from tests.history import schema
 from tests.history.chunk_checks import ChunkChecker
+from tests.history.erasure_checks import check_erasure_request, is_logged_leaf
 from tests.history.events import Exchange, decode_body, inflate_body
 from tests.history.formats import (
     Checkpoint,
@@ -52,6 +53,7 @@ def check_exchanges(history: SiteHistory) -> None:
                 _check_add_checkpoint(history, exchange, subject)
                 continue
             request = _decode_request(history, exchange)
+            check_erasure_request(history, exchange, request, subject)
             if isinstance(request, schema.DeliverRequest):
                 _check_delivery(history, request, subject)
                 for index in range(request.start, request.start + len(request.leaves)):
@@ -139,7 +141,7 @@ def _check_delivery(history: SiteHistory, request: schema.DeliverRequest, subjec
     if not is_covered or not log.is_witnessed(checkpoint):
         history.violations.add(Kind.UNLOGGED, f"no witnessed checkpoint covers the leaves of {subject}")
     for index, leaf in enumerate(request.leaves, request.start):
-        if log.leaves[index : index + 1] == [leaf]:
+        if is_logged_leaf(history, request.generation, index, leaf):
             continue
         entry = decode_canonical(leaf[0], schema.SiteEntry)
         if isinstance(entry, schema.ReleaseEntry) and entry.key in history.releases:

@@ -6,6 +6,7 @@ from collections import defaultdict
 import msgspec
 
 from tests.history import schema
+from tests.history.erasure_checks import is_erased
 from tests.history.events import Exchange, FileDeletion, decode_body
 from tests.history.site_history import SiteHistory
 from tests.history.site_log import compute_chunk_digests
@@ -66,7 +67,8 @@ class ChunkChecker:
             sent_at = max(
                 times.get(each, math.inf) for each in range(len(file.chunk_digests) // DIGEST_SIZE_BYTES)
             )
-            if (generation, index) not in lost_positions and history.is_before(receipted_at, sent_at):
+            is_passed = (generation, index) in lost_positions or is_erased(history, generation, index)
+            if not is_passed and history.is_before(receipted_at, sent_at):
                 history.violations.add(
                     Kind.UNDELIVERED, f"{subject} had a receipt before all its chunks left"
                 )

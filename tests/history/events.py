@@ -122,6 +122,7 @@ class Withdrawal(Event):
     first_window: datetime.date
     last_window: datetime.date
     acknowledged_at: float
+    is_erasure: bool = False  # The command was `policy erase`.
 
 
 class ClientFailure(Event):

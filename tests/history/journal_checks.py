@@ -34,6 +34,7 @@ class JournalRecord(msgspec.Struct, array_like=True):
     chunk_start: int | None = None
     chunk_end: int | None = None
     chunk_digests: bytes | None = None
+    omitted_payloads: bytes | None = None
 
 
 def check_journals(history: SiteHistory, records: Sequence[JournalRecord]) -> None:

@@ -1,10 +1,12 @@
 """Checks that model versions use logged releases, each at most once, and that all sites see one model log."""
 
+import datetime
 import math
 from collections import Counter
 from dataclasses import dataclass, field
 
 from tests.history import schema
+from tests.history.erasure_checks import is_erased
 from tests.history.events import FinalLineage, LineageItem, MergeCall, Withdrawal
 from tests.history.formats import (
     compute_digest,
@@ -15,7 +17,7 @@ from tests.history.formats import (
 )
 from tests.history.signed_log import SignedLog
 from tests.history.site_history import Key, SiteHistory
-from tests.history.site_log import LoggedRelease
+from tests.history.site_log import LoggedRelease, convert_to_date
 from tests.history.violations import Kind, ViolationList
 
 
@@ -95,6 +97,14 @@ def _apply_version(
             is_lost = release.entry.file is not None and (generation, release.index) in lost_positions
             if reason == (None if is_lost else "payload-lost"):
                 history.violations.add(Kind.WRONG_LINEAGE, f"{subject} misstates a loss: {release.index}")
+            # The merge may have read the mirror on the day before its version's.
+            has_ended = max(log.erasures, default=math.inf) < usage.end and log.is_erased(
+                release.entry, convert_to_date(entry.time) - datetime.timedelta(days=1)
+            )
+            if (reason is None and has_ended) or (
+                reason == "erased" and not is_erased(history, generation, release.index)
+            ):
+                history.violations.add(Kind.WRONG_LINEAGE, f"{subject} misstates an erasure: {release.index}")
             if reason is None:
                 lineage.versions_by_key[release.entry.key] = version
         if reasons:

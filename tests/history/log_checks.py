@@ -1,5 +1,6 @@
 """Compares the gate's final log with the mirror's, and with every checkpoint that was read."""
 
+from tests.history.erasure_checks import is_logged_leaf
 from tests.history.events import CheckpointRead, FinalLog
 from tests.history.formats import parse_checkpoint
 from tests.history.site_history import SiteHistory, decode_leaves
@@ -32,5 +33,5 @@ def _check_final_log(history: SiteHistory, final_log: FinalLog, subject: str) ->
     if checkpoint.size != len(final_log.leaves) or not log.is_witnessed(checkpoint):
         history.violations.add(Kind.UNLOGGED, f"no witnessed checkpoint covers {subject}")
     for index, leaf in enumerate(decode_leaves(final_log)):
-        if log.leaves[index : index + 1] != [leaf]:
+        if not is_logged_leaf(history, history.logs.index(log), index, leaf):
             history.violations.add(Kind.UNLOGGED, f"leaf {index} of {subject} is not in the gate's log")

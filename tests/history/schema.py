@@ -115,6 +115,14 @@ class Withdraw(Action, tag="withdraw"):
     queries: list[str] | None
 
 
+class Erase(Withdraw, tag="erase"):
+    pass
+
+
+class SetRetention(Action, tag="set-retention"):
+    days: Annotated[int, msgspec.Meta(ge=1)]
+
+
 class Close(Action, tag="close"):
     pass
 
@@ -171,6 +179,8 @@ class Command(Closed, omit_defaults=True):
         | Pause
         | Resume
         | Withdraw
+        | Erase
+        | SetRetention
         | Close
         | ActivateFormat
         | SetLifetimeCap
@@ -329,6 +339,11 @@ class GenerationRequest(AddRosterRequest):
     generation: Count
 
 
+class AddErasureRequest(GenerationRequest):
+    entry: bytes
+    start_time: Count
+
+
 class MirrorRequest(GenerationRequest):
     start: Count
 
@@ -365,6 +380,7 @@ REQUEST_TYPES: dict[tuple[str, str], type[Closed]] = {
     ("witness", "/v1/add-roster"): AddRosterRequest,
     ("witness", "/v1/report"): ReportRequest,
     ("shard", "/v1/add-roster"): AddRosterRequest,
+    ("shard", "/v1/add-erasure"): AddErasureRequest,
     ("shard", "/v1/deliver"): DeliverRequest,
     ("shard", "/v1/deliver-chunks"): DeliverChunksRequest,
     ("shard", "/v1/mirror-chunks"): MirrorChunksRequest,

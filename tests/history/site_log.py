@@ -101,6 +101,8 @@ class SiteLog(SignedLog):
         self.releases: list[LoggedRelease] = []
         self.periods: list[Period] = []
         self.withdrawals: dict[int, schema.Withdraw] = {}
+        # Each `erase` and `set-retention` with the date of its entry, by index.
+        self.erasures: dict[int, tuple[datetime.date, schema.Erase | schema.SetRetention]] = {}
         self._violations = violations
         self._budget: schema.SetBudget | None = None
         # An approved plan may wait for the next period, so the plan in force is one of those approved.
@@ -136,6 +138,19 @@ class SiteLog(SignedLog):
     def select_releases(self, start: int, end: int) -> list[LoggedRelease]:
         first, last = (bisect.bisect_left(self.releases, i, key=lambda r: r.index) for i in (start, end))
         return self.releases[first:last]
+
+    def is_erased(self, entry: schema.ReleaseEntry, today: datetime.date) -> bool:
+        """Return whether this log's commands let the vendor remove the payload of `entry` by `today`."""
+        replaced_on = datetime.date.max
+        for date, action in reversed(self.erasures.values()):
+            if isinstance(action, schema.Erase):
+                if entry.overlaps_range(action.first_window, min(action.last_window or date, date)):
+                    return True
+            elif entry.window <= replaced_on and (today - entry.window).days > action.days:
+                return True
+            else:
+                replaced_on = date
+        return False
 
     def _apply_entry(self, index: int, entry: schema.SiteEntry, payload: bytes) -> None:
         if isinstance(entry, schema.GenesisEntry | schema.RosterEntry):
@@ -187,6 +202,12 @@ class SiteLog(SignedLog):
         action = command.action
         if entry.payload_sha256 != getattr(action, "plan_sha256", None):
             raise ValueError(f"its payload is not the one that {action} names")
+        if isinstance(action, schema.Erase | schema.SetRetention):
+            if self._format < 3 or getattr(action, "queries", None):
+                raise ValueError(f"{action} precedes the activation of format 3, or names queries")
+            self.erasures[index] = (convert_to_date(entry.time) if entry.time else datetime.date.max, action)
+        if isinstance(action, schema.SetRetention):
+            return
         if isinstance(action, schema.SetBudget):
             self._set_budget(action)
         elif isinstance(action, schema.ApprovePlan):
