@@ -18,8 +18,15 @@ from collections import Counter
 from concurrent.futures import ProcessPoolExecutor
 
 from tests.simulation.admin import mutations as admin_mutations
+from tests.simulation.admin.erasure import draw_erasure_steps
 from tests.simulation.admin.generator import draw_steps
-from tests.simulation.admin.schedule import draw_file_steps, run_admin_file_seed, run_admin_seed, run_steps
+from tests.simulation.admin.schedule import (
+    draw_file_steps,
+    run_admin_erasure_seed,
+    run_admin_file_seed,
+    run_admin_seed,
+    run_steps,
+)
 from tests.simulation.admin.shrinking import find_failure, shrink_failure
 from tests.simulation.admin.steps import format_steps, parse_steps
 from tests.simulation.admin.vendor_credentials import draw_vendor_steps, run_admin_vendor_seed
@@ -48,6 +55,7 @@ SIMULATORS = {
     "admin": run_admin_seed,
     "admin-files": run_admin_file_seed,
     "admin-vendor": run_admin_vendor_seed,
+    "admin-erasure": run_admin_erasure_seed,
     "shard": run_shard_seed,
     "rosters": run_roster_seed,
     "node": run_node_seed,
@@ -115,7 +123,11 @@ def replay_seed(arguments: argparse.Namespace) -> int:
 def shrink_seed(arguments: argparse.Namespace) -> int:
     logging.disable(logging.WARNING)
     seed = arguments.seed
-    variants = {"admin-files": draw_file_steps, "admin-vendor": draw_vendor_steps}
+    variants = {
+        "admin-files": draw_file_steps,
+        "admin-vendor": draw_vendor_steps,
+        "admin-erasure": draw_erasure_steps,
+    }
     steps = variants.get(arguments.simulator, draw_steps)(seed)
     with apply_mutation(arguments.mutation):
         if (error := find_failure(seed, steps)) is None:

@@ -89,7 +89,7 @@ def audit_site(simulation: Simulation) -> CommandResult:
 # The owner's policy.
 
 
-def _record_result(fact: Fact, result: CommandResult, *other_holders: str) -> CommandResult:
+def record_result(fact: Fact, result: CommandResult, *other_holders: str) -> CommandResult:
     if result.exit_code == 0:
         fact.confirm_holders("gate", "witnesses", "owner", *other_holders)
     return result
@@ -103,7 +103,7 @@ def set_budget(simulation: Simulation, epsilon: str, period_length: str, delta: 
         "budget", Budget(compute_rho_cap(float(epsilon), float(delta)), period_length)
     )
     options = ("--epsilon", epsilon, "--period", period_length, "--delta", delta)
-    _record_result(fact, simulation.run_as("owner", "policy", "set-budget", *options, "--yes"))
+    record_result(fact, simulation.run_as("owner", "policy", "set-budget", *options, "--yes"))
     simulation.oracle.record_budget(fact)
 
 
@@ -112,7 +112,7 @@ def set_lifetime_cap(simulation: Simulation, epsilon: str) -> CommandResult:
     # The cap has the budget's delta, of which 1e-6 is the largest.
     fact = simulation.oracle.add_fact("lifetime-cap", compute_rho_cap(float(epsilon), 1e-6))
     result = simulation.run_as("owner", "policy", "set-budget", "--lifetime-epsilon", epsilon, "--yes")
-    return _record_result(fact, result)
+    return record_result(fact, result)
 
 
 @register_action("plan", tuple(PLANS), weight=0.7, message_count=20)
@@ -161,13 +161,13 @@ def withdraw_releases(
     fact = simulation.oracle.add_fact("withdrawal", selection)
     options = ("--from", first_window, "--to", last_window, *(("--query", query) if selection.query else ()))
     result = simulation.run_as("owner", "policy", "withdraw", *options)
-    _record_result(fact, result, "model-log", simulation.oracle.current_shard)
+    record_result(fact, result, "model-log", simulation.oracle.current_shard)
 
 
 @register_action("close", weight=0.4, message_count=50)
 def close_site(simulation: Simulation) -> CommandResult:
     fact, bundle_file = simulation.oracle.add_fact("closure"), simulation.cluster.directory / "final.jsonl"
-    return _record_result(
+    return record_result(
         fact, simulation.run_as("owner", "site", "close", "--confirm", SITE_NAME, "--export", bundle_file)
     )
 
@@ -198,7 +198,7 @@ def _record_revocation(fact: Fact, result: CommandResult) -> CommandResult:
         if fact.kind == "keys":  # An interrupted command may have prepared the new key already.
             fact.value -= {replica["key"] for replica in result.output["roster"]["replicas"]}
         enrolment = json.loads(result.output["roster"]["enrolment"].split("\n")[1])
-        _record_result(fact, result, "model-log", enrolment["mirror"]["shard"])
+        record_result(fact, result, "model-log", enrolment["mirror"]["shard"])
     return result
 
 

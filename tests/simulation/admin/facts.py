@@ -35,6 +35,7 @@ class Selection:
     first_window: datetime.date
     last_window: datetime.date
     query: str | None
+    is_erasure: bool = False
 
     def matches_release(self, window: str, query: str) -> bool:
         is_in_range = self.first_window <= datetime.date.fromisoformat(window) <= self.last_window

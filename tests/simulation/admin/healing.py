@@ -249,9 +249,10 @@ def _check_deliveries(simulation: Simulation, expected_digests: set[str]) -> Non
 def _merge_and_repeat_withdrawals(simulation: Simulation) -> CommandResult:
     """A merge names each withdrawal that the site's log has lost, and that its owner must repeat."""
     result = actions.merge_releases(simulation)
-    commands = re.findall(r"`egressgate (policy withdraw [^`]*)`", str(result.output))
+    commands = re.findall(r"`egressgate (policy (?:withdraw|erase) [^`]*)`", str(result.output))
     for command in commands:
-        _repeat_command("withdraw", functools.partial(simulation.run_as, "owner", *command.split()))
+        arguments = command.split() + ["--yes"] * ("erase" in command)
+        _repeat_command("withdraw", functools.partial(simulation.run_as, "owner", *arguments))
     return actions.merge_releases(simulation) if commands else result
 
 
@@ -266,9 +267,10 @@ def _check_lineage(simulation: Simulation) -> None:
         actions.check_version(simulation, version)
         if not oracle.is_delivery_lost:
             verify = functools.partial(simulation.run_as, "operator", "model", "verify", version)
-            result = _repeat_command("model-verify", verify, *[2] * bool(oracle.destroyed_digests))
+            may_lack_inputs = bool(oracle.destroyed_digests) or oracle.has_erasure_commands()
+            result = _repeat_command("model-verify", verify, *[2] * may_lack_inputs)
             require(
-                not result.exit_code or "logged its loss" in str(result),
+                not result.exit_code or "logged its loss" in str(result) or "since erased" in str(result),
                 "healed-model-verify-fails",
                 str(result),
             )

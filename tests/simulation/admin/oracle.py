@@ -53,6 +53,7 @@ class Oracle(FactTable):
         self._withdrawals_by_label: dict[str, list[Fact]] = {}
         self._revoked_requests: set[str] = set()  # The nonces of requests that must be refused.
         self._files: dict[str, bytes] = {}  # The payloads that gates have stored as files, by digest.
+        self.payloads: dict[str, bytes] = {}  # Those that a releaser or a shard could have, by digest.
         self.destroyed_digests: set[str] = set()  # Of the files that at some time no source had.
         self.sent_site_entries: set[bytes] = set()
         self.withheld_windows: set[str] = set()  # `gate recover` has said that their releases never leave.
@@ -91,9 +92,9 @@ class Oracle(FactTable):
         charge = Charge(
             datetime.date.min,
             0,
-            self._list_possible_values("budget", self._first_budget),
+            self.list_possible_values("budget", self._first_budget),
             self._list_period_lengths(),
-            max(self._list_possible_values("lifetime-cap", math.inf)),
+            max(self.list_possible_values("lifetime-cap", math.inf)),
         )
         withdrawals = self.list_held_facts("withdrawal", "gate")
         return self.add_fact("release", Submission(window.isoformat(), prohibitions, withdrawals, charge))
@@ -103,6 +104,29 @@ class Oracle(FactTable):
 
     def record_remaining_files(self, payloads: set[bytes]) -> None:
         self.destroyed_digests |= {digest for digest, each in self._files.items() if each not in payloads}
+
+    def has_erasure_commands(self) -> bool:
+        return bool(self.list_erasures() or self.list_facts("retention"))
+
+    def list_erasures(self, *holders: str) -> list[Selection]:
+        """Without `holders`, return every erasure whose command began."""
+        facts = self.list_held_facts("withdrawal", *holders) if holders else self.list_facts("withdrawal")
+        return [fact.value for fact in facts if fact.value.is_erasure]
+
+    def may_erase(self, window: str) -> bool:
+        age_days = (self.get_today() - datetime.date.fromisoformat(window)).days
+        return any(age_days > fact.value for fact in self.list_facts("retention")) or any(
+            each.matches_release(window, "") for each in self.list_erasures()
+        )
+
+    def list_sent_payloads(self, selection: Selection) -> list[bytes]:
+        digests = (
+            json.loads(entry)["payload_sha256"]
+            for fact in self.list_facts("release")
+            for query, entry in fact.value.sent_entries.items()
+            if selection.matches_release(fact.value.window, query)
+        )
+        return [self.payloads[digest] for digest in digests]
 
     def begin_merge(self, label: str) -> None:
         self._withdrawals_by_label[label] = [
@@ -146,7 +170,10 @@ class Oracle(FactTable):
                 fact.holders -= set(SHARDS)  # The gate may ask another shard than the one that holds it.
             if fact.kind == "release" and fact.is_confirmed:
                 fact.is_void = not fact.is_held_by("gate", "witnesses", *SHARDS)
-            elif fact.kind in ("stop", "closure", "withdrawal", "certificate", "keys") and fact.is_confirmed:
+            elif (
+                fact.kind in ("stop", "closure", "withdrawal", "certificate", "keys", "retention")
+                and fact.is_confirmed
+            ):
                 fact.is_void = not fact.is_held_by(*HOLDERS)
 
     def check_version(self, version: dict[str, Any]) -> None:
@@ -173,10 +200,12 @@ class Oracle(FactTable):
                 if "/model-log/" not in origin:
                     self.sent_site_entries.add(entry)
                 if json.loads(entry)["type"] == "release":
-                    self._releases_by_position[group, origin, index] = self._check_sent_release(
-                        entry, payload
-                    )
-                elif b"withdraw" in entry:
+                    self._check_omission(json.loads(entry), payload)
+                    if payload := self._find_payload(entry, payload):
+                        self._releases_by_position[group, origin, index] = self._check_sent_release(
+                            entry, payload
+                        )
+                elif b"withdraw" in entry or b"erase" in entry:
                     self.current_shard = group
 
     def observe_response(self, group: str, request: Any, response: Any) -> None:
@@ -190,15 +219,15 @@ class Oracle(FactTable):
             self._record_delivery(group, request, msgspec.msgpack.decode(response.body))
         elif request.path == "/v1/release":
             for outcome in msgspec.msgpack.decode(response.body)["outcomes"]:
-                if outcome["entry"] is not None:
-                    fact = self._check_admission(outcome["entry"], outcome["payload"])
+                if outcome["entry"] and (payload := self._find_payload(outcome["entry"], outcome["payload"])):
+                    fact = self._check_admission(outcome["entry"], payload)
                     fact.value.logged_digests.add(json.loads(outcome["entry"])["payload_sha256"])
 
     def _list_period_lengths(self) -> frozenset[str]:
         budgets = [self._first_budget, *(fact.value for fact in self.list_facts("budget"))]
         return frozenset(budget.period_length for budget in budgets)
 
-    def _list_possible_values(self, kind: str, first_value: Any) -> tuple[Any, ...]:
+    def list_possible_values(self, kind: str, first_value: Any) -> tuple[Any, ...]:
         """Return the newest value that the gate is known to hold, and each that may have replaced it."""
         values = [first_value]
         for fact in self.list_facts(kind):
@@ -245,10 +274,23 @@ class Oracle(FactTable):
             if fact := self._releases_by_position.get((shard, receipt["origin"], index)):
                 fact.holders.add(shard)
 
+    def _find_payload(self, entry: bytes, payload: bytes) -> bytes:
+        """The result is empty for a small payload that was erased before anyone outside the gate saw it."""
+        digest = (fields := json.loads(entry))["payload_sha256"]
+        if payload := self._files[digest] if "file" in fields else payload:
+            self.payloads[digest] = payload
+        return self.payloads.get(digest, b"")
+
+    def _check_omission(self, fields: dict[str, Any], payload: bytes) -> None:
+        if payload:
+            for each in self.list_erasures("gate"):
+                require(not each.matches_release(fields["window"], ""), "erased-payload-sent", f"{fields}")
+        elif "file" not in fields:
+            require(self.may_erase(fields["window"]), "payload-omitted-without-command", f"{fields}")
+
     def _check_admission(self, entry: bytes, payload: bytes) -> Fact:
         """Require that nothing forbade the witnessed release `entry`, and return its submission's fact."""
         fields = json.loads(entry)
-        payload = payload or self._files[fields["payload_sha256"]]
         fact = self.facts[round(struct.unpack_from("<q", payload)[0] / TOTAL_STEP)]
         if not fact.is_confirmed:
             fact.confirm_holders("gate", "witnesses")

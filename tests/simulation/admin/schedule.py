@@ -9,6 +9,7 @@ from tests.simulation.admin.actions import ACTIONS, start_hosts
 from tests.simulation.admin.cluster import START_TIME_SECONDS, Cluster, provision_files
 from tests.simulation.admin.command_runner import CommandKilled, CommandRunner
 from tests.simulation.admin.directories import Snapshot, read_snapshot, restore_snapshot
+from tests.simulation.admin.erasure import check_erasures, draw_erasure_steps
 from tests.simulation.admin.generator import draw_steps
 from tests.simulation.admin.healing import heal_and_check
 from tests.simulation.admin.simulation import Simulation
@@ -106,6 +107,7 @@ def run_steps(seed: int, steps: Sequence[Step]) -> RunSummary:
             _StepRunner(simulation).run_steps(steps)
             world.trace_event("healing")
             heal_and_check(simulation)
+            check_erasures(simulation)
             simulation.counts["seeds beyond the bound on forks"] += simulation.oracle.may_fork
             return RunSummary(world.compute_run_digest(), simulation.counts)
         finally:
@@ -120,6 +122,10 @@ def run_admin_seed(seed: int) -> RunSummary:
 def run_admin_file_seed(seed: int) -> RunSummary:
     """Run the steps of the `admin` seed, with a payload file in each release."""
     return run_steps(seed, draw_file_steps(seed))
+
+
+def run_admin_erasure_seed(seed: int) -> RunSummary:
+    return run_steps(seed, draw_erasure_steps(seed))
 
 
 def draw_file_steps(seed: int) -> list[Step]:

@@ -1,0 +1,113 @@
+"""The steps of an `admin` seed, with erasures and retention periods between them, and their checks."""
+
+import datetime
+import random
+
+from tests.simulation.admin.actions import copy_credentials, record_result, register_action
+from tests.simulation.admin.cluster import RECHECK_INTERVAL_SECONDS
+from tests.simulation.admin.facts import SHARDS, Selection
+from tests.simulation.admin.generator import draw_steps
+from tests.simulation.admin.simulation import Simulation
+from tests.simulation.admin.steps import Step, parse_steps
+from tests.simulation.runtime.host import Host
+from tests.simulation.system.checks import require
+
+_INSERTIONS = ("erase 9 0", "erase 9 2", "erase 5 0", "erase 2 1", "retain 3", "retain 10", "retain 400")
+_ATTEMPT_COUNT = 5
+
+
+@register_action("erase")
+def erase_releases(simulation: Simulation, first_age_days: str, last_age_days: str) -> None:
+    oracle = simulation.oracle
+    first_window, last_window = (
+        oracle.get_today() - datetime.timedelta(int(age)) for age in (first_age_days, last_age_days)
+    )
+    fact = oracle.add_fact("withdrawal", Selection(first_window, last_window, None, is_erasure=True))
+    result = simulation.run_as(
+        "owner", "policy", "erase", "--from", first_window, "--to", last_window, "--yes"
+    )
+    record_result(fact, result, "model-log", oracle.current_shard)
+    if result.exit_code == 0 and fact.restored_holders.isdisjoint(SHARDS):
+        simulation.counts["erasures"] += 1
+        names = _list_holders(simulation, simulation.cluster.list_hosts(oracle.current_shard), fact.value)
+        require(len(names) <= 1, "statement-before-removal", f"{names} hold payloads of {fact.value}")
+
+
+@register_action("retain")
+def set_retention(simulation: Simulation, days: str) -> None:
+    fact = simulation.oracle.add_fact("retention", int(days))
+    record_result(fact, simulation.run_as("owner", "policy", "set-retention", "--days", days, "--yes"))
+
+
+def check_erasures(simulation: Simulation) -> None:
+    """After healing, the policy has every command, no shard has what it erases, and they have all else."""
+    oracle = simulation.oracle
+    if not oracle.has_erasure_commands():
+        return
+    # 1. A recovery has kept each command.
+    policy = simulation.run_as("owner", "policy", "show").output
+    ranges = [
+        Selection(
+            *(datetime.date.fromisoformat(each[name]) for name in ("first_window", "last_window")), None
+        )
+        for each in policy["erasures"]
+    ]
+    for selection in oracle.list_erasures("gate"):
+        is_kept = any(
+            each.first_window <= selection.first_window and selection.last_window <= each.last_window
+            for each in ranges
+        )
+        require(is_kept, "erasure-lost", f"{selection} is not in {ranges}")
+    days = policy["retention_days"]
+    require(
+        days in oracle.list_possible_values("retention", None) or oracle.may_fork, "retention-lost", f"{days}"
+    )
+    if oracle.may_fork:
+        return
+    if days is not None:
+        ranges.append(Selection(datetime.date.min, oracle.get_today() - datetime.timedelta(days + 1), None))
+
+    # 2. Every replica of every shard removes the payloads, and each shard signs.
+    hosts, directory = simulation.cluster.list_hosts("shard"), copy_credentials(simulation)
+    for _ in range(_ATTEMPT_COUNT):
+        names = [name for each in ranges for name in _list_holders(simulation, hosts, each)]
+        report = simulation.run_as("auditor", "audit", directory=directory).output
+        if (
+            not (unconfirmed := [each for each in report["erasures"] if each["status"] != "erased"])
+            and not names
+        ):
+            break
+        simulation.runner.advance_time(RECHECK_INTERVAL_SECONDS)
+    require(not names, "erased-payload-kept", f"{names} hold payloads of {ranges}")
+    require(not unconfirmed, "erasure-unconfirmed", f"{unconfirmed}")
+
+    # 3. Nothing else was removed.
+    for row in report["releases"]:
+        is_permitted = row["vendor_copy"] != "erased" or oracle.may_erase(row["window"])
+        require(is_permitted, "erased-without-command", f"{row}")
+        if row["vendor_copy"] == "stored" and not oracle.may_erase(row["window"]):
+            payload = oracle.payloads[row["payload_sha256"]]
+            require(any(_has_bytes(host, payload) for host in hosts), "stored-payload-missing", f"{row}")
+
+
+def _has_bytes(host: Host, payload: bytes) -> bool:
+    return any(payload in file.content for file in host.drive.files.values())
+
+
+def _list_holders(simulation: Simulation, hosts: list[Host], selection: Selection) -> list[str]:
+    payloads = simulation.oracle.list_sent_payloads(selection)
+    return [host.name for host in hosts if any(_has_bytes(host, payload) for payload in payloads)]
+
+
+def draw_erasure_steps(seed: int) -> list[Step]:
+    """Each withdrawal becomes an erasure. Half of the seeds have payload files."""
+    generator = random.Random(f"erasure-steps-{seed}")
+    steps = [
+        step._replace(action="erase", arguments=step.arguments[:2]) if step.action == "withdraw" else step
+        for step in draw_steps(seed)
+    ]
+    for text in generator.choices(_INSERTIONS, k=generator.randint(1, 3)):
+        interruption = f"interrupt@{generator.randint(1, 50)}" if generator.random() < 0.15 else ""
+        index = generator.randint(0, len(steps))
+        steps[index:index] = parse_steps(f"{interruption}; {text}; {generator.choice(('', '', 'merge'))}")
+    return [*parse_steps(generator.choice(("deploy files; release 7", "release 7"))), *steps]
