@@ -68,7 +68,7 @@ manifests on a cluster, or `OutcomeWriter` on real NFS. The leads on overload an
 - Untried: the gate, the witnesses and the shard restored to an unwitnessed rotation of the log key, after the former key was deleted. It probably needs that key from a backup.
 - No history was recorded under the independent mixed load after these redesigns, and the small night was not timed.
 - Deduplication in an object store can take a second pass at the default memory limit, and was not timed there. Large Parquet objects are downloaded again for their digest.
-- `policy activate-format` and a successor log do not check the shard's version. Releases then stay `logged` until every shard replica is upgraded.
+- A successor log does not check the shard's version, and `policy activate-format` skips a replica that is down. Releases then stay `logged` until every shard replica is upgraded.
 - `gate recover --skip-lost-witnesses` waits for its whole timeout. Discarding a stale tail replays its generation on the event loop.
 - Replies still carry the whole roster chain: after 1,100 revocations, an audit took 14 s.
 - Only the vendor's merge reports a withdrawal that a restored log has lost. The loss of service proposals is not detected if the model log and the first shard lose them together.

@@ -50,8 +50,11 @@ def upgrade_with_files(fleet: Fleet) -> None:
     updates.append(release_update(fleet, "new", len(updates) + 1))
 
     # 2. A file stays logged until every replica of the shard is upgraded.
-    fleet.run_as("new", "owner", 0, "policy", "activate-format")
     file_age_days, shard_names = len(updates) + 1, cluster.list_members("shard-0")
+    fleet.run_as("new", "owner", 0, "policy", "activate-format", exit_code=2)
+    cluster.kill_nodes(*shard_names)  # Only a replica that answers can prevent the activation.
+    fleet.run_as("new", "owner", 0, "policy", "activate-format")
+    fleet.run("old", "cluster", "start", *shard_names, "--dir", ".")
     for name in shard_names:
         updates.append(update := release_update(fleet, "new", file_age_days, 75))
         fleet.check(update.get("status") == "logged", f"before the upgrade of {name}: {update}")

@@ -8,7 +8,7 @@ import msgspec
 import typer
 
 from egressgate.admin.owner_audit import audit_earlier_rho
-from egressgate.admin.site_proposals import fetch_pending_proposals
+from egressgate.admin.site_proposals import fetch_pending_proposals, require_shard_format
 from egressgate.api.log import Acknowledgement
 from egressgate.cli import policy_erasure, policy_keys, policy_releases
 from egressgate.cli.budget_options import BudgetOptions, MaxQueryCountOption
@@ -133,6 +133,8 @@ def activate_format(
     It cannot be undone, and needs every gate replica to confirm that it reads the format.
     """
     owner = Owner(config, timeout_seconds)
+    if (chain := owner.archive.find_chain()) is not None:
+        require_shard_format(config, chain)
     if (acknowledgement := owner.activate_format()) is None:
         result: dict[str, object] = {"site": owner.config.site, "index": None, "proof": None}
         text = f"Format {LOG_FORMAT} is active already."
