@@ -37,6 +37,7 @@ Each bug that was found in or after 0.3.0 has its own `bug-NAME.md`: how it show
 
 - [payload-files](payload-files.md): Large payloads are files beside the log
 - [payload-delivery](payload-delivery.md): Payload files from a gate to its shard
+- [model-files](model-files.md): Model versions are files, and what large Raft records still need
 - [chunk-transfer](chunk-transfer.md): The chunk transfer's window and hedges
 - [several-machines](several-machines.md): Several machines, not one process per site
 - [own-raft](own-raft.md): A Raft implementation of our own

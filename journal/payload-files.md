@@ -55,7 +55,7 @@ Totals use the same transfer, into memory. The release request names them by the
 
 ## What stayed
 
-Model versions, and the payloads of logs in formats 1 and 2, are still large Raft records. So the notices, partial-frame heartbeats and link probes for such records are still needed.
+The payloads of logs in formats 1 and 2 are still [large Raft records](model-files.md#large-raft-records).
 
 ## Checks
 

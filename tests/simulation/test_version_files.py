@@ -260,3 +260,11 @@ def test_timeout_of_a_submission_follows_the_leaders_copies(slow_path: str) -> N
         assert get_loop_seconds() - start_seconds > timeout_seconds
 
     submit_slowly()
+
+
+@simulate_deployment
+async def test_files_reach_the_mirror_through_a_follower(deployment: Deployment, _: SiteClients) -> None:
+    await wait_until_ready(deployment)
+    leader = next(host for host in deployment.model_log.hosts if host.program.log.is_checked)
+    deployment.world.network.block_links([leader.name], [host.name for host in deployment.shard_hosts])
+    assert (await add_large_version(deployment)).version == 1

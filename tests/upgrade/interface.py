@@ -98,6 +98,7 @@ cluster down --dir . -
 """
 # Each is in CHANGELOG.md, or has no effect. The key is a pattern for the start of a difference.
 EXPECTED_DIFFERENCES = {
+    r".*model.(init|publish|revert).*timeout": "the timeout follows the progress of the transfer",
     r"/\d+ policy activate-format owner/json/": "a new site starts in the newest format",
     r"/\d+ site close .*/json/budget/is_paused:": "the stop that precedes a closure is logged",
 }

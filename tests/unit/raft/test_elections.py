@@ -416,3 +416,13 @@ async def test_leader_stays_if_equally_congested_links_delay_each_tls_record() -
             follower._driver.handle_partial_frame(0)
         await asyncio.sleep(record_seconds)
     assert leader.is_leader and leader.term == 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/model-files.md")
+async def test_leader_stays_if_a_transfer_fills_the_queue_of_every_link() -> None:
+    group = RaftGroup()
+    leader = await group.start_members()
+    await asyncio.sleep(2)
+    group.network.faults.base_latency_seconds = 1.5
+    await asyncio.sleep(10)
+    assert leader.is_leader and leader.term == 1
