@@ -11,7 +11,7 @@ from egressgate.api import proposals, vendor
 from egressgate.api.log import Empty
 from egressgate.api.rosters import ADD_VENDOR_ROSTER, ChainRequest
 from egressgate.errors import AuthorizationError
-from egressgate.lineage.model_ledger import MAX_SLOT_COUNT
+from egressgate.lineage.version_payload import MAX_SLOT_COUNT
 from egressgate.transport.group_client import GroupClient
 from tests.integration.test_proposals import PLAN_TEXT
 from tests.support.cluster import RunningCluster, run_cli

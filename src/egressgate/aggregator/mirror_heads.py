@@ -13,8 +13,8 @@ from egressgate.errors import EgressGateError, UnavailableError, VerificationErr
 from egressgate.ledger.chain import RosterChain, TrustAnchor, verify_chain
 from egressgate.ledger.erasure import ErasedWindows
 from egressgate.ledger.roster import Enrolment, Mirror, Roster
-from egressgate.lineage.model_ledger import RosterHead
 from egressgate.lineage.releases import DecodedRelease, SiteReleases
+from egressgate.lineage.version_payload import RosterHead
 from egressgate.tlog.merkle import EMPTY_ROOT, Frontier
 from egressgate.tlog.note import parse_note
 from egressgate.transport.group_client import ShardClient

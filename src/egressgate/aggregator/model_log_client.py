@@ -32,17 +32,15 @@ from egressgate.ledger.chain import RosterChain, TrustAnchor, verify_chain
 from egressgate.ledger.payload_file import PayloadFile
 from egressgate.limits import MAX_INLINE_PAYLOAD_BYTES
 from egressgate.lineage.manifest import Manifest, VersionEntry, verify_model
-from egressgate.lineage.model_ledger import (
-    MAX_SLOT_COUNT,
-    LoggedVersion,
-    VersionPayload,
-)
+from egressgate.lineage.model_ledger import LoggedVersion
 from egressgate.lineage.site_lineage import SiteLineage
 from egressgate.lineage.version_payload import (
+    MAX_SLOT_COUNT,
     FileVersion,
     FleetUsage,
     ModelFiles,
     StoredVersion,
+    VersionPayload,
     decode_usage,
     decode_version_payload,
     encode_usage,

@@ -8,7 +8,7 @@ from pathlib import Path
 from egressgate.errors import InputError, VerificationError
 from egressgate.ledger.roster import Enrolment
 from egressgate.ledger.statement import parse_statement
-from egressgate.lineage.model_ledger import MAX_SLOT_COUNT
+from egressgate.lineage.version_payload import MAX_SLOT_COUNT
 from egressgate.storage.files import read_bounded_text
 
 ENROLMENT_SUFFIX = ".enrolment"

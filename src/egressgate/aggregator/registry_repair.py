@@ -19,7 +19,7 @@ from egressgate.api import vendor
 from egressgate.errors import UnavailableError
 from egressgate.ledger.roster import Enrolment, Mirror
 from egressgate.ledger.statement import parse_statement, verify_any_signer
-from egressgate.lineage.model_ledger import SiteUsage
+from egressgate.lineage.version_payload import SiteUsage
 from egressgate.storage.files import write_file
 from egressgate.transport.timing import CALL_TIMEOUT_SECONDS
 

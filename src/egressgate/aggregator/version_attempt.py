@@ -19,15 +19,10 @@ from egressgate.ledger.roster import Enrolment
 from egressgate.lineage.manifest import LABEL_PATTERN
 from egressgate.lineage.merge import ParentFiles
 from egressgate.lineage.model_file import EMPTY_MODEL_FILES
-from egressgate.lineage.model_ledger import (
-    SALT_SEED_SIZE_BYTES,
-    LoggedVersion,
-    SiteUsage,
-    VersionPayload,
-)
+from egressgate.lineage.model_ledger import LoggedVersion
 from egressgate.lineage.recipe import Recipe
 from egressgate.lineage.usage import ExclusionReason
-from egressgate.lineage.version_payload import FleetUsage
+from egressgate.lineage.version_payload import SALT_SEED_SIZE_BYTES, FleetUsage, SiteUsage, VersionPayload
 
 # Another operator can take the next version number first, or a site can withdraw. Each attempt starts anew.
 MAX_ATTEMPT_COUNT = 16

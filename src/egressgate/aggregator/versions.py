@@ -34,7 +34,7 @@ from egressgate.lineage.algorithms import ALGORITHMS, MERGE_ALGORITHM, PUBLISH_A
 from egressgate.lineage.manifest import Manifest, compute_staleness
 from egressgate.lineage.merge import compute_shares, resolve_recipe
 from egressgate.lineage.model_file import build_initial_model, build_published_model
-from egressgate.lineage.model_ledger import LoggedVersion, ModelFiles
+from egressgate.lineage.model_ledger import LoggedVersion
 from egressgate.lineage.preview import MergePin, decode_pin, encode_preview, refuse_preview
 from egressgate.lineage.recipe import Recipe, validate_recipe
 from egressgate.lineage.version_builder import (
@@ -44,7 +44,7 @@ from egressgate.lineage.version_builder import (
     build_merge,
     build_payload,
 )
-from egressgate.lineage.version_payload import FleetUsage
+from egressgate.lineage.version_payload import FleetUsage, ModelFiles
 from egressgate.privacy.plan import Plan
 
 MAX_RESTARTS_PER_SITE = 2

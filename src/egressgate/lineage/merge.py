@@ -19,11 +19,11 @@ from egressgate.lineage.estimator import Floats, Updates, sum_groups
 from egressgate.lineage.manifest import Manifest, compute_staleness
 from egressgate.lineage.matrices import GroupSums
 from egressgate.lineage.model_file import convert_weights, decode_model, drain_tensors
-from egressgate.lineage.model_ledger import ModelFiles
 from egressgate.lineage.model_metadata import read_model_metadata
 from egressgate.lineage.optimizers import convert_to_direction, load_state
 from egressgate.lineage.recipe import Recipe
 from egressgate.lineage.release_table import NO_BASE_VERSION, Definition, Definitions, Mask, Selection
+from egressgate.lineage.version_payload import ModelFiles
 from egressgate.privacy.plan import VALUE_SIZE_BYTES, Query, normalize_label
 
 TENSOR_HEADER_BYTES = 256  # Bounds one tensor's entry in a safetensors header.

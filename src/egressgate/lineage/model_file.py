@@ -14,7 +14,6 @@ from safetensors import SafetensorError, TensorSpec, deserialize, serialize
 from egressgate.errors import InputError, NotFoundError
 from egressgate.limits import MAX_MODEL_BYTES
 from egressgate.lineage.estimator import Floats
-from egressgate.lineage.model_ledger import ModelFiles
 from egressgate.lineage.model_metadata import (
     DIGEST_PATTERN,
     QueryLayout,
@@ -22,6 +21,7 @@ from egressgate.lineage.model_metadata import (
     read_header_metadata,
     read_model_metadata,
 )
+from egressgate.lineage.version_payload import ModelFiles
 from egressgate.privacy.plan import Plan
 
 Tensors = dict[str, NDArray[Any]]

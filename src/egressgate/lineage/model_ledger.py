@@ -19,18 +19,13 @@ from egressgate.lineage.manifest import (
 from egressgate.lineage.model_metadata import verify_state_digest
 from egressgate.lineage.recipe import OptimizerSettings, Recipe
 from egressgate.lineage.usage import UsageRecord, verify_ranges
-from egressgate.lineage.version_payload import MAX_SLOT_COUNT as MAX_SLOT_COUNT
-from egressgate.lineage.version_payload import SALT_SEED_SIZE_BYTES as SALT_SEED_SIZE_BYTES
 from egressgate.lineage.version_payload import (
     FileVersion,
     FleetUsage,
+    SiteUsage,
     decode_version_payload,
     list_version_files,
 )
-from egressgate.lineage.version_payload import ModelFiles as ModelFiles
-from egressgate.lineage.version_payload import RosterHead as RosterHead
-from egressgate.lineage.version_payload import SiteUsage as SiteUsage
-from egressgate.lineage.version_payload import VersionPayload as VersionPayload
 from egressgate.tlog.merkle import MemoryTree, build_inclusion_proof, hash_leaf
 
 MIN_USAGE_SIZE = 256

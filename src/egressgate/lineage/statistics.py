@@ -10,8 +10,8 @@ from dataclasses import dataclass
 import numpy as np
 
 from egressgate.lineage.estimator import Floats, sum_rows
-from egressgate.lineage.model_ledger import MAX_SLOT_COUNT
 from egressgate.lineage.release_table import NO_BASE_VERSION, Definition, Definitions
+from egressgate.lineage.version_payload import MAX_SLOT_COUNT
 from egressgate.privacy.plan import MAX_LABEL_COUNT, Cadence, Query
 
 CONFIDENCE_LEVEL = 0.95

@@ -15,13 +15,14 @@ from egressgate.limits import MAX_MODEL_BYTES
 from egressgate.lineage.manifest import Manifest, VersionKind
 from egressgate.lineage.merge import ParentFiles, compute_model, screen_updates
 from egressgate.lineage.model_file import check_model_size
-from egressgate.lineage.model_ledger import ModelFiles, SiteUsage, UsageTree, VersionPayload
+from egressgate.lineage.model_ledger import UsageTree
 from egressgate.lineage.model_metadata import read_header_metadata
 from egressgate.lineage.recipe import Recipe
 from egressgate.lineage.release_table import Definitions, Rows, Selection, sort_definitions
 from egressgate.lineage.releases import SiteReleases
 from egressgate.lineage.statistics import Statistic, compute_version_statistics
 from egressgate.lineage.usage import Exclusion, ExclusionReason, UsageRange
+from egressgate.lineage.version_payload import ModelFiles, SiteUsage, VersionPayload
 
 _MODEL_FULL_BYTES = 32 * 2**20  # The limit of the logged versions that have the exclusion "model-full".
 _EMPTY_STATISTICS_SHA256 = compute_digest(b"")

@@ -5,7 +5,8 @@ import msgspec
 from egressgate.api.log import Empty
 from egressgate.api.vendor import AssignedSlots, SlotReservation
 from egressgate.errors import InputError
-from egressgate.lineage.model_ledger import MAX_SLOT_COUNT, ModelLedger
+from egressgate.lineage.model_ledger import ModelLedger
+from egressgate.lineage.version_payload import MAX_SLOT_COUNT
 from egressgate.modellog.operator_settings import list_setting_names
 from egressgate.signedlog.log import SignedLog
 

@@ -22,9 +22,9 @@ from egressgate.errors import ConflictError, InputError, RefusedError, Unavailab
 from egressgate.ledger.chain import RosterChain
 from egressgate.ledger.period import SECONDS_PER_DAY, convert_to_date
 from egressgate.ledger.site_ledger import SiteLedger
-from egressgate.lineage.model_ledger import LoggedVersion, ModelLedger, SiteUsage
+from egressgate.lineage.model_ledger import LoggedVersion, ModelLedger
 from egressgate.lineage.usage import find_withdrawal
-from egressgate.lineage.version_payload import FleetUsage
+from egressgate.lineage.version_payload import FleetUsage, SiteUsage
 from egressgate.modellog.merge_reports import find_report
 from egressgate.modellog.site_rosters import SiteRosters
 from egressgate.modellog.version_reader import VersionReader

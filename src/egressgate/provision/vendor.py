@@ -20,7 +20,7 @@ from egressgate.api.witness import FIND_LONGER_LOGS, LogSizes
 from egressgate.errors import ConflictError, EgressGateError, InputError, NotFoundError
 from egressgate.ledger.chain import TrustAnchor
 from egressgate.ledger.roster import Enrolment, Mirror, Witness
-from egressgate.lineage.model_ledger import MAX_SLOT_COUNT
+from egressgate.lineage.version_payload import MAX_SLOT_COUNT
 from egressgate.owner.archive import Archive
 from egressgate.owner.files import hold_lock, read_json_file, write_json_file
 from egressgate.owner.signer import create_key_file, write_key_file

@@ -14,7 +14,7 @@ import msgspec
 
 from egressgate.ledger.log_state import Leaf
 from egressgate.ledger.roster import CLOCK_TOLERANCE_SECONDS
-from egressgate.lineage.model_ledger import VersionPayload
+from egressgate.lineage.version_payload import VersionPayload
 from egressgate.privacy.accounting import compute_rho_cap
 from egressgate.privacy.payload import decode_grid_values
 from egressgate.tlog.note import parse_note, verify_signatures

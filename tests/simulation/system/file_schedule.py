@@ -12,7 +12,7 @@ from egressgate.aggregator.inspection import recompute_version
 from egressgate.errors import ConflictError, NotFoundError, RefusedError, UnavailableError
 from egressgate.ledger.commands import Withdraw
 from egressgate.ledger.log_state import Leaf
-from egressgate.lineage.model_ledger import VersionPayload
+from egressgate.lineage.version_payload import VersionPayload
 from egressgate.node import payload_store
 from egressgate.raft.storage import ENTRY_FILE_NAME
 from egressgate.signedlog import file_repair, orphan_files

@@ -14,9 +14,9 @@ from egressgate.errors import AuthorizationError, RefusedError, UnavailableError
 from egressgate.ledger.payload_file import describe_payload
 from egressgate.limits import MAX_INLINE_PAYLOAD_BYTES
 from egressgate.lineage import version_payload
-from egressgate.lineage.model_ledger import SiteUsage, UsageTree, VersionPayload
+from egressgate.lineage.model_ledger import UsageTree
 from egressgate.lineage.usage import UsageRange
-from egressgate.lineage.version_payload import decode_usage, split_version
+from egressgate.lineage.version_payload import SiteUsage, VersionPayload, decode_usage, split_version
 from egressgate.modellog.version_reader import VersionReader
 from egressgate.transport.group_client import GroupClient
 from egressgate.transport.signed import Credentials

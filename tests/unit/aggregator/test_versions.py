@@ -22,9 +22,9 @@ from egressgate.ledger.log_state import Leaf
 from egressgate.lineage import version_builder
 from egressgate.lineage.manifest import list_inheriting_versions
 from egressgate.lineage.model_file import decode_model, encode_model
-from egressgate.lineage.model_ledger import ModelFiles
 from egressgate.lineage.recipe import Recipe
 from egressgate.lineage.usage import Exclusion
+from egressgate.lineage.version_payload import ModelFiles
 from egressgate.privacy.plan import parse_plan_toml
 from egressgate.shard import operator_endpoints
 from tests.support.site_log import PLAN_TOML, START_DATE, derive_key

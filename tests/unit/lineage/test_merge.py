@@ -13,11 +13,11 @@ from msgspec.structs import replace
 from egressgate.ledger.canonical import compute_digest
 from egressgate.lineage import estimator, merge
 from egressgate.lineage.model_file import decode_model, encode_model
-from egressgate.lineage.model_ledger import ModelFiles
 from egressgate.lineage.recipe import Recipe
 from egressgate.lineage.release_table import Selection, group_by_definition
 from egressgate.lineage.releases import DecodedRelease
 from egressgate.lineage.statistics import compute_statistic, compute_version_statistics
+from egressgate.lineage.version_payload import ModelFiles
 from egressgate.privacy.accounting import GRID_BOUND, get_grid_step
 from egressgate.privacy.payload import encode_grid_values
 from egressgate.privacy.plan import Plan, Query

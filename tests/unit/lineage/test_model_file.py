@@ -14,9 +14,9 @@ from hypothesis.extra.numpy import array_shapes, arrays
 from egressgate.errors import InputError
 from egressgate.lineage.merge import compute_model
 from egressgate.lineage.model_file import build_initial_model, decode_model, encode_model
-from egressgate.lineage.model_ledger import ModelFiles
 from egressgate.lineage.recipe import Recipe
 from egressgate.lineage.release_table import group_by_definition
+from egressgate.lineage.version_payload import ModelFiles
 from tests.unit.lineage.test_merge import DIGEST, MEAN, PLANS, build_honest_pairs
 
 PLAN = PLANS["standard"]

@@ -11,10 +11,10 @@ from egressgate.errors import InputError
 from egressgate.ledger.canonical import compute_digest
 from egressgate.lineage.merge import compute_model
 from egressgate.lineage.model_file import EMPTY_MODEL_FILES, decode_model, encode_model
-from egressgate.lineage.model_ledger import ModelFiles
 from egressgate.lineage.optimizers import load_state
 from egressgate.lineage.recipe import Recipe, validate_recipe
 from egressgate.lineage.release_table import group_by_definition
+from egressgate.lineage.version_payload import ModelFiles
 from tests.unit.lineage.test_merge import DIGEST, MEAN, PLANS, build_pair
 
 RECORD = json.loads(Path(__file__).with_name("torch_optimizers.json").read_text())

@@ -9,11 +9,11 @@ import pytest
 from msgspec.structs import replace
 
 from egressgate.lineage import estimator, matrices, merge, spool
-from egressgate.lineage.model_ledger import ModelFiles
 from egressgate.lineage.recipe import Recipe
 from egressgate.lineage.release_table import ReleaseStore, Selection, group_by_definition
 from egressgate.lineage.releases import DecodedRelease
 from egressgate.lineage.statistics import compute_version_statistics
+from egressgate.lineage.version_payload import ModelFiles
 from egressgate.privacy.accounting import GRID_BOUND
 from egressgate.privacy.plan import Plan
 from tests.unit.lineage.test_merge import COUNT, EMPTY_MODEL, MEAN, UPDATE, build_pair

@@ -12,9 +12,7 @@ from egressgate.ledger.log_state import Leaf
 from egressgate.lineage.manifest import Manifest, decode_manifest
 from egressgate.lineage.model_ledger import (
     ModelLedger,
-    SiteUsage,
     UsageTree,
-    VersionPayload,
     build_version_leaf,
     decode_version_payload,
     verify_usage,
@@ -22,6 +20,7 @@ from egressgate.lineage.model_ledger import (
 from egressgate.lineage.recipe import ManifestRecipe
 from egressgate.lineage.site_lineage import LineageItem, SiteLineage
 from egressgate.lineage.usage import Exclusion, UsageRange
+from egressgate.lineage.version_payload import SiteUsage, VersionPayload
 from egressgate.tlog.merkle import Frontier, hash_leaf
 from tests.support.site_log import SiteLogBuilder
 
