@@ -5,6 +5,7 @@ import sys
 from pathlib import Path
 
 from tests.upgrade.credentials import check_vendor_credentials
+from tests.upgrade.erasure import check_erasure
 from tests.upgrade.fleet import Fleet
 from tests.upgrade.interface import compare_interfaces
 from tests.upgrade.mixed_faults import check_mixed_faults
@@ -23,6 +24,7 @@ parser.add_argument(
         "credentials",
         "payload-files",
         "model-files",
+        "erasure",
         "interface",
     ],
 )
@@ -44,6 +46,8 @@ elif options.check == "model-files":
     check_model_files(fleet)
 elif options.check == "credentials":
     check_vendor_credentials(fleet)
+elif options.check == "erasure":
+    check_erasure(fleet)
 else:
     RollingUpgrade(fleet).run()
 print(f"{fleet.command_count} commands, {len(fleet.failures)} failed checks", *fleet.failures, sep="\n")

@@ -23,7 +23,7 @@ async def upload_missing_files(
 
     def is_erased(index: int) -> bool:
         leaf = log.store.read_leaf(generation, index)[0]
-        return find_erased_leaves(log.store.state, [leaf], log.estimate_time())[0]
+        return find_erased_leaves(log, generation, [leaf])[0]
 
     async def send_range(index: int, file_index: int, file: PayloadFile, chunks: range) -> list[int]:
         data = await log.read_chunks(file, chunks) if chunks else b""

@@ -1,6 +1,8 @@
 """The steps of an `admin` seed, with erasures and retention periods between them, and their checks."""
 
+import base64
 import datetime
+import json
 import random
 
 from tests.simulation.admin.actions import copy_credentials, record_result, register_action
@@ -36,7 +38,12 @@ def erase_releases(simulation: Simulation, first_age_days: str, last_age_days: s
 @register_action("retain")
 def set_retention(simulation: Simulation, days: str) -> None:
     fact = simulation.oracle.add_fact("retention", int(days))
-    record_result(fact, simulation.run_as("owner", "policy", "set-retention", "--days", days, "--yes"))
+    result = simulation.run_as("owner", "policy", "set-retention", "--days", days, "--yes")
+    record_result(fact, result, simulation.oracle.current_shard)
+    if result.exit_code == 0:
+        entry = json.loads(base64.b64decode(result.output["proof"]["entry"]))
+        logged_on = datetime.datetime.fromtimestamp(entry["time"], datetime.UTC).date()
+        simulation.oracle.ended_windows[fact] = logged_on - datetime.timedelta(fact.value + 1)
 
 
 def check_erasures(simulation: Simulation) -> None:

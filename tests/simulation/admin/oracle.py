@@ -54,6 +54,7 @@ class Oracle(FactTable):
         self._revoked_requests: set[str] = set()  # The nonces of requests that must be refused.
         self._files: dict[str, bytes] = {}  # The payloads that gates have stored as files, by digest.
         self.payloads: dict[str, bytes] = {}  # Those that a releaser or a shard could have, by digest.
+        self.ended_windows: dict[Fact, datetime.date] = {}  # The last that each retention ended at once.
         self.destroyed_digests: set[str] = set()  # Of the files that at some time no source had.
         self.sent_site_entries: set[bytes] = set()
         self.withheld_windows: set[str] = set()  # `gate recover` has said that their releases never leave.
@@ -205,7 +206,7 @@ class Oracle(FactTable):
                         self._releases_by_position[group, origin, index] = self._check_sent_release(
                             entry, payload
                         )
-                elif b"withdraw" in entry or b"erase" in entry:
+                elif any(action in entry for action in (b"withdraw", b"erase", b"set-retention")):
                     self.current_shard = group
 
     def observe_response(self, group: str, request: Any, response: Any) -> None:
@@ -285,6 +286,9 @@ class Oracle(FactTable):
         if payload:
             for each in self.list_erasures("gate"):
                 require(not each.matches_release(fields["window"], ""), "erased-payload-sent", f"{fields}")
+            for fact, window in self.ended_windows.items():
+                is_held = fact.is_held_by("gate") and "gate" not in fact.former_holders
+                require(not is_held or fields["window"] > str(window), "erased-payload-sent", f"{fields}")
         elif "file" not in fields:
             require(self.may_erase(fields["window"]), "payload-omitted-without-command", f"{fields}")
 

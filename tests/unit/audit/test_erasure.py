@@ -90,6 +90,19 @@ def test_retention_needs_a_new_statement_for_each_ended_window(site: ErasingSite
     assert summarize_report(site.run_audit()) == (["overdue"], ["erased", None], ["erasure-overdue"])
 
 
+def test_idle_site_needs_no_statement_for_the_days_after_its_last_entry(site: ErasingSite) -> None:
+    site.deliver_command(SetRetention(days=1))
+    site.advance_time(2 * SECONDS_PER_DAY)
+    site.sign_statement()
+    site.advance_time(9 * SECONDS_PER_DAY)
+    assert summarize_report(site.run_audit()) == (["erased"], ["erased", "erased"], [])
+    assert summarize_report(site.run_nights().run_audit()) == (
+        ["pending"],
+        ["erased", "erased", "stored"],
+        [],
+    )
+
+
 def test_expiry_by_the_vendor_needs_no_command(site: ErasingSite) -> None:
     site.sign_statement(expired_sizes=(site.log.ledger.size - 2,))
     assert summarize_report(site.run_audit()) == ([], ["erased", "stored"], [])

@@ -89,6 +89,7 @@ def list_erasures(site: SiteHistory, receipts: ReceiptIndex, statements: Stateme
     if log is None or not any(each.state.erasure_policy for each in site.copies.values()):
         return []
     now_seconds, holders, erasures = log.read_witness_time(), list_payload_holders(site), []
+    holders[-1] = holders[-1]._replace(last_window=convert_to_date(log.state.time))
 
     def is_confirmed(holder: PayloadHolder, selection: Erase | None) -> bool:
         statement = statements.get(holder.mirror.key)
@@ -99,34 +100,39 @@ def list_erasures(site: SiteHistory, receipts: ReceiptIndex, statements: Stateme
             pending = [each for each in holders if not is_confirmed(each, rule)]
             is_overdue = now_seconds - time_seconds >= ERASURE_TIMEOUT_SECONDS
         else:
-            # A former shard that never got the command's entry has no later release either.
-            keys = (
-                {receipt.mirror_key for receipt in receipts.list_earliest(*position)} if holders[1:] else ()
-            )
-            rules = {
-                each: _limit_rule(rule, each.last_window)
-                if each.end_position is None or each.mirror.key in keys
-                else _limit_rule(rule, min(each.last_window, convert_to_date(time_seconds)))
-                for each in holders
-            }
-            due_seconds = now_seconds - RETENTION_TIMEOUT_SECONDS
+            rules = {each: _limit_rule(rule, each.last_window) for each in holders}
+            for holder in holders[:-1]:
+                # A former shard that never got the command's entry has no later release either.
+                if all(each.mirror_key != holder.mirror.key for each in receipts.read_receipts(*position)):
+                    rules[holder] = _limit_rule(rules[holder], convert_to_date(time_seconds))
             pending = [
                 each for each in holders if not is_confirmed(each, _find_ended(rules[each], now_seconds))
             ]
+            due_seconds = now_seconds - RETENTION_TIMEOUT_SECONDS
             is_overdue = time_seconds <= due_seconds and not all(
-                is_confirmed(each, _find_ended(rules[each], due_seconds)) for each in pending
+                is_confirmed(each, _limit_to_releases(site, _find_ended(rules[each], due_seconds)))
+                for each in pending
             )
         erasures.append(
             LoggedErasure(
                 position,
                 time_seconds,
                 None if isinstance(rule, Erase) else rule.days,
-                rule if isinstance(rule, Erase) else _find_ended(rule, now_seconds),
+                rule if isinstance(rule, Erase) else _find_ended(rules[holders[-1]], now_seconds),
                 "erased" if not pending else "overdue" if is_overdue else "pending",
                 [each.mirror.shard for each in pending],
             )
         )
     return erasures
+
+
+def _limit_to_releases(site: SiteHistory, selection: Erase | None) -> Erase | None:
+    """End `selection` at its last window with a release, so that days without any are never overdue."""
+    if selection is None or selection.last_window is None:
+        return selection
+    end = selection.last_window.toordinal()
+    ordinals = (day for log in site.copies.values() for day in log.state.released_queries if day <= end)
+    return selection.limit_range(datetime.date.fromordinal(max(ordinals, default=end)))
 
 
 def _limit_rule(rule: RetentionRule, last_window: datetime.date) -> RetentionRule:

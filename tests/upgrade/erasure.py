@@ -1,0 +1,38 @@
+"""One site erases payloads that the last release stored, while another site stays on that release."""
+
+from tests.upgrade.fleet import Fleet
+from tests.upgrade.mixed_faults import format_window
+
+
+def check_erasure(fleet: Fleet) -> None:
+    fleet.create_cluster(site_count=2)
+    try:
+        erase_beside_old_site(fleet)
+    finally:
+        fleet.run("new", "cluster", "down", "--dir", ".")
+
+
+def erase_beside_old_site(fleet: Fleet) -> None:
+    for site in range(2):
+        for age_days in (9, 2, 1):
+            fleet.release("old", site, age_days)
+        fleet.run_as("old", "auditor", site, "audit")
+    fleet.upgrade_nodes(*(node.name for node in fleet.cluster.nodes if node.group != "site-0001-gate"))
+    commands = (
+        ("policy", "set-retention", "--days", 5, "--yes"),
+        ("policy", "erase", "--from", format_window(1), "--yes"),
+    )
+    for command in commands:
+        error = fleet.run_as("new", "owner", 0, *command, exit_code=3)
+        fleet.check("activate-format" in str(error), f"{command} did not name the remedy: {error}")
+    for command in (("policy", "activate-format"), *commands):
+        fleet.run_as("new", "owner", 0, *command)
+
+    merge = fleet.run_operator("new", "model", "merge", "--label", "new")
+    fleet.check(merge.get("exclusion_counts") == {"erased": 2, "withdrawn": 2}, f"the merge gave {merge}")
+    fleet.run_operator("new", "model", "verify")
+    copies = [row["vendor_copy"] for row in fleet.run_as("new", "auditor", 0, "audit")["releases"][::2]]
+    fleet.check(copies == ["erased", "stored", "erased"], f"the vendor's copies are {copies}")
+    fleet.release("old", 1, 0)
+    usages = [row["usage"] for row in fleet.run_as("old", "auditor", 1, "audit")["releases"][::2]]
+    fleet.check(usages == ["merged"] * 3 + ["not-merged"], f"the old auditor reports {usages}")
