@@ -44,6 +44,15 @@ def test_file_is_copied_from_a_former_shard_if_the_log_has_lost_the_move():
     assert run_steps(0, parse_steps(steps)).counts["successors"] == 1
 
 
+def test_successor_repeats_a_loss_that_its_predecessor_never_delivered():
+    steps = (
+        "deploy files; release 2; backup a; down shard-0 12; release 6; restore a gate; up shard-0 1; "
+        "wait 3; recover; down witnesses 123; up shard-0; wait 10; backup b; down shard-0; up witnesses; "
+        "wait 3; pause; restore b gate; up shard-0; wait 1; recover"
+    )
+    assert run_steps(0, parse_steps(steps)).counts["successors"] == 1
+
+
 class WithdrawalSchedule(FileSchedule):
     """Its only step merges while a withdrawal follows an undelivered file."""
 

@@ -83,18 +83,21 @@ class FileRepairer:
             functools.partial(self._repair_leaves, repair_leaf),
         )
         repaired_leaves: tuple[LeafFiles, ...] = ()
-        repaired_damage_count = 0
+        repaired_damage_count = repaired_generation = 0
 
         def has_changed() -> bool:
             is_current = (
-                self._store.files.leaves is repaired_leaves and self._damage_count == repaired_damage_count
+                self._store.files.leaves is repaired_leaves
+                and self._damage_count == repaired_damage_count
+                and max(0, self._store.generation) == repaired_generation
             )
             return not is_current and self._replica.node.is_loaded
 
         while await self._replica.changes.wait_until(has_changed):
             leaves, damage_count = self._store.files.leaves, self._damage_count
+            generation = max(0, self._store.generation)
             if await backoff.run_attempt(repair_leaves, EgressGateError, "a payload file is missing: "):
-                repaired_leaves, repaired_damage_count = leaves, damage_count
+                repaired_leaves, repaired_damage_count, repaired_generation = leaves, damage_count, generation
 
     async def _repair_leaves(self, repair_leaf: Callable[[LeafFiles], Awaitable[None]]) -> None:
         """One unavailable file delays no other."""

@@ -319,9 +319,16 @@ class LogStore(Generic[State]):
         return self._indexes.find_value(generation, lookup_key)
 
     def is_payload_lost(self, generation: int, index: int) -> bool:
-        """Return whether a committed entry logs the loss of the file of leaf `index`."""
+        """Return whether a committed entry logs the loss of the file of leaf `index`.
+
+        An entry of an ended generation counts only with a receipt, because it may never reach the shard.
+        """
         key = format_loss_key(generation, index)
-        return any(self.find_index(each, key) is not None for each in range(generation, self.generation + 1))
+        return any(
+            (loss_index := self.find_index(each, key)) is not None
+            and (each == self.generation or loss_index < self.heads[each].delivered_size)
+            for each in range(generation, self.generation + 1)
+        )
 
     def list_key_suffixes(self, generation: int, prefix: str) -> list[str]:
         """Return the rest of each committed lookup key that extends `prefix`."""
