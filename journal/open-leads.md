@@ -37,6 +37,7 @@ manifests on a cluster, or `OutcomeWriter` on real NFS. The leads on overload an
 ## What payload files still lack
 
 - No independent tester has tried files at the gate. No planted defect covers the check of files at a replica's start.
+- `admin-files` seeds 30747, 31635 and 31791 fail in the last `gate recover`, which gets no witness quorum. They were not traced. Seed 31635 passes without files.
 - A gate hashes its files at 100 kB/s, so it finds a flipped bit in an unread file only after about three hours for each GB.
 - No independent tester has tried [model versions as files](model-files.md), and no crash test stops a real process at their writes. A merge's report is one request, which grows with its deferred sites.
   The operator reads a large version of 0.4.0 in one reply. `model recover` has a fixed timeout. A shard never deletes the files of a version that the model log lost before it mirrored the leaf.

@@ -85,6 +85,8 @@ Two checks had been relaxed without tracing their failures. With them restored, 
 `admin-files` seed 2391 found **a needless loss.** The gate asks only the shards that it left after a file's entry, and took a move whose own entry was lost
 for one at index 0. Such a move now counts as the end of its generation.
 
+Seed 31560 found a loss whose entry stayed in an ended generation, so that the shard waited for the file for ever. The successor now logs it again.
+
 On real processes, a file that only a removed shard could have stopped all later receipts with no hint. The delay's reason now names `--skip-former-shard`.
 
 ## Programs of 0.4.0
