@@ -17,6 +17,7 @@ from egressgate.ledger.commands import Erase, SetRetention
 from egressgate.ledger.erasure import ErasureStatement
 from egressgate.ledger.log_state import Leaf
 from egressgate.ledger.period import SECONDS_PER_DAY
+from egressgate.lineage.usage import Exclusion
 from egressgate.tlog.keys import SigningKey
 from tests.support.audit_site import GATE_URLS, SHARD_URL, TIMEOUT_SECONDS, FakeSite, LogView, list_checks
 from tests.support.site_log import SHARD_KEY, VENDOR_KEY, SiteLogBuilder
@@ -101,6 +102,14 @@ def test_idle_site_needs_no_statement_for_the_days_after_its_last_entry(site: Er
         ["erased", "erased", "stored"],
         [],
     )
+
+
+@pytest.mark.parametrize("is_excluded", [False, True])
+def test_version_must_exclude_releases_past_retention(site: ErasingSite, is_excluded: bool) -> None:
+    exclusions = [Exclusion(site.log.ledger.size - offset, "erased") for offset in (4, 3)]
+    site.deliver_command(SetRetention(days=1))
+    site.run_nights().merge_version(exclusions=exclusions if is_excluded else ())
+    assert summarize_report(site.run_audit())[2] == ([] if is_excluded else ["usage-retention"])
 
 
 def test_expiry_by_the_vendor_needs_no_command(site: ErasingSite) -> None:

@@ -12,6 +12,7 @@ from egressgate.errors import FormatError, VerificationError
 from egressgate.ledger.chain import TrustAnchor
 from egressgate.ledger.entries import ReleaseEntry
 from egressgate.ledger.log_state import Entry, Leaf
+from egressgate.ledger.period import convert_to_date
 from egressgate.lineage.site_lineage import LineageItem, SiteLineage, VersionUsage
 from egressgate.lineage.usage import LoggedWithdrawal, UsageRange, list_withdrawals
 from egressgate.tlog.merkle import Frontier, hash_leaf
@@ -144,10 +145,35 @@ def assess_usage(
             # A withdrawal can be in a part of the record's ranges that the copy lacks.
             if len(verified_ranges) == sum(span.start < span.end for span in usage.ranges):
                 _verify_withdrawals(site, verified_ranges, withdrawals)
-                verified_versions.add(version)
+                if count := sum(_count_ended_releases(site, *item) for item in verified_ranges.items()):
+                    detail = f"version {version} used {count:,} of the releases whose retention had ended"
+                    assessment.warnings.append(Finding("usage-retention", detail))
+                else:
+                    verified_versions.add(version)
         except VerificationError as error:
             assessment.violations.append(Finding.from_error(error, f"version {version}"))
     return assessment
+
+
+def _count_ended_releases(site: SiteHistory, generation: int, span: UsageRange) -> int:
+    """Count the used releases that were past retention at the range's last entry."""
+    log = site.copies[generation]
+    policy = next(
+        log.snapshots[index] for index in reversed(log.snapshots) if index < span.end
+    ).erasure_policy
+    if not policy.retention_rules:
+        return 0
+    if (
+        last_window := policy.find_last_ended_window(
+            convert_to_date(log.entries.read_entry(span.end - 1).time)
+        )
+    ) is None:
+        return 0
+    excluded_indexes = {exclusion.index for exclusion in span.exclusions}
+    return sum(
+        isinstance(entry, ReleaseEntry) and entry.window <= last_window and index not in excluded_indexes
+        for index, entry, _ in log.entries.read_entries(span.start, span.end)
+    )
 
 
 def _verify_range(site: SiteHistory, generation: int, span: UsageRange) -> None:
