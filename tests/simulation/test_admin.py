@@ -7,6 +7,7 @@ from tests.simulation.admin.regression_cases import REGRESSION_CASES
 from tests.simulation.admin.schedule import run_steps
 from tests.simulation.admin.shrinking import find_failure, get_check_name, shrink_steps
 from tests.simulation.admin.steps import format_steps, parse_steps
+from tests.simulation.outcome import ViolationError
 from tests.simulation.test_system import JOB_COUNT, run_simulator_command
 
 SEED_COUNT = 32
@@ -68,6 +69,27 @@ def test_promises_hold_under_random_command_sequences():
 @pytest.mark.parametrize(("seed", "steps"), REGRESSION_CASES, ids=range(len(REGRESSION_CASES)))
 def test_former_failure_passes(seed, steps):
     assert run_steps(seed, parse_steps(steps)).counts["commands with exit code 0"] > 0
+
+
+@pytest.mark.xfail(strict=True, raises=ViolationError, reason="the two branches name different shards")
+@pytest.mark.parametrize(
+    ("seed", "steps"),
+    [
+        (
+            2400479,
+            "backup a; rotate-replicas 0; propose shard-1; down witnesses; accept; backup b; "
+            "restore a gate witnesses shard-0 owner; rotate-replicas 1; restore b gate",
+        ),
+        (
+            2402823,
+            "backup a; rotate-auditor; propose shard-1; accept; propose shard-0; accept; "
+            "restore a gate witnesses shard-0 owner; propose shard-1; accept",
+        ),
+    ],
+    ids=["former-shard", "present-shard"],
+)
+def test_site_recovers_from_delivered_roster_branches_with_a_move(seed, steps):
+    assert run_steps(seed, parse_steps(steps)).counts["restores of owner"] == 1
 
 
 @pytest.mark.parametrize("mutation", MUTATIONS)

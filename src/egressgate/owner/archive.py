@@ -120,6 +120,19 @@ class Archive:
         write_json_file(self.directory / "rosters.json", copy)
         return len(stored_chain.notes) - epoch
 
+    def discard_outgrown_successor(self, ledger: SiteLedger) -> bool:
+        """Drop an unwitnessed last link, and return True, if it ends `ledger` at a smaller size."""
+        chain = self.find_chain()
+        if chain is None or chain.notes[:-1] != ledger.roster_notes:
+            return False
+        head, unconfirmed_count = chain.roster.last_witnessed, len(chain.notes) - self.count_witnessed_links()
+        is_successor = chain.roster.generation > ledger.chain.roster.generation
+        if not (is_successor and unconfirmed_count and head and head.size < ledger.size):
+            return False
+        copy = _ChainCopy(roster_notes=ledger.roster_notes, unconfirmed_count=unconfirmed_count - 1)
+        write_json_file(self.directory / "rosters.json", copy)
+        return True
+
     def store_command(self, generation: int, copy: CommandCopy) -> None:
         write_json_file(self._get_command_file(generation, copy), copy)
 

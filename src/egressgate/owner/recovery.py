@@ -86,7 +86,11 @@ async def _attempt_recovery(
 ) -> Recovery:
     refill = await _request_refill(session, skips_former_shard, skips_lost_witnesses)
     abandoned_roster_count = session.archive.discard_abandoned_rosters(refill.roster_notes)
-    if abandoned_roster_count and skips_lost_witnesses:  # The gate may have left its log unchecked.
+    is_outgrown = refill.last_witnessed is not None and session.archive.discard_outgrown_successor(
+        (await session.call_endpoint(gate.GET_POLICY, Empty())).ledger
+    )
+    # Without witnesses, the gate leaves its log unchecked until the archive has its branch.
+    if is_outgrown or (abandoned_roster_count and skips_lost_witnesses):
         repeated = await _request_refill(session, skips_former_shard, skips_lost_witnesses)
         refill = msgspec.structs.replace(
             repeated, refilled_count=refill.refilled_count + repeated.refilled_count

@@ -8,6 +8,7 @@ from egressgate.ledger.abandoned_branches import find_fork_epoch, intersects_eve
 from egressgate.ledger.chain import RosterChain, verify_chain
 from egressgate.ledger.log_state import format_roster_key
 from egressgate.signedlog.rollback_check import (
+    ARCHIVE_SOURCE,
     MIN_CLAIM_COUNT,
     MIRROR_SOURCE,
     SHARD_SOURCE,
@@ -34,12 +35,12 @@ def select_chain(store: LogStore[Any], reports: list[Report], archived: RosterCh
         or (report.source == MIRROR_SOURCE and report.generation > store.generation)
     ]
     reported = sorted(
-        (report.chain for report in reports if not is_overtaken(report, reports)),
+        (each.chain for each in reports if each.source != ARCHIVE_SOURCE and not is_overtaken(each, reports)),
         key=lambda chain: (chain.roster.generation, count_holders(chain)),
         reverse=True,
     )
     shared = [chain for chain in reported if count_holders(chain) >= MIN_CLAIM_COUNT]
-    selected = _read_final_chain(store, archived)
+    selected = read_final_chain(store, archived)
     for chain in (*mirrored, *shared, own_chain, archived or own_chain, *reported):
         # The model log discards nothing, because its mirror holds unwitnessed leaves too.
         if own_chain.enrolment.is_model_log or find_fork_epoch(selected.notes, chain.notes) is None:
@@ -47,7 +48,7 @@ def select_chain(store: LogStore[Any], reports: list[Report], archived: RosterCh
     return selected
 
 
-def _read_final_chain(store: LogStore[Any], archived: RosterChain | None) -> RosterChain:
+def read_final_chain(store: LogStore[Any], archived: RosterChain | None) -> RosterChain:
     """Return the log's rosters up to the last with a receipt, or the last witnessed change of owner key.
 
     That change is final unless `archived` lacks it, because the former key can sign another branch.

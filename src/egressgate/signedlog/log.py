@@ -336,6 +336,8 @@ class SignedLog(Generic[State]):
                 raise UnavailableError(publisher.delay_reason or "earlier entries are not witnessed yet")
             time_seconds = await publisher.confirm_time()
             draft = Draft(self.store.state, time_seconds)
+            if draft.state.outgoing_epoch is not None:  # A roster can commit while the time is confirmed.
+                raise UnavailableError(publisher.delay_reason or "the handover is not witnessed yet")
             if is_time_required and draft.agreed_time_seconds is None:
                 raise UnavailableError(publisher.delay_reason or "the time is not confirmed yet")
             yield draft

@@ -335,10 +335,10 @@ class Outbound:
         message = shard.MirrorReadRequest(roster_notes=chain.notes, generation=generation, start=start)
         return await self._call_mirror(shard.READ_MIRROR, message, mirror)
 
-    async def fetch_mirror_chain(self, chain: RosterChain) -> RosterChain:
-        """Return `chain` with its shard's later links, which only a request with `roster_base` gets."""
+    async def fetch_mirror_chain(self, chain: RosterChain, mirror: Mirror) -> RosterChain:
+        """Return `chain` with the later links of `mirror`, which only a request with `roster_base` gets."""
         message = shard.MirrorReadRequest(roster_notes=chain.notes, generation=0, start=MAX_COUNT)
-        call = functools.partial(self._send_mirror_request, chain, get_mirror(chain), {"generation": 0})
+        call = functools.partial(self._send_mirror_request, chain, mirror, {"generation": 0})
         page = await call_with_chain(call, shard.READ_MIRROR, message, len(chain.notes), stores_links=False)
         return verify_chain(chain.notes + page.later_roster_notes)
 

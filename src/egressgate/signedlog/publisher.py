@@ -52,7 +52,7 @@ class Publisher(Generic[State]):
         self._has_passed_check = False  # In this term, and after the last rollback that was found.
         self._has_slow_clock = False  # In the last round.
         self._kept_reports: dict[tuple[str, int], Report] = {}  # By source and generation.
-        self._started_count = self._finished_count = self._requested_count = 0
+        self._started_count = self._finished_count = self._requested_count = self._urgent_count = 0
         self.last_round: Round | None = None
 
     @property
@@ -92,8 +92,10 @@ class Publisher(Generic[State]):
         self._replica.changes.notify_waiters()
         return self._requested_count
 
-    async def request_round(self) -> Round | None:
+    async def request_round(self, *, skips_backoff: bool = False) -> Round | None:
         """Return the outcome of a round that starts after this call; None if it failed."""
+        if skips_backoff:
+            self._urgent_count = self._started_count + 1
         await self._wait_for_round(self.start_round())
         return self.last_round
 
@@ -107,7 +109,11 @@ class Publisher(Generic[State]):
 
     async def publish_forever(self) -> None:
         replica = self._replica
-        backoff = Backoff(replica.environment.random)
+
+        async def wait_unless_urgent(delay_seconds: float) -> None:
+            await replica.changes.wait_until(lambda: self._urgent_count > self._started_count, delay_seconds)
+
+        backoff = Backoff(replica.environment.random, sleep=wait_unless_urgent)
         self.start_round()
         while True:
             await replica.changes.wait_until(self._has_work, replica.draw_recheck_delay_seconds())

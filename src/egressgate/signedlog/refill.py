@@ -21,7 +21,7 @@ from egressgate.ledger.canonical import MAX_COUNT
 from egressgate.ledger.chain import RosterChain, RosterNotes, verify_chain
 from egressgate.ledger.log_state import LogState
 from egressgate.ledger.roster import Mirror, Witness
-from egressgate.signedlog.chain_selection import list_blocking_chains, select_chain
+from egressgate.signedlog.chain_selection import list_blocking_chains, read_final_chain, select_chain
 from egressgate.signedlog.features import FeatureNegotiator
 from egressgate.signedlog.mirror_copy import DISCARD_FEATURE, Branch, MirrorCopier
 from egressgate.signedlog.mirror_link import MirrorLink
@@ -215,7 +215,7 @@ class Refiller:
         refill = Refill()
         async with self._lock:
             while True:  # Each pass has added a roster, which can name other witnesses or another shard.
-                await publisher.request_round()
+                await publisher.request_round(skips_backoff=True)
                 await self.discard_abandoned_rosters(self.select_chain(archived))
                 own_chain, other_branch = store.state.chain, self._find_shard_branch(archived)
                 refusal = await self._find_refusal(other_branch or self.select_chain(archived))
@@ -253,11 +253,14 @@ class Refiller:
         prefixes = (refused.notes[:count] for count in reversed(range(1, len(refused.notes))))
         is_archive_other = archived is not None and find_fork_epoch(archived.notes, refused.notes)
         for notes in itertools.chain([archived.notes] if archived and is_archive_other else [], prefixes):
-            if not isinstance(await self._find_refusal(chain := verify_chain(notes)), VerificationError):
-                with contextlib.suppress(AuthorizationError, FormatError):  # The shard may be of 0.4.0.
-                    mirrored = await self._replica.outbound.fetch_mirror_chain(chain)
-                    await self._keep_shard_chain(get_mirror(chain), mirrored)
-                return chain
+            chain = verify_chain(notes)
+            with contextlib.suppress(VerificationError):  # Only the shard's later rosters may prove its head.
+                if isinstance(await self._find_refusal(chain), VerificationError):
+                    continue
+            with contextlib.suppress(AuthorizationError, FormatError):  # The shard may be of 0.4.0.
+                mirrored = await self._replica.outbound.fetch_mirror_chain(chain, get_mirror(chain))
+                await self._keep_shard_chain(get_mirror(chain), mirrored)
+            return chain
         raise refusal
 
     async def _find_refusal(self, chain: RosterChain) -> AuthorizationError | VerificationError | None:
@@ -284,14 +287,31 @@ class Refiller:
         if not any(each.source == source and mirrored.notes[-1] in each.chain.notes for each in reports):
             self._get_publisher().keep_report(Report(source, mirrored, None))
 
+    async def _follow_former_shard(self, chain: RosterChain, mirror: Mirror) -> None:
+        """Select the branch of `mirror`, unless it refuses the log's final rosters: the move may be lost."""
+        final_chain = read_final_chain(self._replica.store, None)
+        mirrored = await self._replica.outbound.fetch_mirror_chain(final_chain, mirror)
+        if find_fork_epoch(chain.notes, mirrored.notes):
+            await self._keep_shard_chain(mirror, mirrored)
+
     async def _copy_shards(self, chain: RosterChain, refill: Refill) -> None:
         replica, mirrors = self._replica, list_shards(chain)
 
         async def probe_shard(mirror: Mirror) -> None:
             with _record_shard_error(chain, mirror, refill):
-                page = await replica.outbound.fetch_mirror_page(chain, 0, MAX_COUNT, mirror)
+                try:
+                    page = await replica.outbound.fetch_mirror_page(chain, 0, MAX_COUNT, mirror)
+                except VerificationError as error:
+                    if error.check == "roster-fork":
+                        await self._follow_former_shard(chain, mirror)
+                    raise
                 if page.later_roster_notes:  # Even a former shard gets each witnessed roster.
                     await self._keep_shard_chain(mirror, verify_chain(chain.notes + page.later_roster_notes))
+                elif not (replica.outbound.count_omitted_links() or chain.enrolment.is_model_log):
+                    with contextlib.suppress(FormatError, UnavailableError):  # The shard may be of 0.4.0.
+                        mirrored = await replica.outbound.fetch_mirror_chain(chain, mirror)
+                        if len(mirrored.notes) > len(chain.notes):
+                            await self._keep_shard_chain(mirror, mirrored)
 
         def list_readable_shards() -> list[Mirror]:
             return [mirror for mirror in mirrors if mirror.key not in refill.shard_errors]
@@ -344,7 +364,7 @@ class Refiller:
     async def recheck_log(self) -> Rollback | None:
         """Return the proof that the log is still incomplete, if there is one. Raise if that is unknown."""
         publisher = self._get_publisher()
-        if await publisher.request_round() is None and publisher.rollback is None:
+        if await publisher.request_round(skips_backoff=True) is None and publisher.rollback is None:
             raise UnavailableError(publisher.delay_reason or "the witnesses did not answer")
         return publisher.rollback
 

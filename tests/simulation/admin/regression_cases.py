@@ -236,4 +236,37 @@ REGRESSION_CASES = [
         "restore b1 gate witnesses shard-0",
     ),
     (2301463, "backup a; close; down witnesses; restore a owner; rotate-replicas 012; close"),
+    (2401484, "rotate-auditor; restore empty gate witnesses shard-0; destroy-witnesses@51; recover"),
+    (
+        2401831,
+        "backup b0; rotate-auditor; backup b1; restore b0 witnesses shard-0 owner gate; rotate-owner; "
+        "destroy-witnesses; restore b1 gate",
+    ),
+    (
+        2403517,
+        "backup b0; down shard-0 123; release 0; revoke-releaser; backup b2; restore b0 gate; up shard-0; "
+        "wait 1; interrupt@90; recover; pause@20; revoke-releaser; restore b2 gate",
+    ),
+    (
+        2405203,
+        "backup b0; rotate-owner; propose shard-1; down witnesses 123; accept; backup b1; restore b0 "
+        "witnesses shard-0 owner gate; rotate-auditor; restore b1 witnesses; restore empty gate",
+    ),
+    (
+        2408011,
+        "backup a; rotate-auditor; backup b1; restore a gate owner shard-0 witnesses; rotate-replicas 012; "
+        "restore b1 gate",
+    ),
+    (
+        2300639,
+        "deploy delete-retired-keys; backup a; destroy-witnesses@37; revoke-releaser; set-witnesses 1; "
+        "revoke-owner; down witnesses; restore a gate; restore a gate shard-0 model-log owner; up "
+        "witnesses; wait 1; rotate-replicas 01; recover-model; recover",
+    ),
+    (30407, "restore empty gate witnesses shard-0; set-witnesses 0"),
+    (
+        30575,
+        "deploy format-1; backup b0; rotate-owner; down shard-0; rotate-owner; up shard-0; recover; down "
+        "shard-0; restore b0 gate witnesses owner; pause",
+    ),
 ]

@@ -141,7 +141,7 @@ def test_invalid_page_is_not_copied_and_is_read_again(tmp_path, defect: str) -> 
 
     async def fetch_invalid_page(*arguments) -> shard.MirrorPage:
         page = await fetch_page(*arguments)
-        return replace(page, **INVALID_PAGE_FIELDS[defect](page))
+        return replace(page, **INVALID_PAGE_FIELDS[defect](page)) if page.leaves else page
 
     async def run_scenario(site: SimulatedSite) -> None:
         await start_successor_without_last_delivery(site, open_session(site, tmp_path))
