@@ -27,7 +27,7 @@ from benchmarks.scripted_site import ScriptedSite, Vendor
 from egressgate.cluster.control import Cluster, NodeStatus
 from egressgate.cluster.local import ClusterOptions, start_cluster
 from egressgate.node.disk import open_disk
-from egressgate.shard.record_log import ENTRY_FILE_NAME, INDEX_FILE_NAME
+from egressgate.shard.log_rewrite import ENTRY_FILE_NAME, INDEX_FILE_NAME
 from egressgate.shard.records import MirrorLeaves, encode_record
 from egressgate.storage.entries import EntryKind, create_entry
 from egressgate.storage.log_file import LogFile

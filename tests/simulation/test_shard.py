@@ -13,8 +13,8 @@ from egressgate.api.shard import DELIVER
 from egressgate.errors import UnavailableError, VerificationError
 from egressgate.ledger.commands import Withdraw
 from egressgate.shard import exchange, store
+from egressgate.shard.log_rewrite import ENTRY_FILE_NAME
 from egressgate.shard.peer_messages import ChangesRequest, Restart
-from egressgate.shard.record_log import ENTRY_FILE_NAME
 from tests.simulation.outcome import ViolationError
 from tests.simulation.runtime.disk import EMPTY_BACKUP
 from tests.simulation.runtime.loop import get_loop_seconds, run_simulation, wait_until

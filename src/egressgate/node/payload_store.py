@@ -30,6 +30,9 @@ class PayloadStore:
     def __init__(self, environment: Environment, directory_name: str = "payloads") -> None:
         self.directory_name = directory_name
         self.on_damage: Callable[[PayloadFile], None] = lambda _: None
+        self.erased_names: set[str] = (
+            set()
+        )  # A write to one of these files is dropped, as if it were complete.
         self._directory = environment.disk.open_directory(directory_name)
         self._run_in_worker = environment.run_in_worker
         # The keys of all four are file names.
@@ -66,7 +69,7 @@ class PayloadStore:
         chunks = await self._run_in_worker(lambda: file.verify_chunks(start, data)) if data else range(0)
         self._record_transfer(name)
         async with self._get_lock(name):
-            if self.has_file(file):
+            if name in self.erased_names or self.has_file(file):
                 return []
             # After an error or a cancellation below, the next call reads the partial file again.
             missing = self._missing_chunks.pop(name, None) or await self._scan_partial_file(file)
@@ -122,6 +125,20 @@ class PayloadStore:
         if deleted_names:
             await self._directory.sync_names()
         return deleted_names
+
+    async def delete_erased_files(self) -> None:
+        """Delete the files of `erased_names`, each after any write in progress, whatever names them."""
+        names = sorted(self.erased_names.intersection([*self.list_names(), *self._locks]))
+        is_deleted = False
+        for name in names:
+            async with self._get_lock(name):
+                for stored_name in (name, name + PARTIAL_SUFFIX) if name in self.erased_names else ():
+                    self._missing_chunks.pop(name, None)
+                    is_deleted |= self._directory.get_size_bytes(stored_name) is not None
+                    self._directory.delete_file(stored_name)
+            await asyncio.sleep(0)
+        if is_deleted:
+            await self._directory.sync_names()
 
     def _get_lock(self, name: str) -> asyncio.Lock:
         return self._locks.setdefault(name, asyncio.Lock())

@@ -17,3 +17,5 @@ class ShardConfig(ReplicaConfig, frozen=True, kw_only=True):
     key_file: Path  # The signing key of `Mirror.key`, the same on every replica of the shard.
     vendor_key: str  # The verifier key that signs enrolments and plan proposals.
     site_quota_mib: Annotated[int, msgspec.Meta(ge=1)] | None = None  # Default: `DEFAULT_SITE_QUOTA_MIB`.
+    # Days after its window until a payload that a version has used or excluded expires. Default: never.
+    payload_retention_days: Annotated[int, msgspec.Meta(ge=0)] | None = None

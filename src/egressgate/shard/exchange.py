@@ -8,6 +8,7 @@ import contextlib
 from collections.abc import Callable
 
 import msgspec
+from msgspec.structs import replace
 
 from egressgate.errors import EgressGateError, UnavailableError, VerificationError
 from egressgate.ledger.log_state import LogState
@@ -18,12 +19,20 @@ from egressgate.shard.records import (
     MirrorLeaves,
     Record,
     StoreConflict,
+    StoreErasure,
     StoreProposalRevision,
     StoreRosters,
     decode_record,
     encode_record,
 )
-from egressgate.shard.snapshot import REVISION_KEY, ROSTERS_ORIGIN, Heads, MirrorState, Snapshot
+from egressgate.shard.snapshot import (
+    ERASURE_KEY_PREFIX,
+    REVISION_KEY,
+    ROSTERS_ORIGIN,
+    Heads,
+    MirrorState,
+    Snapshot,
+)
 from egressgate.shard.store import Replay, ShardStore, is_replay_costly
 
 MAX_UNSENT_ANSWER_BYTES = 64 << 20
@@ -67,6 +76,11 @@ class Exchanger:
             return None
         if replay is None and isinstance(record, MirrorLeaves):
             replay = self._store.replay_leaves(record)
+        if replay is not None and isinstance(record, MirrorLeaves):
+            chain = replay.ledger.chain
+            if erased := self._store.erasures.get_selection(chain.enrolment.origin, chain.roster.generation):
+                leaves = erased.strip_leaves(record.start, record.leaves)
+                record, encoded = replace(record, leaves=leaves), None
         self._store.prepared_record = (record, replay)
         try:
             self._log.append_record(encoded := encoded or encode_record(record))
@@ -173,6 +187,9 @@ class Exchanger:
             return [], []
         if key == REVISION_KEY and snapshot.heads > peer_heads:
             return [encode_record(StoreProposalRevision(snapshot.heads[0].size))], []
+        if key.startswith(ERASURE_KEY_PREFIX) and snapshot.heads:
+            site_key = key.removeprefix(ERASURE_KEY_PREFIX)
+            return [encode_record(StoreErasure(site_key, self._store.erasures.get_facts(site_key)))], []
         if snapshot.proposal is not None:
             return ([encode_record(snapshot.proposal)] if snapshot.heads > peer_heads else []), []
         records: list[bytes] = []

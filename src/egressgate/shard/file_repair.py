@@ -90,7 +90,9 @@ class ShardFileRepairer:
         return missing
 
     async def read_chunks(self, logged: LoggedFile, chunks: range) -> bytes:
-        """Return `chunks`, or nothing if every replica has answered that it lacks one of them."""
+        """Return `chunks`, or nothing if they are erased, or every replica has answered that it lacks one."""
+        if logged.is_erased:
+            return b""
         store = self._files.open_store(logged.key)
         with contextlib.suppress(NotFoundError):
             return await store.read_chunks(logged.file, chunks)

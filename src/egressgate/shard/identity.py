@@ -10,7 +10,7 @@ from egressgate.ledger.log_state import RosterEntry
 from egressgate.ledger.roster import Enrolment
 from egressgate.ledger.unverified import parse_unverified_enrolment
 from egressgate.raft.inspection import iterate_stored_records
-from egressgate.shard.record_log import ENTRY_FILE_NAME
+from egressgate.shard.log_rewrite import ENTRY_FILE_NAME
 from egressgate.shard.records import MirrorLeaves, decode_record
 from egressgate.signedlog.identity import parse_genesis_enrolment
 from egressgate.storage.group_identity import GroupBinding, GroupIdentity

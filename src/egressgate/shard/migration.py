@@ -8,7 +8,8 @@ import contextlib
 import struct
 
 from egressgate.errors import CorruptStateError
-from egressgate.shard.record_log import ENTRY_FILE_NAME, INDEX_FILE_NAME, encode_marker
+from egressgate.shard.log_rewrite import ENTRY_FILE_NAME, INDEX_FILE_NAME
+from egressgate.shard.record_log import encode_marker
 from egressgate.storage.interfaces import Disk
 from egressgate.storage.sealed import seal, unseal
 

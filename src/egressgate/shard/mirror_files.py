@@ -4,6 +4,7 @@ Each log has its own directory, so no site can name another's file. The marker d
 are checked after each load.
 """
 
+import datetime
 import functools
 import hashlib
 import sqlite3
@@ -14,6 +15,7 @@ import msgspec
 from egressgate.ledger.payload_file import PayloadFile
 from egressgate.node.environment import Environment
 from egressgate.node.payload_store import PayloadStore
+from egressgate.shard.erasure_index import ErasureIndex
 from egressgate.shard.segments import Mirror
 from egressgate.shard.snapshot import Snapshot
 from egressgate.storage.tables import ScheduleRebuild, Table
@@ -26,6 +28,7 @@ Position = tuple[int, int]  # The generation and the index of a leaf.
 class FileRow(msgspec.Struct, frozen=True, array_like=True):
     leaf_index: int
     files: tuple[PayloadFile, ...]
+    windows: tuple[datetime.date | None, datetime.date] | None = None  # A release's first and last.
 
     @property
     def size_bytes(self) -> int:
@@ -51,7 +54,8 @@ class MirrorFiles:
         self._unneeded_names: dict[str, set[str]] = {}  # By key: the files to delete.
         self._unchecked_keys: dict[str, None] = {}
 
-    def load_state(self, database: sqlite3.Connection) -> None:
+    def load_state(self, database: sqlite3.Connection, erasures: ErasureIndex) -> None:
+        self._erasures = erasures
         self.table: Table[FileRow] = Table(database, self._schedule_rebuild, "files", FileRow)  # By log ID.
         self.keys, self._missing, self._unchecked_keys = {}, {}, {}
         self._charged_bytes, self._unneeded_names = {}, {}
@@ -125,7 +129,7 @@ class MirrorFiles:
         return sum(self._missing[key][position].size_bytes for key, position in self._reservations)
 
     async def delete_unneeded_files(self) -> None:
-        """A shard deletes payloads only here. A file that a transfer names stays until a later call."""
+        """Delete the partial files of lost payloads. One that a transfer names stays until a later call."""
         for key in list(self._unneeded_names):
             self._check_key(key)
             store, names = self.open_store(key), self._unneeded_names.pop(key, set())
@@ -141,6 +145,20 @@ class MirrorFiles:
                 }
                 if await store.delete_files(sorted(names)):
                     return  # The state may have been unloaded meanwhile.
+
+    async def delete_erased_files(self, key: str) -> None:
+        """Delete all but the files of retained releases, so also those of a dropped branch.
+
+        This replica must be verified for `key`.
+        """
+        store, retained_names = self.open_store(key), set[str]()
+        erased_names = set(store.list_names())
+        for mirror in self._get_snapshot(key).mirrors:
+            for row in self.iterate_rows(mirror):
+                names = erased_names if self._is_erased(key, mirror.generation, row) else retained_names
+                names.update(file.name for file in row.files)
+        store.erased_names = erased_names - retained_names
+        await store.delete_erased_files()
 
     def iterate_rows(self, mirror: Mirror) -> Iterator[FileRow]:
         remaining_count, leaf_index = mirror.file_leaf_count, -1
@@ -164,12 +182,19 @@ class MirrorFiles:
 
     def _add_row(self, key: str, generation: int, row: FileRow) -> None:
         """Only a whole file outlasts its logged loss, because a version may have used it."""
+        if self._is_erased(key, generation, row):
+            return
+        self.open_store(key).erased_names.difference_update(file.name for file in row.files)
         if not all(map(self.open_store(key).has_file, row.files)):
             if not self._get_snapshot(key).is_file_needed(generation, row.leaf_index):
                 self._unneeded_names.setdefault(key, set()).update(file.name for file in row.files)
                 return
             self._missing.setdefault(key, {})[generation, row.leaf_index] = row
         self._charged_bytes[key] = self._charged_bytes.get(key, 0) + row.size_bytes
+
+    def _is_erased(self, key: str, generation: int, row: FileRow) -> bool:
+        erased = self._erasures.get_selection(key, generation)
+        return row.windows is not None and erased.matches_release(row.leaf_index, *row.windows)
 
     def _handle_damage(self, key: str, _file: PayloadFile) -> None:
         self.schedule_check(key)

@@ -27,7 +27,9 @@ class ModelFileStager:
         self._group.require_feature(FILES_FEATURE)
         self._require_space(logged)
         if not (missing := await self._repairer.write_chunks(logged, start, data)):
-            await self._copy_to_majority(CopyRequest(*logged))
+            await self._copy_to_majority(
+                CopyRequest(logged.key, logged.generation, logged.leaf_index, logged.file)
+            )
         return missing
 
     def start_copy(self, peer: Peer, call_id: int, request: CopyRequest) -> None:

@@ -20,8 +20,9 @@ from egressgate.shard.quorum import DIVERGENCE_REASON, DivergedError
 from egressgate.shard.receipts import find_receipted_prefix
 from egressgate.shard.records import StoreProposal
 from egressgate.shard.replica import ShardReplica
+from egressgate.shard.retention import RetentionClock
 from egressgate.shard.site_status import build_window_status
-from egressgate.shard.snapshot import MAX_PROPOSAL_SEQUENCE, PROPOSAL_KEY, Snapshot
+from egressgate.shard.snapshot import ERASURE_KEY_PREFIX, MAX_PROPOSAL_SEQUENCE, PROPOSAL_KEY, Snapshot
 from egressgate.shard.store import MAX_CONFLICT_COUNT
 from egressgate.transport.interfaces import Request
 from egressgate.transport.router import Router
@@ -34,7 +35,8 @@ logger = logging.getLogger(__name__)
 
 
 class OperatorEndpoints:
-    def __init__(self, replica: ShardReplica) -> None:
+    def __init__(self, replica: ShardReplica, retention: RetentionClock) -> None:
+        self._retention = retention
         self._replica = replica
         self._store = replica.store
 
@@ -72,6 +74,9 @@ class OperatorEndpoints:
         )
 
     async def _read_site_logs(self, request: vendor.SitesRequest, _: Request) -> vendor.SiteLogs:
+        await self._retention.advance_sites(request.origins)
+        keys = [ERASURE_KEY_PREFIX + key for key in filter(self._store.erasures.is_known, request.origins)]
+        await _gather_results(map(self._replica.confirm_state, keys))
         snapshots = await self._confirm_sites(request.origins)
         reasons = {origin: DIVERGENCE_REASON for origin in request.origins if origin not in snapshots}
         for origin, snapshot in snapshots.items():
@@ -99,6 +104,8 @@ class OperatorEndpoints:
             if (complete_size := sizes[mirror.origin].majority) < mirror.ledger.size:
                 prefix = find_receipted_prefix(self._store.segments, mirror, complete_size)
                 log = replace(log, receipted_checkpoint=prefix.checkpoint)
+            if erased := self._store.erasures.get_selection(snapshot.key, mirror.generation):
+                log = replace(log, erased_windows=erased.windows or None, expired_size=erased.expired_size)
             logs.append(log)
         return logs
 
@@ -126,7 +133,7 @@ class OperatorEndpoints:
                 page.append([])
                 continue
             leaves, size_bytes = self._store.segments.read_leaves(mirror, item.start, item.end, free_bytes)
-            page.append(leaves)
+            page.append(self._store.segments.strip_leaves(mirror, item.start, leaves))
             if (free_bytes := free_bytes - size_bytes) <= 0:
                 break
         return vendor.RangesPage(leaves=page)

@@ -3,6 +3,7 @@
 import msgspec
 
 from egressgate.ledger.payload_file import PayloadFile
+from egressgate.shard.erasure_rule import ErasedPayloads
 from egressgate.shard.snapshot import Heads
 
 FRAME_VERSION = 2  # Version 1 is Raft, which a shard of release 0.1.0 speaks.
@@ -92,6 +93,15 @@ class CopyRequest(_Message, frozen=True, tag=11):
     file: PayloadFile
 
 
+class RemovalRequest(_Message, frozen=True, tag=12):
+    key: str
+
+
+class RemovalReport(_Message, frozen=True, tag=13):
+    removed: dict[int, ErasedPayloads]  # By generation: the payloads that the sender's disk no longer has.
+    time: int  # The sender's clock.
+
+
 # A replica drops a frame that has an unknown message. One that does not know these offers gives them an empty
 # `Answer`, because no origin contains a space.
 DISK_USAGE_REQUEST = Offer("disk usage/1", (), [])
@@ -100,8 +110,9 @@ FEATURES_REQUEST = Offer("peer features/1", (), [])
 ROSTERS_FEATURE = "rosters"  # The record `StoreRosters`.
 REVISION_FEATURE = "proposal-revision"  # The record `StoreProposalRevision`.
 FILES_FEATURE = "payload-files"  # `FilesOffer` and `CopyRequest`.
-OWN_FEATURES = PeerFeatures((ROSTERS_FEATURE, REVISION_FEATURE, FILES_FEATURE))
+ERASURE_FEATURE = "erasure"  # The record `StoreErasure`, and `RemovalRequest`.
+OWN_FEATURES = PeerFeatures((ROSTERS_FEATURE, REVISION_FEATURE, FILES_FEATURE, ERASURE_FEATURE))
 
-PeerRequest = Offer | Restart | ChangesRequest | FilesOffer | CopyRequest
-PeerReply = Answer | Changes | Done | Refusal | DiskUsage | PeerFeatures | FilesAnswer
+PeerRequest = Offer | Restart | ChangesRequest | FilesOffer | CopyRequest | RemovalRequest
+PeerReply = Answer | Changes | Done | Refusal | DiskUsage | PeerFeatures | FilesAnswer | RemovalReport
 Call = tuple[int, PeerRequest | PeerReply]  # A reply repeats the call ID of its request.

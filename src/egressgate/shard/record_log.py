@@ -6,29 +6,45 @@ its own order and with its own boundaries between records.
 
 import asyncio
 import logging
+import math
 import random
 import struct
 from collections.abc import Callable
 
 from egressgate.errors import CorruptStateError, UnavailableError, UpgradeNeededError
 from egressgate.node.waiting import ChangeSignal
+from egressgate.shard.log_rewrite import (
+    ENTRY_FILE_NAME,
+    INDEX_FILE_NAME,
+    LogRewrite,
+    recover_rewrite,
+    require_space,
+)
 from egressgate.shard.records import SkipDamagedRecord, encode_record
 from egressgate.shard.store import ShardStore
 from egressgate.storage.derived_state import CORRUPTION_ERRORS, DerivedState
-from egressgate.storage.entries import DamagedEntryError, EntryKind, EntryPosition, create_entry
+from egressgate.storage.entries import (
+    DamagedEntryError,
+    EntryKind,
+    EntryPosition,
+    RaftEntry,
+    create_entry,
+    rewrite_entry,
+)
 from egressgate.storage.interfaces import Disk
 from egressgate.storage.log_file import LogFile
 from egressgate.storage.log_window import LogWindow
 from egressgate.storage.sealed import seal, unseal
+from egressgate.transport.interfaces import Worker
 
-ENTRY_FILE_NAME = "mirrors.log"
-INDEX_FILE_NAME = "mirrors.index"
 MARKER_VERSION = 2  # Version 1 is the marker of a Raft replica.
 # A night of 340 sites is 7 MiB. Its derived state is saved after the burst, not while sites wait.
 MAX_UNSAVED_SIZE_BYTES = 16 << 20
 SAVE_DELAY_SECONDS = 3.0
 MAX_UNSYNCED_SIZE_BYTES = 64 << 20
 SCRUB_INTERVAL_SECONDS = 10.0
+# While records arrive, a compaction pauses this long after each batch, which takes about 3 ms.
+COMPACTION_PAUSE_SECONDS = 0.05
 # A read error can be transient, and no peer may have had the record either.
 _INTACT_RECORD_DETAIL = "a record that was skipped as damaged is intact"
 _MARKER = struct.Struct(">BQ32s")
@@ -57,6 +73,8 @@ class RecordLog:
         self._rebuild_cause: Exception | None = None
         self._save_timer: asyncio.TimerHandle | None = None
         self._is_save_due = False
+        self._write_lock = asyncio.Lock()  # Held to append to the files, and to replace them.
+        self._last_append_time = -math.inf
 
     @property
     def synced_index(self) -> int:
@@ -68,6 +86,7 @@ class RecordLog:
 
     async def open_log(self) -> bool:
         """Return whether the marker proves that the log holds all that this replica has acknowledged."""
+        await recover_rewrite(self._disk)
         self._files = [self._disk.open_file(name) for name in (ENTRY_FILE_NAME, INDEX_FILE_NAME)]
         self._file = LogFile(*self._files)
         marker = self._read_marker()
@@ -104,6 +123,7 @@ class RecordLog:
             raise UnavailableError(f"{window.cached_size_bytes} bytes are waiting for this replica's disk")
         entry = create_entry(window.last, window.last.term, EntryKind.APPLICATION, data)
         window.append_entry(entry)
+        self._last_append_time = asyncio.get_running_loop().time()
         self.changes.notify_waiters()
         try:
             self.derived.apply_entries([entry])
@@ -117,6 +137,59 @@ class RecordLog:
             return self._window.get_entries(index, index)[0].get_data()
         except DamagedEntryError as error:
             raise self._schedule_reload(error) from error
+
+    async def yield_to_appends(self) -> None:
+        is_busy = asyncio.get_running_loop().time() - self._last_append_time < 2 * COMPACTION_PAUSE_SECONDS
+        await asyncio.sleep(COMPACTION_PAUSE_SECONDS if is_busy else 0)
+
+    async def rewrite_records(self, transform: Callable[[int, bytes], bytes], run_in_worker: Worker) -> None:
+        """Replace every record so far with `transform(index, data)`. One call may run at a time."""
+        await self.wait_until_synced()
+        require_space(self._disk, self.size_bytes)
+        rewrite = await run_in_worker(lambda: LogRewrite(self._disk))
+        try:
+            # 1. Copy beside the appends. A crash leaves a partial copy, which the next start empties.
+            paced_index = self.synced_index  # With pauses, the copy might never reach a growing log's end.
+            while (copied_index := rewrite.log_file.last.log_index) < (last_index := self.synced_index):
+                if copied_index < paced_index:
+                    await self.yield_to_appends()
+                await self._copy_batch(rewrite, transform)
+                if rewrite.log_file.last.log_index >= last_index:
+                    break
+            # 2. Syncs wait while the last records are copied and the files are renamed.
+            async with self._write_lock:
+                while rewrite.log_file.last.log_index < self._file.last.log_index:
+                    await self._copy_batch(rewrite, transform)
+                await rewrite.commit_files()
+                self._file.adopt_files(rewrite.log_file)
+                self._files, rewrite.files = rewrite.files, self._files
+            await run_in_worker(rewrite.close_files)  # The kernel frees the old log's blocks in this call.
+        except (UnavailableError, CorruptStateError):
+            await rewrite.discard_files()
+            raise
+        finally:
+            rewrite.close_files()
+
+    async def _copy_batch(self, rewrite: LogRewrite, transform: Callable[[int, bytes], bytes]) -> None:
+        self.require_loaded()
+        previous = rewrite.log_file.last
+        entries = self._read_intact_entries(previous.log_index + 1, self._file.last.log_index)
+        for offset, entry in enumerate(entries):
+            if entry.kind == EntryKind.APPLICATION:
+                data = transform(entry.position.log_index, original := entry.get_data())
+                if data is not original:
+                    entries[offset] = rewrite_entry(entry.position, entry.previous_digest, entry.kind, data)
+        await rewrite.append_entries(entries or [self._replace_damaged_entry(previous)], self.size_bytes)
+
+    def _replace_damaged_entry(self, previous: EntryPosition) -> RaftEntry:
+        """Return an empty successor of `previous`, because the damaged bytes may be of an erased payload."""
+        if (index := previous.log_index + 1) not in self._store.totals.damaged_indexes:
+            raise self._schedule_reload(DamagedEntryError(index))
+        try:
+            position = self._file.read_position(index)
+        except DamagedEntryError:
+            position = EntryPosition(index, previous.term, previous.digest)
+        return rewrite_entry(position, previous.digest, EntryKind.INCARNATIONS, b"")
 
     def schedule_rebuild(self, detail: str) -> CorruptStateError:
         """Schedule a rebuild of the derived state from the log, and return the error to raise."""
@@ -186,17 +259,20 @@ class RecordLog:
         except (OSError, DamagedEntryError):
             return False
 
-    def _replay_batch(self, first_index: int) -> None:
-        """Replay up to the next damaged record, or skip that one. Its leaves then come back from a peer."""
-        last_index = self._window.last.log_index
+    def _read_intact_entries(self, first_index: int, last_index: int) -> list[RaftEntry]:
+        """Return one batch that ends before the next damaged record. It is empty if that is the first."""
         while last_index >= first_index:
             try:
-                entries = self._window.get_entries(first_index, last_index)
+                return self._window.get_entries(first_index, last_index)
             except DamagedEntryError as error:
                 last_index = error.index - 1
-            else:
-                self.derived.apply_entries(entries)
-                return
+        return []
+
+    def _replay_batch(self, first_index: int) -> None:
+        """Replay up to the next damaged record, or skip that one. Its leaves then come back from a peer."""
+        if entries := self._read_intact_entries(first_index, self._window.last.log_index):
+            self.derived.apply_entries(entries)
+            return
         logger.warning("record %d is damaged; its mirror is refilled from the other members", first_index)
         self._has_marker = False
         self._disk.delete_marker()
@@ -212,7 +288,8 @@ class RecordLog:
             # The save directly precedes the write. A database that is ahead of the log costs a rebuild.
             self._save_if_due()
             if entries:
-                await self._file.append_entries(entries)
+                async with self._write_lock:
+                    await self._file.append_entries(entries)
                 # The marker precedes every acknowledgement, so that it covers them all.
                 self._write_marker()
                 window.confirm_changes()

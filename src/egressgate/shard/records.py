@@ -8,6 +8,7 @@ import msgspec
 from egressgate.ledger.chain import RosterNotes
 from egressgate.ledger.log_state import Leaf
 from egressgate.ledger.site_ledger import SiteLedger
+from egressgate.shard.erasure_rule import ErasedPayloads, ErasureFacts
 from egressgate.shard.log_kinds import MirroredLedger, ModelLogCopy
 from egressgate.storage.records import create_record_decoder
 
@@ -73,6 +74,25 @@ class StoreProposalRevision(msgspec.Struct, frozen=True, array_like=True, tag="p
     revision: int
 
 
+class StoreErasure(msgspec.Struct, frozen=True, array_like=True, tag="erasure/1"):
+    """A replica keeps the union of a site's `facts`."""
+
+    key: str  # `Enrolment.origin`.
+    facts: ErasureFacts
+
+
+class CompactedMirror(msgspec.Struct, frozen=True, array_like=True):
+    origin: str
+    erased: ErasedPayloads  # No earlier record holds these.
+    stored_bytes: int  # After the refund.
+
+
+class FinishCompaction(msgspec.Struct, frozen=True, array_like=True, tag="compaction/1"):
+    """Follows the replacement of the log's file, so no older copy has it. It never leaves its replica."""
+
+    mirrors: list[CompactedMirror]
+
+
 class SkipDamagedRecord(msgspec.Struct, frozen=True, array_like=True, tag="damaged/1"):
     """Stands in for an unreadable record during a replay. It is never stored."""
 
@@ -86,6 +106,8 @@ Record = (
     | DropRosters
     | StoreProposal
     | StoreProposalRevision
+    | StoreErasure
+    | FinishCompaction
     | SkipDamagedRecord
 )
 decode_record: Callable[[bytes], Record] = create_record_decoder(Record)

@@ -48,6 +48,8 @@ class Repairer:
     ) -> None:
         self.differing_keys: dict[str, None] = {}  # In the order of their next exchange.
         self.last_verified_reply_time = -math.inf
+        self.has_exchanged = False  # Whether every difference of the first listing has had its exchange.
+        self._has_listed = False
         self._peer = peer
         self._quorum = quorum
         self._verification = verification
@@ -72,6 +74,11 @@ class Repairer:
                 self._call_timeout_seconds = min(2 * self._call_timeout_seconds, MAX_CALL_TIMEOUT_SECONDS)
             else:
                 await self._exchange_differences()
+                self.has_exchanged = self._has_listed or all(
+                    self._quorum.store.get_snapshot(key).has_reached(heads)
+                    for key, heads in self._unequal_heads.items()
+                )
+                self._has_listed = True
                 silence_seconds = asyncio.get_running_loop().time() - self.last_verified_reply_time
                 is_urgent = silence_seconds > REPAIR_INTERVAL_SECONDS
                 delay_seconds = URGENT_INTERVAL_SECONDS if is_urgent else REPAIR_INTERVAL_SECONDS

@@ -7,17 +7,21 @@ from collections.abc import Coroutine
 from dataclasses import dataclass
 from typing import Any
 
-from egressgate.errors import EgressGateError, UnavailableError
+from egressgate.errors import EgressGateError, UnavailableError, VerificationError
+from egressgate.ledger.erasure import MAX_ERASURE_RULE_COUNT
 from egressgate.node.environment import Environment
 from egressgate.node.peer_files import PeerFiles
 from egressgate.node.waiting import ChangeSignal
+from egressgate.shard.erasure_rule import ErasureFacts
 from egressgate.shard.exchange import Exchanger
 from egressgate.shard.file_quorum import FileQuorum
 from egressgate.shard.file_repair import ShardFileRepairer
 from egressgate.shard.migration import migrate_raft_storage
 from egressgate.shard.model_files import ModelFileStager
+from egressgate.shard.payload_remover import PayloadRemover
 from egressgate.shard.peer_messages import (
     DISK_USAGE_REQUEST,
+    ERASURE_FEATURE,
     FEATURES_REQUEST,
     OWN_FEATURES,
     Changes,
@@ -28,12 +32,14 @@ from egressgate.shard.peer_messages import (
     Offer,
     PeerReply,
     PeerRequest,
+    RemovalReport,
+    RemovalRequest,
 )
 from egressgate.shard.peers import Peer, PeerGroup
-from egressgate.shard.quorum import Quorum
+from egressgate.shard.quorum import CONFIRM_TIMEOUT_SECONDS, Quorum
 from egressgate.shard.quota import DEFAULT_SITE_QUOTA_MIB, SiteQuota
 from egressgate.shard.record_log import RecordLog
-from egressgate.shard.records import Record
+from egressgate.shard.records import Record, StoreErasure
 from egressgate.shard.repair import MAX_CALL_TIMEOUT_SECONDS, REPAIR_INTERVAL_SECONDS, Repairer
 from egressgate.shard.snapshot import Snapshot
 from egressgate.shard.store import Replay, ShardStore
@@ -59,6 +65,7 @@ class ShardSettings:
     key: SigningKey
     vendor_key: str
     site_quota_mib: int | None = None
+    payload_retention_days: int | None = None
 
 
 class ShardReplica:
@@ -102,6 +109,13 @@ class ShardReplica:
         )
         self.file_repairer = ShardFileRepairer(self._quorum, self.file_quorum, peer_files, self._spawn_task)
         self.model_file_stager = ModelFileStager(self._quorum, self.file_repairer, self._spawn_task)
+        self.remover = PayloadRemover(
+            self.store,
+            self.log,
+            environment.run_in_worker,
+            lambda key: self.verification.is_verified(key),
+            self._has_peer_records,
+        )
 
     async def run(self) -> None:
         await migrate_raft_storage(self.environment.disk)
@@ -110,6 +124,7 @@ class ShardReplica:
         async with asyncio.TaskGroup() as tasks:
             self._tasks = tasks
             tasks.create_task(self.log.run_tasks())
+            tasks.create_task(self.remover.remove_forever())
             tasks.create_task(self.file_repairer.scrub_forever(self.environment.random))
             tasks.create_task(self._exchanger.send_answers_forever())
             tasks.create_task(self._exchanger.store_costly_records_forever())
@@ -135,12 +150,46 @@ class ShardReplica:
     async def confirm_state(self, key: str, new_record: bytes | None = None) -> Snapshot:
         """Return a state of `key` that a majority has synced, and that includes every earlier such state."""
         self.require_service(key)
-        return await self._quorum.confirm_state(key, new_record)
+        snapshot = await self._quorum.confirm_state(key, new_record)
+        self.remover.require_removal(key)
+        return snapshot
+
+    def store_erasure_facts(self, key: str, facts: ErasureFacts) -> bytes | None:
+        """Like `store_record`. The key to confirm is `ERASURE_KEY_PREFIX + key`."""
+        self.require_feature(ERASURE_FEATURE)
+        policy = self.store.erasures.get_facts(key).merge_facts(facts).policy
+        if len(policy.ranges) + len(policy.retention_rules) > MAX_ERASURE_RULE_COUNT:
+            detail = f"a shard stores at most {MAX_ERASURE_RULE_COUNT} separate erased ranges of a site"
+            raise VerificationError("erasure-count", detail)
+        return self.store_record(StoreErasure(key, facts))
+
+    async def collect_removal_reports(self, key: str) -> list[RemovalReport]:
+        """Return the report of each member that answers, or raise unless they are a majority."""
+        self.require_feature(ERASURE_FEATURE)
+        reports = [self._build_removal_report(key)]
+
+        async def collect_report(peer: Peer) -> None:
+            with contextlib.suppress(UnavailableError, TimeoutError):
+                async with asyncio.timeout(CONFIRM_TIMEOUT_SECONDS / 2):
+                    reports.append(await peer.call(RemovalRequest(key)))
+
+        peers = [peer for peer in self._group.peers.values() if peer not in self._quorum.silent_peers]
+        await asyncio.gather(*map(collect_report, peers))
+        if len(reports) < self._group.majority:
+            raise UnavailableError("no majority of the shard's replicas has reported its removals")
+        return reports
+
+    def _build_removal_report(self, key: str) -> RemovalReport:
+        return RemovalReport(self.remover.removed.get(key, {}), self.get_time_seconds())
+
+    def _has_peer_records(self) -> bool:
+        member_count = 1 + sum(repairer.has_exchanged for repairer in self._repairers)
+        return self.verification.is_caught_up() and member_count >= self._group.majority
 
     def is_ready(self) -> bool:
         is_quorum = 1 + self._count_reachable_peers() >= self._group.majority
         is_caught_up = self.verification.is_caught_up() and self.file_repairer.is_caught_up()
-        return self.log.is_loaded and is_caught_up and is_quorum
+        return self.log.is_loaded and is_caught_up and is_quorum and self.remover.is_caught_up()
 
     def collect_metrics(self) -> dict[str, float]:
         totals = self.store.totals
@@ -150,6 +199,8 @@ class ShardReplica:
             "shard_differing_sites": len({key for each in self._repairers for key in each.differing_keys}),
             "shard_refused_sites": self.quota.count_refused_sites(),
             "shard_missing_files": self.store.files.count_missing_leaves(),
+            "shard_pending_erasures": self.remover.count_pending_sites(),
+            "shard_compactions_total": self.remover.compaction_count,
             "shard_logs": totals.log_count,
             "shard_leaves_total": totals.leaf_count,
             "shard_conflicts_total": totals.conflict_count,
@@ -220,6 +271,8 @@ class ShardReplica:
         if isinstance(request, CopyRequest):
             self.model_file_stager.start_copy(peer, call_id, request)
             return None
+        if isinstance(request, RemovalRequest):
+            return self._build_removal_report(request.key)
         if isinstance(request, ChangesRequest):
             return self._list_changes(request)
         peer.handle_restart(request.incarnation)

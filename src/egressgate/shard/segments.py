@@ -6,8 +6,10 @@ from typing import NamedTuple
 import msgspec
 from msgspec.structs import replace
 
+from egressgate.ledger.entries import ReleaseEntry
 from egressgate.ledger.log_state import Leaf, LogState
 from egressgate.ledger.payload_file import PayloadFile
+from egressgate.shard.erasure_index import ErasureIndex
 from egressgate.shard.records import MirrorLeaves, decode_record
 from egressgate.shard.snapshot import MirrorState
 from egressgate.storage.tables import ScheduleRebuild, Table
@@ -34,12 +36,18 @@ class LoggedFile(NamedTuple):
     generation: int
     leaf_index: int
     file: PayloadFile
+    is_erased: bool = False
 
 
 class SegmentReader:
     def __init__(
-        self, table: Table[Segment], read_record: Callable[[int], bytes], schedule_rebuild: ScheduleRebuild
+        self,
+        table: Table[Segment],
+        read_record: Callable[[int], bytes],
+        schedule_rebuild: ScheduleRebuild,
+        erasures: ErasureIndex,
     ) -> None:
+        self._erasures = erasures
         self.table = table  # By log ID and end.
         self._read_record = read_record
         self._schedule_rebuild = schedule_rebuild
@@ -79,15 +87,22 @@ class SegmentReader:
                 break
         return leaves, size_bytes
 
+    def strip_leaves(self, mirror: Mirror, start: int, leaves: list[Leaf]) -> list[Leaf]:
+        """Return `leaves` without the erased payloads, which stay in the log until its compaction."""
+        erased = self._erasures.get_selection(mirror.ledger.chain.enrolment.origin, mirror.generation)
+        return erased.strip_leaves(start, leaves) if erased else leaves
+
     def find_file(self, mirror: Mirror | None, leaf_index: int, file_index: int) -> LoggedFile | None:
         if mirror is None or leaf_index >= mirror.ledger.size:
             return None
         (leaf,), _ = self.read_leaves(mirror, leaf_index, leaf_index + 1, 0)
         if file_index >= len(files := mirror.ledger.list_files(leaf)):
             return None
-        return LoggedFile(
-            mirror.ledger.chain.enrolment.origin, mirror.generation, leaf_index, files[file_index]
-        )
+        key, is_erased = mirror.ledger.chain.enrolment.origin, False
+        erased = self._erasures.get_selection(key, mirror.generation)
+        if erased and isinstance(entry := mirror.ledger.decode_entry(leaf.entry), ReleaseEntry):
+            is_erased = erased.matches_release(leaf_index, entry.get_first_window(), entry.window)
+        return LoggedFile(key, mirror.generation, leaf_index, files[file_index], is_erased)
 
     def compute_root(self, mirror: Mirror, size: int) -> bytes:
         """Return the root of the mirror's first `size` leaves."""

@@ -42,5 +42,6 @@ def _create_service(config: ShardConfig, environment: Environment, peers: PeerNe
         key,
         config.vendor_key,
         config.site_quota_mib,
+        config.payload_retention_days,
     )
     return ShardService(settings, environment, peers)

@@ -6,9 +6,11 @@ from egressgate.errors import EgressGateError
 from egressgate.node.environment import Environment
 from egressgate.node.waiting import open_task_scope
 from egressgate.shard.access import ShardAccess
+from egressgate.shard.erasure_endpoints import ErasureEndpoints
 from egressgate.shard.missing_sites import MissingSiteCounter
 from egressgate.shard.operator_endpoints import OperatorEndpoints
 from egressgate.shard.replica import ShardReplica, ShardSettings
+from egressgate.shard.retention import RetentionClock
 from egressgate.shard.site_endpoints import SiteEndpoints
 from egressgate.transport.error_body import encode_error
 from egressgate.transport.interfaces import PeerNetwork, Request, Response
@@ -24,12 +26,16 @@ class ShardService:
         self._missing_sites = MissingSiteCounter(self.replica)
         self._access = ShardAccess(self.replica)
         self._access.add_routes(self._router)
-        OperatorEndpoints(self.replica).add_routes(self._router)
+        self._retention = RetentionClock(self.replica)
+        erasures = ErasureEndpoints(self.replica, self._sites.confirm_former_chain)
+        erasures.add_routes(self._router, self._sites.admission)
+        OperatorEndpoints(self.replica, self._retention).add_routes(self._router)
 
     async def run(self) -> None:
         with open_task_scope() as spawn:
             spawn(self._missing_sites.count_forever())
             spawn(self._sites.admit_stored_signers())
+            spawn(self._retention.advance_forever())
             await self.replica.run()
 
     def get_max_request_bytes(self, request: Request) -> int:

@@ -79,7 +79,7 @@ class SiteEndpoints:
         self.delivery_count = 0  # Those that this replica has answered.
         self._replica = replica
         self._store = replica.store
-        self._admission = SiteAdmission(
+        self.admission = SiteAdmission(
             replica.settings.vendor_key,
             self._require_loaded,
             self._authorize_site,
@@ -95,11 +95,11 @@ class SiteEndpoints:
         await log.changes.wait_until(lambda: log.is_loaded)
         for snapshot in self._store.list_changed_snapshots(0):
             if snapshot.chain is not None:
-                self._admission.add_signers(snapshot.chain.roster.list_replica_keys(), snapshot.key)
+                self.admission.add_signers(snapshot.chain.roster.list_replica_keys(), snapshot.key)
 
     def add_routes(self, router: Router) -> None:
         settings = self._replica.settings
-        options = (settings.shard, settings.key, self._admission)
+        options = (settings.shard, settings.key, self.admission)
         router.add_signed(shard.DELIVER, self._accept_delivery, *options)
         router.add_signed(shard.READ_MIRROR_HEAD, self._read_head, *options)
         router.add_signed(shard.READ_MIRROR, self._read_page, *options)
@@ -113,11 +113,16 @@ class SiteEndpoints:
         router.add_endpoint(READ_KNOWN_CHECKPOINTS, self._read_known_checkpoints, None)
         router.add_endpoint(READ_KNOWN_CHECKPOINTS_BATCH, self._read_known_batch, None)
 
+    async def confirm_former_chain(self, request: shard.MirrorRequest) -> RosterChain:
+        """Return the chain that authorises `request`, also if its site has left this shard."""
+        notes = request.expand_notes(self._find_chain)
+        return (await self._confirm_site(notes, None, accepts_former_site=True))[1]
+
     async def _add_rosters(self, message: ChainRequest, _signer: VerifierKey) -> Empty:
         """Put the links on a majority, whatever the site's quota, and also if it has left this shard."""
         self._replica.log.require_loaded()
         notes = message.expand_notes(self._find_chain)
-        key = self._admission.verify_site_chain(notes).enrolment.origin
+        key = self.admission.verify_site_chain(notes).enrolment.origin
         self._select_chain(notes, snapshot := self._store.get_snapshot(key), accepts_former_site=True)
         # Anyone can replay stored links, so a replay does not use the share of new ones.
         size_bytes = sum(map(len, message.roster_notes))
@@ -168,7 +173,7 @@ class SiteEndpoints:
             logged := self._store.segments.find_file(read.mirror, delivery.index, delivery.file_index)
         ) is None:
             raise NotFoundError(f"the mirror has no entry {delivery.index} with a file {delivery.file_index}")
-        if not read.snapshot.is_file_needed(delivery.generation, delivery.index):
+        if logged.is_erased or not read.snapshot.is_file_needed(delivery.generation, delivery.index):
             return MissingChunks(indexes=[])
         self._replica.quota.reserve_upload(logged.key, (logged.generation, logged.leaf_index))
         repairer = self._replica.file_repairer
@@ -288,7 +293,7 @@ class SiteEndpoints:
                     self._sign_receipt(parse_checkpoint(parse_note(checkpoint).text), record.time)
                 )
         return shard.MirrorPage(
-            leaves=leaves,
+            leaves=self._store.segments.strip_leaves(mirror, request.start, leaves) if mirror else [],
             checkpoint=checkpoint,
             receipts=receipts,
             later_roster_notes=read.later_roster_notes,

@@ -19,6 +19,7 @@ from egressgate.shard.records import StoreConflict, StoreProposal, StoreRosters,
 
 PROPOSAL_KEY = ""
 REVISION_KEY = "proposal revision"  # Its one head has the revision of the service proposals as its size.
+ERASURE_KEY_PREFIX = "erasure "  # Before a site's key. Its one head has the digest of its `ErasureFacts`.
 ROSTERS_ORIGIN = "advance chain"  # In the head of `advance_chain`. No log's origin contains a space.
 MAX_PROPOSAL_SEQUENCE = 2**16 - 1
 MAX_EVIDENCE_BYTES = 2**20  # In one message between replicas. With the largest record, it fits a frame.
@@ -118,8 +119,12 @@ class Snapshot(msgspec.Struct, frozen=True, gc=False):
         """The model log has none."""
         return [mirror for mirror in self.mirrors if type(mirror.ledger) is SiteLedger]
 
+    def get_site_ledgers(self) -> dict[int, SiteLedger]:
+        """Return them by generation."""
+        return {mirror.generation: mirror.ledger for mirror in self.list_site_mirrors()}
+
     def is_file_needed(self, generation: int, index: int) -> bool:
-        """Return whether a receipt for that leaf needs its payload files."""
+        """Return whether a receipt for that leaf needs its payload files, unless they are erased."""
         return not any((generation, index) in mirror.lost_positions for mirror in self.mirrors)
 
     def count_stored_bytes(self) -> int:

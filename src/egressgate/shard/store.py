@@ -6,9 +6,10 @@ Memory holds one ledger for each log. Leaves stay in the replica's log.
 import asyncio
 import contextlib
 import functools
+import hashlib
 import itertools
 import sqlite3
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from typing import Any
 
 import msgspec
@@ -17,26 +18,34 @@ from msgspec.structs import asdict, replace
 from egressgate.errors import CorruptStateError, UnavailableError, VerificationError
 from egressgate.ledger.canonical import compute_digest
 from egressgate.ledger.chain import RosterChain, RosterNotes, verify_chain
-from egressgate.ledger.entries import CommandEntry, PayloadLostEntry, verify_inline_payload
+from egressgate.ledger.entries import CommandEntry, PayloadLostEntry, ReleaseEntry, verify_retained_payload
 from egressgate.ledger.log_state import MAX_RUN_LENGTH, Entry, Leaf, LogState
+from egressgate.ledger.payload_file import PayloadFile
 from egressgate.ledger.site_ledger import SiteLedger
 from egressgate.node.environment import Environment
+from egressgate.shard.erasure_index import ErasureIndex, StoredErasures
+from egressgate.shard.erasure_rule import ErasureFacts
 from egressgate.shard.log_kinds import MirroredLedger, ModelLogCopy
 from egressgate.shard.mirror_files import FileRow, MirrorFiles
 from egressgate.shard.records import (
+    CompactedMirror,
     DropBranch,
     DropRosters,
+    FinishCompaction,
     MirrorLeaves,
     Record,
     SkipDamagedRecord,
     StoreConflict,
+    StoreErasure,
     StoreProposal,
     StoreProposalRevision,
     StoreRosters,
     decode_record,
+    encode_record,
 )
 from egressgate.shard.segments import Segment, SegmentReader
 from egressgate.shard.snapshot import (
+    ERASURE_KEY_PREFIX,
     PROPOSAL_KEY,
     REVISION_KEY,
     ROSTERS_ORIGIN,
@@ -85,6 +94,7 @@ class _Totals(msgspec.Struct):
     damaged_indexes: list[int] = []
     advance_link_counts: dict[str, int] = {}  # By the key of each `advance_chain`.
     proposal_revision: int = 0
+    erasures: StoredErasures = msgspec.field(default_factory=StoredErasures)
 
 
 class ShardStore:
@@ -101,6 +111,8 @@ class ShardStore:
         # While it is set, `apply_record` takes this in place of a second decoding and replay.
         self.prepared_record: tuple[Record, Replay | None] | None = None
         self.totals = _Totals()
+        self.erasures = ErasureIndex(self.totals.erasures)
+        self.dropped_branch_count = 0
         self._replaying_origins: set[str] = set()
 
     def load_state(self, database: sqlite3.Connection) -> None:
@@ -109,15 +121,16 @@ class ShardStore:
             SiteLedger: create_table("mirrors", MirrorState[_StoredSiteLedger]),
             ModelLogCopy: create_table("model_mirrors", MirrorState[ModelLogCopy]),
         }
-        self.segments = SegmentReader(
-            create_table("segments", Segment), self._read_record, self._schedule_rebuild
-        )
         self._plan_table: Table[bytes] = create_table("plans", bytes)  # By digest.
         self._chain_table: Table[RosterNotes] = create_table("advance_chains", RosterNotes)  # By key.
         self._totals_table: Table[_Totals] = create_table("totals", _Totals)
         self._mirrors, self._snapshots = {}, {}
-        self.files.load_state(database)
         self.totals = totals = self._totals_table.find_value(0, 0) or _Totals()
+        self.erasures = ErasureIndex(totals.erasures)
+        self.files.load_state(database, self.erasures)
+        self.segments = SegmentReader(
+            create_table("segments", Segment), self._read_record, self._schedule_rebuild, self.erasures
+        )
         mirrors = [
             mirror
             for table in self._mirror_tables.values()
@@ -134,6 +147,8 @@ class ShardStore:
             if len(notes := self._chain_table.find_value(0, key) or ()) != link_count:
                 raise CorruptStateError(f"the derived state lacks the rosters of {key}")
             self._set_advance_chain(key, verify_chain(notes), record_index=0)
+        for key, facts in totals.erasures.facts.items():
+            self._set_erasure_facts(key, facts, record_index=0)
         if totals.proposal is not None:
             self._set_proposal(totals.proposal, record_index=0)
         if totals.proposal_revision:
@@ -161,6 +176,12 @@ class ShardStore:
                 self._set_proposal(record, index)
         elif isinstance(record, StoreProposalRevision):
             self._set_revision(max(record.revision, self.totals.proposal_revision), index)
+        elif isinstance(record, StoreErasure):
+            facts = self.erasures.get_facts(record.key).merge_facts(record.facts)
+            self._set_erasure_facts(record.key, facts, index)
+        elif isinstance(record, FinishCompaction):
+            for compacted in record.mirrors:
+                self._record_compaction(compacted)
         elif self.is_new_record(record):
             mirror = self._mirrors[record.origin]
             conflicts = (*mirror.conflicts[1 - MAX_CONFLICT_COUNT :], record.checkpoint)
@@ -169,6 +190,9 @@ class ShardStore:
                 replace(mirror, conflicts=conflicts, is_dropped=type(record) is DropBranch), index
             )
             self.totals.conflict_count += 1
+            if type(record) is DropBranch:
+                self.dropped_branch_count += 1
+                self.erasures.stored.compacted.clear()  # The branch's commands no longer strip new records.
             if (key := mirror.ledger.chain.enrolment.origin) in self.files.keys:
                 self.files.schedule_check(key)
 
@@ -189,8 +213,11 @@ class ShardStore:
 
     def is_new_record(self, record: Record) -> bool:
         """Return whether `record` would change the state, provided that it is valid."""
-        if isinstance(record, SkipDamagedRecord):
+        if isinstance(record, SkipDamagedRecord | FinishCompaction):
             return False
+        if isinstance(record, StoreErasure):
+            facts = self.erasures.get_facts(record.key)
+            return facts.merge_facts(record.facts) != facts
         if isinstance(record, StoreProposal):
             return (build_proposal_head(record),) > self.get_snapshot(PROPOSAL_KEY).heads
         if isinstance(record, StoreProposalRevision):
@@ -217,7 +244,7 @@ class ShardStore:
         """Check that the record's new leaves extend this replica's prefix. It checks no cosignature."""
         ledger, leaves = self._start_replay(record)
         return self._finish_replay(
-            record, ledger, leaves, ledger.apply_leaves(leaves, verify_inline_payload)[0]
+            record, ledger, leaves, ledger.apply_leaves(leaves, verify_retained_payload)[0]
         )
 
     def extends_mirror(self, record: MirrorLeaves) -> bool:
@@ -269,7 +296,7 @@ class ShardStore:
             if type(entry) is CommandEntry and entry.payload_sha256 is not None
         }
         file_rows = [
-            FileRow(index, tuple(files))
+            _build_file_row(index, files, entries[index - ledger.size])
             for index, files in enumerate(map(ledger.list_files, leaves), ledger.size - len(leaves))
             if files
         ]
@@ -291,6 +318,9 @@ class ShardStore:
         mirror = self._mirrors.get(origin)
         return None if mirror is None or mirror.is_dropped else mirror
 
+    def get_stored_bytes(self, origin: str) -> int:
+        return self._mirrors[origin].stored_bytes
+
     def find_plan(self, plan_sha256: str) -> bytes | None:
         plan = self._plan_table.find_value(0, plan_sha256)
         if plan is None and plan_sha256 in self.totals.plan_digests:
@@ -308,8 +338,7 @@ class ShardStore:
             totals.plan_digests = list(dict.fromkeys([*totals.plan_digests, *replay.plans]))
         earlier = self._mirrors.get(record.origin)  # Unlike `previous`, it may be a dropped branch.
         conflicts, stored_bytes = (earlier.conflicts, earlier.stored_bytes) if earlier else ((), 0)
-        # The table has a second copy of each plan. The least charge for one also bounds `plan_digests`.
-        stored_bytes += size_bytes + sum(max(len(plan), 2**18) for plan in replay.plans.values())
+        stored_bytes += size_bytes + count_plan_charge(replay.plans.values())
         mirror = MirrorState(
             log_id,
             replay.ledger,
@@ -347,6 +376,28 @@ class ShardStore:
         self._set_snapshot(Snapshot(previous.key, heads, mirrors, None, record_index, self._change_count + 1))
         if previous.advance_chain is not None:
             self._set_advance_chain(previous.key, previous.advance_chain, record_index)
+        self._update_erasures(previous.key)
+
+    def _update_erasures(self, key: str) -> None:
+        if self.erasures.update_selections(self.get_snapshot(key)) and key in self.files.keys:
+            self.files.schedule_check(key)
+
+    def _set_erasure_facts(self, site_key: str, facts: ErasureFacts, record_index: int) -> None:
+        self.erasures.stored.facts[site_key] = facts
+        digest = hashlib.sha256(encode_record(StoreErasure(site_key, facts))).digest()
+        head = SnapshotHead(ERASURE_KEY_PREFIX + site_key, 0, digest)
+        self._set_snapshot(Snapshot(head.origin, (head,), (), None, record_index, self._change_count + 1))
+        self._update_erasures(site_key)
+
+    def _record_compaction(self, compacted: CompactedMirror) -> None:
+        """After a damaged record, the mirror may lack the command, and may store those payloads again."""
+        if (mirror := self.find_mirror(compacted.origin)) is None:
+            return
+        snapshot = self.get_snapshot(mirror.ledger.chain.enrolment.origin)
+        if self.erasures.get_selection(snapshot.key, mirror.generation).covers_selection(compacted.erased):
+            self.erasures.stored.compacted[compacted.origin] = compacted.erased
+        if compacted.stored_bytes < mirror.stored_bytes:
+            self._set_mirror(replace(mirror, stored_bytes=compacted.stored_bytes), snapshot.record_index)
 
     def _set_advance_chain(self, key: str, chain: RosterChain | None, record_index: int) -> None:
         """Once the leaves have all of `chain`, the heads equal those of a replica that never stored it."""
@@ -379,6 +430,11 @@ class ShardStore:
         self._snapshots[snapshot.key] = snapshot
 
 
+def count_plan_charge(plans: Iterable[bytes]) -> int:
+    """The table has a second copy of each plan. The least charge for one also bounds `plan_digests`."""
+    return sum(max(len(plan), 2**18) for plan in plans)
+
+
 def is_replay_costly(record: MirrorLeaves) -> bool:
     """Return whether a site's `record` needs `replay_in_steps`, because it could delay the other sites."""
     costs = (
@@ -394,8 +450,13 @@ async def apply_leaves_in_steps(ledger: LogState, leaves: list[Leaf]) -> list[En
     entries: list[Entry] = []
     while (start := len(entries)) < len(leaves):
         await asyncio.sleep(0)
-        entries += ledger.apply_run(leaves[start : start + MAX_RUN_LENGTH], verify_inline_payload)[0]
+        entries += ledger.apply_run(leaves[start : start + MAX_RUN_LENGTH], verify_retained_payload)[0]
     return entries
+
+
+def _build_file_row(index: int, files: list[PayloadFile], entry: Entry) -> FileRow:
+    windows = (entry.get_first_window(), entry.window) if isinstance(entry, ReleaseEntry) else None
+    return FileRow(index, tuple(files), windows)
 
 
 def _remove_plan(mirror: MirrorState[Any]) -> MirrorState[Any]:

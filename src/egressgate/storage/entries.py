@@ -4,6 +4,9 @@
 
 The digest is the SHA-256 of everything after it. It is the entry's checksum and, because it covers the
 previous digest, also identifies the whole log up to the entry. All replicas store identical bytes.
+
+A shard's compaction writes entries of version 2. Their data starts with the digest of the entry that they
+replace, which remains their identity. They never leave their replica.
 """
 
 import hashlib
@@ -15,10 +18,12 @@ import msgspec
 from egressgate.errors import CorruptStateError, FormatError, UpgradeNeededError
 
 ENTRY_VERSION = 1
+REWRITTEN_ENTRY_VERSION = 2
 MAX_DATA_SIZE_BYTES = 64 << 20
 DIGEST_SIZE_BYTES = 32
 _FIELDS = struct.Struct(">32sBBQQI")
 HEADER_SIZE_BYTES = DIGEST_SIZE_BYTES + _FIELDS.size
+_VERSION_OFFSET = 2 * DIGEST_SIZE_BYTES
 # One batch, whether it is sent, applied or scrubbed. A batch always admits one entry, however large.
 MAX_BATCH_SIZE_BYTES = 1 << 20
 MAX_BATCH_ENTRY_COUNT = 1024
@@ -51,6 +56,8 @@ class RaftEntry(msgspec.Struct, frozen=True, gc=False):
     encoded: bytes
 
     def get_data(self) -> bytes:
+        if self.encoded[_VERSION_OFFSET] == REWRITTEN_ENTRY_VERSION:
+            return self.encoded[HEADER_SIZE_BYTES + DIGEST_SIZE_BYTES :]
         return self.encoded[HEADER_SIZE_BYTES:]
 
     def is_successor_of(self, previous: EntryPosition) -> bool:
@@ -76,6 +83,14 @@ def create_entry(previous: EntryPosition, term: int, kind: EntryKind, data: byte
     )
 
 
+def rewrite_entry(position: EntryPosition, previous_digest: bytes, kind: int, data: bytes) -> RaftEntry:
+    """Return an entry with other `data` for `position`, so that the later entries need no change."""
+    data = position.digest + data
+    fields = (previous_digest, REWRITTEN_ENTRY_VERSION, kind, position.log_index, position.term, len(data))
+    content = _FIELDS.pack(*fields) + data
+    return RaftEntry(position, previous_digest, kind, hashlib.sha256(content).digest() + content)
+
+
 def parse_encoded_size_bytes(header: bytes) -> int:
     """Return the size of the whole entry, as its not yet verified `header` states it."""
     if len(header) < HEADER_SIZE_BYTES:
@@ -95,6 +110,8 @@ def decode_entry(encoded: bytes) -> RaftEntry:
     if hashlib.sha256(memoryview(encoded)[DIGEST_SIZE_BYTES:]).digest() != digest:
         raise FormatError("an entry does not match its digest")
     previous_digest, version, kind, index, term, _ = _FIELDS.unpack_from(encoded, DIGEST_SIZE_BYTES)
-    if version != ENTRY_VERSION or kind > _MAX_KIND:
+    if version not in (ENTRY_VERSION, REWRITTEN_ENTRY_VERSION) or kind > _MAX_KIND:
         raise UpgradeNeededError(f"log entry {index} has the unknown version {version} or kind {kind}")
+    if version == REWRITTEN_ENTRY_VERSION:
+        digest = encoded[HEADER_SIZE_BYTES : HEADER_SIZE_BYTES + DIGEST_SIZE_BYTES]
     return RaftEntry(EntryPosition(index, term, digest), previous_digest, kind, encoded)

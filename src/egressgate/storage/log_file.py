@@ -146,6 +146,13 @@ class LogFile:
         ):
             await self._sync_index()
 
+    def adopt_files(self, copy: "LogFile") -> None:
+        """Use the files of `copy`, which has synced entries with the same positions."""
+        if copy.last != self.last:
+            raise ValueError(f"the copy ends at entry {copy.last.log_index}, not at {self.last.log_index}")
+        self._entry_file, self._index_file = copy._entry_file, copy._index_file
+        self._last_slot = self._synced_slot = copy._last_slot
+
     def hide_entries_after(self, index: int) -> None:
         """Move `last` back to `index` in memory. `truncate_after` must follow before any append."""
         self._set_last_slot(self._read_slot(index))

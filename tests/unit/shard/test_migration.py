@@ -12,8 +12,8 @@ import pytest
 
 from egressgate.errors import UpgradeNeededError
 from egressgate.raft.vote_file import VoteFile
+from egressgate.shard.log_rewrite import ENTRY_FILE_NAME
 from egressgate.shard.migration import migrate_raft_storage
-from egressgate.shard.record_log import ENTRY_FILE_NAME
 from egressgate.storage.log_file import LogFile
 from egressgate.storage.sealed import seal
 from tests.simulation.runtime.disk import EMPTY_BACKUP, Backup, Drive, FakeDisk, FakeFile

@@ -1,0 +1,98 @@
+"""Decides which payloads a shard must not hold. It reads no clock, so equal records give equal results."""
+
+import datetime
+import itertools
+from collections.abc import Mapping
+
+import msgspec
+from msgspec.structs import replace
+
+from egressgate.ledger.entries import ReleaseEntry
+from egressgate.ledger.erasure import ErasedWindows, ErasurePolicy, combine_erasure_policies
+from egressgate.ledger.log_state import Leaf
+from egressgate.ledger.period import convert_to_date
+from egressgate.ledger.site_ledger import SiteLedger
+
+
+class ErasureFacts(msgspec.Struct, frozen=True, omit_defaults=True):
+    """What a shard knows of one site's erasure, apart from its leaves. Each field only grows."""
+
+    policy: ErasurePolicy = ErasurePolicy()  # From notices. It applies to every generation.
+    ended_through: datetime.date | None = None  # The last window past retention, by a majority's clocks.
+    merged_sizes: tuple[int, ...] = ()  # By generation: versions have used or excluded the earlier releases.
+    expired_sizes: tuple[int, ...] = ()  # By generation: the earlier ones are past `payload_retention_days`.
+
+    def merge_facts(self, other: "ErasureFacts") -> "ErasureFacts":
+        """Return the union, which is commutative and idempotent."""
+        return ErasureFacts(
+            combine_erasure_policies([self.policy, other.policy]),
+            _select_later(self.ended_through, other.ended_through),
+            _merge_sizes(self.merged_sizes, other.merged_sizes),
+            _merge_sizes(self.expired_sizes, other.expired_sizes),
+        )
+
+
+class ErasedPayloads(msgspec.Struct, frozen=True, array_like=True):
+    """A selection of the releases of one generation. It is false if it is empty."""
+
+    windows: ErasedWindows = ErasedWindows()
+    expired_size: int = 0
+
+    def __bool__(self) -> bool:
+        return bool(self.windows or self.expired_size)
+
+    def matches_release(self, index: int, first_window: datetime.date | None, window: datetime.date) -> bool:
+        return index < self.expired_size or self.windows.matches_release(first_window, window)
+
+    def covers_selection(self, other: "ErasedPayloads") -> bool:
+        windows = self.windows
+        union = combine_erasure_policies(ErasurePolicy(ranges=each.windows.ranges) for each in (self, other))
+        return (
+            union.ranges == windows.ranges
+            and _select_later(windows.ended_through, other.windows.ended_through) == windows.ended_through
+            and other.expired_size <= self.expired_size
+        )
+
+    def strip_leaves(self, start: int, leaves: list[Leaf]) -> list[Leaf]:
+        """Return `leaves`, of which the first has index `start`, without the selected payloads."""
+        return [
+            Leaf(leaf.entry)
+            if leaf.payload
+            and isinstance(entry := SiteLedger.decode_entry(leaf.entry), ReleaseEntry)
+            and self.matches_release(index, entry.get_first_window(), entry.window)
+            else leaf
+            for index, leaf in enumerate(leaves, start)
+        ]
+
+
+def select_erased_payloads(
+    ledgers: Mapping[int, SiteLedger], facts: ErasureFacts, generation: int
+) -> ErasedPayloads:
+    """The only decision of what is erased. `ledgers` has the site's mirrored ones, by generation."""
+    policies = [ledger.erasure_policy for each, ledger in ledgers.items() if each >= generation]
+    windows = combine_erasure_policies([facts.policy, *policies]).select_windows(_find_log_date(ledgers))
+    return ErasedPayloads(
+        replace(windows, ended_through=_select_later(windows.ended_through, facts.ended_through)),
+        facts.expired_sizes[generation] if generation < len(facts.expired_sizes) else 0,
+    )
+
+
+def find_last_ended_window(
+    ledgers: Mapping[int, SiteLedger], facts: ErasureFacts, today: datetime.date
+) -> datetime.date | None:
+    """Return `ErasureFacts.ended_through` for `today`. Even a wrong date selects no future release."""
+    rules = ledgers[max(ledgers)].erasure_policy.retention_rules if ledgers else ()
+    rules = tuple(replace(each, last_window=min(each.last_window, _find_log_date(ledgers))) for each in rules)
+    return ErasurePolicy(retention_rules=rules + facts.policy.retention_rules).find_last_ended_window(today)
+
+
+def _find_log_date(ledgers: Mapping[int, SiteLedger]) -> datetime.date:
+    return convert_to_date(max((ledger.time for ledger in ledgers.values()), default=0))
+
+
+def _select_later(*dates: datetime.date | None) -> datetime.date | None:
+    return max(filter(None, dates), default=None)
+
+
+def _merge_sizes(first: tuple[int, ...], second: tuple[int, ...]) -> tuple[int, ...]:
+    return tuple(map(max, itertools.zip_longest(first, second, fillvalue=0)))
