@@ -27,7 +27,7 @@ Peak resident memory of the operator's commands, for 16,777,216 values from one 
 | The parent's state is freed once it is copied, and the new state is encoded with one copy | 978 to 1,016 MiB |
 | Each tensor is also freed as it is written | 832 to 967 MiB |
 
-Momentum then took up to 894 MiB, plain SGD 608, a pull 593, and the model log's leader 350. A merge with Adam took 34 to 46 s, and its dry run 9 s.
+Momentum then took up to 894 MiB, plain SGD 608, `--pin` 923, `model publish` 935, a pull 593, and the model log's leader 350. A merge with Adam took 34 to 46 s, and its dry run 9 s.
 The safetensors library holds two copies of a file, so it now supplies only the header. A property test compares the bytes.
 
 ## Large Raft records
@@ -46,6 +46,9 @@ Logs in formats 1 and 2, and operators of 0.4.0, still write them. Each row is o
 So partial-frame heartbeats stay, with twice the election timeout between two TLS records. Notices and link probes served only speed, and are removed:
 145 lines net, three timing settings and three pieces of state. A notice from 0.4.0 is still decoded, and ignored.
 The cost is that in formats 1 and 2 a pause again [waits behind a slow leader's large release](bug-slow_leader_uplink_stalls_group.md).
+
+The one election that was traced began with the first transfer, when both followers' probes went unanswered. Counting the bytes of bulk connections as an answer gave 6 suspicions
+in four runs instead of 14, and no election. One suspicion still came with the first transfer, so it was left out.
 
 Heartbeats for a request of over 2 MiB stay too, because a releaser of 0.4.0 would otherwise send copies. A leader now sends them only while it has leaves to replicate,
 witness or deliver, so one that is short of CPU time before its proposal no longer holds the client. It still does if it also has an undelivered backlog.

@@ -57,7 +57,7 @@ manifests on a cluster, or `OutcomeWriter` on real NFS. The leads on overload an
 
 - Reading takes 0.5 to 1.4 times the CPU time of the NumPy reference for tensor parts, and 2.4 times for scattered Parquet, against a target of 0.5. Scattered Parquet takes 13 times the time for ten times the units.
   These figures are from a loaded machine. Scattered units in one large text file or compressed Arrow batch are still quadratic.
-- At 16,777,216 values, a releaser needed 1.3 GiB. A merge's memory at that size was measured with one site only, and `--pin` not since its last change.
+- At 16,777,216 values, a releaser needed 1.3 GiB. A merge's memory at that size was measured with one site only.
 - `plan simulate` takes one `--units` for daily and weekly releases alike. After a change of cadence in mid-week, a merge uses both a week and its days.
 - No stored fixture has a tensor part, log format 3 or an optimiser's state.
 - Untried: a part near 5,000 MiB in an object store, and the example's download from GitHub itself. A local server stands in for it.
