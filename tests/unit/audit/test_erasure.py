@@ -109,6 +109,7 @@ def test_version_must_exclude_releases_past_retention(site: ErasingSite, is_excl
     exclusions = [Exclusion(site.log.ledger.size - offset, "erased") for offset in (4, 3)]
     site.deliver_command(SetRetention(days=1))
     site.run_nights().merge_version(exclusions=exclusions if is_excluded else ())
+    site.sign_statement()
     assert summarize_report(site.run_audit())[2] == ([] if is_excluded else ["usage-retention"])
 
 
