@@ -92,6 +92,21 @@ def test_site_recovers_from_delivered_roster_branches_with_a_move(seed, steps):
     assert run_steps(seed, parse_steps(steps)).counts["restores of owner"] == 1
 
 
+@pytest.mark.xfail(strict=True, raises=ViolationError, reason="only restored witnesses hold the branch")
+def test_lifetime_spend_counts_a_branch_that_only_restored_witnesses_hold():
+    steps = "backup a; release 3; backup b; restore a gate witnesses shard-0; release 0; restore b witnesses"
+    assert run_steps(2407072, parse_steps(steps)).counts["restores of witnesses"] == 2
+
+
+@pytest.mark.xfail(strict=True, raises=ViolationError, reason="the recovery needs a deleted owner key")
+def test_site_recovers_from_a_former_shard_that_missed_an_owner_rotation():
+    steps = (
+        "backup a; propose shard-1; accept; rotate-owner; down shard-0; rotate-owner; "
+        "restore a gate owner shard-1 witnesses"
+    )
+    assert run_steps(2406459, parse_steps(steps)).counts["restores of owner"] == 1
+
+
 @pytest.mark.parametrize("mutation", MUTATIONS)
 def test_planted_defect_is_caught(mutation):
     check, steps = CASES_BY_MUTATION[mutation]

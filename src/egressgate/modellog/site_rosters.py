@@ -29,6 +29,7 @@ SITE_ROSTERS_FEATURE = "site-rosters"  # A replica without it ignores the stored
 # By origin and first epoch. The value is the links of one request, deflated with the link before them as the
 # dictionary, because every setting is in memory and links repeat most of their text.
 _SETTING_NAME = "site-rosters/1/{}/{}"
+_REVOKED_SETTING_NAME = "revoked-readers/1/{}"  # By origin: verifier keys, one on each line.
 _OVERRULED_SETTING_NAME = "overruled-roster/1/{}"  # By origin: the digest of a merged link on a lost branch.
 
 
@@ -61,6 +62,10 @@ class SiteRosters:
             if (fork_epoch := find_fork_epoch(stored_notes, notes)) is not None:
                 if fork_epoch >= confirmed_count:
                     raise UnavailableError(_describe_fork(chain, fork_epoch))
+                # The new branch may list a key that the replaced one has revoked.
+                keys = {*chain.roster.auditor_keys, *(replica.key for replica in chain.roster.replicas)}
+                value = "\n".join(sorted(keys & self._list_revoked_keys(chain))).encode()
+                await log.commit_setting(_REVOKED_SETTING_NAME.format(origin), value)
                 while start > fork_epoch:  # A crash leaves a prefix of the other branch.
                     await log.commit_setting(_SETTING_NAME.format(origin, start := starts.pop()), None)
             if start < len(notes):
@@ -89,11 +94,17 @@ class SiteRosters:
         for known_chain in self._list_chains(chain.enrolment.origin):
             if find_fork_epoch(known_chain.notes, notes) is None:
                 chain.select_longer(known_chain).authorize_reader(signer)
-        stored_notes = self._read_notes(chain.enrolment.origin)[0]
-        is_forked = find_fork_epoch(stored_notes, notes) is not None
-        if is_forked and signer.encode() in list_revoked_readers(verify_chain(stored_notes)):
+        if signer.encode() in self._list_revoked_keys(chain):
             raise AuthorizationError(f"another branch of the roster chain has revoked {signer.name}")
         return slot
+
+    def _list_revoked_keys(self, chain: RosterChain) -> set[str]:
+        """Return the readers' keys that the site's stored chain, or a branch that it replaced, revoked."""
+        origin = chain.enrolment.origin
+        keys = set(self._log.store.settings.get(_REVOKED_SETTING_NAME.format(origin), b"").decode().split())
+        if stored_notes := self._read_notes(origin)[0]:
+            keys |= list_revoked_readers(verify_chain(stored_notes))
+        return keys
 
     async def confirm_branch(self, chain: RosterChain) -> int:
         """Like `_count_confirmed_links`, but also raise if the later links contradict the stored ones."""

@@ -269,4 +269,9 @@ REGRESSION_CASES = [
         "deploy format-1; backup b0; rotate-owner; down shard-0; rotate-owner; up shard-0; recover; down "
         "shard-0; restore b0 gate witnesses owner; pause",
     ),
+    (
+        2501243,
+        "backup a; rotate-auditor; propose shard-1; accept; backup b2; restore a gate owner shard-0 "
+        "witnesses; rotate-replicas 012; restore b2 gate",
+    ),
 ]
