@@ -148,7 +148,7 @@ def _extend_chain(previous: RosterChain | None, notes: RosterNotes) -> RosterCha
     for note in roster.supersessions or ():
         starts_successor = previous is not None and roster.generation > previous.roster.generation
         supersession = parse_statement(note, Supersession).body
-        if not starts_successor or supersession.previous_sha256 != roster.previous_sha256:
+        if not starts_successor or supersession.successor_sha256 != roster.compute_successor_digest():
             raise VerificationError("roster", f"epoch {roster.epoch} has a supersession for another link")
     if previous is not None:
         _verify_continuity(previous, roster, enrolment)

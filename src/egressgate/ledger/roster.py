@@ -7,7 +7,7 @@ from typing import Annotated
 import msgspec
 
 from egressgate.errors import VerificationError
-from egressgate.ledger.canonical import Count, Digest, Name
+from egressgate.ledger.canonical import Count, Digest, Name, compute_digest
 from egressgate.ledger.statement import Statement, parse_statement
 from egressgate.tlog.checkpoint import Checkpoint, parse_checkpoint
 from egressgate.tlog.keys import KeyType, VerifierKey, parse_verifier_key
@@ -50,7 +50,7 @@ class Supersession(Statement, frozen=True, kw_only=True):
     kind = "supersession"
 
     superseded_sha256: Digest  # Of the ended branch's last link.
-    previous_sha256: Digest  # As in the roster that holds this statement.
+    successor_sha256: Digest  # Of the roster that holds this statement, without its `supersessions`.
 
 
 class Roster(Statement, frozen=True, kw_only=True, dict=True):
@@ -106,6 +106,10 @@ class Roster(Statement, frozen=True, kw_only=True, dict=True):
 
     def list_witness_keys(self) -> list[VerifierKey]:
         return list(self.signer_keys[len(self.internal_keys) :])
+
+    def compute_successor_digest(self) -> str:
+        """Return the `successor_sha256` of this roster's supersessions."""
+        return compute_digest(msgspec.structs.replace(self, supersessions=msgspec.UNSET).encode_text())
 
     def verify_structure(self) -> None:
         """Check the key types, and that any two witness quorums share at least two witnesses."""

@@ -19,7 +19,12 @@ def sign_bootstrap(
 ) -> Bootstrap:
     """Sign `roster` and one command for each action and payload, and archive the commands."""
     commands = build_opening_commands(roster.origin, [action for action, _ in actions])
-    roster_note, *command_notes = signer.sign_statements([roster, *commands], roster.owner_key)
+    link_key = verify_chain(earlier_notes).roster.owner_key if earlier_notes else roster.owner_key
+    if link_key == roster.owner_key:  # An offline key then signs all statements at once.
+        roster_note, *command_notes = signer.sign_statements([roster, *commands], link_key)
+    else:
+        (roster_note,) = signer.sign_statements([roster], link_key)
+        command_notes = signer.sign_statements(commands, roster.owner_key)
     bootstrap = Bootstrap(
         roster_notes=verify_chain((*earlier_notes, roster_note)).notes,
         commands=tuple(zip(command_notes, (payload for _, payload in actions), strict=True)),

@@ -22,8 +22,11 @@ def supersede_branches(
     signer: Signer, chain: RosterChain, roster: Roster, branches: Sequence[RosterNotes]
 ) -> Roster:
     """Return `roster`, which follows `chain`, with a supersession and the revocations of each branch."""
-    for notes in branches:
-        branch = verify_chain(notes).verify_anchor(chain.anchor)
+    branch_chains = [verify_chain(notes).verify_anchor(chain.anchor) for notes in branches]
+    for branch in branch_chains:
+        roster = _keep_revocations(chain, roster, branch)
+    successor_sha256 = roster.compute_successor_digest()
+    for branch in branch_chains:
         owner_key = chain.select_superseding_key(branch, chain.roster.epoch)
         if owner_key != roster.owner_key and signer.find_key(owner_key) is None:
             logger.warning(
@@ -31,14 +34,16 @@ def supersede_branches(
                 "if you never had that key, a former owner key is stolen",
                 owner_key,
             )
-        statement = Supersession(superseded_sha256=branch.head_sha256, previous_sha256=chain.head_sha256)
+        statement = Supersession(superseded_sha256=branch.head_sha256, successor_sha256=successor_sha256)
         supersessions = (*(roster.supersessions or ()), *signer.sign_statements([statement], owner_key))
-        roster = _keep_revocations(chain, replace(roster, supersessions=supersessions), branch)
+        roster = replace(roster, supersessions=supersessions)
     return roster
 
 
 def _keep_revocations(chain: RosterChain, roster: Roster, branch: RosterChain) -> Roster:
-    """Replace each reader's key that `branch` has revoked, and take the higher of each certificate serial."""
+    """Replace each owner's or reader's key that `branch` has revoked, and take the higher of each serial."""
+    if roster.owner_key in {each.owner_key for each in branch.rosters} - {branch.roster.owner_key}:
+        roster = replace(roster, owner_key=chain.select_superseding_key(branch, chain.roster.epoch))
     revoked_keys = list_revoked_readers(branch)
     replicas = tuple(
         Replica(other.key if own.key in revoked_keys else own.key, max(own.serial, other.serial))

@@ -4,18 +4,20 @@ import copy
 from pathlib import Path
 
 import pytest
+from msgspec.structs import replace
 
 from egressgate.api import shard
 from egressgate.errors import AuthorizationError, VerificationError
 from egressgate.ledger.chain import RosterChain, verify_chain
 from egressgate.ledger.revocation import encode_revocation
-from egressgate.ledger.roster import Replica, Supersession, TreeHead
+from egressgate.ledger.roster import Replica, Roster, Supersession, TreeHead
 from egressgate.owner.recovery import build_next_roster
 from egressgate.owner.signer import (
     SignatureNeededError,
     Signer,
     read_unsigned_statement,
     write_detached_signature,
+    write_key_file,
 )
 from egressgate.owner.supersession import supersede_branches
 from egressgate.tlog.keys import KeyType, SigningKey
@@ -33,20 +35,25 @@ from tests.unit.aggregator.vendor import SimulatedVendor, simulate_vendor
 NEXT_OWNER_KEY = derive_key("next-owner")
 
 
+def build_successor_roster(site: SiteLogBuilder) -> Roster:
+    chain = site.ledger.chain
+    return build_next_roster(
+        chain,
+        generation=1,
+        log_key=site.log_key.rename_key(chain.enrolment.format_origin(1)).verifier.encode(),
+        last_witnessed=TreeHead(site.tree.size, site.tree.compute_root().hex()),
+    )
+
+
 def sign_supersession(site: SiteLogBuilder, branch: RosterChain, key: SigningKey) -> str:
-    previous_sha256 = site.ledger.chain.head_sha256
-    return Supersession(superseded_sha256=branch.head_sha256, previous_sha256=previous_sha256).sign_note(key)
+    digest = build_successor_roster(site).compute_successor_digest()
+    return Supersession(superseded_sha256=branch.head_sha256, successor_sha256=digest).sign_note(key)
 
 
 def build_successor(site: SiteLogBuilder, supersession: str) -> SiteLogBuilder:
     successor = copy.copy(site)
     successor.log_key = site.log_key.rename_key(site.ledger.chain.enrolment.format_origin(1))
-    note = site.sign_roster(
-        generation=1,
-        log_key=successor.log_key.verifier.encode(),
-        last_witnessed=TreeHead(site.tree.size, site.tree.compute_root().hex()),
-        supersessions=(supersession,),
-    )
+    note = replace(build_successor_roster(site), supersessions=(supersession,)).sign_note(site.owner_key)
     successor.start_log((*site.ledger.roster_notes, note))
     return successor
 
@@ -66,6 +73,17 @@ def test_supersession_is_valid_only_in_the_successor_that_it_names() -> None:
     site.append_roster()
     with pytest.raises(VerificationError, match="supersession for another link"):
         build_successor(site, supersession)
+
+
+def test_revoked_owner_key_cannot_copy_a_supersession_into_another_successor(tmp_path: Path) -> None:
+    branch = sign_rotation(site := SiteLogBuilder())
+    write_key_file(tmp_path / "owner.key", NEXT_OWNER_KEY)
+    chain, signer = site.ledger.chain, Signer(tmp_path, tmp_path)
+    roster = supersede_branches(signer, chain, build_successor_roster(site), [branch.notes])
+    assert verify_chain((*chain.notes, roster.sign_note(site.owner_key))).supersedes_branch(branch)
+    other_roster = replace(roster, owner_key=derive_key("other-owner").verifier.encode())
+    with pytest.raises(VerificationError, match="supersession for another link"):
+        verify_chain((*chain.notes, other_roster.sign_note(site.owner_key)))
 
 
 def test_successor_keeps_the_revocations_of_a_branch_that_an_offline_key_ends(tmp_path: Path) -> None:
