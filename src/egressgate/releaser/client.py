@@ -235,32 +235,24 @@ class ReleaseClient:
         Nothing is sent for fewer than `min_value_count` values. A failure, or a gate without the endpoint,
         only leaves the draw to the release, and raises nothing.
         """
-        query_names = tuple(query_names)
         _check_window(window)
-        queries = [
-            each
-            for each in decode_plan(encoded_plan).queries
-            if is_due(each.cadence, window) and (not query_names or each.name in query_names)
-        ]
-        if sum(query.size for query in queries) >= max(1, min_value_count):
-            announcement = Announcement(
-                window=window,
-                plan_sha256=compute_digest(encoded_plan),
-                queries=[each.name for each in queries],
-            )
+        announcement, value_count = _build_announcement(encoded_plan, window, tuple(query_names))
+        if value_count >= max(1, min_value_count):
             with contextlib.suppress(EgressGateError):
                 await self._get_gate().call(ANNOUNCE, announcement, timeout_seconds)
 
-    async def request_path_check(self, timeout_seconds: float) -> None:
+    async def request_path_check(self, timeout_seconds: float, *, confirms_roster: bool = True) -> None:
         """Let the gate open and check its connections to the vendor. A failure raises nothing.
 
         The vendor sees the time of this call, so it must not depend on when reading starts or ends.
+        `confirms_roster` saves a round trip for totals that follow within 2 s.
         """
         loop = asyncio.get_running_loop()
         deadline = loop.time() + timeout_seconds
         with contextlib.suppress(EgressGateError):
             await self._get_gate().call(CHECK_PATHS, Empty(), timeout_seconds)
-            await self._confirmation.confirm_roster(deadline - loop.time())
+            if confirms_roster:
+                await self._confirmation.confirm_roster(deadline - loop.time())
 
     async def release(
         self,
@@ -346,20 +338,22 @@ class ReleaseClient:
                 encoded_plan, window, query_names=planned_names, timeout_seconds=announcement_timeout_seconds
             )
             remaining_seconds = deadline - loop.time()
-            totals = await calls.close_if_cancelled(
-                compute_totals_in_thread(due_plan, files, planned_names, options=self._read_options)
-            )
-            request = _build_request(
-                encoded_plan, {**totals.payloads, **dropped}, window, base_version, wait_for, attempt_id
-            )
-            if ledger is not None:
-                await self._record_files(ledger, request, files.entries)
-            deadline = loop.time() + remaining_seconds
-            try:
-                with policy_scope:
-                    report = await self._submit_request(request, encoded_plan, deadline)
-            except ConflictError:
-                continue  # The owner changed the plan or the pinned policy while the files were read.
+            announcement, _value_count = _build_announcement(encoded_plan, window, planned_names)
+            with self._confirmation.prefetch_proof(announcement, remaining_seconds):
+                totals = await calls.close_if_cancelled(
+                    compute_totals_in_thread(due_plan, files, planned_names, options=self._read_options)
+                )
+                request = _build_request(
+                    encoded_plan, {**totals.payloads, **dropped}, window, base_version, wait_for, attempt_id
+                )
+                if ledger is not None:
+                    await self._record_files(ledger, request, files.entries)
+                deadline = loop.time() + remaining_seconds
+                try:
+                    with policy_scope:
+                        report = await self._submit_request(request, encoded_plan, deadline)
+                except ConflictError:
+                    continue  # The owner changed the plan or the pinned policy while the files were read.
             await self._record_first_release(report, attempt_id)
             diagnostics = totals.diagnostics
             return msgspec.structs.replace(
@@ -585,6 +579,21 @@ def _require_plan(encoded_plan: bytes | None) -> bytes:
 def _check_window(window: datetime.date) -> None:
     if type(window) is not datetime.date:
         raise InputError(f"window must be a datetime.date, not {type(window).__name__}")
+
+
+def _build_announcement(
+    encoded_plan: bytes, window: datetime.date, query_names: Collection[str]
+) -> tuple[Announcement, int]:
+    """Return the announcement of the due queries, and their number of values."""
+    queries = [
+        each
+        for each in decode_plan(encoded_plan).queries
+        if is_due(each.cadence, window) and (not query_names or each.name in query_names)
+    ]
+    announcement = Announcement(
+        window=window, plan_sha256=compute_digest(encoded_plan), queries=[each.name for each in queries]
+    )
+    return announcement, sum(each.size for each in queries)
 
 
 def _build_request(

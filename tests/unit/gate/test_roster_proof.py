@@ -1,20 +1,30 @@
 """A releaser accepts only a fresh proof, by a witness quorum, that no replica of its roster is replaced."""
 
 import asyncio
+from pathlib import Path
+from unittest.mock import AsyncMock, patch
 
 import pytest
 from msgspec.structs import replace
 
 from egressgate.api.roster_proof import PROVE_ROSTER, RosterChallenge, RosterProof
+from egressgate.api.witness import REPORT_LOG
 from egressgate.errors import UnavailableError, VerificationError
-from egressgate.ledger.commands import Pause
+from egressgate.ledger.commands import Pause, Withdraw
+from egressgate.releaser import client
+from egressgate.releaser.results import Diagnostics, Totals
 from egressgate.releaser.sending import totals_sender
 from egressgate.releaser.sending.roster_confirmation import verify_roster_proof
+from egressgate.releaser.sources.files import find_outcome_files
 from egressgate.signedlog import roster_prover
 from egressgate.tlog.keys import parse_verifier_key
+from egressgate.transport.signed import NONCE_HEADER
+from tests.simulation.runtime.host import Host
+from tests.support.site_log import START_DATE
 from tests.unit.gate.site import SHARD_KEY, SimulatedSite, simulate_site
 from tests.unit.gate.test_policy_version import create_releaser, release_window
 from tests.unit.gate.test_stop import DELIVERED, REFUSED
+from tests.unit.releaser.site import CSV
 
 CHALLENGE = bytes(range(16))
 
@@ -89,3 +99,90 @@ async def test_path_check_spares_the_release_its_proof(site: SimulatedSite) -> N
     requests = record_all_requests(site)
     assert await release_window(site, releaser) == DELIVERED
     assert PROVE_ROSTER.path not in [each.path for _, each in requests]
+
+
+def count_proofs(requests: list) -> int:
+    return len({each.headers[NONCE_HEADER] for _, each in requests if each.path == REPORT_LOG.path})
+
+
+def delay_requests(hosts: list[Host], delay_seconds: float) -> None:
+    for host in hosts:
+
+        async def handle_request(request, handle_original=host.program.handle_request):
+            await asyncio.sleep(delay_seconds)
+            return await handle_original(request)
+
+        host.program.handle_request = handle_request
+
+
+@simulate_site()
+async def test_hedged_requests_share_one_proof(site: SimulatedSite) -> None:
+    delay_requests(site.witnesses, 1)
+    requests = record_all_requests(site)
+    await fetch_proof(site)
+    assert sum(each.path == PROVE_ROSTER.path for _, each in requests) > 1
+    assert count_proofs(requests) == 1
+
+
+async def release_file(site: SimulatedSite, directory: Path, read_seconds: float) -> list[str]:
+    async def compute_totals(*_, **__) -> Totals:
+        await asyncio.sleep(read_seconds)
+        site.sent_paths.append("end of reading")
+        return Totals(site.build_request().totals, Diagnostics(0, 0, 0, {}))
+
+    (path := directory / "outcomes.csv").write_text(CSV)
+    find_files = AsyncMock(return_value=find_outcome_files(path))  # Virtual time has no threads.
+    with patch.multiple(client, compute_totals_in_thread=compute_totals, _find_files=find_files):
+        return [each.status for each in (await create_releaser(site).release(path, START_DATE)).releases]
+
+
+@pytest.mark.parametrize(
+    ("read_seconds", "delay_seconds", "expected_proof_count"),
+    [(0.05, 0.1, 1), (1, 0.1, 1), (1, 3, 1), (3, 0.1, 2), (3, 4, 2)],
+)
+def test_proof_overlaps_the_reading_and_is_repeated_if_it_expires(
+    tmp_path: Path, read_seconds: float, delay_seconds: float, expected_proof_count: int
+) -> None:
+    @simulate_site()
+    async def run_scenario(site: SimulatedSite) -> None:
+        delay_requests(site.witnesses, delay_seconds)
+        requests = record_all_requests(site)
+        site.sent_paths.clear()
+        assert await release_file(site, tmp_path, read_seconds) == DELIVERED
+        assert site.sent_paths.index(REPORT_LOG.path) < site.sent_paths.index("end of reading")
+        assert count_proofs(requests) == expected_proof_count
+
+    run_scenario()
+
+
+@pytest.mark.parametrize("action", [Pause(), Withdraw(), None])
+def test_reading_for_a_refused_or_repeated_run_causes_no_request(tmp_path: Path, action) -> None:
+    @simulate_site()
+    async def run_scenario(site: SimulatedSite) -> None:
+        await (site.submit_action(action) if action else site.release_window())
+        await asyncio.sleep(5)
+        site.sent_paths.clear()
+        assert await release_file(site, tmp_path, 1) == (REFUSED if action else DELIVERED)
+        assert site.sent_paths == ["end of reading"]
+
+    run_scenario()
+
+
+def test_failed_proof_during_the_reading_permits_no_totals(tmp_path: Path, monkeypatch) -> None:
+    monkeypatch.setattr(roster_prover, "confirms_roster", lambda *_: True)
+
+    @simulate_site()
+    async def run_scenario(site: SimulatedSite) -> None:
+        chain = site.keys.ledger.chain
+        note = site.keys.sign_roster(
+            replicas=tuple(replace(each, serial=1) for each in chain.roster.replicas)
+        )
+        for host in site.witnesses:
+            host.program._logs.add_chain((*chain.notes, note))
+        delay_requests(site.witnesses, 0.1)
+        requests = record_all_requests(site)
+        with pytest.raises(VerificationError, match="no witness quorum confirms"):
+            await release_file(site, tmp_path, 0.05)
+        assert site.build_request().totals["update"] not in b"".join(each.body for _, each in requests)
+
+    run_scenario()

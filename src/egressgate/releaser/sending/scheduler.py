@@ -189,7 +189,9 @@ class Scheduler:
         for lead_seconds in PATH_CHECK_LEADS_SECONDS:
             if self._get_time_seconds() <= send_time_seconds - lead_seconds:
                 await self._sleep_until(send_time_seconds - lead_seconds)
-                await client.request_path_check(lead_seconds / 2)
+                await client.request_path_check(
+                    lead_seconds / 2, confirms_roster=lead_seconds < VOUCHER_LIFETIME_SECONDS
+                )
 
     async def _read_until_send_time(
         self, client: ReleaseClient, ledger: SiteLedger, started_days: _StartedDays, send_time_seconds: int
