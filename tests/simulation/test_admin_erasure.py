@@ -1,0 +1,29 @@
+"""Erasures and retention periods between other administrative commands, outages and restores."""
+
+import pytest
+
+from tests.simulation.admin.schedule import run_admin_erasure_seed, run_steps
+from tests.simulation.admin.steps import parse_steps
+
+CASES = {
+    "former shard is down": "propose shard-1; accept; down shard-0; erase 9 5; retain 3",
+    "shard is emptied": "merge; erase 9 5; restore empty shard-0; release 0; merge",
+    "gate is emptied": "erase 9 5; restore empty gate; recover; restore empty shard-0; release 0",
+    "successor": "backup a; erase 9 5; retain 400; restore a gate shard-0; recover",
+    "closed site": "retain 3; close; erase 9 5",
+    "successor has a longer retention": "retain 3; retain 400; backup a; erase 2 2; "
+    "restore a gate shard-0; recover; restore empty shard-0",
+    "move after erasure": "erase 9 5; retain 3; propose shard-1; accept",
+}
+
+
+@pytest.mark.parametrize("deployment", ["", "deploy files"])
+@pytest.mark.parametrize("name", CASES)
+def test_erasure_holds(name: str, deployment: str) -> None:
+    steps = parse_steps(f"{deployment}; release 6; release 2; {CASES[name]}")
+    assert run_steps(0, steps).counts["erasures"] == 1
+
+
+@pytest.mark.parametrize("seed", range(8))
+def test_promises_hold_under_random_command_sequences(seed: int) -> None:
+    assert run_admin_erasure_seed(seed).counts["commands with exit code 0"] > 0
