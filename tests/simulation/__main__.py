@@ -36,6 +36,7 @@ from tests.simulation.raft.core_schedule import run_core_seed
 from tests.simulation.raft.node_schedule import run_node_seed
 from tests.simulation.runtime.host import enable_tracing
 from tests.simulation.shard import mutations as shard_mutations
+from tests.simulation.shard.erasure_schedule import run_erasure_seed
 from tests.simulation.shard.roster_schedule import run_roster_seed
 from tests.simulation.shard.schedule import run_shard_seed
 from tests.simulation.system import file_mutations, mirror_mutations
@@ -57,6 +58,7 @@ SIMULATORS = {
     "admin-vendor": run_admin_vendor_seed,
     "admin-erasure": run_admin_erasure_seed,
     "shard": run_shard_seed,
+    "shard-erasure": run_erasure_seed,
     "rosters": run_roster_seed,
     "node": run_node_seed,
     "core": run_core_seed,

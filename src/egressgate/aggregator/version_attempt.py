@@ -8,6 +8,7 @@ from typing import NamedTuple
 
 from msgspec.structs import asdict
 
+from egressgate.aggregator.merged_heads import report_merged_heads
 from egressgate.aggregator.model_log_client import History
 from egressgate.aggregator.registry import REBUILD_ADVICE
 from egressgate.aggregator.results import VersionResult, summarize_version
@@ -89,6 +90,8 @@ async def add_version(
         )
     if not is_same_request(logged, payload, report):
         raise ConflictError(f"version {logged.manifest.version} has the label {label!r} and other parameters")
+    if is_merge:
+        await report_merged_heads(session, payload, (report.deferred_sites if report else None) or ())
     return VersionResult(
         **asdict(summary),
         duplicate=payload is not own_payload,

@@ -5,7 +5,7 @@ from collections.abc import Awaitable, Callable
 
 from egressgate.api.admission import SiteAdmission
 from egressgate.api.erasure import ADD_ERASURE, READ_ERASURE, ErasureNotice, ErasureReply
-from egressgate.api.expiry import ADD_MERGED_HEADS, MergedHeads
+from egressgate.api.expiry import ADD_MERGED_HEADS, ExpirySettings, MergedHeads
 from egressgate.api.log import Empty
 from egressgate.api.shard import MirrorRequest
 from egressgate.api.vendor import OPERATOR_ROLES
@@ -67,13 +67,13 @@ class ErasureEndpoints:
         )
         return ErasureReply(statement=statement.sign_note(self._replica.settings.key))
 
-    async def _add_merged_heads(self, message: MergedHeads, _: Request) -> Empty:
-        if self._replica.settings.payload_retention_days is not None:
+    async def _add_merged_heads(self, message: MergedHeads, _: Request) -> ExpirySettings:
+        if (days := self._replica.settings.payload_retention_days) is not None:
             calls = [self._add_merged_sizes(key, heads) for key, heads in message.heads_by_origin.items()]
             for result in await asyncio.gather(*calls, return_exceptions=True):
                 if result is not None:
                     raise result
-        return Empty()
+        return ExpirySettings(payload_retention_days=days)
 
     async def _add_merged_sizes(self, key: str, heads: tuple[TreeHead, ...]) -> None:
         """Ignore a head that is not of the mirror's tree. The next merge reports it again."""

@@ -45,7 +45,7 @@ class PayloadRemover:
         self._run_in_worker = run_in_worker
         self._is_verified = is_verified
         self._has_peer_records = has_peer_records
-        self._deleted: dict[str, Selections] = {}  # Like `removed`, for the files alone.
+        self._deleted: dict[str, Selections] = {}  # Like `removed`, for the files of an unfinished pass.
         self._is_caught_up = self._lacks_space = False
 
     def count_pending_sites(self) -> int:
@@ -113,6 +113,7 @@ class PayloadRemover:
         if uncompacted:
             await self._compact_log(uncompacted)
         self.removed |= selections
+        self._deleted.clear()
 
     async def _compact_log(self, selections: dict[str, ErasedPayloads]) -> None:
         """Strip every record of the origins in `selections`, also those that no segment names."""

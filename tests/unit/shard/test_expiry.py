@@ -1,0 +1,70 @@
+"""A shard with `payload_retention_days` expires the payloads that versions have used or excluded."""
+
+import asyncio
+import functools
+from unittest import mock
+
+from egressgate.aggregator.versions import merge_releases
+from egressgate.api import shard
+from egressgate.api.erasure import READ_ERASURE
+from egressgate.ledger.erasure import ErasureStatement
+from egressgate.ledger.statement import parse_statement
+from egressgate.shard.replica import ShardSettings
+from tests.simulation.runtime.disk import EMPTY_BACKUP
+from tests.simulation.shard.erasure_schedule import has_bytes
+from tests.unit.aggregator.vendor import simulate_vendor
+from tests.unit.shard.test_payload_files import deliver_wide_night, get_payload, upload_file
+from tests.unit.shard.test_quota import restart_shard
+
+
+async def restart_with_retention(vendor, days):
+    settings = functools.partial(ShardSettings, payload_retention_days=days)
+    with mock.patch("tests.unit.aggregator.vendor.ShardSettings", settings):
+        await restart_shard(vendor)
+
+
+async def count_holders(vendor, payloads):
+    await asyncio.sleep(10)
+    return [sum(has_bytes(host, payload) for host in vendor.shards[0]) for payload in payloads]
+
+
+@simulate_vendor(site_count=1)
+async def test_file_expires_once_it_is_merged_and_old_and_again_after_a_refill(vendor):
+    await restart_with_retention(vendor, 3)
+    site, indexes = vendor.sites[0], [await deliver_wide_night(vendor, age_days) for age_days in (4, 3)]
+    payloads = [get_payload(site, index)[1] for index in indexes]
+    assert await count_holders(vendor, payloads) == [3, 3]
+    await merge_releases(vendor.session, "first")
+    payloads.append(get_payload(site, await deliver_wide_night(vendor, 5))[1])
+    assert await count_holders(vendor, payloads) == [0, 3, 3]
+    vendor.world.time_offset_seconds += 86_400
+    assert await count_holders(vendor, payloads) == [0, 0, 3]
+    request = shard.MirrorRequest(roster_notes=site.ledger.roster_notes, generation=0)
+    note = (await vendor.call_shard(site, READ_ERASURE, request, site.auditor_key)).statement
+    assert parse_statement(note, ErasureStatement).body.expired_sizes == (indexes[1] + 1,)
+
+    for host in vendor.shards[0]:
+        host.restore_backup(EMPTY_BACKUP)
+    await restart_with_retention(vendor, 3)
+    for index in (await vendor.deliver_log(site)).missing_indexes:
+        await upload_file(vendor, site, index)
+    assert await count_holders(vendor, payloads) == [3, 3, 3]
+    assert (await merge_releases(vendor.session, "second")).release_count == 2
+    assert await count_holders(vendor, payloads) == [0, 0, 0]
+    head = await vendor.deliver_log(site)
+    assert (head.receipted_size, head.missing_indexes) == (None, ())
+
+
+@simulate_vendor(site_count=1)
+async def test_small_payload_expires_only_with_the_setting_and_format_3(vendor):
+    site, payloads = vendor.sites[0], []
+    await restart_with_retention(vendor, 0)
+    for label, age_days, expected in (("first", 5, [3]), ("second", 4, [0, 3])):
+        await vendor.deliver_updates(age_days, mean=(0.1, 0.2, 0.3, age_days / 77))
+        payloads.append(site.leaves[-1].payload)
+        assert (await merge_releases(vendor.session, label)).release_count == 2
+        assert await count_holders(vendor, payloads) == expected
+        if label == "first":
+            await vendor.deliver_log(site.activate_format())
+            assert await count_holders(vendor, payloads) == [0]
+            await restart_with_retention(vendor, None)
