@@ -19,3 +19,13 @@ from the gate. If the gate lacks one too, a delivery that carried it is `unverif
 **A refilled gate** logs an erased file as lost, with no new code. A small payload stays empty in its leaf, and a retry reports it as `lost`.
 
 **`stats export --allow-partial`** exists because one departing customer would otherwise end the export of every earlier version.
+
+## Checks
+
+The `admin-erasure` simulator and its scripted cases showed three defects:
+
+- Audits of a closed site became `overdue` for days without any release, which a shard never signs for. Only windows with releases can now be overdue.
+- A refill resent payloads whose retention had ended under a predecessor's shorter period. The gate now reads the commands of ended generations too.
+- A successor without an agreed time took the date for 1970, and resent payloads past retention. It now uses its predecessors' time.
+
+With a year of 40 releases a night, a repeated audit against in-memory peers took 0.46 to 0.48 s of CPU before `erase --all`, and 0.48 to 0.55 s after it.

@@ -99,3 +99,4 @@ manifests on a cluster, or `OutcomeWriter` on real NFS. The leads on overload an
 - A window that is already past the owner's retention is still admitted and charged, though no merge can use it. Audits call such a release `not-merged` until a version excludes it.
 - A former shard that the vendor has removed never signs an erasure, so `erasure-overdue` stays, and the owner cannot acknowledge it.
 - The history checker does not accept a gate's log without small payloads, as after a refill from a shard that erased them, or payloads that the vendor expired.
+- Without an agreed time, a gate dates retention by its last entry. A refill can then resend a payload whose retention has ended since.

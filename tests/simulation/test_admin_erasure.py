@@ -24,6 +24,11 @@ def test_erasure_holds(name: str, deployment: str) -> None:
     assert run_steps(0, steps).counts["erasures"] == 1
 
 
+def test_successor_without_an_agreed_time_resends_nothing_past_retention() -> None:
+    steps = "release 7; retain 3; propose shard-1; backup a; clock gate -1; accept; restore a gate shard-1"
+    assert run_steps(346, parse_steps(f"{steps}; recover")).counts["restores of gate"] == 1
+
+
 @pytest.mark.parametrize("seed", range(8))
 def test_promises_hold_under_random_command_sequences(seed: int) -> None:
     assert run_admin_erasure_seed(seed).counts["commands with exit code 0"] > 0

@@ -20,7 +20,7 @@ def find_erased_leaves(log: SignedLog[Any], generation: int, leaves: Sequence[Le
     if not isinstance(state, SiteLedger):
         return [False] * len(leaves)
     ended_policies = [_read_ended_policy(store, each) for each in range(generation, store.generation)]
-    today = convert_to_date(max(state.time, log.estimate_time() or 0))
+    today = convert_to_date(max(state.time or _read_ended_time(store), log.estimate_time() or 0))
     if not (
         windows := combine_erasure_policies([*ended_policies, state.erasure_policy]).select_windows(today)
     ):
@@ -35,6 +35,12 @@ def find_erased_leaves(log: SignedLog[Any], generation: int, leaves: Sequence[Le
 def omit_erased_payloads(log: SignedLog[Any], generation: int, leaves: list[Leaf]) -> list[Leaf]:
     flags = find_erased_leaves(log, generation, leaves)
     return [Leaf(leaf.entry) if is_erased else leaf for leaf, is_erased in zip(leaves, flags, strict=True)]
+
+
+def _read_ended_time(store: LogView[Any]) -> int:
+    """Return the latest time of any generation. A successor log has time 0 until its first period."""
+    leaves = (store.read_leaf(each, head.size - 1)[0] for each, head in enumerate(store.heads) if head.size)
+    return max((SiteLedger.decode_entry(leaf.entry).time for leaf in leaves), default=0)
 
 
 def _read_ended_policy(store: LogView[Any], generation: int) -> ErasurePolicy:
