@@ -7,6 +7,7 @@ from egressgate.errors import UnavailableError
 from egressgate.storage.entries import RaftEntry
 from egressgate.storage.interfaces import Disk
 from egressgate.storage.log_file import LogFile
+from egressgate.transport.interfaces import Worker
 
 ENTRY_FILE_NAME = "mirrors.log"
 INDEX_FILE_NAME = "mirrors.index"
@@ -34,8 +35,11 @@ class LogRewrite:
         require_space(self._disk, source_size_bytes, self.log_file.size_bytes)
         await self.log_file.append_entries(entries)
 
-    async def commit_files(self) -> None:
+    async def commit_files(self, run_in_worker: Worker) -> None:
         await self.files[1].sync()
+        await run_in_worker(self._rename_files)
+
+    def _rename_files(self) -> None:
         self._disk.replace_file(NEW_ENTRY_FILE_NAME, ENTRY_FILE_NAME)
         # A crash here leaves the old index, which `recover_rewrite` replaces.
         self._disk.replace_file(NEW_INDEX_FILE_NAME, INDEX_FILE_NAME)

@@ -45,6 +45,7 @@ MAX_UNSYNCED_SIZE_BYTES = 64 << 20
 SCRUB_INTERVAL_SECONDS = 10.0
 # While records arrive, a compaction pauses this long after each batch, which takes about 3 ms.
 COMPACTION_PAUSE_SECONDS = 0.05
+IDLE_LOG_SECONDS = 2.0  # The deliveries of one night have shorter gaps.
 # A read error can be transient, and no peer may have had the record either.
 _INTACT_RECORD_DETAIL = "a record that was skipped as damaged is intact"
 _MARKER = struct.Struct(">BQ32s")
@@ -139,7 +140,7 @@ class RecordLog:
             raise self._schedule_reload(error) from error
 
     async def yield_to_appends(self) -> None:
-        is_busy = asyncio.get_running_loop().time() - self._last_append_time < 2 * COMPACTION_PAUSE_SECONDS
+        is_busy = asyncio.get_running_loop().time() - self._last_append_time < IDLE_LOG_SECONDS
         await asyncio.sleep(COMPACTION_PAUSE_SECONDS if is_busy else 0)
 
     async def rewrite_records(self, transform: Callable[[int, bytes], bytes], run_in_worker: Worker) -> None:
@@ -160,7 +161,7 @@ class RecordLog:
             async with self._write_lock:
                 while rewrite.log_file.last.log_index < self._file.last.log_index:
                     await self._copy_batch(rewrite, transform)
-                await rewrite.commit_files()
+                await rewrite.commit_files(run_in_worker)
                 self._file.adopt_files(rewrite.log_file)
                 self._files, rewrite.files = rewrite.files, self._files
             await run_in_worker(rewrite.close_files)  # The kernel frees the old log's blocks in this call.
