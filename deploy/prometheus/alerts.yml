@@ -168,6 +168,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} lacks {{ $value }} payload files. Start its peers, and check its free space."
+      - alert: EgressgateErasurePending
+        expr: egressgate_shard_pending_erasures > 0
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} still holds erased payloads of {{ $value }} sites. It needs free space for a second mirrors.log."
       - alert: EgressgateMergeOverdue
         expr: time() - (egressgate_model_version_timestamp_seconds > 0) > 8 * 86400
         labels: {severity: warning}

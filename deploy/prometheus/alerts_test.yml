@@ -265,6 +265,15 @@ tests:
       - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
         eval_time: 70m
         exp_samples: [{labels: '{alertname="EgressgatePayloadFilesMissing",instance="stuck"}', value: 1}]
+  - name: a stalled erasure alerts, but a compaction does not
+    interval: 1m
+    input_series:
+      - {series: 'egressgate_shard_pending_erasures{instance="full"}', values: "1x40"}
+      - {series: 'egressgate_shard_pending_erasures{instance="compacting"}', values: "0x35 1x4"}
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 40m
+        exp_samples: [{labels: '{alertname="EgressgateErasurePending",instance="full"}', value: 1}]
   - name: refused sites alert, even if a restarted replica counts none
     interval: 1m
     input_series:
