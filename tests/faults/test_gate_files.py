@@ -228,6 +228,31 @@ def test_loss_is_logged_only_once_the_owner_skips_the_former_shard(
         assert detail in summary
 
 
+def test_skip_of_a_former_shard_ends_when_the_site_returns_to_it(
+    create_scenario: Callable[..., Scenario],
+) -> None:
+    scenario = start_scenario(create_scenario, shard_count=2)
+    cluster, former_members = scenario.cluster, scenario.cluster.list_members(SHARD)
+    move_site(scenario, NEXT_SHARD)
+    cluster.kill_nodes(*former_members)
+    cluster.run_as("owner", "gate", "recover", "--skip-former-shard")
+    cluster.restore_service()
+    move_site(scenario, SHARD)
+    adapter = release_adapter(scenario, 1)
+    move_without_files(scenario)
+    cluster.kill_nodes(*former_members)
+    delete_files(scenario, GATE)
+
+    def has_searched() -> bool:
+        assert "payload-lost" not in list_warnings(scenario)
+        return "--skip-former-shard" in (release_adapter(scenario, 2, "logged").reason or "")
+
+    wait_until(has_searched)
+    cluster.restore_service()
+    wait_for_files(scenario, NEXT_SHARD, adapter, release_adapter(scenario, 2))
+    scenario.verify_history()
+
+
 def check_doctored_history(scenario: Scenario) -> str:
     """Hide the deletion, send the last range of chunks before its entry, and drop the other ranges."""
     events = [json.loads(line) for line in scenario.recorder.path.read_bytes().split(b"\n")[:-1]]

@@ -64,8 +64,9 @@ async def recover_from_chain(log: GateLog, request: ChainRecoveryRequest) -> Cha
             + refill.shard_errors[needed_shards[0].key]
         )
     if request.skips_former_shard and log.store.state.supports_feature(LogFeature.PAYLOAD_FILES):
+        epoch = refiller.select_chain(archived).roster.epoch
         for key in refill.shard_errors:
-            await log.commit_setting(SKIPPED_SHARD_SETTING.format(key), b"")
+            await log.commit_setting(SKIPPED_SHARD_SETTING.format(key), b"%d" % epoch)
     own_notes = log.store.state.roster_notes
     if are_witnesses_lost and log.halt_reason is None and find_fork_epoch(own_notes, request.roster_notes):
         # The check needs an override, for which the owner must first adopt this chain. It then asks again.

@@ -20,7 +20,8 @@ from egressgate.signedlog.replica import LogReplica
 from egressgate.transport.chunk_transfer import download_chunks, require_chunk_count
 from egressgate.transport.timing import MAX_CALL_SECONDS
 
-# By the key of a former shard that the owner has skipped in a recovery. Its value is empty.
+# By the key of a former shard that the owner has skipped in a recovery.
+# Its value is the newest roster's epoch at that time, in decimal.
 SKIPPED_SHARD_SETTING = "skipped-shard/1/{}"
 _FORMER_SHARD_MESSAGE = (
     "{}, a shard that the site left, may hold it; if the vendor has removed that shard, the owner runs "
@@ -70,7 +71,7 @@ class FileSearch:
                 except EgressGateError as error:
                     if mirror is None or mirror.key == get_mirror(store.state.chain).key:
                         errors.append(error)
-                    elif SKIPPED_SHARD_SETTING.format(mirror.key) not in store.settings:
+                    elif not self._is_skipped(mirror):
                         errors.append(UnavailableError(_FORMER_SHARD_MESSAGE.format(mirror.shard, error)))
             if remaining := await self._payloads.list_missing_chunks(file):
                 if errors:
@@ -79,6 +80,13 @@ class FileSearch:
                     raise UnavailableError(f"{len(remaining)} chunks of entry {leaf.leaf_index} remain")
                 return False
         return True
+
+    def _is_skipped(self, mirror: Mirror) -> bool:
+        """A skip ends once a later roster names the shard again, because it then receives every file."""
+        if (epoch := self._store.settings.get(SKIPPED_SHARD_SETTING.format(mirror.key))) is None:
+            return False
+        later_rosters = self._store.state.chain.rosters[int(epoch) + 1 :]
+        return not any(roster.mirror and roster.mirror.key == mirror.key for roster in later_rosters)
 
     def _list_mirrors(self, leaf: LeafFiles) -> list[Mirror]:
         """Return the present shard, and each one that the log left after `leaf`."""
