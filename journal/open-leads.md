@@ -64,6 +64,8 @@ manifests on a cluster, or `OutcomeWriter` on real NFS. The leads on overload an
 
 ## What remains of inputs, reports and recovery
 
+- No run of 20,000 new `admin` seeds has passed. At `703e6ff3`, 2 of 3,250 failed. The README's omitted spend was not traced: the restored witnesses may adopt the shard's checkpoint before the gate asks.
+- Supersessions are untried with standard witnesses, payload files and a rolling upgrade. A former shard keeps a superseded branch, so it gets no later revocation.
 - On 0.4.0, the simulator rediscovered four of the eight scripted bugs. In about one seed in four, a log may have forked, and [its oracle checks less](admin-simulation.md).
 - The [roster's proof](roster-proof.md) adds a round trip to a release by the command or the API, and was not timed. The vendor's operator has no such proof of the model log's replicas.
 - Untried: the gate, the witnesses and the shard restored to an unwitnessed rotation of the log key, after the former key was deleted. It probably needs that key from a backup.

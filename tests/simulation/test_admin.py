@@ -107,6 +107,17 @@ def test_site_recovers_from_a_former_shard_that_missed_an_owner_rotation():
     assert run_steps(2406459, parse_steps(steps)).counts["restores of owner"] == 1
 
 
+@pytest.mark.xfail(
+    strict=True, raises=ViolationError, reason="the restored branch names deleted replica keys"
+)
+def test_site_recovers_on_a_branch_whose_replica_keys_the_other_branch_retired():
+    steps = (
+        "deploy delete-retired-keys; backup a; propose shard-1; accept; backup b; "
+        "restore a gate owner shard-0 witnesses; rotate-replicas 012; restore b gate"
+    )
+    assert run_steps(2600723, parse_steps(steps)).counts["restores of gate"] == 2
+
+
 @pytest.mark.parametrize("mutation", MUTATIONS)
 def test_planted_defect_is_caught(mutation):
     check, steps = CASES_BY_MUTATION[mutation]
