@@ -5,12 +5,14 @@ Usage: python -m benchmarks.wide_vectors [--units N] [--values N] [--dtype float
 With --rows-per-unit, each unit's rows are in random parts. The two programs run alternately, each in a fresh
 process, and their totals must agree. The reference hashes nothing, so the manifest's SHA-256 is also timed
 alone, and subtracted. Pin the command to four cores, as with `taskset -c 0-3`. The default day has
-2.4 GB, and is written to TMPDIR.
+2.4 GB, and is written to TMPDIR. Each --writer uses its default options, and must be installed.
 """
 
 import argparse
 import datetime
+import importlib
 import multiprocessing
+import os
 import re
 import statistics
 import tempfile
@@ -29,6 +31,7 @@ from numpy.typing import NDArray
 
 from egressgate.privacy.plan import Plan, Query
 from egressgate.releaser import OutcomeWriter, compute_totals
+from egressgate.releaser.parts.tensor_cells import TensorValues
 from egressgate.releaser.parts.tensor_format import CELL_ALIGNMENT_BYTES
 from egressgate.releaser.sources.checksums import verify_checksums
 from egressgate.releaser.sources.files import find_outcome_files
@@ -45,34 +48,56 @@ class Run(NamedTuple):
 
 def list_units(arguments: argparse.Namespace) -> list[int]:
     rows = np.random.default_rng(1).permutation(arguments.units * arguments.rows_per_unit)
-    return [int(row) % arguments.units for row in rows]
+    units = [int(row) % arguments.units for row in rows]
+    return sorted(units) if arguments.grouped else units
+
+
+def widen_bfloat16(values: NDArray[Any]) -> NDArray[Any]:
+    """NumPy, Parquet and Arrow have no bfloat16. Its bits become float32, and other types stay."""
+    return (
+        np.left_shift(values, 16, dtype=np.uint32).view(np.float32) if values.dtype == np.uint16 else values
+    )
+
+
+def write_file(table: pa.Table, path: Path, writer_name: str) -> None:
+    library, is_parquet = importlib.import_module(writer_name), path.suffix == ".parquet"
+    if writer_name == "pyarrow":
+        (pq.write_table if is_parquet else pyarrow.feather.write_feather)(table, path)
+    elif writer_name == "pandas":
+        frame = table.to_pandas()
+        (frame.to_parquet if is_parquet else frame.to_feather)(path)
+    elif writer_name == "polars":
+        frame = library.from_arrow(table)
+        (frame.write_parquet if is_parquet else frame.write_ipc)(path)
+    elif is_parquet:
+        library.from_arrow(table).write_parquet(str(path))
+    else:
+        raise ValueError("--writer duckdb needs --format parquet")
 
 
 def write_day(day: Path, arguments: argparse.Namespace) -> bytes:
     """Each row is a random window of one array, so that generating it costs nothing."""
     generator, units, length = np.random.default_rng(0), list_units(arguments), arguments.values
-    pool = (generator.standard_normal(2 * length, np.float32) / length**0.5).astype(arguments.dtype)
+    pool: NDArray[Any] = generator.standard_normal(2 * length, np.float32) / length**0.5
+    is_bfloat16 = arguments.dtype == "bfloat16"
+    pool = (pool.view(np.uint32) >> 16).astype(np.uint16) if is_bfloat16 else pool.astype(arguments.dtype)
     writer, directory = OutcomeWriter(day.parent, WINDOW), day / "_tables/gradients"
     for start in range(0, len(units), arguments.part_rows):
         labels = [f"contract-{unit}" for unit in units[start : start + arguments.part_rows]]
         vectors = [pool[offset : offset + length] for offset in generator.integers(length, size=len(labels))]
         if arguments.format == "parts":
             rows = (
-                {"contract_id": label, "gradient": vector}
+                {"contract_id": label, "gradient": TensorValues(vector, arguments.dtype, vector.shape)}
                 for label, vector in zip(labels, vectors, strict=True)
             )
             writer.write_rows(rows, name=f"{start:09}", table_name="gradients")
             continue
         directory.mkdir(parents=True, exist_ok=True)
-        column = pa.FixedSizeListArray.from_arrays(np.concatenate(vectors), length)
-        table, path = (
-            pa.table({"contract_id": labels, "gradient": column}),
-            directory / f"{start:09}.{arguments.format}",
+        column = pa.LargeListArray.from_arrays(
+            np.arange(len(labels) + 1) * length, widen_bfloat16(np.concatenate(vectors))
         )
-        if arguments.format == "parquet":
-            pq.write_table(table, path, use_dictionary=False)
-        else:
-            pyarrow.feather.write_feather(table, path, "uncompressed")
+        table = pa.table({"contract_id": labels, "gradient": column})
+        write_file(table, directory / f"{start:09}.{arguments.format}", arguments.writer)
     if arguments.format == "parts":
         writer.mark_complete()
     return b""
@@ -80,13 +105,13 @@ def write_day(day: Path, arguments: argparse.Namespace) -> bytes:
 
 def read_rows(path: Path, arguments: argparse.Namespace) -> Iterator[NDArray[Any]]:
     if arguments.format == "parts":
-        row = np.empty(arguments.values, arguments.dtype)
+        row = np.empty(arguments.values, arguments.dtype.replace("bfloat16", "uint16"))
         with path.open("rb", buffering=0) as file:
             file.seek(CELL_ALIGNMENT_BYTES)
             for _ in range(arguments.part_rows):
                 file.readinto(row.data)
                 file.seek(-file.tell() % CELL_ALIGNMENT_BYTES, 1)
-                yield row
+                yield widen_bfloat16(row)
     elif arguments.format == "parquet":
         for batch in pq.ParquetFile(path).iter_batches(1 + 2**18 // arguments.values, use_threads=False):
             yield from batch["gradient"].values.to_numpy().reshape(len(batch), -1)
@@ -105,14 +130,19 @@ def run_reference(day: Path, arguments: argparse.Namespace) -> bytes:
         dict[int, NDArray[np.float64]](),
         Counter[int](),
     )
+    grid, free_buffers = np.empty_like(totals), list[NDArray[np.float64]]()  # Reuse avoids page faults.
     for unit, row in zip(list_units(arguments), rows, strict=False):
-        vector = np.add(sums[unit], row, out=sums.pop(unit)) if unit in sums else row.astype(np.float64)
+        if unit in sums:
+            vector = np.add(sums[unit], row, out=sums.pop(unit))
+        else:
+            np.copyto(vector := free_buffers.pop() if free_buffers else np.empty(arguments.values), row)
         row_counts[unit] += 1
         if row_counts[unit] < arguments.rows_per_unit:
             sums[unit] = vector
             continue
-        vector *= 2**30 / max(1, np.sqrt(np.einsum("i,i", vector, vector)))
-        grid = vector.astype(np.int64)
+        vector *= 2**30 / max(1, np.sqrt(vector @ vector))
+        np.copyto(grid, vector, "unsafe")
+        free_buffers.append(vector)
         while np.einsum("i,i", grid, grid) > 2**60:
             grid -= np.sign(grid)
         totals += grid
@@ -161,11 +191,14 @@ def main() -> None:
     parser.add_argument("--units", type=int, default=2000)
     parser.add_argument("--values", type=int, default=300_000)
     parser.add_argument("--rows-per-unit", type=int, default=1)
+    parser.add_argument("--grouped", action="store_true", help="keep the rows of each unit together")
     parser.add_argument("--part-rows", type=int, default=100)
-    parser.add_argument("--dtype", choices=("float32", "float16"), default="float32")
+    parser.add_argument("--dtype", choices=("float32", "float16", "bfloat16"), default="float32")
     parser.add_argument("--format", choices=("parts", "parquet", "arrow"), default="parts")
+    parser.add_argument("--writer", choices=("pyarrow", "pandas", "polars", "duckdb"), default="pyarrow")
     parser.add_argument("--repeats", type=int, default=3)
     arguments = parser.parse_args()
+    os.environ["OPENBLAS_NUM_THREADS"] = "1"  # Its idle threads spin, which would count as CPU time.
     programs: dict[str, Program] = {"releaser": run_releaser, "hashing": run_hashing, "NumPy": run_reference}
     runs: dict[str, list[Run]] = {name: [] for name in programs}
     with tempfile.TemporaryDirectory() as directory:

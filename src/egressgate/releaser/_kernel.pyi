@@ -30,18 +30,38 @@ def add_clipped_vector(
     If its squared norm is not finite, a row is not added and gives None, whereas a sum is scaled in place.
     """
 
-def add_clipped_file_rows(
-    totals: memoryview,
-    descriptor: int,
-    offsets: bytes,
-    buffer: memoryview,
-    element_type: str,
+def add_clipped_units(
+    totals: bytearray | memoryview,
+    rows: tuple[tuple[str, _Buffer | tuple[int, int, int]], ...],
+    row_counts: bytes,
+    workspace: bytearray | memoryview,
     clip_norm: float,
     /,
 ) -> bytes:
-    """Like `add_clipped_vector`, for the rows of the size of `buffer` at the int64 `offsets` of a file.
+    """Like `add_vector` and `add_clipped_vector`, for units that have `row_counts` of `rows` each.
 
-    Return for each row whether it was clipped, or 2 if it was not read whole or not added.
+    A row is its element type, and its data or else a file descriptor, an offset, and
+    `StoredVector.block_offset` or -1. `workspace` is at least as large as `totals`.
+    Return for each unit whether it was clipped, or 2 if a short read or a non-finite norm left it out.
+    """
+
+def find_lower_levels(
+    data: _Buffer, level_count: int, max_level: int, max_result_count: int, /
+) -> list[tuple[int, int]] | None:
+    """Return the index and value of each Parquet level below `max_level`. None if malformed or too many."""
+
+def decode_dictionary_indexes(
+    data: _Buffer, start: int, dictionary: _Buffer, item_size_bytes: int, output: memoryview, /
+) -> bool:
+    """Fill `output` with a Parquet page's values from index `start`, or return False if it is malformed."""
+
+def index_compressed_blocks(
+    descriptor: int, start: int, end: int, size_bytes: int, is_snappy: bool, /
+) -> bytes | None:
+    """Return the int64 file offset of each 64 KiB of content, or -1 where it depends on earlier content.
+
+    From `start` to `end` are the elements of Snappy or the blocks of an LZ4 frame, for `size_bytes` of
+    content. Return None if they are malformed, or do not divide in that way.
     """
 
 def add_totals(totals: bytearray | memoryview, other_totals: _Buffer, /) -> None:

@@ -252,6 +252,24 @@ def test_deferred_units_are_read_again_by_position(
     }
 
 
+@pytest.mark.parametrize("suffix", ["csv", "jsonl"])
+def test_deferred_cells_of_a_text_file_are_read_again_by_offset(tmp_path: Path, suffix: str) -> None:
+    vectors = np.random.default_rng(0).integers(-9999, 9999, (60, 4 * MIN_WIDE_LENGTH))
+    vectors[41] = vectors[40]
+    cells = [{name: each.tolist() for name, each in split_tensors(vector).items()} for vector in vectors]
+    units = [7, *(index % 20 for index in range(60))]
+    path = write_table(tmp_path / f"a.{suffix}", {"unit": units, "x": [None, *cells]})
+    path.write_bytes(b"\xef\xbb\xbf" + path.read_bytes().replace(b"\n", b"\r\n"))
+    with (
+        mock.patch("egressgate.releaser.sums.wide_passes._divide_memory", return_value=(2, 300_000)),
+        mock.patch(
+            "egressgate.releaser.readers.cell_reader.Workers", side_effect=AssertionError("a whole pass")
+        ),
+    ):
+        totals = compute_totals(build_plan(build_tensor_query(MIN_WIDE_LENGTH, None)), path, (), 2)
+    assert totals.payloads["q"] == compute_expected_payload(*vectors.reshape(3, 20, -1).sum(axis=0))
+
+
 def test_tensor_parts_in_an_object_store_are_downloaded_once(tmp_path: Path) -> None:
     def record_range(request: StoreRequest) -> None:
         if request.method == "GET" and request.path.endswith(".egrows"):

@@ -1,4 +1,4 @@
-/* Clips one unit's vector to the integer grid. The privacy guarantee rests on `add_clipped`.
+/* Clips one unit's vector to the integer grid. The privacy guarantee rests on `enforce_grid_bound`.
  *
  * Each caller passes a constant `type`, so that the compiler builds a vectorised loop for each.
  */
@@ -29,6 +29,24 @@ typedef struct {
     ElementType type;
 } Vector;
 
+/* Evaluate `function(vector, ...)` with a constant type. */
+#define CALL_AS(constant, function, vector, ...) function((Vector){vector.elements, vector.size, constant}, __VA_ARGS__)
+#define CALL_BY_TYPE(function, vector, ...)                                                  \
+    (vector.type == TYPE_FLOAT16    ? CALL_AS(TYPE_FLOAT16, function, vector, __VA_ARGS__)   \
+     : vector.type == TYPE_BFLOAT16 ? CALL_AS(TYPE_BFLOAT16, function, vector, __VA_ARGS__)  \
+     : vector.type == TYPE_FLOAT32  ? CALL_AS(TYPE_FLOAT32, function, vector, __VA_ARGS__)   \
+     : vector.type == TYPE_INT32    ? CALL_AS(TYPE_INT32, function, vector, __VA_ARGS__)     \
+     : vector.type == TYPE_INT64    ? CALL_AS(TYPE_INT64, function, vector, __VA_ARGS__)     \
+                                    : CALL_AS(TYPE_FLOAT64, function, vector, __VA_ARGS__))
+
+/* In bytes, or 0 for an unknown type. */
+static inline size_t get_element_size(ElementType type) {
+    return type == TYPE_FLOAT16 || type == TYPE_BFLOAT16 ? 2
+           : type == TYPE_FLOAT32 || type == TYPE_INT32  ? 4
+           : type == TYPE_FLOAT64 || type == TYPE_INT64  ? 8
+                                                         : 0;
+}
+
 typedef uint16_t UnalignedUint16 __attribute__((aligned(1), may_alias));
 
 typedef union {
@@ -57,9 +75,9 @@ static inline double get_element(Vector vector, size_t index) {
     }
 }
 
-/* The order of additions is fixed by this source, not by the compiler or the processor. */
-static inline double compute_squared_norm(Vector vector) {
-    double lanes[LANE_COUNT] = {0}, squares[CLIP_BLOCK_SIZE], sum = 0;
+/* Add the squares to `lanes`, and return the sum of those that remain after the last multiple of LANE_COUNT. */
+static inline double add_squares(Vector vector, double *restrict lanes) {
+    double squares[CLIP_BLOCK_SIZE], sum = 0;
     size_t start = 0;
     for (; start + CLIP_BLOCK_SIZE <= vector.size; start += CLIP_BLOCK_SIZE) {
         for (size_t index = 0; index < CLIP_BLOCK_SIZE; index++)
@@ -73,8 +91,18 @@ static inline double compute_squared_norm(Vector vector) {
             lanes[lane] += get_element(vector, start + lane) * get_element(vector, start + lane);
     }
     for (; start < vector.size; start++) sum += get_element(vector, start) * get_element(vector, start);
-    for (size_t lane = 0; lane < LANE_COUNT; lane++) sum += lanes[lane];
     return sum;
+}
+
+static inline double sum_lanes(const double *lanes, double tail_sum) {
+    for (size_t lane = 0; lane < LANE_COUNT; lane++) tail_sum += lanes[lane];
+    return tail_sum;
+}
+
+/* The order of additions is fixed by this source, not by the compiler or the processor. */
+static inline double compute_squared_norm(Vector vector) {
+    double lanes[LANE_COUNT] = {0}, tail_sum = add_squares(vector, lanes);
+    return sum_lanes(lanes, tail_sum);
 }
 
 /* Scale an element, truncate it toward zero, and move it `step_count` further toward zero. */
@@ -85,7 +113,7 @@ static inline int32_t get_grid_value(Vector vector, size_t index, double scale, 
 
 /* Add `sign` times the grid values, and return their squared norm. That is exact: they are below 2^31, and the
  * floating-point scaling has already brought it near 2^60 at most. */
-static inline uint64_t add_grid_values(int64_t *restrict totals, Vector vector, double scale, int32_t step_count,
+static inline uint64_t add_grid_values(Vector vector, int64_t *restrict totals, double scale, int32_t step_count,
                                        int32_t sign) {
     uint64_t squared_norm = 0;
     for (size_t index = 0; index < vector.size; index++) {
@@ -98,15 +126,19 @@ static inline uint64_t add_grid_values(int64_t *restrict totals, Vector vector, 
     return squared_norm;
 }
 
+/* `totals` holds the vector's grid values, whose squared norm is given. Rounding can leave them just outside the
+ * bound. Each iteration replaces them by smaller ones. */
+static inline void enforce_grid_bound(int64_t *totals, Vector vector, double scale, uint64_t squared_norm) {
+    for (int32_t step_count = 0; squared_norm > (uint64_t)(GRID_BOUND * GRID_BOUND); step_count++) {
+        add_grid_values(vector, totals, scale, step_count, -1);
+        squared_norm = add_grid_values(vector, totals, scale, step_count + 1, 1);
+    }
+}
+
 /* Add integers of L2 norm at most GRID_BOUND to `totals`. `divisor` is finite, and at least the vector's norm. */
 static inline void add_clipped(int64_t *totals, Vector vector, double divisor) {
     double scale = (double)GRID_BOUND / divisor;
-    uint64_t squared_norm = add_grid_values(totals, vector, scale, 0, 1);
-    /* Rounding can leave the vector just outside the bound. Each iteration replaces it by a smaller one. */
-    for (int32_t step_count = 0; squared_norm > (uint64_t)(GRID_BOUND * GRID_BOUND); step_count++) {
-        add_grid_values(totals, vector, scale, step_count, -1);
-        squared_norm = add_grid_values(totals, vector, scale, step_count + 1, 1);
-    }
+    enforce_grid_bound(totals, vector, scale, add_grid_values(vector, totals, scale, 0, 1));
 }
 
 /* Clip and add a unit's sums, and return whether they were clipped. The bound holds for any bits in `sums`,

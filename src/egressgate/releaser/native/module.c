@@ -1,6 +1,7 @@
 /* The Python module (see _kernel.pyi). It checks every argument, then runs the kernel without the GIL. */
 #include "duplicate_filter.h"
 #include "hash_set.h"
+#include "page_codecs.h"
 #include "part_io.h"
 #include "row_keys.h"
 #include "text_functions.h"
@@ -245,9 +246,12 @@ static PyTypeObject kernel_type = {
 static PyMethodDef module_functions[] = {
     {"add_vector", add_vector, METH_VARARGS, NULL},
     {"add_clipped_vector", add_clipped_vector, METH_VARARGS, NULL},
-    {"add_clipped_file_rows", add_clipped_file_rows, METH_VARARGS, NULL},
+    {"add_clipped_units", add_clipped_units, METH_VARARGS, NULL},
     {"add_totals", add_totals, METH_VARARGS, NULL},
     {"hash_vector", hash_vector, METH_VARARGS, NULL},
+    {"find_lower_levels", find_lower_levels, METH_VARARGS, NULL},
+    {"decode_dictionary_indexes", decode_dictionary_indexes, METH_VARARGS, NULL},
+    {"index_compressed_blocks", index_compressed_blocks, METH_VARARGS, NULL},
     {"build_hash_set", build_hash_set, METH_VARARGS, NULL},
     {"mark_absent_rows", mark_absent_rows, METH_VARARGS, NULL},
     {"hash_rows", hash_rows, METH_VARARGS, NULL},

@@ -1,24 +1,10 @@
 #include "vectors.h"
 
-#include <unistd.h>
-
-#include "clip.h"
 #include "siphash.h"
+#include "unit_tiles.h"
 
 /* Waiting for the GIL takes longer than a shorter vector does. */
 enum { MIN_UNLOCKED_SIZE = 4096 };
-
-/* Evaluate `function(vector, ...)` with a constant type. */
-#define CALL_AS(constant, function, vector, ...) function((Vector){vector.elements, vector.size, constant}, __VA_ARGS__)
-#define CALL_BY_TYPE(function, vector, ...)                                                  \
-    (vector.type == TYPE_FLOAT16    ? CALL_AS(TYPE_FLOAT16, function, vector, __VA_ARGS__)   \
-     : vector.type == TYPE_BFLOAT16 ? CALL_AS(TYPE_BFLOAT16, function, vector, __VA_ARGS__)  \
-     : vector.type == TYPE_FLOAT32  ? CALL_AS(TYPE_FLOAT32, function, vector, __VA_ARGS__)   \
-     : vector.type == TYPE_INT32    ? CALL_AS(TYPE_INT32, function, vector, __VA_ARGS__)     \
-     : vector.type == TYPE_INT64    ? CALL_AS(TYPE_INT64, function, vector, __VA_ARGS__)     \
-                                    : CALL_AS(TYPE_FLOAT64, function, vector, __VA_ARGS__))
-
-typedef enum { NOT_CLIPPED, CLIPPED, NOT_ADDED } ClipResult;
 
 static bool add_finite_elements(Vector vector, double *restrict sums) {
     uint64_t carries = 0; /* This tests the exponent bits, which compilers vectorise. */
@@ -69,10 +55,7 @@ __attribute__((flatten)) static bool hash_row(Vector vector, SipHash *state) {
 }
 
 static bool parse_vector(const Py_buffer *buffer, int type, Vector *vector) {
-    size_t element_size_bytes = type == TYPE_FLOAT16 || type == TYPE_BFLOAT16 ? 2
-                                : type == TYPE_FLOAT32 || type == TYPE_INT32  ? 4
-                                : type == TYPE_FLOAT64 || type == TYPE_INT64  ? 8
-                                                                              : 0;
+    size_t element_size_bytes = get_element_size((ElementType)type);
     if (!require(element_size_bytes && (size_t)buffer->len % element_size_bytes == 0, "the type does not fit the data"))
         return false;
     *vector = (Vector){buffer->buf, (size_t)buffer->len / element_size_bytes, (ElementType)type};
@@ -123,35 +106,58 @@ PyObject *add_clipped_vector(PyObject *Py_UNUSED(module), PyObject *arguments) {
     return result;
 }
 
-static void add_file_rows(int64_t *totals, int descriptor, const UnalignedInt64 *offsets, size_t row_count,
-                          const Py_buffer *buffer, Vector vector, double clip_norm, char *results) {
-    for (size_t row = 0; row < row_count; row++) {
-        bool is_read = pread(descriptor, buffer->buf, (size_t)buffer->len, offsets[row]) == buffer->len;
-        results[row] = (char)(is_read ? add_unit(vector, totals, clip_norm, false) : NOT_ADDED);
-    }
+/* `source` is a descriptor with the two offsets, or else a buffer, which `view` then holds. */
+static bool parse_unit_row(PyObject *item, size_t size, UnitRow *row, Py_buffer *view) {
+    int type;
+    long long offset = 0, block_offset = -1;
+    PyObject *source;
+    if (!require(PyTuple_Check(item), "a row must be a tuple") || !PyArg_ParseTuple(item, "CO", &type, &source) ||
+        !require(get_element_size((ElementType)type), "the type does not fit the data"))
+        return false;
+    bool is_valid = PyTuple_Check(source) ? PyArg_ParseTuple(source, "iLL", &row->descriptor, &offset, &block_offset)
+                                          : PyObject_GetBuffer(source, view, PyBUF_SIMPLE) == 0 &&
+                                                require((size_t)view->len == size * get_element_size((ElementType)type),
+                                                        "the vectors differ in length");
+    *row = (UnitRow){(ElementType)type, view->buf, row->descriptor, offset, block_offset};
+    return is_valid;
 }
 
-PyObject *add_clipped_file_rows(PyObject *Py_UNUSED(module), PyObject *arguments) {
-    Py_buffer totals, buffer;
-    int descriptor, type;
-    const char *offsets;
-    Py_ssize_t offsets_size_bytes;
+static bool check_row_counts(const uint8_t *row_counts, size_t unit_count, size_t row_count) {
+    for (size_t index = 0; index < unit_count; index++) row_count -= row_counts[index];
+    return require(row_count == 0 && memchr(row_counts, 0, unit_count) == NULL, "row_counts does not match rows");
+}
+
+PyObject *add_clipped_units(PyObject *Py_UNUSED(module), PyObject *arguments) {
+    Py_buffer totals, workspace;
+    const uint8_t *row_counts;
+    Py_ssize_t unit_count;
+    PyObject *items, *results = NULL;
     double clip_norm;
-    Vector vector;
-    PyObject *results = NULL;
-    if (!PyArg_ParseTuple(arguments, "w*iy#w*Cd", &totals, &descriptor, &offsets, &offsets_size_bytes, &buffer, &type,
+    if (!PyArg_ParseTuple(arguments, "w*O!y#w*d", &totals, &PyTuple_Type, &items, &row_counts, &unit_count, &workspace,
                           &clip_norm))
         return NULL;
-    if (parse_vector(&buffer, type, &vector) && check_output(&totals, vector) &&
-        require(1e-100 < clip_norm && clip_norm < 1e100, "clip_norm is out of range") &&
-        (results = PyBytes_FromStringAndSize(NULL, offsets_size_bytes / 8)) != NULL) {
+    size_t size = (size_t)totals.len / 8, row_count = (size_t)PyTuple_GET_SIZE(items);
+    UnitRow *rows = PyMem_Calloc(row_count, sizeof *rows);
+    Py_buffer *views = PyMem_Calloc(row_count, sizeof *views);
+    bool is_valid = ((rows != NULL && views != NULL) || PyErr_NoMemory()) &&
+                    check_output(&totals, (Vector){.size = size}) &&
+                    require((uintptr_t)workspace.buf % 8 == 0, "workspace is not aligned") &&
+                    require(workspace.len >= totals.len, "workspace is smaller than totals") &&
+                    check_row_counts(row_counts, (size_t)unit_count, row_count) &&
+                    require(1e-100 < clip_norm && clip_norm < 1e100, "clip_norm is out of range");
+    for (size_t row = 0; is_valid && row < row_count; row++)
+        is_valid = parse_unit_row(PyTuple_GET_ITEM(items, row), size, &rows[row], &views[row]);
+    if (is_valid && (results = PyBytes_FromStringAndSize(NULL, unit_count)) != NULL) {
         Py_BEGIN_ALLOW_THREADS
-        add_file_rows(totals.buf, descriptor, (const UnalignedInt64 *)offsets, (size_t)offsets_size_bytes / 8, &buffer,
-                      vector, clip_norm, PyBytes_AS_STRING(results));
+        add_tiled_units(totals.buf, size, rows, row_counts, (size_t)unit_count, workspace.buf, (size_t)workspace.len,
+                        clip_norm, PyBytes_AS_STRING(results));
         Py_END_ALLOW_THREADS
     }
+    for (size_t row = 0; views != NULL && row < row_count; row++) PyBuffer_Release(&views[row]);
+    PyMem_Free(views);
+    PyMem_Free(rows);
     PyBuffer_Release(&totals);
-    PyBuffer_Release(&buffer);
+    PyBuffer_Release(&workspace);
     return results;
 }
 

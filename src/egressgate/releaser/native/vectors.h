@@ -1,10 +1,10 @@
-/* Sums and clips the wide vectors of one unit at a time. sums/wide_sums.py knows which rows belong together. */
+/* Sums and clips the wide vectors of one unit at a time. sums/unit_sums.py knows which rows belong together. */
 #pragma once
 
 #include "batch.h"
 
 PyObject *add_vector(PyObject *module, PyObject *arguments);
 PyObject *add_clipped_vector(PyObject *module, PyObject *arguments);
-PyObject *add_clipped_file_rows(PyObject *module, PyObject *arguments);
+PyObject *add_clipped_units(PyObject *module, PyObject *arguments);
 PyObject *add_totals(PyObject *module, PyObject *arguments);
 PyObject *hash_vector(PyObject *module, PyObject *arguments);

@@ -12,6 +12,7 @@ from egressgate.releaser.causes import MAX_ARROW_ROW_SIZE_BYTES, Anomaly, Cause
 from egressgate.releaser.parts.pandas_index import METADATA_KEY
 from egressgate.releaser.readers.arrow_columns import ColumnReader, Field, describe_field, open_columns
 from egressgate.releaser.readers.arrow_messages import FileRange, IpcMessage, read_messages
+from egressgate.releaser.readers.arrow_vectors import LocatedColumn, locate_arrow_vectors
 from egressgate.releaser.readers.base import (
     Batches,
     DamagedFileError,
@@ -21,15 +22,20 @@ from egressgate.releaser.readers.base import (
     check_index_columns,
     find_column_indexes,
     find_index_columns,
-    get_batch_row_count,
     get_columns,
 )
 from egressgate.releaser.readers.flatbuffers import FlatBufferTable
+from egressgate.releaser.readers.located_cells import (
+    LocatedCells,
+    count_located_batch_rows,
+    select_stored_cells,
+)
 from egressgate.releaser.readers.shared_values import check_expanded_size, split_batch
+from egressgate.releaser.readers.stored_buffers import has_random_access
 from egressgate.releaser.readers.validation import validate_structure
 from egressgate.releaser.readers.workers import Workers
 from egressgate.releaser.sources.outcome_file import OutcomeFile
-from egressgate.releaser.sums.batches import EncodedBatch, encode_anomalies, encode_batch
+from egressgate.releaser.sums.batches import EncodedBatch, StoredCells, encode_anomalies, encode_batch
 from egressgate.releaser.sums.layout import Layout
 
 _DICTIONARY_ID, _DICTIONARY_DATA, _DICTIONARY_IS_DELTA = range(3)  # As in Arrow's Message.fbs.
@@ -37,6 +43,7 @@ _MAX_UNSCANNED_SIZE_BYTES = 128 * 2**20  # Of a file with latency, for which eac
 
 # By ID: a dictionary and its deltas so far.
 _Dictionaries = Mapping[int, list[pa.Array]]
+_LocatedBatch = tuple[pa.RecordBatch | Anomaly, StoredCells]
 
 
 @dataclass(frozen=True, slots=True)
@@ -46,9 +53,10 @@ class ArrowSegment:
     memory_bytes: int
 
     def __call__(self, workers: Workers) -> Batches:
-        return workers.map_items(
-            partial(encode_record_batch, self.layout), _read_file(self.file, self.layout)
-        )
+        def encode_item(item: _LocatedBatch) -> EncodedBatch:
+            return encode_record_batch(self.layout, *item)
+
+        return workers.map_items(encode_item, _locate_file_cells(self.file, self.layout))
 
 
 def list_segments(file: OutcomeFile, layout: Layout) -> list[ArrowSegment]:
@@ -109,10 +117,14 @@ def encode_table(
     return encode_batch(columns, layout, anomalies)
 
 
-def encode_record_batch(layout: Layout, item: pa.RecordBatch | Anomaly) -> EncodedBatch:
+def encode_record_batch(
+    layout: Layout, item: pa.RecordBatch | Anomaly, stored_cells: StoredCells | None = None
+) -> EncodedBatch:
     if isinstance(item, Anomaly):
         return encode_anomalies([item], layout)
-    return encode_batch(dict(zip(item.schema.names, item.columns, strict=True)), layout)
+    return encode_batch(
+        dict(zip(item.schema.names, item.columns, strict=True)), layout, stored_cells=stored_cells
+    )
 
 
 def _read_file(file: OutcomeFile, layout: Layout) -> Iterator[pa.RecordBatch | Anomaly]:
@@ -121,8 +133,25 @@ def _read_file(file: OutcomeFile, layout: Layout) -> Iterator[pa.RecordBatch | A
         yield from read_batches(content.load_content() if file.is_small else content, file, layout)
 
 
+def _locate_file_cells(file: OutcomeFile, layout: Layout) -> Iterator[_LocatedBatch]:
+    if file.is_small or not has_random_access(file):
+        yield from ((item, {}) for item in _read_file(file, layout))
+        return
+    with file.open_random_access() as source:
+        yield from _read_located_batches(
+            FileRange(source, 0, file.size_bytes), file, layout, is_locating=True
+        )
+
+
 def read_batches(content: FileRange, file: OutcomeFile, layout: Layout) -> Iterator[pa.RecordBatch | Anomaly]:
     """Yield validated batches whose column names are normalized, and an anomaly for each oversized row."""
+    return (item for item, _ in _read_located_batches(content, file, layout, is_locating=False))
+
+
+def _read_located_batches(
+    content: FileRange, file: OutcomeFile, layout: Layout, is_locating: bool
+) -> Iterator[_LocatedBatch]:
+    """With `is_locating`, wide cells stay in the file where that is possible, and their column is null."""
     schema, field_tables, is_big_endian, messages = read_messages(content)
     if isinstance(content.source, pa.PythonFile):
         messages = (_download_body(message, layout) for message in messages)
@@ -139,16 +168,20 @@ def read_batches(content: FileRange, file: OutcomeFile, layout: Layout) -> Itera
         )
         if row_count and not first_row:  # A part without rows needs no columns.
             find_column_indexes([*names, *index_columns], file, layout)
-        readers = {
+        readers: dict[str, ColumnReader | LocatedColumn] = {
             name: column for name, column in zip(names, columns, strict=True) if name in layout.column_names
         }
-        start = 0
+        located = LocatedCells()
+        for name in layout.vector_only_names & wide_lengths.keys() & readers.keys() if is_locating else ():
+            if column := locate_arrow_vectors(file, columns[names.index(name)], wide_lengths[name]):
+                readers[name], located[name] = column, column.cells
+        start, batch_row_count = 0, count_located_batch_rows(layout, located)
         while start < row_count:
             end = _find_slice_end(
-                readers.values(), start, min(start + get_batch_row_count(layout), row_count), limit_bytes
+                readers.values(), start, min(start + batch_row_count, row_count), limit_bytes
             )
             if end == start:
-                yield Anomaly(Cause.OVERSIZED_ROW, f"row {first_row + start + 1}")
+                yield Anomaly(Cause.OVERSIZED_ROW, f"row {first_row + start + 1}"), {}
             else:
                 batch = pa.record_batch(
                     build_partition_columns(file, layout, end - start)
@@ -157,9 +190,12 @@ def read_batches(content: FileRange, file: OutcomeFile, layout: Layout) -> Itera
                 )
                 row_number = first_row + start
                 for rows, size_bytes in split_batch(batch, layout) if has_shared_values else [(batch, 0)]:
+                    stored_cells = select_stored_cells(located, row_number - first_row, len(rows), layout)
                     row_number += len(rows)
-                    is_oversized = size_bytes > limit_bytes
-                    yield Anomaly(Cause.OVERSIZED_ROW, f"row {row_number}") if is_oversized else rows
+                    if size_bytes > limit_bytes:
+                        yield Anomaly(Cause.OVERSIZED_ROW, f"row {row_number}"), {}
+                    else:
+                        yield rows, stored_cells
             start = max(end, start + 1)
         first_row += row_count
     if first_row:
@@ -177,7 +213,9 @@ def _validate_rows(rows: pa.Array) -> pa.Array:
     return rows if isinstance(rows, pa.DictionaryArray) else validate_structure(rows)
 
 
-def _find_slice_end(columns: Iterable[ColumnReader], start: int, max_end: int, limit_bytes: int) -> int:
+def _find_slice_end(
+    columns: Iterable[ColumnReader | LocatedColumn], start: int, max_end: int, limit_bytes: int
+) -> int:
     """Return the end of the most rows that fit `limit_bytes`. It is `start` if none does."""
 
     def measure_rows(end: int) -> int:

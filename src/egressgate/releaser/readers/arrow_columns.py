@@ -5,7 +5,7 @@ kills the process (journal/bug-k16_truncated_arrow_file_sigbus.md).
 """
 
 from collections.abc import Callable, Iterator, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import cached_property, partial
 from typing import NamedTuple
 
@@ -38,7 +38,7 @@ _OFFSET_TYPES = {data_type.id: offset_type for data_type, offset_type in TEXT_OF
 }
 _VIEW_OFFSET_TYPES = {pa.ListViewType: pa.int32(), pa.LargeListViewType: pa.int64()}
 _SKIP_SIZE_BYTES = 2**20
-_VALUE_SIZE_BYTES = 8  # Any number may become a float64.
+VALUE_SIZE_BYTES = 8  # Any number may become a float64.
 _COUNT_MESSAGE = "a record batch does not have the arrays that the schema states"
 
 
@@ -100,7 +100,7 @@ class _BufferReader:
             if self.size_bytes == _UNCOMPRESSED_MARKER:
                 self.size_bytes, codec = stored.size_bytes, None
         self._window, self._window_end = pa.py_buffer(b""), 0
-        self._uncompressed = None if codec else stored
+        self.stored, self.codec = stored, codec
         self._stream = (
             pa.CompressedInputStream(stored.open_stream(), codec)
             if codec and self.size_bytes
@@ -112,8 +112,8 @@ class _BufferReader:
             return self._window.slice(0, 0)
         if not self._window_end - self._window.size <= start <= end <= self.size_bytes:
             raise DamagedFileError("an offset of a record batch is outside its buffer")
-        if self._uncompressed is not None and self._window_end < start:
-            self._stream = self._uncompressed.select_range(start, self.size_bytes - start).open_stream()
+        if self.codec is None and self._window_end < start:
+            self._stream = self.stored.select_range(start, self.size_bytes - start).open_stream()
             self._window, self._window_end = pa.py_buffer(b""), start
         while self._window_end < start:
             self._window = self._read_next(min(start - self._window_end, _SKIP_SIZE_BYTES))
@@ -199,7 +199,7 @@ class ColumnReader:
 
     def measure_rows(self, start: int, end: int, limit_bytes: int) -> int:
         """Return the decoded size of the rows, or else a size above `limit_bytes`. Shared values are free."""
-        size_bytes = (end - start) * _VALUE_SIZE_BYTES
+        size_bytes = (end - start) * VALUE_SIZE_BYTES
         if not 0 < size_bytes <= limit_bytes or self.field.is_view:
             return size_bytes
         first, last = self._locate_values(start, end)
@@ -219,6 +219,23 @@ class ColumnReader:
     def read_all_rows(self) -> pa.Array:
         self._check_size()
         return self.read_rows(0, self.length)
+
+    def describe_values(self) -> tuple[FileRange, int, str | None]:
+        """Return the stored range, the decompressed size and the codec of a column of numbers."""
+        return self._buffers[1].stored, self._buffers[1].size_bytes, self._buffers[1].codec
+
+    def list_offsets(self) -> Sequence[int]:
+        """Return the offsets of a column of lists. Like `list_validity`, it does not advance this reader."""
+        data_type = self.field.storage_type
+        if (offset_type := _OFFSET_TYPES.get(data_type.id)) is None:
+            return [row * data_type.list_size for row in range(self.length + 1)]
+        offsets = replace(self)._read_offsets(offset_type, 0, self.length)
+        return list(pa.Array.from_buffers(offset_type, self.length + 1, [None, offsets]).to_pylist())
+
+    def list_validity(self) -> list[bool]:
+        if (bits := replace(self)._read_validity(0, self.length)) is None:
+            return [True] * self.length
+        return list(pa.Array.from_buffers(pa.bool_(), self.length, [None, bits]).to_pylist())
 
     @cached_property
     def _buffers(self) -> list[_BufferReader]:

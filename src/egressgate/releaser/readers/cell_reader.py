@@ -14,6 +14,7 @@ from egressgate.releaser.readers.parquet import RowGroupSegment
 from egressgate.releaser.readers.parquet_cells import ParquetCells, index_parquet_cells
 from egressgate.releaser.readers.read_ahead import read_ahead
 from egressgate.releaser.readers.segments import FileSegment, attribute_errors
+from egressgate.releaser.readers.text_cells import TextCells, index_text_cells
 from egressgate.releaser.readers.workers import Workers
 from egressgate.releaser.results import RowStatus
 from egressgate.releaser.sums.batches import EncodedBatch
@@ -39,7 +40,8 @@ class CellReader:
         self._budget = budget
         self._row_counts = Counter[int]()
         self._entry_offsets = defaultdict[tuple[int, int], "array[int]"](lambda: array("q", [0]))
-        self._indexes: dict[tuple[int, int], ParquetCells | ArrowCells | None] = {}
+        self._deferred_rows = defaultdict[tuple[int, int], set[int]](set)
+        self._indexes: dict[tuple[int, int], ParquetCells | ArrowCells | TextCells | None] = {}
 
     def record_batch(self, batch: EncodedBatch) -> int:
         """Take each batch of one whole pass. Return the index of its first row in its segment."""
@@ -50,6 +52,11 @@ class CellReader:
         first_row = self._row_counts[batch.segment_index]
         self._row_counts[batch.segment_index] += batch.units.keys.row_count
         return first_row
+
+    def defer_cell(self, position: CellPosition) -> CellPosition:
+        """Take each position before the first call of `read_vectors`, and return it."""
+        self._deferred_rows[position[:2]].add(position.row_index)
+        return position
 
     def read_vectors(
         self, positions: Iterable[CellPosition]
@@ -77,9 +84,9 @@ class CellReader:
     ) -> Iterator[VectorCell]:
         if (key := (segment_index, column_index)) not in self._indexes:
             self._indexes[key] = self._index_cells(*key)
-        if (index := self._indexes[key]) is not None:
+        if (index := self._indexes[key]) is not None and (file := self._segments[segment_index].file):
             column = self._layout.value_columns[column_index]
-            with attribute_errors(index.segment.file):
+            with attribute_errors(file):
                 for cells in index.read_cells(row_indexes):
                     yield from list_vector_cells([encode_numbers(cells, column, [])])
             return
@@ -89,12 +96,20 @@ class CellReader:
             if row in selected_rows and isinstance(cell, LoadedVector):
                 yield cell._replace(data=memoryview(bytes(cell.data)))  # A view would keep its batch.
 
-    def _index_cells(self, segment_index: int, column_index: int) -> ParquetCells | ArrowCells | None:
+    def _index_cells(
+        self, segment_index: int, column_index: int
+    ) -> ParquetCells | ArrowCells | TextCells | None:
         segment, name = self._segments[segment_index].source, self._layout.value_columns[column_index].name
         offsets = self._entry_offsets[segment_index, column_index]
-        if not isinstance(segment, RowGroupSegment | ArrowSegment):
+        if (file := self._segments[segment_index].file) is None:
             return None
-        with attribute_errors(segment.file):
+        with attribute_errors(file):
             if isinstance(segment, ArrowSegment):
                 return index_arrow_cells(segment, name, len(offsets) - 1)
-            return index_parquet_cells(segment, name, offsets)
+            if isinstance(segment, RowGroupSegment):
+                return index_parquet_cells(segment, name, offsets)
+            if file.format in ("csv", "jsonl"):
+                return index_text_cells(
+                    file, self._layout, name, self._deferred_rows[segment_index, column_index]
+                )
+        return None

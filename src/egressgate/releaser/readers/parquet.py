@@ -32,6 +32,11 @@ from egressgate.releaser.readers.base import (
     get_columns,
 )
 from egressgate.releaser.readers.duckdb_arrays import iterate_batches
+from egressgate.releaser.readers.located_cells import (
+    LocatedCells,
+    count_located_batch_rows,
+    select_stored_cells,
+)
 from egressgate.releaser.readers.parquet_metadata import Footer, FooterTemplate, open_reader, parse_row_group
 from egressgate.releaser.readers.parquet_pages import (
     BYTES_PER_TEXT_BYTE,
@@ -47,12 +52,15 @@ from egressgate.releaser.readers.parquet_types import (
     find_stored_types,
     restore_type,
 )
+from egressgate.releaser.readers.parquet_vectors import locate_parquet_vectors
 from egressgate.releaser.readers.shared_values import divide_rows, list_leaves, split_batch
+from egressgate.releaser.readers.stored_buffers import has_random_access
 from egressgate.releaser.readers.validation import validate_structure
 from egressgate.releaser.readers.workers import Workers
 from egressgate.releaser.sources.outcome_file import OutcomeFile
 from egressgate.releaser.sums.batches import EncodedBatch, encode_batch
 from egressgate.releaser.sums.layout import Layout
+from egressgate.releaser.sums.vectors import FLOAT_ELEMENT_TYPES
 
 # Without a stream buffer, pyarrow loads a whole column chunk, and memory would grow with the row group.
 _STREAM_BUFFER_SIZE_BYTES = 64 * 1024
@@ -105,9 +113,8 @@ def list_segments(file: OutcomeFile, layout: Layout) -> list[RowGroupSegment]:
                 continue  # A writer that infers the schema from the rows gives an empty part no columns.
             schema = schema or _describe_file(reader, footer, file, layout)
             rows, forecast = range(rows.stop, rows.stop + group.row_count), forecaster.forecast_memory(group)
-            check_decoded_size(
-                f"a page or a cell in rows {rows.start + 1} to {rows.stop}", forecast.memory_bytes, layout
-            )
+            if not _list_locatable_names(schema, file, layout):
+                _check_forecast(forecast, rows, layout)
             ranges = [
                 range(file.size_bytes)[chunk.stored.start : chunk.stored.stop]
                 for chunk in group.chunks
@@ -200,21 +207,65 @@ def encode_table(
     return encode_batch(build_partition_columns(file, layout, table.num_rows) | columns, layout, anomalies)
 
 
+def _check_forecast(forecast: Forecast, rows: range, layout: Layout) -> None:
+    check_decoded_size(
+        f"a page or a cell in rows {rows.start + 1} to {rows.stop}", forecast.memory_bytes, layout
+    )
+
+
+def _list_locatable_names(schema: _FileSchema, file: OutcomeFile, layout: Layout) -> set[str]:
+    """Return the wide columns of float lists."""
+
+    def is_float_list(file_name: str) -> bool:
+        column_type = schema.column_types.get(file_name)
+        return (
+            isinstance(column_type, pa.ListType)
+            and column_type.value_type.id in FLOAT_ELEMENT_TYPES
+            and file_name not in schema.stored_types
+        )
+
+    names = layout.vector_only_names.intersection(each.name for each in layout.value_columns if each.is_wide)
+    return {
+        name for name in names if has_random_access(file) and is_float_list(schema.file_names.get(name, ""))
+    }
+
+
+def _locate_vectors(
+    segment: RowGroupSegment, group_metadata: bytes, metadata: pq.FileMetaData
+) -> tuple[LocatedCells, Forecast]:
+    """Return the cells that stay in the file, and the forecast for the other columns."""
+    file, layout, schema, located = segment.file, segment.layout, segment.schema, LocatedCells()
+    if not (names := _list_locatable_names(schema, file, layout)):
+        return located, segment.forecast
+    group = parse_row_group(group_metadata, schema.leaves)
+    with file.open_random_access() as source:
+        for (index, name), chunk in zip(schema.leaves, group.chunks, strict=True):
+            leaf, list_type = metadata.schema.column(index), schema.column_types[schema.file_names[name]]
+            if name in names and (
+                cells := locate_parquet_vectors(file, source, chunk, leaf, list_type, group.row_count)
+            ):
+                located[name] = cells
+        group = group._replace(chunks=[chunk for chunk in group.chunks if chunk.name not in located])
+        forecast = Forecaster(source, False, layout).forecast_memory(group) if located else segment.forecast
+    _check_forecast(forecast, segment.rows, layout)
+    return located, forecast
+
+
 def _read_row_group(segment: RowGroupSegment, workers: Workers) -> Batches:
     file, layout, schema, group_row_count = segment.file, segment.layout, segment.schema, len(segment.rows)
     # Do not ask for the metadata of a column chunk: pyarrow aborts the process if it is damaged or encrypted.
     group_metadata = zlib.decompress(segment.compressed_metadata)
     metadata = schema.template.open_reader(group_metadata).metadata
-    batch_row_count, chunk_row_count = (
-        get_batch_row_count(layout),
-        _get_chunk_row_count(group_row_count, layout),
-    )
+    located, forecast = _locate_vectors(segment, group_metadata, metadata)
+    file_names = {name: file_name for name, file_name in schema.file_names.items() if name not in located}
+    batch_row_count = count_located_batch_rows(layout, located)
+    chunk_row_count = _get_chunk_row_count(group_row_count, layout)
 
     def read_batches(
         names: list[str], get_row_count: Callable[[int], int], dictionary_indexes: set[int]
     ) -> Iterator[pa.RecordBatch]:
         def count_next_rows() -> int:
-            return segment.forecast.limit_batch_rows(decoded_row_count, get_row_count(decoded_row_count))
+            return forecast.limit_batch_rows(decoded_row_count, get_row_count(decoded_row_count))
 
         parquet_file = pq.ParquetFile(
             source,
@@ -245,14 +296,16 @@ def _read_row_group(segment: RowGroupSegment, workers: Workers) -> Batches:
             name: [get_column(chunk, file_name) for chunk in chunks]
             if file_name in chunked_names
             else get_column(batch, file_name)
-            for name, file_name in schema.file_names.items()
+            for name, file_name in file_names.items()
         }
-        return encode_batch(columns, layout)
+        columns |= dict.fromkeys(located, pa.nulls(batch.num_rows))
+        stored_cells = select_stored_cells(located, first_row - segment.rows.start, batch.num_rows, layout)
+        return encode_batch(columns, layout, stored_cells=stored_cells)
 
     if group_row_count <= batch_row_count:
         workers = Workers()  # One batch has nothing to overlap with, except other row groups.
     is_chunked = group_row_count > min(2 * chunk_row_count, batch_row_count)
-    vector_names = sorted(layout.vector_only_names & schema.file_names.keys())
+    vector_names = sorted(layout.vector_only_names & file_names.keys())
     with file.open_random_access() as source:
         group = parse_row_group(group_metadata, schema.leaves)
         long_text_indexes = {
@@ -266,7 +319,7 @@ def _read_row_group(segment: RowGroupSegment, workers: Workers) -> Batches:
         chunked_names = [
             schema.file_names[name] for name in vector_names if is_chunked and not has_long_vectors
         ]
-        names = [name for name in schema.file_names.values() if name not in chunked_names]
+        names = [name for name in file_names.values() if name not in chunked_names]
         # pyarrow copies a dictionary for each batch, so the width of the vectors must not make these small.
         row_count = max(1, count_batch_rows(len(layout.column_names)) // batch_row_count) * batch_row_count
         batches = _decode_columns(

@@ -46,7 +46,9 @@ class FileSegment(NamedTuple):
     prefetched_ranges: SegmentRanges
     page_memory_bytes: int = 0  # While it is read.
     metadata_size_bytes: int = 0  # For as long as it is listed.
-    source: Segment | None = None  # None for a run of small files.
+    # Both are None for a run of small files.
+    source: Segment | None = None
+    file: OutcomeFile | None = None
 
 
 _READERS: dict[FileFormat, Reader] = {
@@ -203,7 +205,9 @@ def _list_file_segments(file: OutcomeFile, layout: Layout) -> list[FileSegment]:
             memory_bytes = segment.memory_bytes if isinstance(segment, arrow.ArrowSegment) else 0
             is_part = file.format in _PART_READERS
             ranges = forecast_part_ranges(file, layout) if is_part else file.forecast_ranges()
-            return FileSegment(partial(read_segment, segment), ranges, memory_bytes, source=segment)
+            return FileSegment(
+                partial(read_segment, segment), ranges, memory_bytes, source=segment, file=file
+            )
         # A digest needs the other columns too, so one request for the whole file saves a second download.
         is_whole = file.digest and len(segments) == 1 and fits_one_request(file.size_bytes)
         ranges = file.forecast_ranges(None if is_whole else segment.stored_ranges)
@@ -213,6 +217,7 @@ def _list_file_segments(file: OutcomeFile, layout: Layout) -> list[FileSegment]:
             segment.forecast.memory_bytes,
             len(segment.compressed_metadata),
             segment,
+            file,
         )
 
     reader = _PART_READERS.get(file.format) or _READERS[file.format]

@@ -43,9 +43,9 @@ def get_field(fields: Struct, field_id: int, field_type: type[Value], default: V
 def encode_value(value: int | bytes | list[Any] | Struct) -> bytes:
     """Integers must not be negative, a list needs 1 to 14 items, and field ids must ascend by 1 to 15."""
     if isinstance(value, int):
-        return _encode_varint(value << 1)
+        return encode_varint(value << 1)
     if isinstance(value, bytes):
-        return _encode_varint(len(value)) + value
+        return encode_varint(len(value)) + value
     if isinstance(value, list):
         return bytes([len(value) << 4 | _TYPE_CODES[type(value[0])]]) + b"".join(map(encode_value, value))
     data, previous_id = b"", 0
@@ -55,5 +55,5 @@ def encode_value(value: int | bytes | list[Any] | Struct) -> bytes:
     return data + b"\0"
 
 
-def _encode_varint(number: int) -> bytes:
-    return bytes([number]) if number < 128 else bytes([number & 127 | 128]) + _encode_varint(number >> 7)
+def encode_varint(number: int) -> bytes:
+    return bytes([number]) if number < 128 else bytes([number & 127 | 128]) + encode_varint(number >> 7)

@@ -88,8 +88,10 @@ class OutcomeFile:
                 yield source if self.codec is None else pa.CompressedInputStream(source, self.codec)
 
     def open_small_stream(self) -> AbstractContextManager[BinaryIO]:
-        """Like `open_stream`, but a plain file is read at once, with fewer waits for the GIL."""
-        return io.BytesIO(self.read_range(0, self.size_bytes)) if self.codec is None else self.open_stream()
+        """Like `open_stream`, but a small plain file is read at once, with fewer waits for the GIL."""
+        if self.codec is None and self.is_small:
+            return io.BytesIO(self.read_range(0, self.size_bytes))
+        return self.open_stream()
 
     def open_random_access(self) -> AbstractContextManager[pa.NativeFile]:
         if self.codec is not None:

@@ -2,26 +2,36 @@
 
 import mmap
 import threading
-from array import array
 from collections import Counter, deque
 from collections.abc import Collection, Iterable, Iterator, Sequence
 from concurrent.futures import FIRST_COMPLETED, Future, ThreadPoolExecutor, wait
-from contextlib import closing, suppress
+from contextlib import ExitStack, closing, contextmanager, suppress
 from dataclasses import dataclass, field
-from itertools import groupby, islice
+from itertools import islice
 from queue import LifoQueue
-from typing import NamedTuple, cast
+from typing import NamedTuple
 
 from egressgate.privacy.plan import Query
-from egressgate.releaser._kernel import add_clipped_file_rows, add_clipped_vector, add_totals, add_vector
+from egressgate.releaser._kernel import add_clipped_units, add_clipped_vector, add_totals, add_vector
 from egressgate.releaser.results import RowStatus
 from egressgate.releaser.sources.concurrency import check_cancellation
 from egressgate.releaser.sources.local_store import open_listed_file
+from egressgate.releaser.sources.outcome_file import OutcomeFile
 from egressgate.releaser.sources.store import convert_file_errors
-from egressgate.releaser.sums.vectors import LoadedVector, StoredVector, load_vectors
+from egressgate.releaser.sums.vectors import (
+    ELEMENT_SIZES,
+    EncodedVector,
+    LoadedVector,
+    StoredVector,
+    Vector,
+    load_vectors,
+)
 
 _TASK_VALUE_COUNT = 2**24
-_MAX_RUN_ROW_LENGTH = 2**21  # The buffer of a longer row would exceed the thread's share of the memory.
+_WORKSPACE_BYTES_PER_VALUE, _WORKSPACE_PADDING_BYTES = 8, 512
+# The limits of one call of `add_clipped_units`. A byte holds a unit's row count, with one for its sums.
+_MAX_OPEN_FILE_COUNT, _MAX_DECODED_BYTES_PER_VALUE, _MAX_UNIT_ROW_COUNT = 32, 16, 254
+_NOT_ADDED = 2  # As in native/unit_tiles.h.
 _HUGE_PAGE_SIZE_BYTES = 2**21
 
 
@@ -31,7 +41,7 @@ class UnitSum:
 
     query: Query
     sums: bytearray | None = None
-    vectors: list[LoadedVector | StoredVector] = field(default_factory=list)
+    vectors: list[Vector] = field(default_factory=list)
     non_finite_count: int = 0
     is_excluded: bool = False  # Its rows are only counted.
 
@@ -48,25 +58,63 @@ class WideTotals(NamedTuple):
     clipped_unit_count: int
 
 
+@dataclass(slots=True)
+class _UnitGroup:
+    """Units of one query, within the limits of one call of `add_clipped_units`."""
+
+    units: list[UnitSum] = field(default_factory=list)
+    paths: frozenset[str] = frozenset()
+    decoded_bytes_per_value: int = 0
+
+    def try_add_unit(self, unit: UnitSum) -> bool:
+        paths = self.paths | {row.file.path for row in unit.vectors if isinstance(row, StoredVector)}
+        bytes_per_value = self.decoded_bytes_per_value + sum(
+            ELEMENT_SIZES[row.element_type] for row in unit.vectors if isinstance(row, EncodedVector)
+        )
+        if (
+            len(paths) > _MAX_OPEN_FILE_COUNT
+            or bytes_per_value > _MAX_DECODED_BYTES_PER_VALUE
+            or len(unit.vectors) > _MAX_UNIT_ROW_COUNT
+        ):
+            return False
+        self.units.append(unit)
+        self.paths, self.decoded_bytes_per_value = paths, bytes_per_value
+        return True
+
+
 class _PartialTotals:
     """One thread's share of a query's totals. They are integers, so units may come in any order."""
 
     def __init__(self, query: Query) -> None:
         self.values = _map_memory(8 * query.size)
-        self._row_buffer = _map_memory(8 * query.size)
         self.non_finite_count = self.clipped_unit_count = 0
 
-    def add_file_units(self, units: list[UnitSum]) -> list[UnitSum]:
-        """Add units that have equal results of `_get_run_key`. Return those that need `add_unit` instead."""
-        first, *_ = vectors = [cast(StoredVector, unit.vectors[0]) for unit in units]
-        offsets = array("q", [vector.byte_range.start for vector in vectors]).tobytes()
-        buffer, clip_norm = self._row_buffer[: len(first.byte_range)], units[0].query.clip_norm
-        with convert_file_errors(first.file.path), open_listed_file(first.file.entry) as descriptor:
-            results = add_clipped_file_rows(
-                self.values, descriptor, offsets, buffer, first.element_type, clip_norm
+    def add_group(self, units: list[UnitSum], workspace: memoryview) -> list[UnitSum]:
+        """Add units without the GIL. Return those that need `add_unit` instead."""
+
+        def open_row(vector: Vector) -> memoryview | tuple[int, int, int]:
+            if not isinstance(vector, StoredVector):
+                return vector.data if isinstance(vector, LoadedVector) else vector.decode_data()
+            if vector.file.path not in descriptors:
+                descriptors[vector.file.path] = stack.enter_context(_open_file(vector.file))
+            block_offset = -1 if vector.block_offset is None else vector.block_offset
+            return descriptors[vector.file.path], vector.byte_range.start, block_offset
+
+        descriptors, rows = dict[str, int](), list[tuple[str, memoryview | tuple[int, int, int]]]()
+        row_counts = bytes(bool(unit.sums) + len(unit.vectors) for unit in units)
+        with ExitStack() as stack:
+            for unit in units:
+                rows += [("d", memoryview(unit.sums))] if unit.sums else []
+                rows += ((vector.element_type, open_row(vector)) for vector in unit.vectors)
+            results = add_clipped_units(
+                self.values, tuple(rows), row_counts, workspace, units[0].query.clip_norm
             )
         self.clipped_unit_count += results.count(1)
-        return [unit for unit, result in zip(units, results, strict=True) if result > 1]
+        for unit, result in zip(units, results, strict=True):
+            if result != _NOT_ADDED:
+                self.non_finite_count += unit.non_finite_count
+                unit.sums, unit.vectors = None, []
+        return [unit for unit, result in zip(units, results, strict=True) if result == _NOT_ADDED]
 
     def add_unit(self, unit: UnitSum, vectors: Iterable[LoadedVector]) -> None:
         is_clipped, clip_norm = None, unit.query.clip_norm
@@ -97,15 +145,17 @@ class UnitClipper:
         self._tasks: deque[Future[None]] = deque()
         self._has_ended = threading.Event()
         self._totals = [{query.name: _PartialTotals(query) for query in queries} for _ in range(thread_count)]
-        self._idle_totals = LifoQueue[dict[str, _PartialTotals]]()
+        self._idle_totals = LifoQueue[tuple[dict[str, _PartialTotals], memoryview]]()
+        max_size = max((query.size for query in queries), default=0)
         for totals in self._totals:
-            self._idle_totals.put(totals)
+            workspace = _map_memory(_WORKSPACE_BYTES_PER_VALUE * max_size + _WORKSPACE_PADDING_BYTES)
+            self._idle_totals.put((totals, workspace))
 
     def close(self) -> None:
         self._has_ended.set()
         self.executor.shutdown(cancel_futures=True)
 
-    def load_vectors(self, vectors: Sequence[LoadedVector | StoredVector]) -> Iterator[LoadedVector]:
+    def load_vectors(self, vectors: Sequence[Vector]) -> Iterator[LoadedVector]:
         with closing(load_vectors(vectors, self._verified_paths)) as loaded_vectors:
             for vector in loaded_vectors:
                 check_cancellation(self._cancellation)
@@ -153,31 +203,51 @@ class UnitClipper:
         self._tasks.append(self.executor.submit(self._run_task, units))
         self.wait_for_tasks(self._max_task_count)
 
-    def _get_run_key(self, unit: UnitSum) -> tuple[str, ...] | None:
-        """Units of one local row each are read natively, to save a wait for the GIL at each row."""
-        if unit.sums or unit.is_excluded or len(unit.vectors) > 1 or unit.query.size > _MAX_RUN_ROW_LENGTH:
-            return None
-        [row] = unit.vectors
-        if not isinstance(row, StoredVector) or row.file.prefetched or not row.file.is_local:
-            return None
-        return (
-            (unit.query.name, row.file.path, row.element_type)
-            if row.file.path in self._verified_paths
-            else None
+    def _can_read_natively(self, vector: Vector) -> bool:
+        return not isinstance(vector, StoredVector) or (
+            vector.file.is_local
+            and not vector.file.prefetched
+            and not vector.needs_checksum(self._verified_paths)
         )
 
+    def _group_units(self, task: list[UnitSum]) -> tuple[list[list[UnitSum]], list[UnitSum]]:
+        """Return the arguments for `add_group`, and the other units."""
+        groups, other_units = list[list[UnitSum]](), list[UnitSum]()
+        open_groups: dict[str, _UnitGroup] = {}
+        for unit in task:
+            is_native = not unit.is_excluded and all(map(self._can_read_natively, unit.vectors))
+            if (
+                is_native
+                and unit.query.name in open_groups
+                and open_groups[unit.query.name].try_add_unit(unit)
+            ):
+                continue
+            if is_native and (group := _UnitGroup()).try_add_unit(unit):
+                open_groups[unit.query.name] = group
+                groups.append(group.units)
+            else:
+                other_units.append(unit)
+        return groups, other_units
+
     def _run_task(self, task: list[UnitSum]) -> None:
-        totals, units = self._idle_totals.get(), list[UnitSum]()
+        groups, units = self._group_units(task)
+        totals, workspace = self._idle_totals.get()
         try:
-            for key, group in groupby(task, self._get_run_key):
-                run = list(group)
-                units += run if key is None else totals[key[0]].add_file_units(run)
+            for group in groups:
+                check_cancellation(self._cancellation)
+                units += totals[group[0].query.name].add_group(group, workspace)
             vectors = self.load_vectors([vector for unit in units for vector in unit.vectors])
             for unit in units:
                 totals[unit.query.name].add_unit(unit, islice(vectors, len(unit.vectors)))
                 unit.vectors.clear()
         finally:
-            self._idle_totals.put(totals)
+            self._idle_totals.put((totals, workspace))
+
+
+@contextmanager
+def _open_file(file: OutcomeFile) -> Iterator[int]:
+    with convert_file_errors(file.path), open_listed_file(file.entry) as descriptor:
+        yield descriptor
 
 
 def _map_memory(size_bytes: int) -> memoryview:
@@ -190,6 +260,6 @@ def _map_memory(size_bytes: int) -> memoryview:
     return memoryview(memory)[:size_bytes]
 
 
-def _has_latency(vector: LoadedVector | StoredVector) -> bool:
+def _has_latency(vector: Vector) -> bool:
     """One task reads such a part in order, so that its digest needs no second download."""
     return isinstance(vector, StoredVector) and vector.file.digest is not None and not vector.file.is_local

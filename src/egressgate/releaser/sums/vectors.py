@@ -1,12 +1,14 @@
-"""Vector cells one row at a time: in memory, or still in a tensor part."""
+"""Vector cells one row at a time: in memory, or still in a file."""
 
 import math
 import zlib
 from array import array
-from collections.abc import Collection, Generator, Iterable, Sequence
+from collections.abc import Callable, Collection, Generator, Iterable, Sequence
 from contextlib import closing
 from itertools import accumulate
 from typing import NamedTuple
+
+import pyarrow as pa
 
 from egressgate.errors import InputError
 from egressgate.releaser._kernel import add_vector
@@ -14,6 +16,10 @@ from egressgate.releaser.results import RowStatus
 from egressgate.releaser.sources.file_ranges import read_ranges
 from egressgate.releaser.sources.outcome_file import OutcomeFile
 from egressgate.releaser.sums.rows import Rows
+
+ELEMENT_SIZES = {"e": 2, "E": 2, "f": 4, "d": 8}  # In bytes, for the types of cells that stay in files.
+BLOCK_SIZE_BYTES, BLOCK_HEADER_SIZE_BYTES = 2**16, 4  # As in native/page_codecs.h.
+FLOAT_ELEMENT_TYPES = {pa.float16().id: "e", pa.float32().id: "f", pa.float64().id: "d"}
 
 
 class LoadedVector(NamedTuple):
@@ -27,10 +33,37 @@ class StoredVector(NamedTuple):
     element_type: str
     file: OutcomeFile
     byte_range: range
-    checksum: int  # CRC-32.
+    checksum: int | None  # CRC-32. Only tensor parts have one.
+    # If `byte_range` spans uncompressed LZ4 blocks and the headers between them, its offset in the first.
+    block_offset: int | None = None
+
+    def remove_block_headers(self, data: memoryview) -> memoryview:
+        if self.block_offset is None:
+            return data
+        starts = range(-self.block_offset, len(data), BLOCK_SIZE_BYTES + BLOCK_HEADER_SIZE_BYTES)
+        return memoryview(b"".join(data[max(0, start) : start + BLOCK_SIZE_BYTES] for start in starts))
+
+    def verify_checksum(self, data: memoryview, verified_paths: Collection[str]) -> None:
+        """A manifest's digest covers `verified_paths`."""
+        if self.needs_checksum(verified_paths) and zlib.crc32(data) != self.checksum:
+            raise InputError(
+                f"{self.file.path}: unreadable {self.file.format} file: a vector does not match its checksum"
+            )
+
+    def needs_checksum(self, verified_paths: Collection[str]) -> bool:
+        return self.checksum is not None and self.file.path not in verified_paths
 
 
-VectorCell = LoadedVector | StoredVector | RowStatus  # A status is the reason why no query can use the cell.
+class EncodedVector(NamedTuple):
+    """A compressed or dictionary-encoded cell of a local file."""
+
+    length: int
+    element_type: str
+    decode_data: Callable[[], memoryview]
+
+
+Vector = LoadedVector | StoredVector | EncodedVector
+VectorCell = Vector | RowStatus  # A status is the reason why no query can use the cell.
 
 
 def list_vector_cells(chunks: Iterable[Rows]) -> list[VectorCell]:
@@ -46,7 +79,7 @@ def list_vector_cells(chunks: Iterable[Rows]) -> list[VectorCell]:
 
 
 def load_vectors(
-    vectors: Sequence[LoadedVector | StoredVector], verified_paths: Collection[str] = ()
+    vectors: Sequence[Vector], verified_paths: Collection[str] = ()
 ) -> Generator[LoadedVector, None, None]:
     """Each result is valid until the next is requested. A manifest's digest covers `verified_paths`."""
     ranges = [(each.file, each.byte_range) for each in vectors if isinstance(each, StoredVector)]
@@ -54,13 +87,11 @@ def load_vectors(
         for vector in vectors:
             if isinstance(vector, LoadedVector):
                 yield vector
-                continue
-            data, file = next(contents), vector.file
-            if file.path not in verified_paths and zlib.crc32(data) != vector.checksum:
-                raise InputError(
-                    f"{file.path}: unreadable {file.format} file: a vector does not match its checksum"
-                )
-            yield LoadedVector(vector.length, vector.element_type, data)
+            elif isinstance(vector, EncodedVector):
+                yield LoadedVector(vector.length, vector.element_type, vector.decode_data())
+            else:
+                vector.verify_checksum(data := next(contents), verified_paths)
+                yield LoadedVector(vector.length, vector.element_type, vector.remove_block_headers(data))
 
 
 def join_vector_cells(cells: Sequence[VectorCell]) -> Rows:

@@ -11,7 +11,7 @@ from egressgate.releaser.results import RowStatus
 from egressgate.releaser.sums.batches import EncodedBatch
 from egressgate.releaser.sums.layout import Layout
 from egressgate.releaser.sums.unit_sums import UnitClipper, UnitSum, WideTotals
-from egressgate.releaser.sums.vectors import LoadedVector, StoredVector, VectorCell
+from egressgate.releaser.sums.vectors import LoadedVector, Vector, VectorCell
 
 
 @dataclass(slots=True)
@@ -24,8 +24,8 @@ class _OpenUnit:
 class WideAccumulator:
     """A unit is open from its first row to its last, and `row_counts` has its number of rows by key hash.
 
-    A stored vector waits in its file. A decoded one cannot, so its open unit needs float64 sums. A unit for
-    which `open_sums_limit_bytes` has no room is deferred: `cell_reader` reads its cells again later.
+    A stored or encoded vector waits in its file. A loaded one cannot, so its unit needs float64 sums.
+    A unit for which `open_sums_limit_bytes` has no room is deferred: `cell_reader` reads its cells again.
     """
 
     def __init__(
@@ -48,7 +48,7 @@ class WideAccumulator:
         ]
         self._skipped_counts = {each.query.name: Counter[RowStatus]() for _, each in self._queries}
         self._open_units: dict[int, _OpenUnit] = {}
-        self._deferred_rows: dict[UnitSum, deque[CellPosition | StoredVector]] = {}
+        self._deferred_rows: dict[UnitSum, deque[CellPosition | Vector]] = {}
 
     def add_batch(self, batch: EncodedBatch) -> None:
         first_row = self._cell_reader.record_batch(batch)
@@ -111,7 +111,9 @@ class WideAccumulator:
             else:
                 self._free_bytes -= 8 * query.size
         if unit_sum in self._deferred_rows:
-            self._deferred_rows[unit_sum].append(cell if isinstance(cell, StoredVector) else position)
+            self._deferred_rows[unit_sum].append(
+                self._cell_reader.defer_cell(position) if isinstance(cell, LoadedVector) else cell
+            )
             return
         unit_sum.vectors.append(cell)
         if needs_sums:
@@ -154,7 +156,7 @@ class WideAccumulator:
         cells = self._deferred_rows[unit]
         cells.popleft()
         unit.vectors.append(vector)
-        while cells and isinstance(cell := cells[0], StoredVector):
+        while cells and not isinstance(cell := cells[0], CellPosition):
             unit.vectors.append(cell)
             cells.popleft()
         if cells:
