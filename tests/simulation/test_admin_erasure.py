@@ -29,6 +29,14 @@ def test_successor_without_an_agreed_time_resends_nothing_past_retention() -> No
     assert run_steps(346, parse_steps(f"{steps}; recover")).counts["restores of gate"] == 1
 
 
+@pytest.mark.parametrize(
+    "steps", ["retain 400; backup a; retain 10", "retain 10; backup a; retain 400", "backup a; retain 400"]
+)
+def test_successor_has_the_longest_retention_of_its_sources(steps: str) -> None:
+    counts = run_steps(0, parse_steps(f"{steps}; restore a gate shard-0")).counts
+    assert (counts["successors"], counts["final retentions of 400 days"]) == (1, 1)
+
+
 @pytest.mark.parametrize("seed", range(8))
 def test_promises_hold_under_random_command_sequences(seed: int) -> None:
     assert run_admin_erasure_seed(seed).counts["commands with exit code 0"] > 0
