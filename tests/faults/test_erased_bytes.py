@@ -11,6 +11,7 @@ from egressgate.ledger.entries import ReleaseEntry
 from egressgate.ledger.site_ledger import SiteLedger
 from egressgate.shard.records import MirrorLeaves, decode_record
 from egressgate.storage.entries import EntryKind, decode_entry, parse_encoded_size_bytes
+from tests.faults.cluster import FaultyCluster
 from tests.faults.scenario import GATE, SHARD
 from tests.faults.test_shard_files import list_files
 from tests.integration.test_stored_formats import stored_cluster  # noqa: F401
@@ -58,17 +59,27 @@ def find_payloads(directory: Path, payloads: set[bytes]) -> set[bytes]:
     return {payload for payload in payloads if is_found(payload[:48]) or is_found(payload[-48:])}
 
 
-def test_erased_bytes_leave_every_vendor_disk_and_never_return(create_scenario, tmp_path: Path) -> None:
+@pytest.fixture
+def cluster(create_scenario, tmp_path: Path) -> FaultyCluster:
     cluster = create_scenario(site_count=1).cluster
-    shards, vendor_directory = cluster.list_members(SHARD), cluster.directory / "vendor"
     (plan_file := tmp_path / "plan.toml").write_text(PLAN_TOML)
     cluster.run_as("owner", "policy", "approve-plan", plan_file, "--yes")
     columns = ", ".join(f'"{name}": {[1] * dimension}' for name, dimension in DIMENSIONS.items())
-    (rows_file := tmp_path / "rows.jsonl").write_text(f'{{"contract_id": "c", {columns}}}\n')
+    (cluster.directory / "rows.jsonl").write_text(f'{{"contract_id": "c", {columns}}}\n')
+    return cluster
+
+
+def release_rows(cluster: FaultyCluster, age_days: int) -> None:
+    window = TODAY - datetime.timedelta(age_days)
+    cluster.run_as("releaser", "release", cluster.directory / "rows.jsonl", "--window", window)
+
+
+def test_erased_bytes_leave_every_vendor_disk_and_never_return(cluster: FaultyCluster) -> None:
+    shards, vendor_directory = cluster.list_members(SHARD), cluster.directory / "vendor"
 
     def release_night(age_days: int) -> set[bytes]:
         """Return all payloads so far."""
-        cluster.run_as("releaser", "release", rows_file, "--window", TODAY - datetime.timedelta(age_days))
+        release_rows(cluster, age_days)
         wait_until(
             lambda: all(
                 [path.suffix for path in list_files(cluster, name)] == [""] * age_days for name in shards
@@ -127,3 +138,24 @@ def test_payloads_that_an_earlier_release_stored_are_erased(stored_cluster) -> N
     cluster.restart_nodes()
     report = cluster.run_as("auditor", "audit")
     assert report["ok"] and {row["vendor_copy"] for row in report["releases"]} == {"erased"}
+
+
+def test_configured_shard_expires_merged_payloads_and_merges_continue(cluster: FaultyCluster) -> None:
+    release_rows(cluster, 3)
+    cluster.kill_nodes(*(shards := cluster.list_members(SHARD)))
+    payloads, vendor_directory = read_inline_payloads(cluster), cluster.directory / "vendor"
+    for name in shards:
+        payloads |= {path.read_bytes() for path in list_files(cluster, name) if not path.suffix}
+        path = cluster.get_data_directory(name).with_name("node.toml")
+        path.write_text(f"payload_retention_days = 2\n{path.read_text()}")
+    cluster.restore_service()
+    assert len(find_payloads(vendor_directory, payloads)) == 2
+    cluster.run_as("operator", "model", "merge", "--label", "first")
+    wait_until(lambda: not find_payloads(vendor_directory, payloads))
+    release_rows(cluster, 1)
+    assert cluster.run_as("operator", "model", "merge", "--label", "second")["release_count"] == 2
+    cluster.run_as("operator", "model", "verify", 2)
+    cluster.run_as("operator", "model", "verify", 1, expected_exit_code=2)
+    wait_until(lambda: not any(cluster.get_metric(name, "shard_pending_erasures") for name in shards))
+    copies = [row["vendor_copy"] for row in cluster.run_as("auditor", "audit")["releases"]]
+    assert copies == ["erased", "erased", "stored", "stored"]

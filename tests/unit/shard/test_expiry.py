@@ -7,6 +7,7 @@ from unittest import mock
 from egressgate.aggregator.versions import merge_releases
 from egressgate.api import shard
 from egressgate.api.erasure import READ_ERASURE
+from egressgate.ledger.commands import Erase
 from egressgate.ledger.erasure import ErasureStatement
 from egressgate.ledger.statement import parse_statement
 from egressgate.shard.replica import ShardSettings
@@ -68,3 +69,14 @@ async def test_small_payload_expires_only_with_the_setting_and_format_3(vendor):
             await vendor.deliver_log(site.activate_format())
             assert await count_holders(vendor, payloads) == [0]
             await restart_with_retention(vendor, None)
+
+
+@simulate_vendor(site_count=1)
+async def test_erasure_in_a_successor_log_removes_the_payloads_of_its_predecessor(vendor):
+    site, index = vendor.sites[0], await deliver_wide_night(vendor)
+    payloads = [site.leaves[index - 1].payload, get_payload(site, index)[1]]
+    assert await count_holders(vendor, payloads) == [3, 3]
+    site.start_successor()
+    site.activate_format().append_command(Erase())
+    await vendor.deliver_log(site)
+    assert await count_holders(vendor, payloads) == [0, 0]
