@@ -102,3 +102,5 @@ manifests on a cluster, or `OutcomeWriter` on real NFS. The leads on overload an
 - A former shard that the vendor has removed never signs an erasure, so `erasure-overdue` stays, and the owner cannot acknowledge it.
 - The history checker does not accept a gate's log without small payloads, as after a refill from a shard that erased them, or payloads that the vendor expired.
 - Without an agreed time, a gate dates retention by its last entry. A refill can then resend a payload whose retention has ended since.
+- A shard replica without the space for a second `mirrors.log` cannot remove small payloads, and each erasure rewrites the whole log. That was timed at 346 MiB only, and never with a year of files.
+- An emptied shard expires payloads again only after the next merge. No test erases the payloads of a dropped branch, or erases while a shard still has a replica of 0.4.0.
