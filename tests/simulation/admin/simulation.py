@@ -16,7 +16,7 @@ from tests.simulation.admin.budget_check import Budget, compute_rho_cap
 from tests.simulation.admin.cluster import FIRST_BUDGET, Cluster
 from tests.simulation.admin.command_runner import CommandResult, CommandRunner
 from tests.simulation.admin.directories import Snapshot
-from tests.simulation.admin.facts import Fact
+from tests.simulation.admin.facts import SHARDS, Fact
 from tests.simulation.admin.oracle import TOTAL_STEP, Oracle
 from tests.simulation.admin.stale_reader import StaleReader
 from tests.simulation.runtime.disk import Backup
@@ -98,9 +98,8 @@ class Simulation:
         return self._check_result(("release",), result)
 
     def record_destroyed_files(self) -> None:
-        hosts = self.cluster.list_hosts("gate") + self.cluster.list_hosts("shard") * (
-            not self.has_skipped_shard
-        )
+        shards = filter(self._is_current_shard, SHARDS) if self.has_skipped_shard else SHARDS
+        hosts = [host for group in ("gate", *shards) for host in self.cluster.list_hosts(group)]
         self.oracle.record_remaining_files(
             {
                 bytes(file.content)
@@ -108,6 +107,14 @@ class Simulation:
                 for path, file in host.drive.files.items()
                 if "payloads" in path
             }
+        )
+
+    def _is_current_shard(self, shard: str) -> bool:
+        """The owner can skip only a former shard."""
+        logs = [host.program.log for host in self.cluster.list_hosts("gate")]
+        return all(
+            log.is_loaded and log.store.heads and log.store.state.chain.roster.mirror.shard == shard
+            for log in logs
         )
 
     def _check_result(self, arguments: tuple[object, ...], result: CommandResult) -> CommandResult:

@@ -35,6 +35,11 @@ def record_uploads(site, inject_fault=lambda _: None):
     return sizes
 
 
+def has_extra_request(sizes):
+    """Return whether an upload had a probe or a repeated chunk, as it has only after a fault."""
+    return min(sizes) < CHUNK_SIZE_BYTES or sum(sizes) > PAYLOAD_SIZE_BYTES + CHUNK_SIZE_BYTES
+
+
 def record_frame_sizes(site):
     """Return the growing list of the sizes of the frames on the gates' consensus links."""
     sizes = []
@@ -79,6 +84,7 @@ async def test_uplink_carries_one_journalled_copy(site):
     file = await wait_for_receipt(site)
     assert count_holders(site.shards, file) >= 2
     assert max(sizes) < MAX_CHUNK_REQUEST_BYTES and sum(sizes) < 1.05 * PAYLOAD_SIZE_BYTES
+    assert not has_extra_request(sizes)
     assert list_journalled_chunks(site.gates, file) == list(range(file.chunk_count))
 
 
@@ -97,7 +103,7 @@ def test_upload_resumes_after_a_fault_at_nine_tenths(fault):
         sizes = record_uploads(site, inject_fault)
         start_release(site)
         assert count_holders(site.shards, await wait_for_receipt(site)) >= 2
-        assert PAYLOAD_SIZE_BYTES < sum(sizes) < 1.25 * PAYLOAD_SIZE_BYTES
+        assert has_extra_request(sizes) and sum(sizes) < 1.25 * PAYLOAD_SIZE_BYTES
 
     resume_upload()
 

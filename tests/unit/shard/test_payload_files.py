@@ -5,6 +5,7 @@ import datetime
 from unittest import mock
 
 import pytest
+from msgspec.structs import replace
 
 from egressgate.aggregator.fleet import fetch_fleet_status
 from egressgate.aggregator.inspection import recompute_version
@@ -41,11 +42,11 @@ def append_wide_night(site, age_days=0, *, as_file=True):
     return len(site.leaves) - 1
 
 
-async def send_chunks(vendor, site, index, start, data, key=None):
+async def send_chunks(vendor, site, index, start, data, key=None, mirror=None):
     message = shard.ChunkDelivery(
         roster_notes=site.ledger.roster_notes, generation=0, index=index, file_index=0, start=start, data=data
     )
-    return (await vendor.call_shard(site, shard.DELIVER_CHUNKS, message, key)).indexes
+    return (await vendor.call_shard(site, shard.DELIVER_CHUNKS, message, key, mirror)).indexes
 
 
 def get_payload(site, index):
@@ -212,8 +213,9 @@ async def test_first_chunk_reserves_the_space_of_its_file_and_no_entry_waits(ven
     for site in vendor.sites:
         index = append_wide_night(site)
         await vendor.deliver_log(site)
-    for host in vendor.shards[0]:
-        host.program.replica.quota.reserve_upload(vendor.enrolments[0].origin, (0, index))
+    mirror, chunk = vendor.enrolments[0].mirror, get_payload(first_site, index)[1][:CHUNK_SIZE_BYTES]
+    for url in mirror.urls:
+        await send_chunks(vendor, first_site, index, 0, chunk, mirror=replace(mirror, urls=(url,)))
     await require_refusal(vendor, second_site, index, "too little free space")
     await upload_file(vendor, first_site, index)
     assert (await vendor.deliver_log(first_site)).receipted_size is None
