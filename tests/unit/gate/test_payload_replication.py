@@ -123,6 +123,18 @@ async def test_release_is_not_charged_if_its_leader_dies_during_the_copy(site):
 
 
 @simulate_wide_site
+async def test_damage_to_the_leaders_copy_before_its_replication_loses_no_release(site):
+    leader, followers = site.find_leader(), list_followers(site)
+    site.world.network.faults.bytes_per_second = 1e6
+    release = start_release(site)
+    await wait_until(lambda: all(map(list_file_paths, followers)))
+    leader.drive.flip_bit(*list_file_paths(leader), 8 * PAYLOAD_SIZE_BYTES - 1)
+    assert await release == {}
+    [leaf] = leader.program.log.store.files.leaves
+    assert sum(has_durable_file(host, leaf.files[0]) for host in site.gates) >= 2
+
+
+@simulate_wide_site
 async def test_replica_with_an_empty_old_or_incomplete_disk_is_verified_only_with_its_files(site):
     follower = list_followers(site)[0]
     old_backup, file = follower.drive.take_backup(), await commit_release(site)
