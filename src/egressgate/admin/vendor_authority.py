@@ -12,6 +12,7 @@ from egressgate.admin.renewal import list_tls_configs
 from egressgate.admin.roster_changes import RosterEditor
 from egressgate.admin.trust_files import edit_pem_files, probe_edit
 from egressgate.aggregator.config import OperatorConfig
+from egressgate.aggregator.credential_checks import check_credentials_if_reachable, require_no_later_authority
 from egressgate.aggregator.inventory import locate_sites
 from egressgate.aggregator.proposals import fetch_site_chains, judge_authority
 from egressgate.aggregator.session import Session, run_operation
@@ -24,9 +25,10 @@ from egressgate.errors import (
     UnavailableError,
 )
 from egressgate.ledger.vendor_trust import AuthorityAnnouncement, list_authorities
+from egressgate.owner.signer import SignatureNeededError
 from egressgate.provision.organisation import OUTBOUND_CA_FILE_NAME
 from egressgate.provision.vendor import load_vendor_record, repair_registry
-from egressgate.storage.files import read_optional_file, sync_directory
+from egressgate.storage.files import read_optional_file, sync_directory, write_file
 from egressgate.transport import certificates
 from egressgate.transport.authority_overlap import add_successor, create_successor, replace_predecessors
 from egressgate.transport.config import OutboundConfig, TlsConfig, load_config
@@ -51,6 +53,8 @@ class AuthorityEditor:
         self._rosters = RosterEditor(config_file, timeout_seconds)
         self._vendor = self._rosters.organisation
         self._directory = self._vendor.directory / "authority"
+        # It holds the certificate of the authority whose installation `--resume` finishes.
+        self._pending_file = self._directory / "pending.pem"
         self._config = load_config(config_file, OperatorConfig)
         self._config_file = config_file
         self._timeout_seconds = timeout_seconds
@@ -63,10 +67,15 @@ class AuthorityEditor:
             authority = certificates.load_authority(self._directory)
             configs = self._list_issued_configs(authority)
             if not is_resume:
+                # A successor of an outdated authority would cut off the sites that trust the newest one.
+                require_no_later_authority(self._config, authority.certificate)
+                operation = functools.partial(check_credentials_if_reachable, self._config)
+                run_operation(self._config_file, operation, self._timeout_seconds)
                 authority = create_successor(authority, self._layout.name)
+                write_file(self._pending_file, authority.encode_certificate())
                 certificates.write_authority(authority, self._directory / "next")
                 self._install_staged_authority()
-            elif not authority.cross_certificates:
+            elif read_optional_file(self._pending_file) != authority.encode_certificate():
                 raise NotFoundError("no new authority is unfinished; omit --resume to create one")
             # 2. Every mix of old and new files works, so a crash here interrupts nothing.
             edit_pem_files(self._list_trust_files(), lambda pem: add_successor(pem, authority.certificate))
@@ -75,12 +84,17 @@ class AuthorityEditor:
         # 3. Announce it. A site that enrols from step 2 on gets it with its response.
         try:
             announcement = self._announce_authority(authority.certificate.public_bytes(Encoding.DER))
+        except SignatureNeededError as error:
+            error.args = (f"{error} with --resume",)
+            raise
         except EgressGateError as error:
             raise UnavailableError(
                 f"the new certificates are written, but no site has the proposal yet: {error}. Copy each tls "
                 f"directory and {OUTBOUND_CA_FILE_NAME} to its machine, send SIGHUP, "
                 f"and run {_RESUME_COMMAND}"
             ) from error
+        self._pending_file.unlink(missing_ok=True)
+        sync_directory(self._directory)
         files = [tls.certificate_file for tls in configs]
         return NewAuthority(certificate_files=files, authority_sha256=announcement.sha256)
 

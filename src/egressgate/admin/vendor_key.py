@@ -1,6 +1,7 @@
 """Rotates the vendor key. A former key stays valid only for the logs that it had enrolled by then."""
 
 import asyncio
+import functools
 import itertools
 import time
 from pathlib import Path
@@ -12,19 +13,23 @@ from egressgate.admin.config_editor import ConfigEditor
 from egressgate.admin.roster_changes import RosterEditor
 from egressgate.admin.vendor_revocation import confirm_vendor_roster
 from egressgate.aggregator.config import OperatorConfig
+from egressgate.aggregator.credential_checks import require_newest_credentials
 from egressgate.aggregator.inventory import fetch_inventory, merge_epochs
 from egressgate.aggregator.session import Session, run_operation
-from egressgate.errors import ConflictError, EgressGateError, InputError, NotFoundError, RefusedError
+from egressgate.errors import EgressGateError, InputError, NotFoundError, RefusedError
 from egressgate.ledger.canonical import compute_digest
 from egressgate.ledger.roster import Enrolment
 from egressgate.ledger.statement import parse_statement
 from egressgate.ledger.vendor_trust import encode_value, list_vendor_keys
 from egressgate.node.revocations import compute_enrolment_digest
-from egressgate.owner.signer import create_key_file
+from egressgate.owner.signer import SignatureNeededError, create_key_file
 from egressgate.owner.token_key import TOKEN_KEY_SUFFIX, TokenKey
 from egressgate.provision.organisation import Organisation
 from egressgate.provision.vendor import load_vendor_record
+from egressgate.storage.files import read_optional_file, sync_directory, write_file
 from egressgate.transport.config import load_config
+
+_PENDING_FILE_NAME = "pending-vendor-key.txt"  # The verifier key of the rotation that `--resume` finishes.
 
 
 class KeyRotation(msgspec.Struct, frozen=True, kw_only=True):
@@ -43,13 +48,15 @@ def rotate_vendor_key(
     load_vendor_record(config_file.parent)  # Names the cause if this is not the vendor's directory.
     editor, dropped_sites = RosterEditor(config_file, timeout_seconds), list[str]()
     vendor = editor.organisation
+    pending_file = vendor.log_directory / _PENDING_FILE_NAME
 
     # 1. Write the key, the nodes' files and `operator.toml`. Before the last, a crash changes no signer.
     with vendor.hold_lock(timeout_seconds):
         config = load_config(config_file, OperatorConfig)
         if not is_resume:
             _check_successor(config, token_key)
-            digests, dropped_sites = run_operation(config_file, _fetch_enrolments, timeout_seconds)
+            operation = functools.partial(_fetch_enrolments, config)
+            digests, dropped_sites = run_operation(config_file, operation, timeout_seconds)
             if dropped_sites and not drops_unregistered:
                 raise RefusedError(
                     "nothing was changed: the shards hold sites that the registry lacks: "
@@ -59,7 +66,7 @@ def rotate_vendor_key(
                 )
             _install_key(vendor, config_file, token_key, digests)
             config = load_config(config_file, OperatorConfig)
-        elif vendor.read_revocations().vendor_keys != config.vendor_keys:
+        elif read_optional_file(pending_file) != config.vendor_key.encode():
             raise NotFoundError("no `vendor rotate-key` is unfinished; omit --resume to create a new key")
 
     try:
@@ -71,9 +78,14 @@ def rotate_vendor_key(
         # 3. A replica confirms that roster only once it has the file.
         deadline = time.monotonic() + timeout_seconds
         asyncio.run(confirm_vendor_roster(config, editor.read_archived_chain(), deadline))
+    except SignatureNeededError as error:
+        error.args = (f"{error} with --resume",)
+        raise
     except EgressGateError as error:
         error.args = (f"{error}. To finish with the same key, repeat the command with --resume",)
         raise
+    pending_file.unlink(missing_ok=True)
+    sync_directory(vendor.log_directory)
     return KeyRotation(vendor_key=config.vendor_key, dropped_sites=dropped_sites)
 
 
@@ -86,13 +98,10 @@ def _check_successor(config: OperatorConfig, token_key: TokenKey | None) -> None
         token_key.check_signing()
 
 
-async def _fetch_enrolments(session: Session) -> tuple[frozenset[str], list[str]]:
+async def _fetch_enrolments(config: OperatorConfig, session: Session) -> tuple[frozenset[str], list[str]]:
     """Return the digests of the vendor's own enrolments, and the sites that a shard holds under another."""
-    chain, config = await session.model_log_client.fetch_chain(), session.config
-    if config is None or list_vendor_keys(chain)[-1] not in config.vendor_keys:
-        raise ConflictError(
-            "operator.toml lacks the newest vendor key; restore a newer copy of this directory"
-        )
+    await require_newest_credentials(config, session)
+    chain = await session.model_log_client.fetch_chain()
     digests = frozenset(map(compute_enrolment_digest, [chain.enrolment, *session.load_enrolments().values()]))
     inventories = await asyncio.gather(
         *(fetch_inventory(session, shard, session.timeout_seconds) for shard in config.shards)
@@ -113,6 +122,7 @@ def _install_key(
     else:
         token_key.write_reference(vendor.directory / name)
         key = token_key.verifier.encode()
+    write_file(vendor.log_directory / _PENDING_FILE_NAME, key.encode())
     vendor.write_revocations(
         replace(vendor.read_revocations(), vendor_keys=(*config.vendor_keys, key), earlier_enrolments=digests)
     )

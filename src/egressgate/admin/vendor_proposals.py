@@ -8,6 +8,7 @@ import msgspec
 from msgspec.structs import replace
 
 from egressgate.aggregator.config import OperatorConfig
+from egressgate.aggregator.credential_checks import require_newest_credentials
 from egressgate.aggregator.proposal_archive import ArchivedServiceProposal
 from egressgate.aggregator.proposals import (
     fetch_service_proposals,
@@ -80,6 +81,7 @@ class _ServiceProposer:
         self._group_sizes = {witness: len(group) for group in groups for witness in group}
 
     async def publish_proposals(self, session: Session, sites: Collection[str]) -> PublishedProposals:
+        await require_newest_credentials(self._config, session)
         # This records earlier moves, and gives a new shard the plan proposal.
         await rebuild_registry(session, self._config)
         enrolments = {

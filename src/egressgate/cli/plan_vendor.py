@@ -6,6 +6,7 @@ from typing import TYPE_CHECKING, Annotated
 import typer
 
 from egressgate.aggregator.config import OperatorConfig
+from egressgate.aggregator.credential_checks import check_credentials_if_reachable
 from egressgate.aggregator.fleet import check_log_formats, propose_plan
 from egressgate.aggregator.session import Session, run_operation
 from egressgate.cli.budget_options import (
@@ -140,6 +141,7 @@ def publish_proposal(
     former_keys = list(map(load_message_signer, filter(Path.exists, key_files)))
 
     async def check_and_propose(session: Session) -> tuple[str, list[str]]:
+        await check_credentials_if_reachable(operator, session)
         warnings = await check_log_formats(session, plan, convert_to_date(time_seconds))
         proposal = await propose_plan(session, operator.shards, plan, key, time_seconds, former_keys)
         return proposal.plan_sha256, warnings

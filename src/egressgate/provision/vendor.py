@@ -12,6 +12,7 @@ from typing import Literal
 import msgspec
 
 from egressgate.aggregator.config import OperatorConfig
+from egressgate.aggregator.credential_checks import require_newest_credentials
 from egressgate.aggregator.registry import get_enrolment_path, load_enrolments
 from egressgate.aggregator.registry_repair import RegistryRepair, rebuild_registry
 from egressgate.aggregator.session import Session, run_operation
@@ -198,6 +199,8 @@ def enrol_site(
     The directory may have been restored from a backup, so its registry only gives a lower bound.
     """
     groups = load_vendor_record(config_file.parent).witness_groups
+    config = load_config(config_file, OperatorConfig)
+    run_operation(config_file, functools.partial(require_newest_credentials, config), timeout_seconds)
     repair = repair_registry(config_file, timeout_seconds, requires_unused_shards=False)
 
     def reserve_slot(origin: str, min_slot: int) -> int:
