@@ -5,7 +5,7 @@
 The digest is the SHA-256 of everything after it. It is the entry's checksum and, because it covers the
 previous digest, also identifies the whole log up to the entry. All replicas store identical bytes.
 
-A shard's compaction writes entries of version 2. Their data starts with the digest of the entry that they
+A shard's compaction writes entries of version 129. Their data starts with the digest of the entry that they
 replace, which remains their identity. They never leave their replica.
 """
 
@@ -18,7 +18,7 @@ import msgspec
 from egressgate.errors import CorruptStateError, FormatError, UpgradeNeededError
 
 ENTRY_VERSION = 1
-REWRITTEN_ENTRY_VERSION = 2
+REWRITTEN_ENTRY_VERSION = 129  # Version 1 with the highest bit set.
 MAX_DATA_SIZE_BYTES = 64 << 20
 DIGEST_SIZE_BYTES = 32
 _FIELDS = struct.Struct(">32sBBQQI")
