@@ -167,7 +167,8 @@ def _complete_model(plan: Plan | None, given: Tensors, parent_model: bytes) -> b
     if plan is not None:
         layouts = {name: layout for name, layout in list_layouts(plan).items() if layout.tensors}
         for name, layout in list_layouts(plan).items():
-            updates[layout.definition_sha256] = (name, plan.get_query(name).size)
+            if name in given or layout.definition_sha256 not in updates:  # Queries can share a definition.
+                updates[layout.definition_sha256] = (name, plan.get_query(name).size)
     given = _join_tensors(given, layouts, parent)
     if given and not any(name in given or digest in given for digest, (name, _) in updates.items()):
         raise InputError(

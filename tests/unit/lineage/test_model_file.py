@@ -10,6 +10,7 @@ import safetensors.numpy
 from hypothesis import given, settings
 from hypothesis import strategies as st
 from hypothesis.extra.numpy import array_shapes, arrays
+from msgspec.structs import replace
 
 from egressgate.errors import InputError
 from egressgate.lineage.merge import compute_model
@@ -102,3 +103,12 @@ def test_initial_model_that_does_not_fit_the_plan_is_refused(model: bytes, cause
 def test_model_has_the_same_bytes_as_from_the_library(tensors, metadata) -> None:
     tensors["".join(map(chr, range(300)))] = np.ones(1)
     assert encode_model(tensors, metadata) == safetensors.numpy.save(tensors, metadata)
+
+
+@pytest.mark.parametrize("name", ["update", "copy"])
+def test_either_name_of_a_shared_definition_sets_its_weights(name: str) -> None:
+    query = PLAN.get_query("update")
+    queries = (replace(query, name="copy"), replace(query, name="other", column="other"))
+    model = encode_model({name: np.ones(3), "other": np.zeros(3)})
+    tensors = decode_model(build_initial_model(replace(PLAN, queries=PLAN.queries + queries), model))
+    assert tensors[DIGEST].tolist() == [1, 1, 1] and name not in tensors
