@@ -88,6 +88,7 @@ class RaftDriver:
         self.repairer = LogRepairer(self.replica, storage.log, calls)
         self.rejected_frame_count = 0
         self.damage_count = 0
+        self.urgent_request_count = 0  # See `RaftNode.ignore_partial_frames`.
         self._replay_index = storage.exposed_index  # State behind this index is older than what was served.
         self._damaged_indexes: list[int] = []
         self._has_damage = asyncio.Event()
@@ -148,7 +149,8 @@ class RaftDriver:
         self._run_step(self._handle_frame, member_id, frame)
 
     def handle_partial_frame(self, member_id: int) -> None:
-        self._run_step(self.core.handle_partial_frame, member_id, self._loop.time())
+        if self.urgent_request_count == 0 or self.core.leader_id != member_id:
+            self._run_step(self.core.handle_partial_frame, member_id, self._loop.time())
 
     def handle_disconnect(self, member_id: int) -> None:
         self._calls.handle_disconnect(member_id)

@@ -283,6 +283,20 @@ class RaftNode:
         is_lost = is_cancelled or (reply.exception() and self._get_trusted_leader() != leader_id)
         return None if is_lost else reply.result()
 
+    @contextlib.contextmanager
+    def ignore_partial_frames(self) -> Iterator[None]:
+        """In the block, the progress of the leader's large frame does not count as its heartbeat.
+
+        A request that cannot wait for that frame thus causes an election, which may discard its entry.
+        """
+        if (driver := self._driver) is None:
+            raise UnavailableError("this member has not opened its storage yet")
+        driver.urgent_request_count += 1
+        try:
+            yield
+        finally:
+            driver.urgent_request_count -= 1
+
     def list_current_followers(self) -> list[int]:
         """Return the followers that have synced every record that this leader has applied."""
         return self._require_leadership()[1].list_current_followers(self.applied_index)

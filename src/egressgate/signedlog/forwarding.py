@@ -16,6 +16,7 @@ import msgspec
 from egressgate.api.log import LEADER_HEADER
 from egressgate.api.policy_version import POLICY_VERSION_HEADER
 from egressgate.api.replica_serials import parse_minimum_serials
+from egressgate.api.stop import STOP
 from egressgate.errors import EgressGateError, NotLeaderError, UnavailableError
 from egressgate.node.waiting import open_task_scope
 from egressgate.signedlog.replica import LogReplica
@@ -107,6 +108,7 @@ class Forwarder:
             return encode_error(OverloadedError(detail, _FORWARD_RETRY_SECONDS))
         with (
             node.monitor_leader(),
+            node.ignore_partial_frames() if request.path == STOP.path else contextlib.nullcontext(),
             self._track_body(request.body) if is_large and has_needed_serials else contextlib.nullcontext(),
             contextlib.suppress(UnavailableError, TimeoutError),
         ):

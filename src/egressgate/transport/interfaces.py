@@ -19,7 +19,7 @@ class PeerReceiver(Protocol):
     def receive_frame(self, member_id: int, frame: bytes) -> None: ...
 
     def handle_partial_frame(self, member_id: int) -> None:
-        """Take note that `size_bytes` more of a large frame have arrived, which delays all later frames."""
+        """Take note that more of a large frame has arrived, which delays all later frames."""
 
     def handle_disconnect(self, member_id: int) -> None:
         """Take note that the connection to `member_id` closed. This is a hint: it may be late or absent."""

@@ -13,9 +13,11 @@ from egressgate.api.log import CHANGE_ROSTER, Empty, RosterChange
 from egressgate.api.replica_serials import MINIMUM_SERIALS_HEADER
 from egressgate.api.stop import STOP
 from egressgate.errors import AuthorizationError, NotLeaderError, UnavailableError, UpgradeNeededError
+from egressgate.gate.delivery import Deliverer
 from egressgate.gate.noise_supply import NoiseSupply
 from egressgate.gate.sequencer import Sequencer
 from egressgate.ledger.revocation import encode_revocation
+from egressgate.node.waiting import open_task_scope
 from egressgate.signedlog import forwarding
 from egressgate.transport.group_client import GroupClient
 from egressgate.transport.interfaces import PeerIdentity, RequestProgress
@@ -252,12 +254,19 @@ class HeartbeatClient:
         return await self._http.send_request(base_url, request, timeout_seconds)
 
 
+STARVED_LEADER_BUG = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bug-starved_leader_holds_large_release.md"
+)
+
+
 @pytest.mark.parametrize(
     ("max_hedged_bytes", "slow_method"),
     [
         (2**21, (Sequencer, "submit_request")),
         (0, (NoiseSupply, "take_noise")),
         (0, (Sequencer, "submit_request")),
+        (2**21, (Deliverer, "_send_range")),
+        pytest.param(0, (Deliverer, "_send_range"), marks=STARVED_LEADER_BUG),
     ],
 )
 def test_release_is_delivered_although_the_leader_lacks_cpu_time(max_hedged_bytes, slow_method, monkeypatch):
@@ -334,3 +343,34 @@ async def test_large_release_that_waits_does_not_block_the_forwarding_of_others(
             *(start_release(site, 1, site.build_request(age_days)) for age_days in range(3))
         )
     assert [list_statuses(reply.outcomes) for reply in replies] == [["delivered"] * 2] * 3
+
+
+@pytest.mark.parametrize("role", ["owner", "releaser"])
+def test_only_an_owners_stop_replaces_a_leader_whose_large_frame_is_slow(role):
+    async def send_slow_frame(site):
+        while True:
+            for host in site.gates[1:]:
+                site.world.network.peer_endpoints[site.gates[0].name]._report_progress(host.name)
+            await asyncio.sleep(0.1)
+
+    async def run_scenario(site):
+        await wait_until(
+            lambda: all(host.program.collect_metrics()["is_stop_enabled"] for host in site.gates)
+        )
+        names = [host.name for host in site.gates]
+        site.world.network.block_links(names[:1], names[1:], one_way=True)
+        with open_task_scope() as spawn:
+            spawn(send_slow_frame(site))
+            await asyncio.sleep(5)
+            assert site.find_leader() is site.gates[0]
+            if role == "owner":
+                await site.call_gate(role, STOP, Empty(), 3)
+                assert list_statuses(await site.release_window()) == ["refused"] * 2
+            else:
+                for member_id in (1, 2):
+                    with pytest.raises(AuthorizationError):
+                        await call_member(site, member_id, role, STOP, Empty())
+                await asyncio.sleep(5)
+                assert site.find_leader() is site.gates[0]
+
+    simulate_site()(run_scenario)()
