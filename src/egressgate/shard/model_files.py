@@ -1,31 +1,47 @@
-"""Puts a file of the model log on a majority before its leaf arrives.
+"""Puts a file of the model log on a majority before its leaf arrives, and deletes it if none does.
 
 A mirrored leaf is permanent. Without its usage records, no site could audit it and no merge could follow it.
 """
 
 import asyncio
 import contextlib
+from collections import defaultdict
+from collections.abc import Awaitable, Callable
+from typing import NamedTuple
 
 from egressgate.errors import EgressGateError, UnavailableError
+from egressgate.node.payload_store import TRANSFER_IDLE_SECONDS
 from egressgate.node.waiting import Spawn, open_task_scope
 from egressgate.shard.file_repair import ShardFileRepairer
 from egressgate.shard.peer_messages import FILES_FEATURE, CopyRequest, Done, Refusal
 from egressgate.shard.peers import Peer
 from egressgate.shard.quorum import CONFIRM_TIMEOUT_SECONDS, Quorum
 from egressgate.shard.segments import LoggedFile
+from egressgate.shard.snapshot import Snapshot
+
+
+class _Observation(NamedTuple):
+    mirror_size: int
+    time_seconds: int
 
 
 class ModelFileStager:
-    def __init__(self, quorum: Quorum, repairer: ShardFileRepairer, spawn: Spawn) -> None:
+    def __init__(
+        self, quorum: Quorum, repairer: ShardFileRepairer, spawn: Spawn, get_time_seconds: Callable[[], int]
+    ) -> None:
+        self._get_time_seconds = get_time_seconds
+        self._quorum = quorum
         self._group = quorum.group
         self._files = quorum.store.files
         self._repairer = repairer
         self._spawn = spawn
+        # By key and file name: the files that no leaf has named, and no request has staged, since a sweep.
+        self._orphans: defaultdict[str, dict[str, _Observation | None]] = defaultdict(dict)
 
     async def write_chunks(self, logged: LoggedFile, start: int, data: bytes) -> list[int]:
         """Return the chunks that this replica lacks. If there is none, a majority has synced the file."""
         self._group.require_feature(FILES_FEATURE)
-        self._require_space(logged)
+        self._start_staging(logged)
         if not (missing := await self._repairer.write_chunks(logged, start, data)):
             await self._copy_to_majority(
                 CopyRequest(logged.key, logged.generation, logged.leaf_index, logged.file)
@@ -34,10 +50,54 @@ class ModelFileStager:
 
     def start_copy(self, peer: Peer, call_id: int, request: CopyRequest) -> None:
         logged = LoggedFile(request.key, request.generation, request.leaf_index, request.file)
-        self._require_space(logged)
+        self._start_staging(logged)
         self._spawn(self._answer_after_copy(peer, call_id, logged))
 
-    def _require_space(self, logged: LoggedFile) -> None:
+    async def delete_orphans_forever(self, confirm_state: Callable[[str], Awaitable[Snapshot]]) -> None:
+        """`confirm_state` returns a majority's state, and raises unless this replica is verified."""
+        while True:
+            await asyncio.sleep(TRANSFER_IDLE_SECONDS)
+            for key in dict.fromkeys(self._orphans) | self._files.keys:
+                chain = self._quorum.store.get_snapshot(key).mirrored_chain
+                if chain is not None and chain.enrolment.is_model_log:
+                    with contextlib.suppress(EgressGateError):
+                        await self._delete_orphans(key, confirm_state)
+                await asyncio.sleep(0)
+
+    async def _delete_orphans(self, key: str, confirm_state: Callable[[str], Awaitable[Snapshot]]) -> None:
+        """A delivery stages its files at the mirror's size, and is refused at any other size.
+
+        So a file that was present at a smaller size is staged again before a leaf can name it. A refill may
+        still depend on the file, unless the mirror has a leaf that was logged after the observation.
+        """
+        # 1. The listing precedes the size, so that a file is never attributed to an earlier size.
+        orphans = self._orphans[key]
+        orphans = self._orphans[key] = {name: orphans.get(name) for name in self._list_orphans(key)}
+        if not orphans or not (mirrors := (await confirm_state(key)).mirrors):
+            return
+        # 2. This replica has the majority's leaves, and nothing suspends before the deletion.
+        ledger, expired_names = mirrors[-1].ledger, []
+        if self._quorum.store.get_snapshot(key).mirrors != mirrors:
+            return
+        for name in filter(orphans.__contains__, self._list_orphans(key)):
+            if (observation := orphans[name]) is None:
+                orphans[name] = _Observation(ledger.size, self._get_time_seconds())
+            elif ledger.size > observation.mirror_size and ledger.time > observation.time_seconds:
+                expired_names.append(name)
+        await self._files.open_store(key).delete_files(expired_names)
+
+    def _list_orphans(self, key: str) -> list[str]:
+        self._quorum.log.require_loaded()
+        logged_names = {
+            file.name
+            for mirror in self._quorum.store.get_snapshot(key).mirrors
+            for row in self._files.iterate_rows(mirror)
+            for file in row.files
+        }
+        return [name for name in self._files.open_store(key).list_names() if name not in logged_names]
+
+    def _start_staging(self, logged: LoggedFile) -> None:
+        self._orphans[logged.key].pop(logged.file.name, None)
         if not (
             self._files.has_space(logged.file) or self._files.open_store(logged.key).has_file(logged.file)
         ):

@@ -108,7 +108,9 @@ class ShardReplica:
             self._spawn_task,
         )
         self.file_repairer = ShardFileRepairer(self._quorum, self.file_quorum, peer_files, self._spawn_task)
-        self.model_file_stager = ModelFileStager(self._quorum, self.file_repairer, self._spawn_task)
+        self.model_file_stager = ModelFileStager(
+            self._quorum, self.file_repairer, self._spawn_task, self.get_time_seconds
+        )
         self.remover = PayloadRemover(
             self.store,
             self.log,
@@ -125,6 +127,7 @@ class ShardReplica:
             self._tasks = tasks
             tasks.create_task(self.log.run_tasks())
             tasks.create_task(self.remover.remove_forever())
+            tasks.create_task(self.model_file_stager.delete_orphans_forever(self.confirm_state))
             tasks.create_task(self.file_repairer.scrub_forever(self.environment.random))
             tasks.create_task(self._exchanger.send_answers_forever())
             tasks.create_task(self._exchanger.store_costly_records_forever())
