@@ -8,11 +8,14 @@ import itertools
 import threading
 from collections.abc import Callable
 
+import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from egressgate.aggregator.inspection import fetch_model, list_versions
 from egressgate.aggregator.session import Session, run_operation
-from egressgate.aggregator.versions import merge_releases
+from egressgate.aggregator.versions import initialize_model, merge_releases
+from egressgate.lineage.model_file import build_initial_model, encode_model
 from egressgate.transport.interfaces import HttpClient, Request, Response
 from tests.faults.scenario import (
     GATE,
@@ -40,6 +43,11 @@ TARGETS: dict[str, Callable[[Scenario], str]] = {
     "witness": lambda scenario: WITNESSES[0],
     "shard-replica": lambda scenario: scenario.cluster.get_leader(SHARD),
     "model-log-leader": lambda scenario: scenario.cluster.get_leader(MODEL_LOG),
+}
+VERSION_TARGETS: dict[str, Callable[[Scenario], str]] = {
+    "leader": TARGETS["model-log-leader"],
+    "follower": lambda scenario: scenario.cluster.list_followers(MODEL_LOG)[0],
+    "mirror": TARGETS["shard-replica"],
 }
 
 
@@ -86,14 +94,60 @@ def test_fault_at_every_step_of_a_payload_file_loses_and_repeats_nothing(
     scenario.verify_history()
 
 
+@pytest.mark.parametrize("fault", ["crash", "power-loss", "full-disk"])
+@pytest.mark.parametrize("target", VERSION_TARGETS)
+def test_fault_at_every_step_of_a_versions_files_loses_and_repeats_nothing(
+    create_scenario: CreateScenario, target: str, fault: str
+) -> None:
+    """Each version has a new usage file, and a new model file of two chunks."""
+    scenario, models = create_scenario(site_count=1), []
+    cluster = scenario.cluster
+    query = next(each for each in LOAD_PLAN.queries if each.kind == "vector_sum")
+
+    def add_version() -> Callable[[], bool]:
+        version = len(models) + 1
+        model = encode_model({query.name: np.zeros(query.size), "frozen": np.full(20_000, version)})
+        operation = functools.partial(initialize_model, label=str(version), plan=LOAD_PLAN, model=model)
+        result = run_operation(cluster.operator_config, operation)
+        assert (result.version, result.duplicate) == (version, False)
+        models.append(build_initial_model(LOAD_PLAN, model))
+        return lambda: run_operation(cluster.operator_config, operation) == replace(result, duplicate=True)
+
+    async def fetch_models(session: Session) -> list[bytes]:
+        return [await fetch_model(session, each.version) for each in await list_versions(session)]
+
+    steps = sweep_operation(scenario, VERSION_TARGETS[target], fault, add_version)
+    assert any("payload" in step for step in steps)
+    assert run_operation(cluster.operator_config, fetch_models) == models
+    cluster.replace_disks("empty", *cluster.list_members(MODEL_LOG))  # The mirror alone has every file.
+    cluster.start_nodes(cluster.list_members(MODEL_LOG))
+    cluster.run_as("operator", "model", "recover")
+    assert run_operation(cluster.operator_config, fetch_models) == models
+    assert scenario.audit().exit_code == 0
+
+
 def sweep_steps(scenario: Scenario, target: str, fault: str, take_batch: Callable[[], Batch]) -> list[str]:
-    cluster, steps, miss_count = scenario.cluster, [], 0
-    while miss_count < MAX_MISS_COUNT:
-        name, batch = TARGETS[target](scenario), take_batch()
-        cluster.set_faults(name, step_count=len(steps), action="fail" if fault == "full-disk" else "kill")
-        scenario.release(batch)
+    def release_batch() -> Callable[[], bool]:
+        scenario.release(batch := take_batch())
         if target == "model-log-leader":
             scenario.merge()
+        return lambda: all(each.duplicate for each in scenario.release(batch, input_index=1).releases)
+
+    return sweep_operation(scenario, TARGETS[target], fault, release_batch)
+
+
+def sweep_operation(
+    scenario: Scenario,
+    select_target: Callable[[Scenario], str],
+    fault: str,
+    run_once: Callable[[], Callable[[], bool]],
+) -> list[str]:
+    """`run_once` returns a function that repeats the operation, and tells whether that was a duplicate."""
+    cluster, steps, miss_count = scenario.cluster, [], 0
+    while miss_count < MAX_MISS_COUNT:
+        name = select_target(scenario)
+        cluster.set_faults(name, step_count=len(steps), action="fail" if fault == "full-disk" else "kill")
+        repeat_operation = run_once()
         if (step := cluster.take_triggered_step(name)) is None:
             miss_count += 1
             continue
@@ -101,7 +155,7 @@ def sweep_steps(scenario: Scenario, target: str, fault: str, take_batch: Callabl
         steps.append(step)
         (cluster.cut_power if fault == "power-loss" else cluster.kill_nodes)(name)
         cluster.restore_service()
-        assert all(release.duplicate for release in scenario.release(batch, input_index=1).releases)
+        assert repeat_operation()
     print(f"{len(steps)} steps:", *steps, sep="\n")
     return steps
 
