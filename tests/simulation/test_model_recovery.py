@@ -6,7 +6,8 @@ from typing import Any
 
 import pytest
 
-from egressgate.api import proposals, vendor
+from egressgate.aggregator.copy_progress import refill_model_log
+from egressgate.api import proposals
 from egressgate.api.log import CHANGE_ROSTER, RosterChange
 from egressgate.errors import AuthorizationError, RefusedError, UnavailableError
 from egressgate.transport.group_client import GroupClient
@@ -30,8 +31,8 @@ class Operator(OperatorClient):
     def get_log_size(self) -> int:
         return max(host.program.log.store.state.size for host in self.hosts)
 
-    async def recover_log(self) -> tuple[int, int]:
-        result = await self.group.call(vendor.RECOVER_MODEL_LOG, vendor.RecoveryRequest(roster_notes=()), 60)
+    async def recover_log(self, timeout_seconds: float = 60) -> tuple[int, int]:
+        result = await refill_model_log(self.group, (), timeout_seconds)
         return result.refilled_count, result.version_count
 
 

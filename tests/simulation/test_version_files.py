@@ -14,12 +14,14 @@ from egressgate.aggregator.inspection import fetch_model, recompute_version
 from egressgate.aggregator.results import VersionResult
 from egressgate.aggregator.versions import initialize_model, merge_releases, revert_model
 from egressgate.api import model_log, shard, vendor
+from egressgate.api.merge_state import MergeReport
 from egressgate.errors import RefusedError, UnavailableError, UpgradeNeededError
 from egressgate.limits import MAX_CHUNK_REQUEST_BYTES
 from egressgate.lineage.model_file import decode_model, encode_model
 from egressgate.lineage.recipe import Recipe
 from egressgate.privacy.plan import decode_plan
 from egressgate.signedlog.features import FeatureNegotiator
+from egressgate.signedlog.mirror_link import MirrorLink
 from egressgate.signedlog.orphan_files import SWEEP_INTERVAL_SECONDS
 from egressgate.transport.interfaces import Request, Response
 from tests.simulation.runtime.host import Host
@@ -211,6 +213,8 @@ async def test_model_that_is_lost_everywhere_is_reported_and_blocks_no_new_model
     delete_model_files(deployment.shard_hosts)
     with pytest.raises(RefusedError, match="no mirror has a file of its entry 1"):
         await operator.recover_log()
+    with pytest.raises(UnavailableError, match="lacks chunks"):
+        await require_intact_pull(deployment)
     session = operator.open_session(60)
     await initialize_model(session, "again", decode_plan(PLAN))
     assert len(decode_model(await fetch_model(session))) == 1
@@ -239,6 +243,8 @@ async def test_version_from_a_rolling_upgrade_is_inline_and_is_pulled_in_chunks(
     with contextlib.ExitStack() as cleanup:
         await create_auditor(deployment, deployment.sites[0], cleanup).pull_model(1)
     assert 1 <= traffic.count_copies(model_log.READ_MODEL_CHUNKS.path) < 1.05
+    await recompute_version(operator.open_session(60), 1)
+    assert 1 <= traffic.count_copies(vendor.READ_VERSION_CHUNKS.path) < 1.05
 
 
 @pytest.mark.parametrize("slow_path", ["followers", "mirror"])
@@ -268,3 +274,81 @@ async def test_files_reach_the_mirror_through_a_follower(deployment: Deployment,
     leader = next(host for host in deployment.model_log.hosts if host.program.log.is_checked)
     deployment.world.network.block_links([leader.name], [host.name for host in deployment.shard_hosts])
     assert (await add_large_version(deployment)).version == 1
+
+
+@simulate_deployment
+async def test_large_merge_report_moves_in_chunks(deployment: Deployment, _: SiteClients) -> None:
+    client = (await start_with_large_version(deployment)).open_session(60).model_log_client
+    version, traffic = (await client.fetch_history()).get_version(1), Traffic(deployment)
+    report = MergeReport(
+        manifest_sha256=version.entry.manifest_sha256,
+        requested_recipe=Recipe().manifest_recipe,
+        deferred_sites={
+            f"site-{index}": deployment.world.random.randbytes(99).hex() for index in range(2**14)
+        },
+        unchecked_sites=[],
+        checked_withdrawals={},
+    )
+    assert await client.fetch_merge_report(version) is None
+    await client.store_merge_report(report)
+    await asyncio.sleep(2 * SWEEP_INTERVAL_SECONDS + 10)
+    assert await client.fetch_merge_report(version) == report
+    assert traffic.byte_counts[vendor.UPLOAD_VERSION_CHUNKS.path] > MAX_CHUNK_REQUEST_BYTES
+    assert [len(list_file_paths(host)) for host in deployment.model_log.hosts] == [2] * 3
+
+
+@simulate_deployment
+async def test_timeout_of_a_recovery_follows_its_copies(deployment: Deployment, _: SiteClients) -> None:
+    operator, timeout_seconds = await start_with_large_version(deployment), 15
+    restore_hosts(operator.hosts)
+    deployment.world.network.faults.bytes_per_second, start_seconds = 125_000, get_loop_seconds()
+    assert await operator.recover_log(timeout_seconds) == (1, 1)
+    assert get_loop_seconds() - start_seconds > timeout_seconds
+
+
+@simulate_deployment
+async def test_shard_deletes_the_files_of_a_lost_version_once_another_has_its_index(
+    deployment: Deployment, _: SiteClients
+) -> None:
+    def count_files() -> list[int]:
+        return [len(list_file_paths(host)) for host in deployment.shard_hosts]
+
+    await wait_until_ready(deployment)
+    operator = Operator(deployment)
+    with patch.object(MirrorLink, "send_model_leaves", side_effect=UnavailableError("injected")):
+        with pytest.raises(UnavailableError):
+            await add_large_version(deployment, 10)
+        restore_hosts(operator.hosts)
+    assert await operator.recover_log() == (0, 0)
+    await asyncio.sleep(3 * SWEEP_INTERVAL_SECONDS)
+    assert count_files() == [2] * 3  # A restored backup could still deliver their leaf.
+
+    model = encode_model({"update": np.zeros(4), "frozen": FROZEN_TENSOR})
+    await initialize_model(operator.open_session(60), "other", decode_plan(PLAN), model)
+    await asyncio.sleep(10)
+    assert count_files() == [4] * 3
+    await asyncio.sleep(2 * SWEEP_INTERVAL_SECONDS)
+    assert count_files() == [2] * 3
+    restore_hosts(operator.hosts)
+    assert await operator.recover_log() == (1, 1)
+    await require_intact_pull(deployment)
+
+
+@simulate_deployment
+async def test_recovery_copies_every_other_file_before_it_reports_a_lost_one(
+    deployment: Deployment, _: SiteClients
+) -> None:
+    operator = await start_with_large_version(deployment)
+    await asyncio.sleep(10)
+    usage_file, _model_file = operator.hosts[0].program.log.store.files.leaves[0].files
+    model = encode_model({"update": np.zeros(4), "frozen": FROZEN_TENSOR})
+    await initialize_model(operator.open_session(60), "second", decode_plan(PLAN), model)
+    restore_hosts(operator.hosts)
+    for host in deployment.shard_hosts:
+        del host.drive.files[next(path for path in list_file_paths(host) if path.endswith(usage_file.name))]
+        host.start_process()
+    with pytest.raises(RefusedError, match="no mirror has a file of its entry 1"):
+        await operator.recover_log()
+    restore_hosts(deployment.shard_hosts)  # The error advises a restore.
+    for version in (1, 2):
+        assert "frozen" in decode_model(await fetch_model(operator.open_session(60), version))

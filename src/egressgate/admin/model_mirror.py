@@ -6,6 +6,7 @@ from msgspec.structs import replace
 
 from egressgate.admin.roster_changes import RosterEditor
 from egressgate.aggregator.config import OperatorConfig
+from egressgate.aggregator.copy_progress import refill_model_log
 from egressgate.aggregator.proposals import restore_service_proposals
 from egressgate.aggregator.registry import read_verified_files
 from egressgate.aggregator.session import Session, run_operation
@@ -32,11 +33,10 @@ def recover_model_log(
 ) -> vendor.RecoveryResult:
     """Refill a halted model log, its proposals and its slots. A complete log that has no mirror gets one."""
     chain = _read_archived_chain(config_file)
-    request = vendor.RecoveryRequest(roster_notes=chain.notes if chain else ())
 
     async def request_recovery(session: Session) -> vendor.RecoveryResult:
         group = GroupClient(session.http, session.model_log_urls)
-        result = await group.call(vendor.RECOVER_MODEL_LOG, request, timeout_seconds)
+        result = await refill_model_log(group, chain.notes if chain else (), timeout_seconds)
         await restore_service_proposals(session)
         await _restore_reservations(session, load_config(config_file, OperatorConfig))
         return result

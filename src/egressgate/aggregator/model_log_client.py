@@ -1,19 +1,25 @@
 """The operator's client of the model log. It verifies every reply against a witnessed checkpoint."""
 
 import contextlib
-from collections.abc import Sequence
+import zlib
+from collections.abc import Awaitable, Callable, Sequence
 from dataclasses import dataclass
 
 import msgspec
 
+from egressgate.aggregator.copy_progress import call_while_copying
 from egressgate.api import model_log, vendor
-from egressgate.api.log import Empty, RosterView
+from egressgate.api.log import MAX_BATCH_BYTES, Empty, RosterView
 from egressgate.api.merge_state import (
     READ_MERGE_REPORT,
+    READ_MERGE_REPORT_PAGE,
     READ_WITHDRAWAL_POSITIONS,
     READ_WITHDRAWAL_RANGES,
     STORE_MERGE_REPORT,
+    STORE_MERGE_REPORT_FILE,
     MergeReport,
+    MergeReportFile,
+    MergeReportPageRequest,
     MergeReportRequest,
     RegisteredWithdrawal,
     WithdrawalRange,
@@ -21,6 +27,7 @@ from egressgate.api.merge_state import (
 from egressgate.api.replica_serials import ReplicaSerials
 from egressgate.api.vouching import VouchedGroupClient
 from egressgate.errors import (
+    FormatError,
     InputError,
     NotFoundError,
     UnavailableError,
@@ -29,8 +36,8 @@ from egressgate.errors import (
 )
 from egressgate.ledger.canonical import compute_digest, decode_canonical
 from egressgate.ledger.chain import RosterChain, TrustAnchor, verify_chain
-from egressgate.ledger.payload_file import PayloadFile
-from egressgate.limits import MAX_INLINE_PAYLOAD_BYTES
+from egressgate.ledger.payload_file import PayloadFile, describe_payload
+from egressgate.limits import CHUNK_SIZE_BYTES, MAX_INLINE_PAYLOAD_BYTES, MAX_RANGE_CHUNK_COUNT
 from egressgate.lineage.manifest import Manifest, VersionEntry, verify_model
 from egressgate.lineage.model_ledger import LoggedVersion
 from egressgate.lineage.site_lineage import SiteLineage
@@ -49,7 +56,6 @@ from egressgate.lineage.version_payload import (
 from egressgate.transport.chunk_transfer import download_chunks, require_chunk_count, upload_chunks
 from egressgate.transport.interfaces import HttpClient
 from egressgate.transport.rpc import Endpoint, Message, Reply, call_endpoint
-from egressgate.transport.timing import CALL_TIMEOUT_SECONDS
 
 MAX_USAGE_BYTES = 60 * 2**20
 MAX_INLINE_VERSION_BYTES = 32 * 2**20
@@ -144,14 +150,23 @@ class ModelLogClient:
 
     async def fetch_stored_version(self, version: LoggedVersion) -> StoredVersion:
         if self._last_version is None or self._last_version[0] != version.entry:
-            request = vendor.VersionRequest(version=version.entry.version)
-            reply = await self._group.call(vendor.READ_VERSION, request, self._timeout_seconds)
-            if compute_digest(reply.payload) != version.entry.payload_sha256:
+            payload = await self._fetch_payload(version)
+            if compute_digest(payload) != version.entry.payload_sha256:
                 raise VerificationError(
-                    "payload-digest", f"the payload is not that of version {request.version}"
+                    "payload-digest", f"the payload is not that of version {version.entry.version}"
                 )
-            self._last_version = (version.entry, decode_version_payload(reply.payload))
+            self._last_version = (version.entry, decode_version_payload(payload))
         return self._last_version[1]
+
+    async def _fetch_payload(self, version: LoggedVersion) -> bytes:
+        request = vendor.VersionRequest(version=version.entry.version)
+        try:
+            payload = (await self.call_leader(vendor.DESCRIBE_VERSION, request)).payload
+            if isinstance(payload, PayloadFile):
+                return bytes(await self._download_chunks(version, None, payload))
+            return payload
+        except NotFoundError:  # A replica of 0.4.0 serves only the whole payload.
+            return (await self.call_leader(vendor.READ_VERSION, request)).payload
 
     async def fetch_usage(self, version: LoggedVersion) -> FleetUsage:
         if isinstance(stored := await self.fetch_stored_version(version), FileVersion):
@@ -181,7 +196,12 @@ class ModelLogClient:
     async def _download_file(
         self, version: LoggedVersion, stored: FileVersion, file: PayloadFile
     ) -> bytearray:
-        file_index, content = stored.payload_files.index(file), bytearray(file.size_bytes)
+        return await self._download_chunks(version, stored.payload_files.index(file), file)
+
+    async def _download_chunks(
+        self, version: LoggedVersion, file_index: int | None, file: PayloadFile
+    ) -> bytearray:
+        content = bytearray(file.size_bytes)
 
         async def copy_range(chunks: range) -> None:
             request = vendor.VersionChunksRequest(
@@ -206,15 +226,34 @@ class ModelLogClient:
         return (await self._group.call(READ_WITHDRAWAL_POSITIONS, Empty(), self._timeout_seconds)).positions
 
     async def store_merge_report(self, report: MergeReport) -> None:
+        if len(data := msgspec.msgpack.encode(report)) > MAX_RANGE_CHUNK_COUNT * CHUNK_SIZE_BYTES:
+            request = MergeReportFile(file=describe_payload(data))
+            with contextlib.suppress(UpgradeNeededError):
+                await self._submit_files(
+                    {request.file: data}, lambda: self.call_leader(STORE_MERGE_REPORT_FILE, request)
+                )
+                return
         await self._group.call(STORE_MERGE_REPORT, report, self._timeout_seconds)
 
     async def fetch_merge_report(self, version: LoggedVersion) -> MergeReport | None:
         """Return None for a merge by release 0.3.0, and for a version that `model recover` has refilled."""
-        request = MergeReportRequest(manifest_sha256=version.entry.manifest_sha256)
-        try:
-            return await self._group.call(READ_MERGE_REPORT, request, self._timeout_seconds)
-        except NotFoundError:
-            return None
+        digest = version.entry.manifest_sha256
+        with contextlib.suppress(NotFoundError):
+            return await self._download_report(digest)
+        with contextlib.suppress(NotFoundError):  # A leader of 0.4.0 serves only the whole report.
+            return await self.call_leader(READ_MERGE_REPORT, MergeReportRequest(manifest_sha256=digest))
+        return None
+
+    async def _download_report(self, manifest_sha256: str) -> MergeReport | None:
+        data = bytearray()
+        while len(data) <= MAX_BATCH_BYTES:
+            request = MergeReportPageRequest(manifest_sha256=manifest_sha256, offset=len(data))
+            if not (page := await self.call_leader(READ_MERGE_REPORT_PAGE, request)).data:
+                return None
+            data += page.data
+            if len(data) >= page.size_bytes:
+                return msgspec.msgpack.decode(zlib.decompress(data), type=MergeReport)
+        raise FormatError(f"a merge report has at most {MAX_BATCH_BYTES:,} bytes")
 
     async def submit_version(self, payload: VersionPayload) -> None:
         """Return once a version with the payload's label is witnessed. `fetch_history` then proves it."""
@@ -222,35 +261,23 @@ class ModelLogClient:
         version, contents = split_version(payload)
         if (size_bytes := sum(map(len, contents.values()))) > MAX_INLINE_PAYLOAD_BYTES:
             try:
-                return await self._submit_files(version, contents)
+                return await self._submit_files(contents, lambda: self._submit_record(version))
             except UpgradeNeededError:  # Until a rolling upgrade ends, the record holds the whole version.
                 if size_bytes > MAX_INLINE_VERSION_BYTES:
                     raise
         return await self._submit_record(payload)
 
-    async def _submit_files(self, version: FileVersion, contents: dict[PayloadFile, bytes]) -> None:
+    async def _submit_files(
+        self, contents: dict[PayloadFile, bytes], submit_request: Callable[[], Awaitable[object]]
+    ) -> None:
+        """Upload `contents` before `submit_request`, which raises `NotFoundError` if the leader lacks one."""
         for _ in range(MAX_UPLOAD_COUNT):
             for file, data in contents.items():
                 await self._upload_file(file, data)
             with contextlib.suppress(NotFoundError):
-                return await self._submit_while_copying(version)
+                await call_while_copying(self._group, submit_request, self._timeout_seconds)
+                return
         raise UnavailableError(f"the model log's leader changed after each of {MAX_UPLOAD_COUNT} uploads")
-
-    async def _submit_while_copying(self, version: FileVersion) -> None:
-        """Restart the timeout while the leader copies chunks to its followers or its mirror."""
-        progress = await self.call_leader(vendor.READ_COPY_PROGRESS, Empty())
-        for _ in range(sum(file.chunk_count for file in version.payload_files)):
-            try:
-                return await self._submit_record(version)
-            except UnavailableError:
-                earlier_progress = progress
-                with contextlib.suppress(UnavailableError):
-                    progress = await self._group.call(
-                        vendor.READ_COPY_PROGRESS, Empty(), CALL_TIMEOUT_SECONDS
-                    )
-                if progress == earlier_progress:
-                    raise
-        return await self._submit_record(version)
 
     async def _submit_record(self, version: StoredVersion) -> None:
         await self.call_leader(

@@ -4,10 +4,13 @@ Only the leader serves these endpoints.
 """
 
 from egressgate.api.log import MAX_BATCH_BYTES, MAX_ROSTER_CHAIN_BYTES, Empty, Message
+from egressgate.api.payloads import ChunkData
 from egressgate.api.rosters import ChainRequest
 from egressgate.ledger.canonical import Count, Digest
 from egressgate.ledger.chain import RosterChain
 from egressgate.ledger.commands import Withdrawal
+from egressgate.ledger.payload_file import PayloadFile
+from egressgate.limits import MAX_CHUNK_REQUEST_BYTES
 from egressgate.lineage.recipe import ManifestRecipe
 from egressgate.transport.rpc import Endpoint
 
@@ -67,6 +70,19 @@ class MergeReportRequest(Message, frozen=True, kw_only=True):
     manifest_sha256: Digest
 
 
+class MergeReportFile(Message, frozen=True, kw_only=True):
+    file: PayloadFile  # An encoded `MergeReport`.
+
+
+class MergeReportPageRequest(MergeReportRequest, frozen=True, kw_only=True):
+    offset: Count
+
+
+class MergeReportPage(Message, frozen=True, kw_only=True):
+    data: ChunkData  # Of the encoded `MergeReport`, compressed with zlib.
+    size_bytes: Count  # Of all pages. It is 0 if there is no report.
+
+
 # Unsigned: the request proves that a withdrawal is witnessed. Idempotent. After the reply, every version
 # that uses a release of the site without having read the withdrawal is either witnessed or refused.
 REGISTER_WITHDRAWAL = Endpoint("/v1/register-withdrawal", WithdrawalProof, Empty, 2 * MAX_ROSTER_CHAIN_BYTES)
@@ -77,3 +93,8 @@ READ_WITHDRAWAL_RANGES = Endpoint("/v1/withdrawal-ranges", Empty, WithdrawalRang
 # Idempotent. It precedes the submission of the version.
 STORE_MERGE_REPORT = Endpoint("/v1/store-merge-report", MergeReport, Empty, MAX_BATCH_BYTES)
 READ_MERGE_REPORT = Endpoint("/v1/merge-report", MergeReportRequest, MergeReport)
+# Like `STORE_MERGE_REPORT`, after `UPLOAD_VERSION_CHUNKS`. NotFoundError unless the leader has the file.
+STORE_MERGE_REPORT_FILE = Endpoint(
+    "/v1/store-merge-report-file", MergeReportFile, Empty, MAX_CHUNK_REQUEST_BYTES
+)
+READ_MERGE_REPORT_PAGE = Endpoint("/v1/merge-report-page", MergeReportPageRequest, MergeReportPage)

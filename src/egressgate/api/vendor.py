@@ -1,6 +1,6 @@
 """The endpoints inside the vendor. They need a client certificate with the role operator.
 
-Except for `READ_VERSION`, `READ_VERSION_CHUNKS` and `READ_INVENTORY`, a reply reflects every earlier
+Except for the reads of one version and `READ_INVENTORY`, a reply reflects every earlier
 acknowledgement. Any replica of a shard answers, and the leader of the model log.
 """
 
@@ -173,6 +173,10 @@ class EncodedVersion(Message, frozen=True, kw_only=True):
     payload: bytes  # A `StoredVersion`.
 
 
+class VersionDescription(Message, frozen=True, kw_only=True):
+    payload: ChunkData | PayloadFile  # A `StoredVersion`, or its chunks' digests if it exceeds one range.
+
+
 class VersionChunks(Message, frozen=True, kw_only=True):
     file: PayloadFile
     start: ChunkIndex
@@ -180,11 +184,12 @@ class VersionChunks(Message, frozen=True, kw_only=True):
 
 
 class CopyProgress(Message, frozen=True, kw_only=True):
-    range_count: Count  # The ranges of chunks that the leader's process has sent to its peers and its mirror.
+    range_count: Count  # The ranges of chunks that the leader's process has sent or stored.
+    log_size: Count
 
 
 class VersionChunksRequest(VersionRequest, frozen=True, kw_only=True):
-    file_index: Count  # In `FileVersion.payload_files`.
+    file_index: Count | None  # In `FileVersion.payload_files`. None selects the leaf's payload.
     start: ChunkIndex
     end: ChunkIndex
 
@@ -209,6 +214,7 @@ RESERVE_SLOT = Endpoint("/v1/reserve-slot", SlotReservation, SlotReservation)
 # Idempotent. No later reservation returns a slot below `next_slot`.
 RECORD_SLOTS = Endpoint("/v1/record-slots", AssignedSlots, Empty)
 READ_VERSION = Endpoint("/v1/version", VersionRequest, EncodedVersion)
+DESCRIBE_VERSION = Endpoint("/v1/version-description", VersionRequest, VersionDescription)
 READ_COPY_PROGRESS = Endpoint("/v1/copy-progress", Empty, CopyProgress)
 READ_VERSION_CHUNKS = Endpoint("/v1/version-chunks", VersionChunksRequest, Chunks)
 UPLOAD_VERSION_CHUNKS = Endpoint(

@@ -4,24 +4,63 @@ import zlib
 
 import msgspec
 
-from egressgate.api.log import Empty
-from egressgate.api.merge_state import MergeReport, MergeReportRequest
-from egressgate.errors import NotFoundError
+from egressgate.api.log import MAX_BATCH_BYTES, Empty
+from egressgate.api.merge_state import (
+    READ_MERGE_REPORT,
+    READ_MERGE_REPORT_PAGE,
+    STORE_MERGE_REPORT,
+    STORE_MERGE_REPORT_FILE,
+    MergeReport,
+    MergeReportFile,
+    MergeReportPage,
+    MergeReportPageRequest,
+    MergeReportRequest,
+)
+from egressgate.api.vendor import OPERATOR_ROLES
+from egressgate.errors import FormatError, InputError, NotFoundError
+from egressgate.limits import CHUNK_SIZE_BYTES, MAX_RANGE_CHUNK_COUNT
 from egressgate.lineage.model_ledger import ModelLedger
 from egressgate.signedlog.log import SignedLog
+from egressgate.transport.router import Router
 
 # The value is compressed, because the sites of an unreachable shard repeat the same reason.
 _REPORT_SETTING = "merge-report/1/{}"
 
 
-async def store_report(log: SignedLog[ModelLedger], report: MergeReport) -> Empty:
+def add_report_routes(router: Router, log: SignedLog[ModelLedger]) -> None:
+    router.add_endpoint(STORE_MERGE_REPORT, lambda message, _: _store_report(log, message), OPERATOR_ROLES)
+    router.add_endpoint(STORE_MERGE_REPORT_FILE, lambda message, _: _store_file(log, message), OPERATOR_ROLES)
+    router.add_endpoint(READ_MERGE_REPORT, lambda message, _: _read_report(log, message), OPERATOR_ROLES)
+    router.add_endpoint(READ_MERGE_REPORT_PAGE, lambda message, _: _read_page(log, message), OPERATOR_ROLES)
+
+
+async def _store_report(log: SignedLog[ModelLedger], report: MergeReport) -> Empty:
     await log.confirm_leadership()
     value = zlib.compress(msgspec.msgpack.encode(report))
     await log.commit_setting(_REPORT_SETTING.format(report.manifest_sha256), value)
     return Empty()
 
 
-async def read_report(log: SignedLog[ModelLedger], request: MergeReportRequest) -> MergeReport:
+async def _store_file(log: SignedLog[ModelLedger], request: MergeReportFile) -> Empty:
+    """No entry names the file, so it is later deleted as an orphan."""
+    await log.confirm_leadership()
+    if (size_bytes := request.file.size_bytes) > MAX_BATCH_BYTES:
+        raise InputError(f"the merge report has {size_bytes:,} bytes, and the limit is {MAX_BATCH_BYTES:,}")
+    data = await log.payloads.read_file(request.file)
+    try:
+        return await _store_report(log, msgspec.msgpack.decode(data, type=MergeReport))
+    except (msgspec.DecodeError, UnicodeDecodeError) as error:
+        raise FormatError(f"the file is not a merge report: {error}") from error
+
+
+async def _read_page(log: SignedLog[ModelLedger], request: MergeReportPageRequest) -> MergeReportPage:
+    await log.confirm_leadership()
+    value = log.store.settings.get(_REPORT_SETTING.format(request.manifest_sha256)) or b""
+    data = value[request.offset : request.offset + MAX_RANGE_CHUNK_COUNT * CHUNK_SIZE_BYTES]
+    return MergeReportPage(data=data, size_bytes=len(value))
+
+
+async def _read_report(log: SignedLog[ModelLedger], request: MergeReportRequest) -> MergeReport:
     await log.confirm_leadership()
     if (report := find_report(log, request.manifest_sha256)) is None:
         raise NotFoundError(f"the model log has no merge report for the manifest {request.manifest_sha256}")

@@ -125,15 +125,19 @@ class ModelMirror:
 
     async def _wait_for_files(self) -> None:
         """Return once the leader's search has copied every file from the mirror, and a majority has it."""
-        log = self._log
+        log, lost_indexes = self._log, []
         for leaf in log.store.files.leaves:
             while not all(map(log.file_repairer.check_presence, leaf.files)):
                 if leaf.leaf_index in self._lost_indexes:
-                    self._lost_indexes.clear()  # A later call waits for a later search.
-                    raise _build_loss_error(leaf.leaf_index)
+                    lost_indexes.append(leaf.leaf_index)
+                    break
                 log.require_complete_log()
                 await log.wait_as_leader(lambda: False, POLL_INTERVAL_SECONDS)
-            await log.replicate_files(leaf.files)
+            await log.replicate_files(list(filter(log.payloads.has_file, leaf.files)))
+        # The error advises a restore of the shard, so it waits until no other file is only there.
+        if lost_indexes:
+            self._lost_indexes.clear()  # A later call waits for a later search.
+            raise _build_loss_error(lost_indexes[0])
 
     def _describe_remedy(self, rollback: Rollback) -> str:
         if self._log.refiller.select_chain().enrolment.mirror is None:

@@ -9,11 +9,11 @@ from msgspec.structs import replace
 from egressgate.api import model_log, vendor
 from egressgate.api.log import CHANGE_ROSTER, Empty, RosterView
 from egressgate.api.merge_state import (
-    READ_MERGE_REPORT,
     READ_WITHDRAWAL_POSITIONS,
     READ_WITHDRAWAL_RANGES,
     REGISTER_WITHDRAWAL,
     STORE_MERGE_REPORT,
+    STORE_MERGE_REPORT_FILE,
 )
 from egressgate.api.payloads import Chunks
 from egressgate.api.proposals import CONFIRM_PROPOSALS, RAISE_PROPOSAL_SERIALS, UPDATE_PROPOSAL_PAGE
@@ -27,9 +27,8 @@ from egressgate.lineage.model_ledger import (
     ModelLedger,
 )
 from egressgate.lineage.site_lineage import LineageItem
-from egressgate.lineage.version_payload import list_version_files
 from egressgate.modellog.access import ModelLogAccess
-from egressgate.modellog.merge_reports import read_report, store_report
+from egressgate.modellog.merge_reports import add_report_routes
 from egressgate.modellog.mirror import GENERATION, ModelMirror
 from egressgate.modellog.proposals import ProposalEndpoints
 from egressgate.modellog.site_rosters import SITE_ROSTERS_FEATURE, SiteRosters
@@ -95,6 +94,7 @@ class ModelLogService:
                 REGISTER_WITHDRAWAL,
                 ADD_ROSTER,
                 STORE_MERGE_REPORT,
+                STORE_MERGE_REPORT_FILE,
             ),
             [vendor.SUBMIT_VERSION, vendor.UPLOAD_VERSION_CHUNKS],  # They hold all sites' usage records.
         )
@@ -148,6 +148,7 @@ class ModelLogService:
         router.add_endpoint(vendor.LIST_VERSIONS, self._list_versions, roles)
         router.add_endpoint(vendor.READ_COMMITTED_CHAIN, self._read_committed_chain, roles)
         router.add_endpoint(vendor.READ_VERSION, self._read_version, roles)
+        router.add_endpoint(vendor.DESCRIBE_VERSION, self._describe_version, roles)
         router.add_endpoint(REPORT_SERIALS, lambda message, _: record_serials(self.log, message), roles)
         router.add_endpoint(vendor.SUBMIT_VERSION, self._writer.submit_version, roles)
         router.add_endpoint(vendor.UPLOAD_VERSION_CHUNKS, self._writer.write_chunks, roles)
@@ -159,8 +160,7 @@ class ModelLogService:
         router.add_endpoint(
             CHANGE_ROSTER, lambda message, _: self._mirror.change_roster(message.roster), roles
         )
-        router.add_endpoint(STORE_MERGE_REPORT, lambda message, _: store_report(self.log, message), roles)
-        router.add_endpoint(READ_MERGE_REPORT, lambda message, _: read_report(self.log, message), roles)
+        add_report_routes(router, self.log)
         router.add_endpoint(READ_WITHDRAWAL_POSITIONS, self._withdrawals.read_positions, roles)
         router.add_endpoint(READ_WITHDRAWAL_RANGES, self._withdrawals.read_ranges, roles)
         router.add_endpoint(ADD_VENDOR_ROSTER, self._access.add_rosters, roles)
@@ -208,11 +208,14 @@ class ModelLogService:
         return vendor.EncodedVersion(payload=self._versions.read_payload(self._find_version(request.version)))
 
     async def _read_version_chunks(self, request: vendor.VersionChunksRequest, _: Request) -> Chunks:
-        files = list_version_files(self._versions.read_payload(self._find_version(request.version)))
-        if request.file_index >= len(files):
-            raise NotFoundError(f"version {request.version} has no file {request.file_index}")
-        chunks = range(request.start, request.end)
-        return Chunks(data=await self.log.read_chunks(files[request.file_index], chunks))
+        version, chunks = self._find_version(request.version), range(request.start, request.end)
+        return Chunks(data=await self._versions.read_version_chunks(version, request.file_index, chunks))
+
+    async def _describe_version(
+        self, request: vendor.VersionRequest, _: Request
+    ) -> vendor.VersionDescription:
+        version = self._find_version(request.version)
+        return vendor.VersionDescription(payload=await self._versions.describe_version(version))
 
     async def _read_head(self, request: model_log.ModelHeadRequest, _: Request) -> model_log.ModelHead:
         if request.origin != self._first_chain.anchor.origin:

@@ -5,9 +5,9 @@ import bisect
 from collections.abc import Awaitable, Callable, Sequence
 from typing import Generic, NamedTuple, TypeVar
 
-from egressgate.errors import InputError
+from egressgate.errors import InputError, NotFoundError
 from egressgate.ledger.payload_file import PayloadFile, describe_payload
-from egressgate.limits import MAX_RANGE_CHUNK_COUNT
+from egressgate.limits import CHUNK_SIZE_BYTES, MAX_RANGE_CHUNK_COUNT
 from egressgate.lineage.model_ledger import LoggedVersion, ModelLedger, UsageTree
 from egressgate.lineage.version_payload import (
     FileVersion,
@@ -16,6 +16,7 @@ from egressgate.lineage.version_payload import (
     StoredVersion,
     decode_usage,
     decode_version_payload,
+    list_version_files,
 )
 from egressgate.modellog.mirror import GENERATION
 from egressgate.signedlog.log import SignedLog
@@ -47,9 +48,9 @@ class _PartCache(Generic[Part]):
         return part
 
 
-class _Model(NamedTuple):
+class _Content(NamedTuple):
     file: PayloadFile
-    data: bytes | None  # Only of a model that is inside its record.
+    data: bytes | None  # Only if it is inside its record.
 
 
 class VersionReader:
@@ -61,6 +62,7 @@ class VersionReader:
         self._log = log
         self._run_in_worker = log.environment.run_in_worker
         self._load_model = _PartCache(self._locate_model, _CACHED_MODEL_COUNT).load_part
+        self._load_payload = _PartCache(self._describe_payload, 1).load_part
         self._load_sites = _PartCache(self._read_sites, 1).load_part
 
     async def load_cursors(self) -> Sequence[SiteUsage]:
@@ -95,15 +97,38 @@ class VersionReader:
         return data or await self._log.read_file(file)
 
     async def read_model_chunks(self, version: LoggedVersion, chunks: range) -> bytes:
+        return await self._read_chunks(await self._load_model(version), chunks)
+
+    async def describe_version(self, version: LoggedVersion) -> bytes | PayloadFile:
+        """Return the leaf's payload if it fits one range of chunks."""
+        file, data = await self._load_payload(version)
+        return data if data and len(data) <= MAX_RANGE_CHUNK_COUNT * CHUNK_SIZE_BYTES else file
+
+    async def read_version_chunks(
+        self, version: LoggedVersion, file_index: int | None, chunks: range
+    ) -> bytes:
+        """Read one of the version's files, or without `file_index` the leaf's payload."""
+        if file_index is None:
+            return await self._read_chunks(await self._load_payload(version), chunks)
+        if file_index >= len(files := list_version_files(self.read_payload(version))):
+            raise NotFoundError(f"version {version.entry.version} has no file {file_index}")
+        return await self._log.read_chunks(files[file_index], chunks)
+
+    async def _read_chunks(self, content: _Content, chunks: range) -> bytes:
         if len(chunks) > MAX_RANGE_CHUNK_COUNT:
             raise InputError(f"a request has at most {MAX_RANGE_CHUNK_COUNT} chunks, not {len(chunks)}")
-        file, data = await self._load_model(version)
+        file, data = content
         return data[file.locate_chunks(chunks)] if data else await self._log.read_chunks(file, chunks)
 
     async def _decode_version(self, version: LoggedVersion) -> StoredVersion:
         self._log.check_serving()  # A rebuild may have started during the wait for a cache's lock.
         payload = self.read_payload(version)
         return await self._run_in_worker(lambda: decode_version_payload(payload))
+
+    async def _describe_payload(self, version: LoggedVersion) -> _Content:
+        self._log.check_serving()
+        payload = self.read_payload(version)
+        return _Content(await self._run_in_worker(lambda: describe_payload(payload)), payload)
 
     async def _read_sites(self, version: LoggedVersion) -> Sequence[SiteUsage]:
         return (await self.read_usage(await self._decode_version(version))).sites
@@ -114,8 +139,8 @@ class VersionReader:
             lambda: UsageTree(version.entry.version, usage.salt_seed, usage.sites)
         )
 
-    async def _locate_model(self, version: LoggedVersion) -> _Model:
+    async def _locate_model(self, version: LoggedVersion) -> _Content:
         stored = await self._decode_version(version)
         if isinstance(stored, FileVersion):
-            return _Model(stored.model_file, None)
-        return _Model(await self._run_in_worker(lambda: describe_payload(stored.model)), stored.model)
+            return _Content(stored.model_file, None)
+        return _Content(await self._run_in_worker(lambda: describe_payload(stored.model)), stored.model)

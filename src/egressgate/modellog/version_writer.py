@@ -45,9 +45,12 @@ class VersionWriter:
         return MissingChunks(indexes=indexes)
 
     async def read_progress(self, _message: Empty, _: Request) -> vendor.CopyProgress:
-        self._log.require_leadership()
-        range_count = self._log.peer_files.served_range_count + self._mirror.sent_range_count
-        return vendor.CopyProgress(range_count=range_count)
+        log = self._log
+        log.require_leadership()
+        sent_count = log.peer_files.served_range_count + self._mirror.sent_range_count
+        return vendor.CopyProgress(
+            range_count=sent_count + log.payloads.written_range_count, log_size=log.store.state.size
+        )
 
     async def submit_version(self, request: vendor.EncodedVersion, _: Request) -> Acknowledgement:
         log = self._log

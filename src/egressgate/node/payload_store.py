@@ -29,6 +29,7 @@ class PayloadStore:
 
     def __init__(self, environment: Environment, directory_name: str = "payloads") -> None:
         self.directory_name = directory_name
+        self.written_range_count = 0
         self.on_damage: Callable[[PayloadFile], None] = lambda _: None
         self.erased_names: set[str] = (
             set()
@@ -76,6 +77,7 @@ class PayloadStore:
             if not missing.isdisjoint(chunks):
                 await self._directory.write_range(name + PARTIAL_SUFFIX, start * CHUNK_SIZE_BYTES, data)
                 missing.difference_update(chunks)
+                self.written_range_count += 1
             if missing := missing or await self._complete_file(file):
                 self._missing_chunks[name] = missing
                 if len(self._missing_chunks) > _MAX_PARTIAL_COUNT:

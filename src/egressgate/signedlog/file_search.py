@@ -59,6 +59,7 @@ class FileSearch:
         is_witnessed = leaf.leaf_index < store.get_head(leaf.generation).witnessed_size
         if not is_witnessed and leaf.generation == store.generation:
             raise UnavailableError(f"entry {leaf.leaf_index} is not witnessed yet")
+        is_found = True
         for file_index, file in enumerate(leaf.files):
             missing, errors = await self._payloads.list_missing_chunks(file), []
             for mirror in [None, *(self._list_mirrors(leaf) if is_witnessed else ())]:
@@ -78,8 +79,8 @@ class FileSearch:
                     raise errors[0]
                 if remaining != missing or leaf not in store.files.leaves:  # Another pass may complete it.
                     raise UnavailableError(f"{len(remaining)} chunks of entry {leaf.leaf_index} remain")
-                return False
-        return True
+                is_found = False  # The leaf's other files are still copied.
+        return is_found
 
     def _is_skipped(self, mirror: Mirror) -> bool:
         """A skip ends once a later roster names the shard again, because it then receives every file."""

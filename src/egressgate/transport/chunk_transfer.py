@@ -13,7 +13,7 @@ from typing import NamedTuple, Protocol
 from egressgate.errors import NotLeaderError, UnavailableError, VerificationError
 from egressgate.ledger.payload_file import ChunkBuffer, PayloadFile, count_chunks
 from egressgate.limits import MAX_RANGE_CHUNK_COUNT
-from egressgate.transport.timing import draw_backoff_seconds
+from egressgate.transport.timing import POLL_INTERVAL_SECONDS, draw_backoff_seconds
 
 # The second request keeps the link busy while the reply to the first one returns.
 INITIAL_REQUEST_COUNT = 2
@@ -171,6 +171,11 @@ class _Transfer:
                     return
                 if earlier_count < self._accepted_count <= MAX_COPY_COUNT * len(self._all_chunks):
                     deadline = loop.time() + timeout_seconds
+            if self._requests and self._last_error is None:
+                # A request with the same timeout is about to fail, and its error has the server's reason.
+                await asyncio.wait(self._requests, timeout=POLL_INTERVAL_SECONDS)
+                if any(self._finish_request(task) for task in list(self._requests) if task.done()):
+                    return
         finally:
             for task in self._requests:
                 if not task.cancel() and not task.cancelled():

@@ -1,0 +1,52 @@
+"""Calls of the model log whose timeout restarts while its leader copies files."""
+
+import contextlib
+from collections.abc import Awaitable, Callable
+from typing import TypeVar
+
+from egressgate.api import vendor
+from egressgate.api.log import Empty
+from egressgate.api.vouching import VouchedGroupClient
+from egressgate.errors import NotFoundError, UnavailableError
+from egressgate.ledger.chain import RosterNotes
+from egressgate.limits import MAX_FILE_CHUNK_COUNT
+from egressgate.transport.group_client import GroupClient
+from egressgate.transport.timing import CALL_TIMEOUT_SECONDS
+
+MAX_RESTART_COUNT = MAX_FILE_CHUNK_COUNT
+
+Result = TypeVar("Result")
+
+
+async def call_while_copying(
+    group: GroupClient | VouchedGroupClient,
+    call_leader: Callable[[], Awaitable[Result]],
+    timeout_seconds: float,
+) -> Result:
+    """Repeat `call_leader`, which is idempotent and has `timeout_seconds`, while there is progress."""
+
+    async def fetch_progress() -> vendor.CopyProgress | None:
+        with contextlib.suppress(UnavailableError, NotFoundError):  # A replica of 0.4.0 lacks the endpoint.
+            return await group.call(
+                vendor.READ_COPY_PROGRESS, Empty(), min(timeout_seconds / 2, CALL_TIMEOUT_SECONDS)
+            )
+        return None
+
+    progress = await fetch_progress()
+    for _ in range(MAX_RESTART_COUNT):
+        try:
+            return await call_leader()
+        except UnavailableError:
+            earlier_progress, progress = progress, await fetch_progress()
+            if progress in (None, earlier_progress):
+                raise
+    return await call_leader()
+
+
+async def refill_model_log(
+    group: GroupClient, archived_notes: RosterNotes, timeout_seconds: float
+) -> vendor.RecoveryResult:
+    request = vendor.RecoveryRequest(roster_notes=archived_notes)
+    return await call_while_copying(
+        group, lambda: group.call(vendor.RECOVER_MODEL_LOG, request, timeout_seconds), timeout_seconds
+    )
