@@ -39,8 +39,8 @@ manifests on a cluster, or `OutcomeWriter` on real NFS. The leads on overload an
 - No independent tester has tried files at the gate. No planted defect covers the check of files at a replica's start.
 - `admin-files` seeds 30747, 31635 and 31791 fail in the last `gate recover`, which gets no witness quorum. They were not traced. Seed 31635 passes without files.
 - A gate hashes its files at 100 kB/s, so it finds a flipped bit in an unread file only after about three hours for each GB.
-- No independent tester has tried [model versions as files](model-files.md), and no crash test stops a real process at their writes. A merge's report is one request, which grows with its deferred sites.
-  The operator reads a large version of 0.4.0 in one reply. `model recover` has a fixed timeout. A shard never deletes the files of a version that the model log lost before it mirrored the leaf.
+- The lists of versions and of withdrawal positions are single replies, which grow with the fleet's age and size. `model recover` looks only for the leader's absent files, not for damaged ones.
+  If every copy of a version's usage file is lost, a site's first audit probably cannot pass that version.
 - Three of four deliveries of 128 MiB at 1 ms on a saturated machine carried 1.1 to 1.22 copies, one with an election. It was not traced. A likely cause: a shard replica answers a probe after 2.5 s, although it is still copying the file from a peer.
 - Each hop waits for the whole file, so 128 MiB take 11 s on loopback, and the loss of the receiving shard replica repeats the upload. `download_payload` hashes on its client's event loop.
 - Totals of up to 128 KiB can still go to every replica on a slow link. Forwarded and relayed chunks ran only in the simulator, and no transfer ran with random packet loss.
@@ -57,7 +57,6 @@ manifests on a cluster, or `OutcomeWriter` on real NFS. The leads on overload an
 
 - Reading takes 0.5 to 1.4 times the CPU time of the NumPy reference for tensor parts, and 2.4 times for scattered Parquet, against a target of 0.5. Scattered Parquet takes 13 times the time for ten times the units.
   These figures are from a loaded machine. Scattered units in one large text file or compressed Arrow batch are still quadratic.
-- At 16,777,216 values, a releaser needed 1.3 GiB. A merge's memory at that size was measured with one site only.
 - `plan simulate` takes one `--units` for daily and weekly releases alike. After a change of cadence in mid-week, a merge uses both a week and its days.
 - No stored fixture has a tensor part, log format 3 or an optimiser's state.
 - Untried: a part near 5,000 MiB in an object store, and the example's download from GitHub itself. A local server stands in for it.
