@@ -3,7 +3,6 @@
 import asyncio
 import contextlib
 import datetime
-import functools
 import random
 from collections.abc import Collection, Iterable, Mapping
 from os import PathLike
@@ -12,21 +11,19 @@ from typing import Literal, Self
 
 import msgspec
 
-from egressgate.api.announcement import ANNOUNCE, CHECK_PATHS, Announcement
+from egressgate.api.announcement import ANNOUNCE, CHECK_PATHS
 from egressgate.api.gate import (
     FIND_RELEASED,
     GET_PLAN,
     GET_POLICY,
-    GET_ROSTER,
     RELEASE,
     ReleaseOutcome,
     ReleaseReply,
     ReleaseRequest,
     WindowRequest,
 )
-from egressgate.api.log import Empty, RosterView
+from egressgate.api.log import Empty
 from egressgate.api.policy_version import PolicyVersionClient, pin_policy
-from egressgate.api.replica_serials import ReplicaSerials, get_serials_file
 from egressgate.api.vouching import VouchedGroupClient
 from egressgate.api.withdrawals import GET_WITHDRAWN, WithdrawnRequest
 from egressgate.errors import (
@@ -37,7 +34,7 @@ from egressgate.errors import (
     RefusedError,
     UnavailableError,
 )
-from egressgate.ledger.cadence import is_due, list_due_names
+from egressgate.ledger.cadence import list_due_names
 from egressgate.ledger.canonical import compute_digest
 from egressgate.ledger.chain import Trust
 from egressgate.ledger.period import convert_to_date
@@ -46,17 +43,16 @@ from egressgate.privacy.plan import decode_plan
 from egressgate.releaser.config import ReleaserConfig
 from egressgate.releaser.reports import DryRunReport, Release, ReleaseReport
 from egressgate.releaser.results import Diagnostics, Totals
-from egressgate.releaser.sending.due_queries import encode_due_plan, list_cadence_warnings
+from egressgate.releaser.sending.due_queries import build_announcement, encode_due_plan, list_cadence_warnings
 from egressgate.releaser.sending.estimates import advance_ledger, estimate_charges
 from egressgate.releaser.sending.file_values import add_file_values
+from egressgate.releaser.sending.gate_connection import GateConnection, open_gate_connection
 from egressgate.releaser.sending.manual_days import (
     ManualAttempt,
     get_manual_days_file,
     record_first_release,
     record_manual_attempt,
 )
-from egressgate.releaser.sending.pause_record import get_pause_file, read_pause, store_pause
-from egressgate.releaser.sending.roster_confirmation import RosterConfirmation
 from egressgate.releaser.sending.totals_sender import TotalsSender
 from egressgate.releaser.sending.verification import verify_reply
 from egressgate.releaser.sources.client_calls import ClientCalls
@@ -65,9 +61,7 @@ from egressgate.releaser.sources.marker import check_base_version
 from egressgate.releaser.sources.store import FileEntry
 from egressgate.releaser.totals import compute_totals_in_thread
 from egressgate.transport.config import load_config
-from egressgate.transport.http_client import CertificateReloadingClient, create_internal_client
 from egressgate.transport.interfaces import HttpClient
-from egressgate.transport.rpc import call_endpoint
 from egressgate.transport.site_config import read_time_seconds
 from egressgate.transport.timing import CALL_TIMEOUT_SECONDS
 
@@ -94,8 +88,9 @@ class ReleaseClient:
         http: HttpClient | None = None,
         trust: Trust | None = None,
         random_source: random.Random | None = None,
+        connection: GateConnection | None = None,
     ) -> None:
-        """The keyword arguments replace the TLS client, the trust file and the source of attempt IDs.
+        """The keyword arguments replace the TLS client, trust file, source of attempt IDs and connection.
 
         Without `http`, entering the client raises InputError unless `replica-serials.json` exists.
         """
@@ -104,47 +99,36 @@ class ReleaseClient:
         self._anchor = (trust or load_config(config.trust_file, Trust)).site
         self._random = random_source or random.SystemRandom()
         self._resources = contextlib.AsyncExitStack()
-        self._gate = None if http is None else self._create_gate(PolicyVersionClient(http))
+        if http is not None:
+            connection = GateConnection(config, self._anchor, PolicyVersionClient(http), self._random)
+        self._connection = connection
 
     @classmethod
     def from_config_file(cls, path: str | PathLike[str]) -> Self:
         return cls(load_config(Path(path), ReleaserConfig))
 
     async def __aenter__(self) -> Self:
-        if self._gate is None:
-            self._load_serials().require_file()
-            pooled = await self._resources.enter_async_context(
-                create_internal_client(self.config.tls, ["gate"])
+        if self._connection is None:
+            self._connection = await self._resources.enter_async_context(
+                open_gate_connection(self.config, self._anchor, self._random)
             )
-            http, path = CertificateReloadingClient(pooled), get_pause_file(self.config.tls, self._anchor)
-            self._gate = self._create_gate(
-                PolicyVersionClient(http, read_pause(path), functools.partial(store_pause, path))
-            )
-            self._resources.push_async_callback(self._gate.cancel_polls)
-            self._resources.callback(setattr, self, "_gate", None)
+            self._resources.callback(setattr, self, "_connection", None)
         return self
 
     async def __aexit__(self, *_: object) -> None:
         await self._resources.aclose()
 
-    def _load_serials(self) -> ReplicaSerials:
-        return ReplicaSerials(get_serials_file(self.config.tls), self._anchor.origin)
-
-    def _create_gate(self, http: PolicyVersionClient) -> VouchedGroupClient:
-        self._versions = http
-        serials = self._load_serials()
-        gate = VouchedGroupClient(http, self.config.gate_urls, self._anchor, serials, _fetch_roster_view)
-        self._confirmation = RosterConfirmation(gate, self._random)
-        return gate
+    def _get_connection(self) -> GateConnection:
+        if self._connection is None:
+            raise RuntimeError("ReleaseClient must be used inside `async with`")
+        return self._connection
 
     def _get_gate(self) -> VouchedGroupClient:
-        if self._gate is None:
-            raise RuntimeError("ReleaseClient must be used inside `async with`")
-        return self._gate
+        return self._get_connection().gate
 
     def require_new_windows(self) -> None:
         """Make the gate refuse this connection's further queries for any window that has a release."""
-        self._versions.requires_new_window = True
+        self._get_connection().versions.requires_new_window = True
 
     async def fetch_plan(self, timeout_seconds: float = DEFAULT_TIMEOUT_SECONDS) -> bytes:
         """Return the approved plan in its canonical encoding. Raises RefusedError if there is none."""
@@ -236,7 +220,7 @@ class ReleaseClient:
         only leaves the draw to the release, and raises nothing.
         """
         _check_window(window)
-        announcement, value_count = _build_announcement(encoded_plan, window, tuple(query_names))
+        announcement, value_count = build_announcement(encoded_plan, window, tuple(query_names))
         if value_count >= max(1, min_value_count):
             with contextlib.suppress(EgressGateError):
                 await self._get_gate().call(ANNOUNCE, announcement, timeout_seconds)
@@ -252,7 +236,7 @@ class ReleaseClient:
         with contextlib.suppress(EgressGateError):
             await self._get_gate().call(CHECK_PATHS, Empty(), timeout_seconds)
             if confirms_roster:
-                await self._confirmation.confirm_roster(deadline - loop.time())
+                await self._get_connection().confirmation.confirm_roster(deadline - loop.time())
 
     async def release(
         self,
@@ -338,8 +322,8 @@ class ReleaseClient:
                 encoded_plan, window, query_names=planned_names, timeout_seconds=announcement_timeout_seconds
             )
             remaining_seconds = deadline - loop.time()
-            announcement, _value_count = _build_announcement(encoded_plan, window, planned_names)
-            with self._confirmation.prefetch_proof(announcement, remaining_seconds):
+            announcement, _value_count = build_announcement(encoded_plan, window, planned_names)
+            with self._get_connection().confirmation.prefetch_proof(announcement, remaining_seconds):
                 totals = await calls.close_if_cancelled(
                     compute_totals_in_thread(due_plan, files, planned_names, options=self._read_options)
                 )
@@ -466,8 +450,8 @@ class ReleaseClient:
 
     async def _call_release(self, request: ReleaseRequest, deadline: float) -> ReleaseReply:
         """Send the totals only once the gate can admit them, and the witnesses have confirmed its roster."""
-        loop, gate = asyncio.get_running_loop(), self._get_gate()
-        if self._versions.is_leader_unchecked or not self._confirmation.is_valid():
+        loop, connection, gate = asyncio.get_running_loop(), self._get_connection(), self._get_gate()
+        if connection.versions.is_leader_unchecked or not connection.confirmation.is_valid():
             empty_request = msgspec.structs.replace(request, totals=dict.fromkeys(request.totals, b""))
             try:
                 return await gate.call(RELEASE, empty_request, deadline - loop.time())
@@ -475,7 +459,7 @@ class ReleaseClient:
                 # A gate checks the sizes of the totals only once it could admit them.
                 if type(error) is not InputError:
                     raise
-            await self._confirmation.renew_if_expired(deadline - loop.time())
+            await connection.confirmation.renew_if_expired(deadline - loop.time())
         return await gate.call(RELEASE, request, deadline - loop.time())
 
     async def _submit_request(
@@ -487,7 +471,10 @@ class ReleaseClient:
         replies: dict[str, ReleaseReply] = {}  # By query: the one that proves its release.
         final_statuses = ("refused", "delivered", "lost", request.wait_for)
         sender = TotalsSender(
-            self._get_gate(), request.totals, self._random, self._confirmation.renew_if_expired
+            self._get_gate(),
+            request.totals,
+            self._random,
+            self._get_connection().confirmation.renew_if_expired,
         )
         first_deadline = deadline
         while request.totals and (remaining_seconds := deadline - loop.time()) > 0:
@@ -557,10 +544,6 @@ def release_outcomes(
     return asyncio.run(run_release())
 
 
-async def _fetch_roster_view(http: HttpClient, url: str, timeout_seconds: float) -> RosterView:
-    return await call_endpoint(http, url, GET_ROSTER, Empty(), timeout_seconds)
-
-
 async def _find_files(
     outcomes: Location | Iterable[Location], window: datetime.date, allow_partial: bool, calls: ClientCalls
 ) -> FileListing:
@@ -579,21 +562,6 @@ def _require_plan(encoded_plan: bytes | None) -> bytes:
 def _check_window(window: datetime.date) -> None:
     if type(window) is not datetime.date:
         raise InputError(f"window must be a datetime.date, not {type(window).__name__}")
-
-
-def _build_announcement(
-    encoded_plan: bytes, window: datetime.date, query_names: Collection[str]
-) -> tuple[Announcement, int]:
-    """Return the announcement of the due queries, and their number of values."""
-    queries = [
-        each
-        for each in decode_plan(encoded_plan).queries
-        if is_due(each.cadence, window) and (not query_names or each.name in query_names)
-    ]
-    announcement = Announcement(
-        window=window, plan_sha256=compute_digest(encoded_plan), queries=[each.name for each in queries]
-    )
-    return announcement, sum(each.size for each in queries)
 
 
 def _build_request(

@@ -64,8 +64,13 @@ class RosterConfirmation:
                 return True
             return False
 
+        start_time = asyncio.get_running_loop().time()
+        expiry_time = max([self._expiry_time, *self._prefetch_expiry_times.values()])
+        if expiry_time - start_time > VOUCHER_LIFETIME_SECONDS / 2:
+            yield
+            return
         task = asyncio.create_task(fetch_proof())
-        self._prefetch_expiry_times[task] = asyncio.get_running_loop().time() + VOUCHER_LIFETIME_SECONDS
+        self._prefetch_expiry_times[task] = start_time + VOUCHER_LIFETIME_SECONDS
         task.add_done_callback(self._prefetch_expiry_times.pop)
         try:
             yield
