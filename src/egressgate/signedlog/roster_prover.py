@@ -1,6 +1,7 @@
 """Collects the witnesses' signed reports that a releaser needs before it sends totals."""
 
 import asyncio
+import contextlib
 from collections.abc import Callable, Coroutine
 from typing import Any
 
@@ -17,6 +18,7 @@ from egressgate.signedlog.outbound import WitnessAttempt
 from egressgate.signedlog.publisher import Publisher
 from egressgate.signedlog.replica import LogReplica
 from egressgate.transport.signed import NONCE_SIZE_BYTES
+from egressgate.transport.timing import MAX_BACKOFF_SECONDS
 
 _running_tasks: set[asyncio.Task[None]] = set()
 
@@ -49,5 +51,9 @@ async def prove_roster(
         [chain.roster], request_report, has_quorum, _finish_requests, operation="report"
     )
     if not has_quorum():
+        # A failed round sets `is_delayed`. Waiting for it limits the rate of the releaser's retries.
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(MAX_BACKOFF_SECONDS):
+                await publisher.request_round()
         raise UnavailableError(f"no witness quorum confirmed the roster: {answers.describe_errors()}")
     return RosterProof(roster_notes=chain.notes, salt=salt, reports=reports)

@@ -20,6 +20,7 @@ from egressgate.signedlog import roster_prover
 from egressgate.tlog.keys import parse_verifier_key
 from egressgate.transport.signed import NONCE_HEADER
 from tests.simulation.runtime.host import Host
+from tests.simulation.runtime.loop import wait_until
 from tests.support.site_log import START_DATE
 from tests.unit.gate.site import SHARD_KEY, SimulatedSite, simulate_site
 from tests.unit.gate.test_policy_version import create_releaser, release_window
@@ -186,3 +187,14 @@ def test_failed_proof_during_the_reading_permits_no_totals(tmp_path: Path, monke
         assert site.build_request().totals["update"] not in b"".join(each.body for _, each in requests)
 
     run_scenario()
+
+
+@simulate_site()
+async def test_failed_proof_reports_the_delay_until_the_witnesses_return(site: SimulatedSite) -> None:
+    collect_metrics = site.find_leader().program.collect_metrics
+    for host in site.witnesses[:2]:
+        host.kill_process()
+    assert await release_window(site, create_releaser(site)) == ["pending"] * 2
+    assert collect_metrics()["is_delayed"] == 1
+    site.witnesses[0].start_process()
+    await wait_until(lambda: not collect_metrics()["is_delayed"])
