@@ -39,3 +39,8 @@ One expected value fell: if the shard holds the witnesses' branch, the forfeit c
 - A successor that 0.4.0 started logs charges only after `policy activate-format`, and only for conflicting branches, because it lists no head.
 
 The cost is one more request to each shard replica for each ended generation at a recheck, and one more round of witness reports in a recovery.
+
+## Independent check
+
+A second reviewer (a model) accepts both changed tests. One cap plus the gate's own run bounds the true spend, because the witnesses' branch obeyed that cap.
+The test of late entries still fixes the successor's whole tree, apart from one charge of 0.

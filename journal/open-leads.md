@@ -66,8 +66,7 @@ manifests on a cluster, or `OutcomeWriter` on real NFS. The leads on overload an
 - No run of 20,000 new `admin` seeds has passed. At `703e6ff3`, 2 of 3,250 failed. The README's omitted spend was not traced: the restored witnesses may adopt the shard's checkpoint before the gate asks.
 - Supersessions are untried with standard witnesses, payload files and a rolling upgrade. A former shard keeps a superseded branch, so it gets no later revocation.
 - On 0.4.0, the simulator rediscovered four of the eight scripted bugs. In about one seed in four, a log may have forked, and [its oracle checks less](admin-simulation.md).
-- The [roster's proof](roster-proof.md) adds a round trip to a release by the command or the API, and was not timed. The vendor's operator has no such proof of the model log's replicas.
-- Untried: the gate, the witnesses and the shard restored to an unwitnessed rotation of the log key, after the former key was deleted. It probably needs that key from a backup.
+- The [roster's proof](roster-proof.md) adds a round trip to `submit_totals`, and to a `release` whose reading is very short or takes over 2 s. The vendor's operator has no such proof of the model log's replicas.
 - No history was recorded under the independent mixed load after these redesigns, and the small night was not timed.
 - Deduplication in an object store can take a second pass at the default memory limit, and was not timed there. Large Parquet objects are downloaded again for their digest.
 - A successor log does not check the shard's version, and `policy activate-format` skips a replica that is down. Releases then stay `logged` until every shard replica is upgraded.

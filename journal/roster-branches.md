@@ -6,10 +6,10 @@ If the gate, the shard and enough witnesses disagreed, no command worked again. 
 **Rule.** A recovery continues one branch, and its successor log ends each other branch that is in the way.
 
 1. `signedlog/chain_selection.py` has the order: the log's rosters with a receipt and its witnessed changes of owner key, the shards, several witnesses, the log, the archive, one witness.
-2. The successor's roster holds a `supersession` for each branch that a shard holds, or that witnesses in every quorum hold. It names that branch's last link, and that link's owner key signs it.
+2. The successor's roster holds a `supersession` for each branch that a shard holds, or that witnesses in every quorum hold. It names the successor's roster and that branch's last link, whose owner key signs it.
    If only the continuing branch has rotated that key, its newest key signs, because the former one is deleted.
 3. A witness or a shard leaves a branch for a chain that supersedes it. That gives nobody a new power, because the same key could have extended the branch with any roster.
-4. The successor keeps the branch's revocations of auditor keys, replica keys and certificates.
+4. The successor keeps the branch's revocations of owner keys, auditor keys, replica keys and certificates.
 
 | Option | Result |
 | --- | --- |
@@ -41,3 +41,12 @@ and every registered one binds. The site is deferred until its owner repeats it.
 - A witness or a shard of 0.4.0 rejects a roster with a supersession.
 
 **Removed.** The advice to empty every replica after a conflict with the witnesses, and the refill's own ranking. The code grew nevertheless.
+
+## Independent check
+
+A second reviewer (a model) found two ways in which a revoked owner key regained its authority. Both are fixed.
+
+- The successor kept its own branch's owner key, although the superseded branch had rotated it.
+- A supersession named only the link before the successor, so the former key could copy it into a successor of its own.
+
+The two tests that replace the one of a withdrawal on a forked chain keep its assertions for a stored rotation. In the other order, an honest restore sends the same requests, and deferring is the safe answer.

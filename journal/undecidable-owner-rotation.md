@@ -14,3 +14,5 @@ So the command exits with 1, and the owner decides. If A was not stolen, they re
 
 A third answer would be safe in both histories: a successor on the archive's branch that supersedes the gate's own. It was not built. It fails if the thief has rotated A too,
 it costs the honest site a period, and a gate cannot yet verify or deliver an ended generation whose rosters its chain lacks.
+
+A second independent reviewer (a model) agrees that this is a limit. Where both branches have rotated A, no answer serves both histories. Elsewhere the refusal is safe in both, and the third answer would only save the owner a step.
