@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import dataclasses
+import errno
 from collections import Counter
 from collections.abc import Callable, Sequence
 from unittest.mock import patch
@@ -352,3 +353,12 @@ async def test_recovery_copies_every_other_file_before_it_reports_a_lost_one(
     restore_hosts(deployment.shard_hosts)  # The error advises a restore.
     for version in (1, 2):
         assert "frozen" in decode_model(await fetch_model(operator.open_session(60), version))
+
+
+@simulate_deployment
+async def test_leader_that_cannot_store_a_file_is_replaced(deployment: Deployment, _: SiteClients) -> None:
+    await wait_until_ready(deployment)
+    leader = next(host for host in deployment.model_log.hosts if host.program.log.is_checked)
+    error = OSError(errno.ENOSPC, "simulated full disk")
+    with patch.object(leader.program.log.payloads._directory, "write_range", side_effect=error):
+        assert (await add_large_version(deployment, 15)).version == 1

@@ -108,7 +108,7 @@ class ModelLogService:
             self._proposals.revisions.compare_forever,
             self.log.fresh_cosignatures.refresh_forever,
         ]
-        await self.log.run(leader_tasks, self._mirror.prepare_witnessing)
+        await self.log.run(leader_tasks, self._mirror.prepare_witnessing, [self._writer.wait_for_failure])
 
     def get_max_request_bytes(self, request: Request) -> int:
         return self._get_router().get_max_request_bytes(request)
