@@ -45,7 +45,8 @@ One TCP connection needs seven round trips for 1 MiB anyway.
 | 4 MiB at 250 ms, from 1 Mbit/s to 1 Gbit/s | At most 1.011 |
 
 1 MiB at 1 Mbit/s and 250 ms took 1.01 to 1.03 copies, and twice 1.07 when the count began right after the cluster's start.
-128 MiB took 1.005 copies or less at 250 ms, but up to 1.22 at 1 ms, which is an [open lead](open-leads.md).
+128 MiB took 1.005 copies or less at 250 ms, and 1.003 at 1 ms in three runs, but up to 1.22 on a saturated machine. The likely cause was a replica that answered a probe while it still copied the file from a peer.
+In the simulator, slow peers made that 1.94 copies. The replica now answers "busy", unless the copy has stalled beside a silent peer, and the same test takes under 1.25.
 With 80 ms and 1.5 Mbit/s between a gate's replicas, two releases of 2 MiB caused no election.
 
 | Peak memory for 16,777,216 values, in MiB | Releaser | Gate's leader | Follower | Shard replica |

@@ -41,7 +41,6 @@ manifests on a cluster, or `OutcomeWriter` on real NFS. The leads on overload an
 - A gate hashes its files at 100 kB/s, so it finds a flipped bit in an unread file only after about three hours for each GB.
 - The lists of versions and of withdrawal positions are single replies, which grow with the fleet's age and size. `model recover` looks only for the leader's absent files, not for damaged ones.
   If every copy of a version's usage file is lost, a site's first audit probably cannot pass that version.
-- Three of four deliveries of 128 MiB at 1 ms on a saturated machine carried 1.1 to 1.22 copies, one with an election. It was not traced. A likely cause: a shard replica answers a probe after 2.5 s, although it is still copying the file from a peer.
 - Each hop waits for the whole file, so 128 MiB take 11 s on loopback, and the loss of the receiving shard replica repeats the upload. `download_payload` hashes on its client's event loop.
 - Totals of up to 128 KiB can still go to every replica on a slow link. Forwarded and relayed chunks ran only in the simulator, and no transfer ran with random packet loss.
 

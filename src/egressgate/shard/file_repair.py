@@ -81,7 +81,10 @@ class ShardFileRepairer:
             # After a failure, the sender probes before it repeats the chunks that a peer has accepted.
             if missing and not data:
                 await self._search_peers(logged)
-                missing = await store.list_missing_chunks(logged.file)
+                earlier_count, missing = len(missing), await store.list_missing_chunks(logged.file)
+                is_stalled = len(missing) == earlier_count and self._quorum.silent_peers
+                if missing and logged in self._searches and not is_stalled:
+                    raise UnavailableError(f"payload {logged.file.sha256} is being copied from a peer")
         except OSError as error:
             self._spawn(_raise_error(error))  # After a failed sync, a later one proves nothing.
             raise UnavailableError("a payload file cannot be written, so this replica stops") from error

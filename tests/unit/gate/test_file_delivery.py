@@ -9,6 +9,7 @@ from egressgate.api import shard
 from egressgate.errors import UnavailableError
 from egressgate.ledger.commands import Withdraw
 from egressgate.limits import CHUNK_SIZE_BYTES, MAX_CHUNK_REQUEST_BYTES
+from egressgate.node.peer_files import PeerFiles
 from egressgate.signedlog.outbound import Outbound
 from tests.simulation.runtime.disk import EMPTY_BACKUP
 from tests.simulation.runtime.loop import wait_until
@@ -88,8 +89,15 @@ async def test_uplink_carries_one_journalled_copy(site):
     assert list_journalled_chunks(site.gates, file) == list(range(file.chunk_count))
 
 
+@pytest.mark.parametrize("peer_delay_seconds", [0, 0.7])
 @pytest.mark.parametrize("fault", ["leader crash", "refused path"])
-def test_upload_resumes_after_a_fault_at_nine_tenths(fault):
+def test_upload_resumes_after_a_fault_at_nine_tenths(fault, peer_delay_seconds, monkeypatch):
+    async def call_slow_member(*arguments, call_member=PeerFiles._call_member):
+        await asyncio.sleep(peer_delay_seconds)
+        return await call_member(*arguments)
+
+    monkeypatch.setattr(PeerFiles, "_call_member", call_slow_member)
+
     @simulate_wide_site
     async def resume_upload(site):
         leader, network = site.find_leader(), site.world.network
