@@ -1,9 +1,12 @@
 """Changes of the vendor's key and authority that are resumed, signed offline, or absent from a backup."""
 
 import shutil
+from unittest import mock
 
 import pytest
 
+from egressgate.admin.roster_changes import RosterEditor
+from egressgate.admin.vendor_authority import AuthorityEditor
 from egressgate.cluster.local import DEFAULT_PLAN
 from egressgate.owner.signer import create_key_file
 from egressgate.provision.layout import SiteLayout
@@ -32,6 +35,18 @@ def test_resume_finishes_a_change_only_once(create_cluster, tmp_path, change):
 
     # If a later call failed before it wrote, a success would present the leaked secret as new.
     assert "is unfinished" in str(cluster.run_as(*change, "--resume", expected_exit_code=2))
+
+
+def test_new_authority_replaces_one_whose_announcement_was_killed(create_cluster):
+    cluster = create_cluster()
+    with (
+        mock.patch.object(RosterEditor, "_commit_roster", side_effect=InterruptedError),
+        mock.patch.object(RosterEditor, "cancel_change"),  # SIGKILL runs no `finally` block.
+        pytest.raises(InterruptedError),
+    ):
+        AuthorityEditor(cluster.operator_config, 60).replace_authority(is_resume=False)
+    sha256 = cluster.run_as(*NEW_AUTHORITY)["authority_sha256"]
+    assert [each["sha256"] for each in cluster.run_as("auditor", "audit")["proposals"]] == [sha256]
 
 
 @each_change

@@ -50,6 +50,7 @@ class SiteRead:
     is_file_missing: bool = False  # Whether `error` is a payload file that no replica has.
     mirrored: LogPosition = field(default_factory=LogPosition)
     roster: Roster | None = None  # The mirror's newest.
+    mirrored_roster_head: RosterHead | None = None
     unavailable_reason: str | None = None  # From the shard.
     witnessed: WitnessVerdict = field(default_factory=WitnessVerdict)
 
@@ -138,6 +139,9 @@ class HeadReader:
                 read.error = UnavailableError(
                     f"the mirror of {read.enrolment.site} is unavailable: {read.unavailable_reason}"
                 )
+            if read.error is None and read.witnessed.is_conclusive:
+                # No later roster is witnessed, so another head in the previous version is false.
+                read.roster_head = read.mirrored_roster_head or read.roster_head
 
     async def fetch_erasures(self, reads: Sequence[SiteRead]) -> None:
         """Set what the shard has erased or expired of each read, whose `heads` are already known."""
@@ -225,7 +229,7 @@ def _select_heads(read: SiteRead, logs: Sequence[vendor.MirroredLog]) -> None:
             mirrored[roster.generation] = _verify_earlier_checkpoint(chain, log.receipted_checkpoint)
         if roster.generation == max(mirrored):
             read.mirrored = LogPosition(roster.generation, checkpoint.size)
-            read.roster = roster
+            read.roster, read.mirrored_roster_head = roster, RosterHead(roster.epoch, chain.head_sha256)
             read.is_withdrawal_forked = read.withdrawal.is_forked_from(chain)
         if read.roster_head is None or read.roster_head.epoch < roster.epoch:
             read.roster_head = RosterHead(roster.epoch, chain.head_sha256)
