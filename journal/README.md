@@ -155,4 +155,5 @@ Each bug that was found in or after 0.3.0 has its own `bug-NAME.md`: how it show
 - [earlier-figures](earlier-figures.md): The figures of 0.1.0 and 0.2.0, with their methods and targets
 - [cost-of-fixes](cost-of-fixes.md): What the fixes of 0.4.0 cost a fleet's night
 - [wide-payloads](wide-payloads.md): The path of a wide payload
+- [vendor-credential-tests](vendor-credential-tests.md): An independent test of the vendor's credential changes
 - [vendor-credentials](vendor-credentials.md): The vendor's credentials are revoked in the model log's roster chain

@@ -91,9 +91,9 @@ manifests on a cluster, or `OutcomeWriter` on real NFS. The leads on overload an
 
 ## The vendor's credentials
 
-- A version that a thief built with an altered program stays in the model log. Whether its usage records can block a site or later merges is not examined.
+- `vendor add-shard`, `add-witness-group`, `replace-witness` and a plain `renew-certificates` do not detect a backup from before a new key or authority.
 - Nothing confirms that a witness has `revocations.json`, or that a site's auditor and own witness have a new authority.
-- Not tested: a new authority after the old one has expired, these commands with an offline owner key, and the cost to a large merge of the shard's extra majority read.
+- Not tested: a new authority after the newest one's key is lost, a successor log after a new authority, and the cost to a large merge of the shard's extra majority read.
 - "A key leaked" has no row for the directory of a shard, a witness or a model-log replica.
 - A window that is already past the owner's retention is still admitted and charged, though no merge can use it. Audits call such a release `not-merged` until a version excludes it.
 - A former shard that the vendor has removed never signs an erasure, so `erasure-overdue` stays, and the owner cannot acknowledge it.
