@@ -195,7 +195,7 @@ class Deliverer:
         """Return None if the range was too large for a proxy, and a smaller one can be sent."""
         leaves, checkpoint = self._read_range(generation, start)
         try:
-            retained = omit_erased_payloads(self._log, generation, leaves)
+            retained = await omit_erased_payloads(self._log, generation, leaves)
             reply = await self._log.get_mirror().send_leaves(start, retained, checkpoint)
         except (NotLeaderError, CorruptStateError):
             raise

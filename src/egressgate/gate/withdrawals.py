@@ -1,4 +1,4 @@
-"""The admission rule that refuses a withdrawn window which is not logged yet.
+"""The admission rule that refuses an unlogged window which is withdrawn, or past retention.
 
 Replay does not apply this rule, so a stored log that has such a release stays valid.
 """
@@ -36,9 +36,14 @@ class WithdrawalIndex:
         self, plan: bytes | None, window: datetime.date, queries: list[str], now_seconds: int
     ) -> dict[str, str]:
         """Return the reason for each of `queries` that is withdrawn. `now_seconds` is the agreed time."""
+        refusals = {}
+        if self._is_past_retention(window):
+            refusals = dict.fromkeys(
+                queries, f"withdrawn: the owner's retention of window {window} has ended"
+            )
         if not (withdrawals := self.read_withdrawals(now_seconds)):
-            return {}
-        planned, refusals = decode_plan(plan).queries_by_name if plan else {}, {}
+            return refusals
+        planned = decode_plan(plan).queries_by_name if plan else {}
         for query in queries:
             first_window = compute_first_window(planned[query].cadence, window) if query in planned else None
             days = f"a day of the week {first_window} to {window}" if first_window else f"window {window}"
@@ -46,6 +51,13 @@ class WithdrawalIndex:
                 if withdrawal.matches_release(first_window, window, query):
                     refusals[query] = f"withdrawn: the owner withdrew {days} in entry {index}"
         return refusals
+
+    def _is_past_retention(self, window: datetime.date) -> bool:
+        """Never use the leader's own clock, even in a prediction: a scheduler retries no refused day."""
+        ledger = self._log.store.state
+        today = convert_to_date(max(ledger.time, self._log.estimate_time() or 0))
+        last_window = ledger.erasure_policy.find_last_ended_window(today)
+        return last_window is not None and window <= last_window
 
     def read_withdrawals(self, now_seconds: int) -> Mapping[int, Withdraw]:
         """Return every committed withdrawal by its entry's index."""

@@ -4,6 +4,8 @@ import itertools
 from collections.abc import Sequence
 from typing import Any
 
+from egressgate.errors import UnavailableError
+from egressgate.ledger.canonical import MAX_TIMESTAMP
 from egressgate.ledger.commands import Erase, SetRetention
 from egressgate.ledger.entries import ReleaseEntry, format_command_key
 from egressgate.ledger.erasure import ErasurePolicy, combine_erasure_policies
@@ -12,29 +14,62 @@ from egressgate.ledger.period import convert_to_date
 from egressgate.ledger.site_ledger import SiteLedger
 from egressgate.signedlog.log import SignedLog
 from egressgate.signedlog.view import LogView
+from egressgate.tlog.note import parse_note
 
 
-def find_erased_leaves(log: SignedLog[Any], generation: int, leaves: Sequence[Leaf]) -> list[bool]:
-    """Return whether each of `leaves` is erased by its own `generation`, or by a later one."""
+async def find_erased_leaves(log: SignedLog[Any], generation: int, leaves: Sequence[Leaf]) -> list[bool]:
+    """Return whether each of `leaves` is erased by its own `generation`, or by a later one.
+
+    Neither sending nor omitting a payload can be undone, so raise while that depends on a disputed date.
+    """
+    if (flags := _match_confirmed_leaves(log, generation, leaves)) is None:
+        await (
+            log.request_round()
+        )  # For the next attempt, because the site may move to another shard meanwhile.
+        raise UnavailableError(
+            "a payload's retention may have ended, and the replicas and witnesses have not agreed on the date"
+        )
+    return flags
+
+
+async def omit_erased_payloads(log: SignedLog[Any], generation: int, leaves: list[Leaf]) -> list[Leaf]:
+    flags = await find_erased_leaves(log, generation, leaves)
+    return [Leaf(leaf.entry) if is_erased else leaf for leaf, is_erased in zip(leaves, flags, strict=True)]
+
+
+def _match_confirmed_leaves(
+    log: SignedLog[Any], generation: int, leaves: Sequence[Leaf]
+) -> list[bool] | None:
+    """Return None if no time is agreed, and some clock ends more retention than the log's time does."""
     store, state = log.store, log.store.state
     if not isinstance(state, SiteLedger):
         return [False] * len(leaves)
     ended_policies = [_read_ended_policy(store, each) for each in range(generation, store.generation)]
-    today = convert_to_date(max(state.time or _read_ended_time(store), log.estimate_time() or 0))
-    if not (
-        windows := combine_erasure_policies([*ended_policies, state.erasure_policy]).select_windows(today)
-    ):
+    if not (policy := combine_erasure_policies([*ended_policies, state.erasure_policy])):
         return [False] * len(leaves)
-    return [
-        isinstance(entry := state.decode_entry(leaf.entry), ReleaseEntry)
-        and windows.matches_release(entry.get_first_window(), entry.window)
-        for leaf in leaves
-    ]
+    log_seconds = state.time or _read_ended_time(store)
+    entries = [state.decode_entry(leaf.entry) for leaf in leaves]
+
+    def match_entries(time_seconds: int) -> list[bool]:
+        windows = policy.select_windows(convert_to_date(max(log_seconds, time_seconds)))
+        return [
+            isinstance(entry, ReleaseEntry)
+            and windows.matches_release(entry.get_first_window(), entry.window)
+            for entry in entries
+        ]
+
+    if (agreed_seconds := log.estimate_time()) is not None:
+        return match_entries(agreed_seconds)
+    flags = match_entries(log_seconds)
+    return flags if flags == match_entries(_find_latest_clock(log)) else None
 
 
-def omit_erased_payloads(log: SignedLog[Any], generation: int, leaves: list[Leaf]) -> list[Leaf]:
-    flags = find_erased_leaves(log, generation, leaves)
-    return [Leaf(leaf.entry) if is_erased else leaf for leaf, is_erased in zip(leaves, flags, strict=True)]
+def _find_latest_clock(log: SignedLog[Any]) -> int:
+    """Return the latest time of this replica, and of any cosigner in the last round."""
+    times = [int(log.environment.get_time_seconds())]
+    if (result := log.get_last_round()) is not None:
+        times += result.state.chain.roster.read_cosignatures(parse_note(result.note)).values()
+    return min(max(times), MAX_TIMESTAMP)
 
 
 def _read_ended_time(store: LogView[Any]) -> int:

@@ -21,13 +21,13 @@ async def upload_missing_files(
     An erased, lost or damaged file is skipped. No chunk of a leaf from `first_new_index` has been sent.
     """
 
-    def is_erased(index: int) -> bool:
+    async def is_erased(index: int) -> bool:
         leaf = log.store.read_leaf(generation, index)[0]
-        return find_erased_leaves(log, generation, [leaf])[0]
+        return (await find_erased_leaves(log, generation, [leaf]))[0]
 
     async def send_range(index: int, file_index: int, file: PayloadFile, chunks: range) -> list[int]:
         data = await log.read_chunks(file, chunks) if chunks else b""
-        if is_erased(index):
+        if await is_erased(index):
             raise UnavailableError(f"the payload file of entry {index} was erased during its upload")
         return await log.get_mirror().send_chunks(mirror, generation, index, file_index, chunks.start, data)
 
@@ -40,7 +40,7 @@ async def upload_missing_files(
         for file_index, file in enumerate(
             log.store.state.list_files(log.store.read_leaf(generation, index)[0])
         ):
-            if not is_erased(index) and log.file_repairer.check_presence(file):
+            if not await is_erased(index) and log.file_repairer.check_presence(file):
                 send = functools.partial(send_range, index, file_index, file)
                 missing = None if index >= first_new_index else ()
                 await upload_chunks(file, send, MAX_CALL_SECONDS, missing, fails_fast=True)
