@@ -138,6 +138,7 @@ def refuse_later_withdrawals(used: Definitions, later_reads: Mapping[int, SiteRe
 async def create_reads(session: Session, attempt: VersionAttempt, recipe: Recipe) -> list[SiteRead]:
     """Return a read from the cursor of each site that the registry lists, and defer any other."""
     enrolments, errors, unregistered_sites, shard_errors = await locate_sites(session, attempt.enrolments)
+    attempt.located_enrolments.update(enrolments)
     attempt.shard_errors.extend(str(shard_errors[shard]) for shard in sorted(shard_errors))
     for site in unregistered_sites:
         attempt.deferred_sites[site] = f"the registry has no enrolment for its mirrored log; {REBUILD_ADVICE}"

@@ -38,6 +38,7 @@ class VersionAttempt:
     deferred_sites: dict[str, str] = field(default_factory=dict)
     unchecked_sites: list[str] = field(default_factory=list)
     shard_errors: list[str] = field(default_factory=list)  # Of the shards that did not list their sites.
+    located_enrolments: dict[int, Enrolment] = field(default_factory=dict)  # As the shards have them.
 
     @property
     def version(self) -> int:
@@ -59,6 +60,7 @@ async def add_version(
     client = session.model_log_client
     own_payload: VersionPayload | None = None
     own_report: MergeReport | None = None
+    located_enrolments: Mapping[int, Enrolment] = {}
     async with session.limit_duration(f"adding the version {label!r}"):
         for _ in range(MAX_ATTEMPT_COUNT):
             history = await client.fetch_history()
@@ -67,6 +69,7 @@ async def add_version(
             own_payload = None  # The files of a rejected attempt would add to the peak memory.
             attempt = await start_attempt(session, history)
             own_payload, own_report = await build_version(attempt)
+            located_enrolments = attempt.located_enrolments
             if own_report is not None:
                 await client.store_merge_report(own_report)
             try:
@@ -91,7 +94,8 @@ async def add_version(
     if not is_same_request(logged, payload, report):
         raise ConflictError(f"version {logged.manifest.version} has the label {label!r} and other parameters")
     if is_merge:
-        await report_merged_heads(session, payload, (report.deferred_sites if report else None) or ())
+        deferred_sites = (report.deferred_sites if report else None) or ()
+        await report_merged_heads(session, payload, deferred_sites, located_enrolments)
     return VersionResult(
         **asdict(summary),
         duplicate=payload is not own_payload,

@@ -50,7 +50,9 @@ def find_start_time(entries: Iterable[Entry]) -> int:
 
 
 class ErasureReply(Message, frozen=True, kw_only=True):
-    statement: str | None  # An `ErasureStatement`, signed by `Mirror.key`. None if it would be empty.
+    # An `ErasureStatement`, signed by `Mirror.key`, which replaces any earlier one. It is empty if the shard
+    # mirrors the site and knows of no erasure, as after a restore. None leaves the earlier one in force.
+    statement: str | None
 
 
 # Replica keys only. Idempotent, and outside any quota. A majority has stored the policy by the reply.

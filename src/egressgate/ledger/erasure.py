@@ -81,8 +81,13 @@ class ErasedWindows(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fi
         return any(each.matches_release(first_window, window, "") for each in self.ranges)
 
     def covers_range(self, selection: Erase) -> bool:
-        ended = [Erase(last_window=self.ended_through)] if self.ended_through else []
-        return any(each.covers_range(selection) for each in (*self.ranges, *ended))
+        """Ended retention covers no range, because it omits a weekly release whose Sunday is later."""
+        return any(each.covers_range(selection) for each in self.ranges)
+
+    def covers_retention(self, selection: Erase) -> bool:
+        """`selection` has every window up to the last one whose retention has ended."""
+        is_ended = bool(self.ended_through) and Erase(last_window=self.ended_through).covers_range(selection)
+        return is_ended or self.covers_range(selection)
 
 
 class ErasureStatement(Statement, frozen=True, kw_only=True):
@@ -94,6 +99,10 @@ class ErasureStatement(Statement, frozen=True, kw_only=True):
     windows: ErasedWindows  # Removed on the owner's command.
     expired_sizes: tuple[Count, ...]  # By generation: the vendor chose to remove those below this index.
     time: Timestamp
+
+    @property
+    def is_empty(self) -> bool:
+        return not (self.windows or any(self.expired_sizes))
 
     def covers_release(
         self, position: tuple[int, int], first_window: datetime.date | None, window: datetime.date

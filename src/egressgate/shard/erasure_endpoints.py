@@ -49,13 +49,7 @@ class ErasureEndpoints:
         chain = await self._confirm_chain(request)
         authorize_reader(chain, signer)
         await self._replica.confirm_state(ERASURE_KEY_PREFIX + (key := chain.enrolment.origin))
-        if key not in self._store.erasures.selections:
-            return ErasureReply(statement=None)
-        reports = [report.removed for report in await self._replica.collect_removal_reports(key)]
-        common = next(
-            (each for each in reports if all(_covers_selections(other, each) for other in reports)), None
-        )
-        if not common:
+        if not (common := await self._find_common_removals(key)):
             return ErasureReply(statement=None)
         sizes = tuple(common[generation].expired_size for generation in sorted(common))
         ledgers = self._store.get_snapshot(key).get_site_ledgers()
@@ -66,6 +60,14 @@ class ErasureEndpoints:
             time=max([self._replica.get_time_seconds(), *(ledger.time for ledger in ledgers.values())]),
         )
         return ErasureReply(statement=statement.sign_note(self._replica.settings.key))
+
+    async def _find_common_removals(self, key: str) -> Selections:
+        if key not in self._store.erasures.selections:
+            return {0: ErasedPayloads()} if self._store.get_snapshot(key).list_site_mirrors() else {}
+        reports = [report.removed for report in await self._replica.collect_removal_reports(key)]
+        return next(
+            (each for each in reports if all(_covers_selections(other, each) for other in reports)), {}
+        )
 
     async def _add_merged_heads(self, message: MergedHeads, _: Request) -> ExpirySettings:
         if (days := self._replica.settings.payload_retention_days) is not None:

@@ -14,7 +14,7 @@ from egressgate.audit.reports.payloads import PayloadPrefixes
 from egressgate.audit.reports.report import AuditReport, ReleaseFilter
 from egressgate.cli.audit_text import format_report
 from egressgate.ledger.commands import Erase, SetRetention
-from egressgate.ledger.erasure import ErasureStatement
+from egressgate.ledger.erasure import ErasedWindows, ErasureStatement
 from egressgate.ledger.log_state import Leaf
 from egressgate.ledger.period import SECONDS_PER_DAY
 from egressgate.lineage.usage import Exclusion
@@ -111,6 +111,24 @@ def test_version_must_exclude_releases_past_retention(site: ErasingSite, is_excl
     site.run_nights().merge_version(exclusions=exclusions if is_excluded else ())
     site.sign_statement()
     assert summarize_report(site.run_audit())[2] == ([] if is_excluded else ["usage-retention"])
+
+
+def test_ended_retention_confirms_no_erasure(site: ErasingSite) -> None:
+    """An erasure also matches a weekly release whose Sunday, from which its retention counts, is later."""
+    site.deliver_command(Erase())
+    site.sign_statement(windows=ErasedWindows(ended_through=site.today))
+    assert summarize_report(site.run_audit())[0] == ["pending"]
+
+
+def test_empty_statement_counts_only_as_a_retraction(site: ErasingSite) -> None:
+    site.sign_statement()
+    assert site.run_audit().erasure_statements == []
+    site.deliver_command(Erase())
+    site.sign_statement()
+    assert summarize_report(site.run_audit()) == (["erased"], ["erased"] * 2, [])
+    site.advance_time(3600)
+    site.sign_statement(windows=ErasedWindows())
+    assert summarize_report(site.run_audit()) == (["overdue"], [None] * 2, ["erasure-overdue"])
 
 
 def test_expiry_by_the_vendor_needs_no_command(site: ErasingSite) -> None:

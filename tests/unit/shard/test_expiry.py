@@ -4,6 +4,9 @@ import asyncio
 import functools
 from unittest import mock
 
+import pytest
+from msgspec.structs import replace
+
 from egressgate.aggregator.versions import merge_releases
 from egressgate.api import shard
 from egressgate.api.erasure import READ_ERASURE
@@ -13,6 +16,7 @@ from egressgate.ledger.statement import parse_statement
 from egressgate.shard.replica import ShardSettings
 from tests.simulation.runtime.disk import EMPTY_BACKUP
 from tests.simulation.shard.erasure_schedule import has_bytes
+from tests.unit.aggregator.test_deferred_sites import configure_shards, move_site
 from tests.unit.aggregator.vendor import simulate_vendor
 from tests.unit.shard.test_payload_files import deliver_wide_night, get_payload, upload_file
 from tests.unit.shard.test_quota import restart_shard
@@ -80,3 +84,50 @@ async def test_erasure_in_a_successor_log_removes_the_payloads_of_its_predecesso
     site.activate_format().append_command(Erase())
     await vendor.deliver_log(site)
     assert await count_holders(vendor, payloads) == [0, 0]
+
+
+@simulate_vendor(site_count=1)
+async def test_shard_whose_erased_payloads_are_back_signs_an_empty_statement(vendor):
+    site, index = vendor.sites[0], await deliver_wide_night(vendor)
+    request = shard.MirrorRequest(roster_notes=site.ledger.roster_notes, generation=0)
+
+    async def restore_and_read(backups):
+        for host, backup in zip(vendor.shards[0], backups, strict=True):
+            host.restore_backup(backup)
+        await restart_shard(vendor)
+        return (await vendor.call_shard(site, READ_ERASURE, request, site.auditor_key)).statement
+
+    assert await count_holders(vendor, payloads := [get_payload(site, index)[1]]) == [3]
+    backups = [host.drive.take_backup() for host in vendor.shards[0]]
+    site.append_command(Erase())
+    await vendor.deliver_log(site)
+    assert await count_holders(vendor, payloads) == [0]
+    note = await restore_and_read(backups)
+    assert await count_holders(vendor, payloads) == [3]
+    assert note and parse_statement(note, ErasureStatement).body.is_empty
+    assert await restore_and_read([EMPTY_BACKUP] * 3) is None  # The earlier statement is still true.
+
+
+@pytest.mark.parametrize(
+    "shard_index",
+    [1, pytest.param(0, marks=pytest.mark.xfail(strict=True, reason="merges do not tell a former shard"))],
+    ids=["present", "former"],
+)
+def test_payload_that_is_merged_after_a_move_expires(shard_index):
+    @simulate_vendor(site_count=1, shard_count=2)
+    async def run_scenario(vendor):
+        vendor.sites[0].activate_format()
+        await vendor.deliver_updates(5, mean=(0.1, 0.2, 0.3, 0.4))
+        payload, hosts = vendor.sites[0].leaves[-1].payload, vendor.shards[shard_index]
+        await move_site(vendor, 1)
+        assert any(has_bytes(host, payload) for host in hosts)
+        mirrors = [
+            replace(each, key=each.shard) for each in vendor.mirrors
+        ]  # The simulated ones share a key.
+        assert (await merge_releases(configure_shards(vendor.session, *mirrors), "first")).release_count == 2
+        await asyncio.sleep(10)
+        assert not any(has_bytes(host, payload) for host in hosts)
+
+    settings = functools.partial(ShardSettings, payload_retention_days=0)
+    with mock.patch("tests.unit.aggregator.vendor.ShardSettings", settings):
+        run_scenario()

@@ -11,7 +11,7 @@ from egressgate.errors import VerificationError
 from egressgate.ledger.chain import RosterChain
 from egressgate.ledger.commands import Erase, SetRetention
 from egressgate.ledger.entries import CommandEntry
-from egressgate.ledger.erasure import ErasurePolicy, ErasureStatement, RetentionRule
+from egressgate.ledger.erasure import ErasedWindows, ErasurePolicy, ErasureStatement, RetentionRule
 from egressgate.ledger.log_state import GenesisEntry, RosterEntry
 from egressgate.ledger.period import SECONDS_PER_DAY, convert_to_date
 from egressgate.ledger.roster import Mirror
@@ -91,13 +91,16 @@ def list_erasures(site: SiteHistory, receipts: ReceiptIndex, statements: Stateme
     now_seconds, holders, erasures = log.read_witness_time(), list_payload_holders(site), []
     holders[-1] = holders[-1]._replace(last_window=convert_to_date(log.state.time))
 
-    def is_confirmed(holder: PayloadHolder, selection: Erase | None) -> bool:
+    def get_windows(holder: PayloadHolder) -> ErasedWindows:
         statement = statements.get(holder.mirror.key)
-        return selection is None or bool(statement and statement.body.windows.covers_range(selection))
+        return statement.body.windows if statement else ErasedWindows()
+
+    def is_confirmed(holder: PayloadHolder, selection: Erase | None) -> bool:
+        return selection is None or get_windows(holder).covers_retention(selection)
 
     for position, time_seconds, rule in _iterate_rules(site):
         if isinstance(rule, Erase):
-            pending = [each for each in holders if not is_confirmed(each, rule)]
+            pending = [each for each in holders if not get_windows(each).covers_range(rule)]
             is_overdue = now_seconds - time_seconds >= ERASURE_TIMEOUT_SECONDS
         else:
             rules = {each: _limit_rule(rule, each.last_window) for each in holders}

@@ -78,6 +78,8 @@ class ErasureReader:
         with record_failure(assessment, mirror.shard, self._store):
             statement = verify_statement(chain, reply.statement)
             stored = self.statements.get(key := statement.mirror.key)
+            if stored is None and statement.body.is_empty:
+                return
             if stored is None or replace(statement.body, time=stored.body.time) != stored.body:
                 number = [each.key for each in chain.list_mirrors()].index(key)
                 self._store.replace_record("erasure", 0, number, statement.note.encode())
