@@ -175,6 +175,11 @@ class FileQuorum:
 
     def _start_copy(self, peer: Peer, key: str, heads: Heads, peer_sizes: Sizes) -> bool:
         """Return whether `peer` has a file that this replica lacks. A silent source is replaced."""
+        # No gate uploads a file that one replica reports, so that report must not wait for a scrub.
+        self._quorum.log.require_loaded()
+        for head, peer_size in zip(heads, peer_sizes, strict=False):
+            if 0 < peer_size < head.size and (mirror := self._store.find_mirror(head.origin)):
+                self._store.files.recheck_leaf(key, mirror, peer_size)
         sizes = zip(heads, self.compute_own_sizes(key, heads), peer_sizes, strict=False)
         ends = {head.origin: peer_size for head, own_size, peer_size in sizes if 0 < own_size < peer_size}
         sources = self.copy_sources.get(key, [])

@@ -72,6 +72,17 @@ class MirrorFiles:
         self.keys[key] = self._unchecked_keys[key] = None
         self.open_store(key)
 
+    def recheck_leaf(self, key: str, mirror: Mirror, leaf_index: int) -> None:
+        """Schedule a check if a file of that leaf was deleted or truncated after its arrival."""
+        for row in self.table.list_values_after(mirror.log_id, leaf_index - 1, 1):
+            if (
+                not all(map(self.open_store(key).has_file, row.files))
+                and self._get_snapshot(key).is_file_needed(mirror.generation, row.leaf_index)
+                and not self._is_erased(key, mirror.generation, row)
+                and self.find_missing_row(key, (mirror.generation, row.leaf_index)) is None
+            ):
+                self.schedule_check(key)
+
     def add_rows(self, key: str, mirror: Mirror, rows: list[FileRow], *, has_losses: bool) -> None:
         """Index the new leaves of `mirror`."""
         self.table.buffer_values(mirror.log_id, [(row.leaf_index, row) for row in rows])

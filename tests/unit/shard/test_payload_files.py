@@ -18,6 +18,7 @@ from egressgate.ledger.statement import parse_statement
 from egressgate.limits import CHUNK_SIZE_BYTES
 from egressgate.privacy.accounting import GRID_BOUND
 from egressgate.shard import replica
+from egressgate.shard.record_log import SCRUB_INTERVAL_SECONDS
 from egressgate.shard.site_status import build_window_status
 from egressgate.transport.chunk_transfer import upload_chunks
 from tests.simulation.runtime.disk import EMPTY_BACKUP
@@ -223,6 +224,20 @@ async def test_first_chunk_reserves_the_space_of_its_file_and_no_entry_waits(ven
     for site in vendor.sites:
         site.append_command(Withdraw())
         assert (await vendor.deliver_log(site)).size == len(site.leaves)
+
+
+@simulate_vendor(site_count=1)
+async def test_only_copy_that_is_deleted_after_its_upload_is_requested_again_before_a_scrub(vendor):
+    index = append_wide_night(site := vendor.sites[0])
+    await vendor.deliver_log(site)
+    (file, payload), mirror = get_payload(site, index), vendor.enrolments[0].mirror
+    for start in range(file.chunk_count):
+        chunk = payload[file.locate_chunks(range(start, start + 1))]
+        await send_chunks(vendor, site, index, start, chunk, mirror=replace(mirror, urls=mirror.urls[:1]))
+    files = vendor.shards[0][0].drive.files
+    del files[next(path for path in files if path.endswith(file.name))]
+    await asyncio.sleep(SCRUB_INTERVAL_SECONDS / 2)
+    assert (await vendor.deliver_log(site)).missing_indexes == (index,)
 
 
 async def set_quota(vendor, quota_mib):
