@@ -105,12 +105,11 @@ class FileSchedule(Format3Schedule):
         return leaves
 
     def _check_loss(self, site: SiteClients, index: int, name: str) -> None:
-        is_acknowledged = any(index == each for each, _ in self._history.releases[site.site.name])
         has_copy = any(
             find_durable_file(host, name) is stored and self._files.holds_payload(host, name)
             for host, stored in self._spared_copies.get(name, ())
         )
-        is_justified = not has_copy and (name in self._destroyed_names or not is_acknowledged)
+        is_justified = not has_copy and name in self._destroyed_names
         require(is_justified, "needless-loss", f"entry {index} of {site.site.name}")
 
     def _list_losses(self, origin: str) -> dict[int, int]:
