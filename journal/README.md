@@ -133,6 +133,7 @@ Each bug that was found in or after 0.3.0 has its own `bug-NAME.md`: how it show
 - [overload-leads](overload-leads.md): Leads on overload and timing, tried on real processes
 - [recovery-leads](recovery-leads.md): Recoveries behind a lost roster
 - [load-check-0.4.0](load-check-0.4.0.md): The load check of 0.4.0
+- [payload-files-check](payload-files-check.md): An independent check of payload files
 - [open-leads](open-leads.md): Leads that nobody has reproduced
 
 ## Speed

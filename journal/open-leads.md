@@ -36,7 +36,7 @@ manifests on a cluster, or `OutcomeWriter` on real NFS. The leads on overload an
 
 ## What payload files still lack
 
-- No independent tester has tried files at the gate. No planted defect covers the check of files at a replica's start.
+- The [independent check](payload-files-check.md) used one site on loopback, and left three observations without a test. No planted defect covers the check of files at a replica's start.
 - `admin-files` seeds 30747, 31635 and 31791 fail in the last `gate recover`, which gets no witness quorum. They were not traced. Seed 31635 passes without files.
 - A gate hashes its files at 100 kB/s, so it finds a flipped bit in an unread file only after about three hours for each GB.
 - The lists of versions and of withdrawal positions are single replies, which grow with the fleet's age and size. `model recover` looks only for the leader's absent files, not for damaged ones.
@@ -50,7 +50,6 @@ manifests on a cluster, or `OutcomeWriter` on real NFS. The leads on overload an
 - A shard replica without space for a file does not answer that it lacks it, so no loss is logged until it has space. The files of a dropped branch are never deleted.
 - A merge of files was not timed beside one of inline payloads on a quiet machine. It also downloads the files of sites that `--max-input-bytes` then defers.
 - `promtool` has not run the test of `EgressgatePayloadFilesMissing`. The independent checker does not verify a bundle's seal.
-- The chunked upload of totals is on, and no independent tester has tried it.
 
 ## What adapters still lack
 
