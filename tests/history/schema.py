@@ -121,6 +121,7 @@ class Erase(Withdraw, tag="erase"):
 
 class SetRetention(Action, tag="set-retention"):
     days: Annotated[int, msgspec.Meta(ge=1)]
+    last_window: datetime.date | None = None
 
 
 class Close(Action, tag="close"):

@@ -146,9 +146,11 @@ class SiteLog(SignedLog):
             if isinstance(action, schema.Erase):
                 if entry.overlaps_range(action.first_window, min(action.last_window or date, date)):
                     return True
-            elif entry.window <= replaced_on and (today - entry.window).days > action.days:
+                continue
+            last_window = min(action.last_window, date) if action.last_window else replaced_on
+            if entry.window <= last_window and (today - entry.window).days > action.days:
                 return True
-            else:
+            if action.last_window is None:
                 replaced_on = date
         return False
 
