@@ -55,6 +55,7 @@ from egressgate.ledger.revocation import (
     list_auditor_keys,
 )
 from egressgate.ledger.roster import Roster, TreeHead, Witness
+from egressgate.ledger.site_removal import map_removals
 from egressgate.owner.archive import Archive
 from egressgate.owner.client import LogClient, Owner
 from egressgate.owner.files import read_json_file, write_json_file
@@ -513,9 +514,12 @@ class RosterEditor:
             if any(key in roster.auditor_keys for roster in chain.rosters):
                 key_file.unlink()
         organisation.write_policy_file(chain)
-        if serial := compute_minimum_serials(chain.notes).get("operator"):
+        serial, removals = compute_minimum_serials(chain.notes).get("operator", 0), map_removals(chain.notes)
+        if serial or removals:
             if (revocations := organisation.read_revocations()).has_newest_key(chain):
-                organisation.write_revocations(replace(revocations, minimum_operator_serial=serial))
+                organisation.write_revocations(
+                    replace(revocations, minimum_operator_serial=serial, removed_sites=dict(removals))
+                )
             else:
                 logger.warning(
                     "this directory predates `vendor rotate-key`; copy no revocations.json from it"

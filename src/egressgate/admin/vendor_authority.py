@@ -24,6 +24,7 @@ from egressgate.errors import (
     RefusedError,
     UnavailableError,
 )
+from egressgate.ledger.site_removal import find_removal
 from egressgate.ledger.vendor_trust import AuthorityAnnouncement, list_authorities
 from egressgate.owner.signer import SignatureNeededError
 from egressgate.provision.organisation import OUTBOUND_CA_FILE_NAME
@@ -204,4 +205,5 @@ async def _list_dependent_sites(authority: certificates.Authority, session: Sess
         enrolment.site
         for slot, enrolment in locations.enrolments.items()
         if judge_authority(model_chain, slot, chains.get(slot)) != "accepted"
+        and find_removal(model_chain, enrolment.origin) is None
     ]

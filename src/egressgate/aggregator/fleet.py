@@ -20,6 +20,7 @@ from egressgate.aggregator.inventory import (
 from egressgate.aggregator.mirror_heads import HeadReader, SiteRead, batch_by_shard
 from egressgate.aggregator.model_log_client import History
 from egressgate.aggregator.proposal_archive import ProposalArchive
+from egressgate.aggregator.removed_sites import select_removed_sites
 from egressgate.aggregator.session import Session
 from egressgate.api import vendor
 from egressgate.errors import InputError, RefusedError, UnavailableError
@@ -90,6 +91,7 @@ async def fetch_fleet_status(session: Session, window: datetime.date) -> list[Fl
         async with asyncio.timeout(session.witness_timeout_seconds):
             history = await session.model_log_client.fetch_history()
     witnesses = session.create_witness_reader(history) if history else None
+    removed_sites = select_removed_sites(session.model_log_client.history_chain, enrolments.values())
     timeout_seconds = session.shard_timeout_seconds
     site_reads = {slot: SiteRead(slot, enrolment, []) for slot, enrolment in enrolments.items()}
     has_positions = history is not None and await _load_proven_positions(
@@ -121,7 +123,9 @@ async def fetch_fleet_status(session: Session, window: datetime.date) -> list[Fl
                     unavailable_reason=read.unavailable_reason or file_refusal,
                     **fields,
                 )
-                if read.unavailable_reason is not None and read.roster is None:
+                if site.state == "removed":
+                    removed_sites.add(site.site)
+                elif read.unavailable_reason is not None and read.roster is None:
                     site = replace(site, state="unknown", undelivered_count=0)
                 elif read.is_behind and site.state != "delivered":
                     site = replace(site, state="behind")
@@ -147,7 +151,10 @@ async def fetch_fleet_status(session: Session, window: datetime.date) -> list[Fl
             for slots in lists
         )
     )
-    return sorted((site for batch in batches for site in batch), key=lambda site: site.site)
+    return [
+        replace(site, state="removed", unavailable_reason=None) if site.site in removed_sites else site
+        for site in sorted((site for batch in batches for site in batch), key=lambda site: site.site)
+    ]
 
 
 async def _load_proven_positions(session: Session, history: History, reads: Iterable[SiteRead]) -> bool:
@@ -202,7 +209,9 @@ async def check_log_formats(session: Session, plan: Plan, today: datetime.date) 
     """Return a warning that names the sites which cannot approve `plan`. Raise if no open site can."""
     if plan.format_version == 1:
         return []
-    sites = [site for site in await fetch_fleet_status(session, today) if site.state != "closed"]
+    sites = [
+        site for site in await fetch_fleet_status(session, today) if site.state not in ("closed", "removed")
+    ]
     reasons = {
         site.site: reason
         for site in sites

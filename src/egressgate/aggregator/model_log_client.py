@@ -95,6 +95,7 @@ class ModelLogClient:
     ) -> None:
         # A version holds the weights and every site's usage record, which a replaced replica must not get.
         self._group = VouchedGroupClient(http, urls, anchor, serials, self._fetch_roster_view)
+        self.history_chain: RosterChain | None = None  # The witnessed rosters at the last `fetch_history`.
         self._anchor = anchor
         self._last_version: tuple[VersionEntry, StoredVersion] | None = None  # Its parts are read in turn.
         self._timeout_seconds = timeout_seconds
@@ -128,6 +129,7 @@ class ModelLogClient:
             raise VerificationError(
                 "version-order", "the model log's release counts do not match its versions"
             )
+        self.history_chain = lineage.chain
         return History(
             [
                 LoggedVersion(

@@ -15,6 +15,7 @@ from egressgate.aggregator.mirror_heads import SiteRead
 from egressgate.aggregator.model_download import select_tensors
 from egressgate.aggregator.model_log_client import History, check_usage_size, select_overflowing_slots
 from egressgate.aggregator.release_reader import open_release_store
+from egressgate.aggregator.removed_sites import select_removed_sites, send_removals
 from egressgate.aggregator.results import MergePreview, SiteShare, UpdatePreview, VersionResult
 from egressgate.aggregator.session import Session
 from egressgate.aggregator.version_attempt import (
@@ -30,6 +31,7 @@ from egressgate.api.merge_state import MergeReport, Positions, RegisteredWithdra
 from egressgate.errors import ConflictError, InputError, RefusedError, UnavailableError, VerificationError
 from egressgate.ledger.canonical import compute_digest
 from egressgate.ledger.roster import TreeHead
+from egressgate.ledger.site_removal import map_removals
 from egressgate.lineage.algorithms import ALGORITHMS, MERGE_ALGORITHM, PUBLISH_ALGORITHM
 from egressgate.lineage.manifest import Manifest, compute_staleness
 from egressgate.lineage.merge import compute_shares, resolve_recipe
@@ -46,6 +48,7 @@ from egressgate.lineage.version_builder import (
 )
 from egressgate.lineage.version_payload import FleetUsage, ModelFiles
 from egressgate.privacy.plan import Plan
+from egressgate.transport.timing import CALL_TIMEOUT_SECONDS
 
 MAX_RESTARTS_PER_SITE = 2
 
@@ -91,7 +94,9 @@ async def merge_releases(
 
     def is_same_request(logged: LoggedVersion, payload: FleetUsage, report: MergeReport | None) -> bool:
         manifest = logged.manifest
-        if manifest.recipe is None or manifest.is_published or payload.excluded_sites != excluded:
+        removed_sites = select_removed_sites(session.model_log_client.history_chain, payload.sites)
+        differing_sites = (set(payload.excluded_sites) ^ set(excluded)) - removed_sites
+        if manifest.recipe is None or manifest.is_published or differing_sites:
             return False
         if recipe is None:
             return True
@@ -109,7 +114,11 @@ async def merge_releases(
             and replace(recipe.manifest_recipe, algorithm=recorded) == manifest.recipe
         )
 
-    return await add_version(session, label, build_version, is_same_request)
+    result = await add_version(session, label, build_version, is_same_request)
+    if (chain := session.model_log_client.history_chain) and map_removals(chain.notes):
+        # A shard may have lost them with all its disks. After a failure, the next merge sends them again.
+        await send_removals(session, chain, CALL_TIMEOUT_SECONDS)
+    return result
 
 
 async def preview_merge(
@@ -148,7 +157,7 @@ async def preview_merge(
         model_log_origin=session.model_log.origin,
         version=attempt.version,
         recipe=recipe,
-        excluded_sites=excluded,
+        excluded_sites=payload.excluded_sites,
         heads=_list_heads(payload),
         model_sha256=compute_digest(payload.model),
         deferred_sites=attempt.deferred_sites,
@@ -191,6 +200,9 @@ async def merge_preview(
                 session, attempt, label, validate_recipe(pin.recipe), pin.excluded_sites, source
             )
         refuse_later_withdrawals(output.definitions, later_reads)
+        used_sites = (usage for usage in output.payload.sites if usage.release_count)
+        if removed_sites := select_removed_sites(session.model_log_client.history_chain, used_sites):
+            raise RefusedError(f"since the dry run, {min(removed_sites)} was removed; run the dry run again")
         if (digest := compute_digest(output.payload.model)) != pin.model_sha256:
             if sites := [
                 later_reads[slot].enrolment.site
@@ -313,6 +325,9 @@ async def _compute_bounded_merge(
     source: MergeInput,
 ) -> MergeOutput:
     """Defer the sites whose exclusions do not fit the version's record, and record them in `attempt`."""
+    releasing_sites = (attempt.enrolments[slot] for slot, site in source.sites.items() if site.release_count)
+    removed_sites = select_removed_sites(session.model_log_client.history_chain, releasing_sites)
+    excluded_sites = tuple(sorted(removed_sites.union(excluded_sites)))
     # Omitting sites changes the medians, and so the other sites' exclusions. Each pass omits at least one.
     while True:
         recorded_recipe = resolve_recipe(recipe, source.definitions, attempt.history.manifests)

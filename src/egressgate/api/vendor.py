@@ -34,7 +34,15 @@ MAX_BATCH_SITE_COUNT = 32
 
 Origins = Annotated[list[str], msgspec.Meta(max_length=MAX_BATCH_SITE_COUNT)]  # Each is `Enrolment.origin`.
 WindowState = Literal[
-    "delivered", "partial", "missing", "paused", "out-of-budget", "closed", "not-joined", "withdrawn"
+    "delivered",
+    "partial",
+    "missing",
+    "paused",
+    "out-of-budget",
+    "closed",
+    "not-joined",
+    "withdrawn",
+    "removed",
 ]
 
 

@@ -36,6 +36,7 @@ from egressgate.audit.sources.model_reader import ModelReader
 from egressgate.audit.sources.payload_reader import PayloadReader
 from egressgate.audit.sources.peers import Peers
 from egressgate.audit.sources.proposal_reader import ProposalReader
+from egressgate.audit.sources.retired_gates import GateFindings
 from egressgate.audit.sources.site_reader import SiteReader
 from egressgate.audit.sources.witness_reader import WitnessReports, read_witnesses
 from egressgate.audit.store import BUSY_TIMEOUT_SECONDS, AuditStore
@@ -104,6 +105,7 @@ class Auditor:
         self._site = SiteReader(site, receipts, self._store, self._peers, config.gate_urls)
         self._model = ModelReader(trust.model_log, site, self._store, self._peers, config.model_log_urls)
         self._journals = JournalReader(self._site, self._store, self._peers, config.gate_urls)
+        self._gate_findings = GateFindings(self._store)
         self._payloads = PayloadReader(site, self._peers, config.gate_urls)
         self._proposals = ProposalReader(
             site, self._peers, self._model.client, lambda: self._model.history.chain
@@ -273,6 +275,8 @@ class Auditor:
                 _raise_first_finding(assessment, is_lag_fatal=not self._model.is_confirmed)
                 newest = f"the newest is {len(versions)}" if versions else "the vendor has not merged one yet"
                 raise NotFoundError(f"the model log has no such version; {newest}")
+            if (removal := self._records.find_removal()) and (chain := self._records.site.chain):
+                removal.check_pull(chain.enrolment.site, version)
             # 3. The file is the one that the version's manifest names.
             manifest = versions[version - 1].manifest
             model = await self._model.read_model(manifest, timeout_seconds)
@@ -332,17 +336,37 @@ class Auditor:
         await self._site.reconcile_witnesses(reports, timeout_seconds)
         merged_position = find_merged_position(model)
         await self._site.wait_for_position(merged_position, timeout_seconds)
-        findings.merge(assess_usage(site, model, self._site.is_confirmed, self._verified_versions))
+        is_gate_confirmed = self._site.is_confirmed and self._site.is_reachable
+        findings.merge(assess_usage(site, model, is_gate_confirmed, self._verified_versions))
         await self._site.read_stop(timeout_seconds)
         # 4. The journals come last, so that they cover every receipt.
-        findings.merge(payload_findings := await self._erasures.restore_payloads(timeout_seconds))
-        if payload_findings.state == "ok":
-            findings.merge(await self._journals.reconcile_journals(timeout_seconds))
+        findings.merge(await self._assess_journals(timeout_seconds))
         findings.merge(self._model.assess_view())
         self._cross_check_findings, self._status = findings, None
         self._compared_position = merged_position
         self._incomplete_count = self._incomplete_count + 1 if self._collect_findings().lags else 0
         self._cross_check_time = start_time + self._draw_delay_seconds(is_periodic)
+
+    async def _assess_journals(self, timeout_seconds: float) -> Assessment:
+        site, log = self._records.site, self._records.site.newest_copy
+        generation = site.chain.roster.generation if site.chain else 0
+        is_closed = log is not None and log.state.is_closed
+        may_be_retired = is_closed and not self._site.is_reachable
+        if may_be_retired and (findings := self._gate_findings.restore_findings(generation)) is not None:
+            self._site.is_retired = True
+            self._journals.load_stored_traffic()
+            return findings
+        self._site.is_retired = False
+        findings = await self._erasures.restore_payloads(timeout_seconds)
+        if has_journals := findings.state == "ok":
+            findings.merge(await self._journals.reconcile_journals(timeout_seconds))
+        if is_closed:
+            view = self._site.assess_view()
+            lasting = Assessment(violations=view.violations, lags=view.lags)
+            lasting.merge(findings)
+            is_complete = has_journals and self._site.is_confirmed
+            self._gate_findings.store_findings(site.position, lasting, is_complete=is_complete)
+        return findings
 
     def _draw_delay_seconds(self, is_periodic: bool) -> float:
         # Auditors that start together spread their first periodic cross-checks over one interval.

@@ -35,6 +35,7 @@ RecordKind = Literal[
     "site-checkpoint",
     "model-checkpoint",
     "erasure",
+    "gate-findings",
 ]
 
 _SCHEMA = f"""

@@ -1,11 +1,14 @@
 """`egressgate vendor`."""
 
+import os
+import sys
+from collections.abc import Iterator
 from pathlib import Path
 from typing import Annotated
 
 import typer
 
-from egressgate.admin import renewal, vendor_proposals, vendor_witnesses
+from egressgate.admin import renewal, site_removal, vendor_proposals, vendor_witnesses
 from egressgate.admin.public_url import set_public_url
 from egressgate.admin.replacement import describe_needed_certificate, is_authority_external
 from egressgate.admin.vendor_authority import AuthorityEditor, OverlapChange
@@ -26,6 +29,7 @@ from egressgate.cli.common import (
 from egressgate.cli.node import describe_steps
 from egressgate.cli.option_groups import expand_option_groups
 from egressgate.errors import InputError
+from egressgate.ledger.site_removal import SiteRemoval
 from egressgate.owner.files import read_json_file
 from egressgate.owner.token_key import load_token_key
 from egressgate.provision import vendor
@@ -144,6 +148,60 @@ def enrol_site(
     print_result(
         {"site": request.site, "owner_key": request.owner_key, "response": output_file}, text, is_json
     )
+
+
+@app.command("remove-site", epilog=format_example(f"egressgate vendor remove-site acme --erase {_CONFIG}"))
+def remove_site(
+    site: Annotated[str, typer.Argument(metavar="SITE")],
+    config: ConfigOption,
+    erases_payloads: Annotated[
+        bool, typer.Option("--erase", help="Also delete its payloads from every shard.")
+    ] = False,
+    is_confirmed: Annotated[bool, typer.Option("--yes", help="Do not ask at a terminal.")] = False,
+    timeout_seconds: TimeoutOption = DEFAULT_TIMEOUT_SECONDS,
+    is_json: JsonOption = False,
+) -> None:
+    """Stop merging a site's releases, and refuse its pulls of later versions. This cannot be undone.
+
+    Its audits still work, and its owner can still withdraw, erase and revoke.
+    """
+
+    def confirm_removal(removal: SiteRemoval) -> None:
+        if is_confirmed or not (os.isatty(0) and os.isatty(2)):
+            return
+        print_progress(
+            f"No further release of {site} will be merged. It may pull {removal.describe_pulls()}."
+        )
+        if removal.erases_payloads:
+            print_progress("Its payloads will be deleted, so no version that used them can be recomputed.")
+        print_progress(f"This cannot be undone. Type yes to remove {site}:")
+        if sys.stdin.readline().strip().lower() not in ("y", "yes"):
+            raise InputError("nothing was changed, because the removal was not confirmed")
+
+    result = site_removal.remove_site(
+        config, site, timeout_seconds, erases_payloads=erases_payloads, confirm_removal=confirm_removal
+    )
+    print_result(result, "\n".join(_describe_removal(result)), is_json)
+
+
+def _describe_removal(result: site_removal.RemovalResult) -> Iterator[str]:
+    pulls = SiteRemoval(result.last_version).describe_pulls()
+    yield f"Removed {result.site}. Merges exclude its unmerged releases, and it may pull {pulls}."
+    is_legacy, shards = result.log_format in (1, 2), ", ".join(result.shards)
+    if not shards:
+        yield "No shard has an entry of it."
+    elif result.is_erased:
+        yield f"Erased its payloads from {shards}."
+        if is_legacy:
+            yield (
+                f"Its log has format {result.log_format}: its auditors of 0.4.0 or earlier need every "
+                "mirrored payload, and must upgrade. Other sites' auditors are unaffected."
+            )
+    else:
+        yield f"Its payloads stay on {shards}; --erase deletes them."
+        if is_legacy:
+            yield f"Its log has format {result.log_format}, so its shard also stores new ones."
+    yield "Copy each shard's tls/revocations.json to its machine, so that no restore undoes this."
 
 
 @app.command("rebuild-registry", epilog=format_example(f"egressgate vendor rebuild-registry {_CONFIG}"))

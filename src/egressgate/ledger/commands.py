@@ -229,6 +229,8 @@ class Receipt(Statement, frozen=True, kw_only=True):
     size: Count
     root: Digest
     time: Timestamp
+    # Format 3 only: the vendor has removed the site, and keeps no payload of a release from this index on.
+    declined_start: Count | msgspec.UnsetType = msgspec.UNSET
 
 
 class GapAcknowledgement(Statement, frozen=True, kw_only=True):

@@ -22,6 +22,7 @@ from egressgate.api.serial_reports import REPORT_SERIALS
 from egressgate.errors import NotFoundError, UnavailableError, UpgradeNeededError
 from egressgate.ledger.canonical import encode_canonical
 from egressgate.ledger.chain import verify_chain
+from egressgate.ledger.site_removal import find_removal
 from egressgate.lineage.model_ledger import (
     LoggedVersion,
     ModelLedger,
@@ -245,15 +246,22 @@ class ModelLogService:
                 items[index] = replace(items[index], record=tree.records[slot], proof=tree.build_proof(slot))
         return model_log.LineagePage(items=list(items.values()))
 
+    async def _authorize_pull(self, request: model_log.ModelRequest, signer: VerifierKey) -> None:
+        """A replica that has a version from after a removal also has the removal, which is in its log."""
+        await self._rosters.confirm_reader(request, signer)
+        enrolment = verify_chain(request.expand_notes(self._rosters.find_chain)).enrolment
+        if removal := find_removal(self.log.store.state.chain, enrolment.origin):
+            removal.check_pull(enrolment.site, request.version)
+
     async def _describe_model(
         self, request: model_log.ModelRequest, signer: VerifierKey
     ) -> model_log.ModelDescription:
-        await self._rosters.confirm_reader(request, signer)
+        await self._authorize_pull(request, signer)
         file = await self._versions.describe_model(self._find_version(request.version))
         return model_log.ModelDescription(file=file)
 
     async def _read_model_chunks(self, request: model_log.ModelChunksRequest, signer: VerifierKey) -> Chunks:
-        await self._rosters.confirm_reader(request, signer)
+        await self._authorize_pull(request, signer)
         version, chunks = self._find_version(request.version), range(request.start, request.end)
         return Chunks(data=await self._versions.read_model_chunks(version, chunks))
 

@@ -8,6 +8,7 @@ from egressgate.api.log import Acknowledgement, Empty
 from egressgate.api.payloads import MissingChunks
 from egressgate.errors import ConflictError, NotFoundError, UnavailableError, VerificationError
 from egressgate.ledger.payload_file import PayloadFile
+from egressgate.ledger.site_removal import find_removal
 from egressgate.lineage.manifest import Manifest, decode_manifest
 from egressgate.lineage.model_ledger import ModelLedger, build_version_leaf, verify_usage
 from egressgate.lineage.model_metadata import verify_state_digest
@@ -113,6 +114,9 @@ class VersionWriter:
                 raise ConflictError(f"the next version is {next_version}, not {manifest.version}")
             if usage is None:
                 raise UnavailableError(f"version {next_version - 1} was added during the request")
+            for site in usage.sites:
+                if site.release_count and find_removal(draft.state.chain, site.origin):
+                    raise ConflictError(f"this merge uses releases of {site.site}, which has been removed")
             with refuse_invalid_entry():
                 await self._run_in_worker(
                     lambda: draft.add_leaves([build_version_leaf(payload, draft.time_seconds)])

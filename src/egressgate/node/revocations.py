@@ -11,6 +11,7 @@ from egressgate.errors import InputError, UnavailableError
 from egressgate.ledger.canonical import compute_digest
 from egressgate.ledger.chain import RosterChain
 from egressgate.ledger.roster import Enrolment
+from egressgate.ledger.site_removal import SiteRemoval
 from egressgate.ledger.vendor_trust import list_vendor_keys
 from egressgate.storage.files import read_bounded_file
 from egressgate.transport.config import TlsConfig
@@ -27,6 +28,7 @@ class Revocations(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fiel
     minimum_operator_serial: int = 0
     vendor_keys: tuple[str, ...] = ()  # After a rotation, from the first to the present one.
     earlier_enrolments: frozenset[str] = frozenset()  # Digests of those that stay valid under a former key.
+    removed_sites: dict[str, SiteRemoval] = {}  # By origin digest.
 
     def list_vendor_keys(self, configured_key: str) -> tuple[str, ...]:
         """Return all keys of the vendor that has `configured_key`."""

@@ -41,7 +41,7 @@ from egressgate.ledger.period import convert_to_date
 from egressgate.ledger.site_ledger import SiteLedger
 from egressgate.privacy.plan import decode_plan
 from egressgate.releaser.config import ReleaserConfig
-from egressgate.releaser.reports import DryRunReport, Release, ReleaseReport
+from egressgate.releaser.reports import DECLINED_REASON, DryRunReport, Release, ReleaseReport
 from egressgate.releaser.results import Diagnostics, Totals
 from egressgate.releaser.sending.due_queries import build_announcement, encode_due_plan, list_cadence_warnings
 from egressgate.releaser.sending.estimates import advance_ledger, estimate_charges
@@ -342,7 +342,7 @@ class ReleaseClient:
             diagnostics = totals.diagnostics
             return msgspec.structs.replace(
                 report,
-                warnings=files.warnings + warnings + diagnostics.list_warnings(),
+                warnings=report.warnings + files.warnings + warnings + diagnostics.list_warnings(),
                 diagnostics=diagnostics,
             )
         raise UnavailableError(f"the plan or policy changed {_MAX_PLAN_ATTEMPT_COUNT} times during the run")
@@ -515,7 +515,13 @@ class ReleaseClient:
                 releases[name] = await add_file_values(
                     self._get_gate().call, release, replies[name], encoded_plan, timeout_seconds
                 )
-        return ReleaseReport(site=self.config.site, window=request.window, releases=list(releases.values()))
+        is_declined = any(release.reason == DECLINED_REASON for release in releases.values())
+        return ReleaseReport(
+            site=self.config.site,
+            window=request.window,
+            releases=list(releases.values()),
+            warnings=[DECLINED_REASON] if is_declined else [],
+        )
 
 
 def release_outcomes(

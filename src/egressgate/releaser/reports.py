@@ -10,6 +10,9 @@ from egressgate.errors import RefusedError, UnavailableError
 from egressgate.releaser.results import Diagnostics
 
 ReleaseStatus = Literal["delivered", "logged", "lost", "pending", "refused"]
+DECLINED_REASON = (
+    "the vendor has removed this site and declined the payload, so the release is charged and never merged"
+)
 
 
 class Release(msgspec.Struct, frozen=True, kw_only=True):

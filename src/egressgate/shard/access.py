@@ -12,11 +12,10 @@ from egressgate.ledger.chain import verify_chain
 from egressgate.ledger.revocation import check_client_serial
 from egressgate.shard.peer_messages import ROSTERS_FEATURE
 from egressgate.shard.records import StoreRosters
+from egressgate.shard.removed_sites import VENDOR_CHAIN_KEY, enforce_removals
 from egressgate.shard.replica import ShardReplica
 from egressgate.transport.interfaces import Request
 from egressgate.transport.router import Router
-
-VENDOR_CHAIN_KEY = "vendor chain"  # No log's origin contains a space.
 
 
 class ShardAccess:
@@ -45,5 +44,6 @@ class ShardAccess:
             stored = (await replica.confirm_state(VENDOR_CHAIN_KEY, record)).chain
         if stored is None or stored.notes[: len(notes)] != notes:
             raise UnavailableError(f"no majority of the shard has stored roster epoch {len(notes) - 1}")
+        await enforce_removals(replica)
         replica.environment.get_revocations().require_newest_key(chain)
         return Empty()

@@ -21,6 +21,8 @@ class ErasureFacts(msgspec.Struct, frozen=True, omit_defaults=True):
     ended_through: datetime.date | None = None  # The last window past retention, by a majority's clocks.
     merged_sizes: tuple[int, ...] = ()  # By generation: versions have used or excluded the earlier releases.
     expired_sizes: tuple[int, ...] = ()  # By generation: the earlier ones are past `payload_retention_days`.
+    declined_starts: tuple[tuple[int, int], ...] = ()  # Of a removed site: a generation, and its first index.
+    erases_all: bool = False  # By `vendor remove-site --erase`.
 
     def merge_facts(self, other: "ErasureFacts") -> "ErasureFacts":
         """Return the union, which is commutative and idempotent."""
@@ -29,6 +31,8 @@ class ErasureFacts(msgspec.Struct, frozen=True, omit_defaults=True):
             _select_later(self.ended_through, other.ended_through),
             _merge_sizes(self.merged_sizes, other.merged_sizes),
             _merge_sizes(self.expired_sizes, other.expired_sizes),
+            _merge_starts(self.declined_starts + other.declined_starts),
+            self.erases_all or other.erases_all,
         )
 
 
@@ -37,12 +41,20 @@ class ErasedPayloads(msgspec.Struct, frozen=True, array_like=True):
 
     windows: ErasedWindows = ErasedWindows()
     expired_size: int = 0
+    declined_start: int | None = None  # The site is removed, and no payload is kept from this index on.
 
     def __bool__(self) -> bool:
-        return bool(self.windows or self.expired_size)
+        return bool(self.windows or self.expired_size) or self.declined_start is not None
+
+    def is_declined(self, index: int) -> bool:
+        return self.declined_start is not None and self.declined_start <= index
 
     def matches_release(self, index: int, first_window: datetime.date | None, window: datetime.date) -> bool:
-        return index < self.expired_size or self.windows.matches_release(first_window, window)
+        return (
+            index < self.expired_size
+            or self.is_declined(index)
+            or self.windows.matches_release(first_window, window)
+        )
 
     def covers_selection(self, other: "ErasedPayloads") -> bool:
         windows = self.windows
@@ -51,6 +63,7 @@ class ErasedPayloads(msgspec.Struct, frozen=True, array_like=True):
             union.ranges == windows.ranges
             and _select_later(windows.ended_through, other.windows.ended_through) == windows.ended_through
             and other.expired_size <= self.expired_size
+            and (other.declined_start is None or self.is_declined(other.declined_start))
         )
 
     def strip_leaves(self, start: int, leaves: list[Leaf]) -> list[Leaf]:
@@ -74,6 +87,7 @@ def select_erased_payloads(
     return ErasedPayloads(
         replace(windows, ended_through=_select_later(windows.ended_through, facts.ended_through)),
         facts.expired_sizes[generation] if generation < len(facts.expired_sizes) else 0,
+        0 if facts.erases_all else dict(facts.declined_starts).get(generation),
     )
 
 
@@ -92,6 +106,11 @@ def _find_log_date(ledgers: Mapping[int, SiteLedger]) -> datetime.date:
 
 def _select_later(*dates: datetime.date | None) -> datetime.date | None:
     return max(filter(None, dates), default=None)
+
+
+def _merge_starts(positions: tuple[tuple[int, int], ...]) -> tuple[tuple[int, int], ...]:
+    """Keep the lowest index of each generation."""
+    return tuple(min(group) for _, group in itertools.groupby(sorted(positions), lambda each: each[0]))
 
 
 def _merge_sizes(first: tuple[int, ...], second: tuple[int, ...]) -> tuple[int, ...]:

@@ -6,6 +6,7 @@ import datetime
 
 from egressgate.errors import UnavailableError
 from egressgate.ledger.period import convert_to_date
+from egressgate.shard.removed_sites import find_site_removal
 from egressgate.shard.replica import ShardReplica
 from egressgate.shard.site_status import build_window_status
 
@@ -15,7 +16,7 @@ OVERDUE_SECONDS = 26 * 3600
 
 
 class MissingSiteCounter:
-    """Uses this replica's own state. A site that is paused, closed or out of budget is not missing."""
+    """Uses this replica's own state. No paused, closed, removed or out-of-budget site is missing."""
 
     def __init__(self, replica: ShardReplica) -> None:
         self.site_count = 0
@@ -44,7 +45,7 @@ class MissingSiteCounter:
         async def is_missing(window: datetime.date) -> bool:
             return (await build_window_status(replica, snapshot, window)).state == "missing"
 
-        if has_release(window):
+        if has_release(window) or find_site_removal(replica, key):
             return False
         is_due = all(now_seconds - mirror.receipt_time > OVERDUE_SECONDS for mirror in mirrors)
         if not is_due and not has_release(previous_window):

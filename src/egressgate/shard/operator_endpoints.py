@@ -10,6 +10,7 @@ from msgspec.structs import replace
 from egressgate.api import vendor
 from egressgate.api.log import PAGE_SIZE_BYTES, Empty
 from egressgate.api.payloads import Chunks
+from egressgate.api.site_removal import READ_REMOVAL_STATUS, RemovalStatus, RemovalStatusRequest
 from egressgate.errors import ConflictError, UnavailableError, VerificationError
 from egressgate.ledger.canonical import compute_digest
 from egressgate.ledger.commands import PlanProposal
@@ -19,6 +20,7 @@ from egressgate.privacy.plan import decode_plan
 from egressgate.shard.quorum import DIVERGENCE_REASON, DivergedError
 from egressgate.shard.receipts import find_receipted_prefix
 from egressgate.shard.records import StoreProposal
+from egressgate.shard.removed_sites import enforce_removal, find_site_removal
 from egressgate.shard.replica import ShardReplica
 from egressgate.shard.retention import RetentionClock
 from egressgate.shard.site_status import build_window_status
@@ -49,6 +51,18 @@ class OperatorEndpoints:
         router.add_endpoint(vendor.READ_WINDOW_STATUS, self._read_window_status, vendor.OPERATOR_ROLES)
         router.add_endpoint(vendor.PUBLISH_PROPOSAL, self._publish_proposal, vendor.OPERATOR_ROLES)
         router.add_endpoint(vendor.READ_INVENTORY, self._read_inventory, vendor.OPERATOR_ROLES)
+        router.add_endpoint(READ_REMOVAL_STATUS, self._read_removal_status, vendor.OPERATOR_ROLES)
+
+    async def _read_removal_status(self, request: RemovalStatusRequest, _: Request) -> RemovalStatus:
+        if not (ledgers := (await self._replica.confirm_state(request.origin)).get_site_ledgers()):
+            return RemovalStatus(log_format=None, is_erased=True)
+        await enforce_removal(self._replica, request.origin)
+        is_erased = all(
+            generation in report.removed and report.removed[generation].is_declined(0)
+            for report in await self._replica.collect_removal_reports(request.origin)
+            for generation in ledgers
+        )
+        return RemovalStatus(log_format=ledgers[max(ledgers)].log_format, is_erased=is_erased)
 
     async def _read_inventory(self, request: Empty, _: Request) -> vendor.Inventory:
         stored = (await self._replica.confirm_state(PROPOSAL_KEY)).proposal
@@ -157,6 +171,8 @@ class OperatorEndpoints:
                 status = await build_window_status(self._replica, snapshots[origin], request.window)
             else:  # This replica's branch may be dropped, so only the evidence is reported.
                 status = vendor.WindowStatus(state="missing")
+            if find_site_removal(self._replica, origin):
+                status = replace(status, state="removed")
             conflicts = [conflict for mirror in mirrors for conflict in self._list_conflicts(mirror.origin)]
             return replace(status, conflicts=conflicts[-MAX_CONFLICT_COUNT:])
 

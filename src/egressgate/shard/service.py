@@ -9,6 +9,7 @@ from egressgate.shard.access import ShardAccess
 from egressgate.shard.erasure_endpoints import ErasureEndpoints
 from egressgate.shard.missing_sites import MissingSiteCounter
 from egressgate.shard.operator_endpoints import OperatorEndpoints
+from egressgate.shard.removed_sites import enforce_removals_forever
 from egressgate.shard.replica import ShardReplica, ShardSettings
 from egressgate.shard.retention import RetentionClock
 from egressgate.shard.site_endpoints import SiteEndpoints
@@ -36,6 +37,7 @@ class ShardService:
             spawn(self._missing_sites.count_forever())
             spawn(self._sites.admit_stored_signers())
             spawn(self._retention.advance_forever())
+            spawn(enforce_removals_forever(self.replica))
             await self.replica.run()
 
     def get_max_request_bytes(self, request: Request) -> int:

@@ -29,8 +29,9 @@ from egressgate.errors import (
 )
 from egressgate.ledger.chain import RosterChain, RosterNotes, verify_chain
 from egressgate.ledger.commands import Receipt
-from egressgate.ledger.formats import LOG_FORMAT
+from egressgate.ledger.formats import LOG_FORMAT, LogFeature
 from egressgate.ledger.log_state import Leaf, LogState
+from egressgate.ledger.site_ledger import SiteLedger
 from egressgate.ledger.statement import select_signature
 from egressgate.ledger.vendor_trust import list_vendor_keys
 from egressgate.shard.log_kinds import (
@@ -47,6 +48,7 @@ from egressgate.shard.records import (
     StoreProposalRevision,
     StoreRosters,
 )
+from egressgate.shard.removed_sites import decline_payloads, enforce_removal
 from egressgate.shard.replica import ShardReplica
 from egressgate.shard.segments import LoggedFile
 from egressgate.shard.snapshot import PROPOSAL_KEY, REVISION_KEY, MirrorState, Snapshot
@@ -146,6 +148,7 @@ class SiteEndpoints:
         chain = self._select_chain(roster_notes, self._store.get_snapshot(key))
         chain.authorize_replica(signer)
         origin = chain.enrolment.format_origin(delivery.generation)
+        await enforce_removal(self._replica, key)
 
         # 2. Usually the leaves extend this replica's mirror, and one round trip puts them on a majority. A
         #    crash before its end leaves them on some replicas, from which the others copy them.
@@ -161,6 +164,7 @@ class SiteEndpoints:
             record = await self._store_leaves(delivery, chain, origin)
             snapshot = await self._replica.confirm_state(key, record)
             await self._refuse_conflict(chain, mirror := snapshot.find_mirror(origin), delivery)
+        await enforce_removal(self._replica, key)  # A majority needs the facts of `decline_payloads`.
         self.delivery_count += 1
         return await self._build_head(snapshot, mirror)
 
@@ -227,6 +231,8 @@ class SiteEndpoints:
         # 5. Every replica can store the leaves' payload files.
         if replay.file_rows:
             self._replica.require_feature(FILES_FEATURE)
+        if isinstance(replay.ledger, SiteLedger):
+            decline_payloads(self._replica, replay.ledger, delivery.start)
         # A slow clock here must not date the receipt before its leaves.
         time_seconds = max(self._replica.get_time_seconds(), replay.ledger.time)
         return self._replica.store_record(replace(record, time=time_seconds), replay)
@@ -290,7 +296,9 @@ class SiteEndpoints:
             checkpoint = record.checkpoint
             if segment.end <= sizes[record.origin].majority:
                 receipts.append(
-                    self._sign_receipt(parse_checkpoint(parse_note(checkpoint).text), record.time)
+                    self._sign_receipt(
+                        read.snapshot, parse_checkpoint(parse_note(checkpoint).text), record.time
+                    )
                 )
         return shard.MirrorPage(
             leaves=self._store.segments.strip_leaves(mirror, request.start, leaves) if mirror else [],
@@ -405,21 +413,27 @@ class SiteEndpoints:
         sizes = (await self._replica.file_quorum.confirm_sizes(snapshot))[mirror.origin]
         if sizes.majority == head.size:
             return replace(
-                head, receipt=self._sign_receipt(mirror.ledger.build_checkpoint(), mirror.receipt_time)
+                head,
+                receipt=self._sign_receipt(snapshot, mirror.ledger.build_checkpoint(), mirror.receipt_time),
             )
         prefix = find_receipted_prefix(self._store.segments, mirror, sizes.majority)
         if prefix.size:
             checkpoint = parse_checkpoint(parse_note(prefix.checkpoint).text)
-            head = replace(head, receipt=self._sign_receipt(checkpoint, prefix.time))
+            head = replace(head, receipt=self._sign_receipt(snapshot, checkpoint, prefix.time))
         rows = self._store.files.list_missing_rows(snapshot.key, mirror.generation)
         indexes = tuple(row.leaf_index for row in rows if sizes.largest <= row.leaf_index < head.size)
         return replace(
             head, receipted_size=prefix.size, missing_indexes=indexes[: shard.MAX_MISSING_INDEX_COUNT]
         )
 
-    def _sign_receipt(self, head: Checkpoint, time_seconds: int) -> str:
+    def _sign_receipt(self, snapshot: Snapshot, head: Checkpoint, time_seconds: int) -> str:
         """The time is the stored record's. Replicas differ in it only if each took the delivery itself."""
         receipt = Receipt(origin=head.origin, size=head.size, root=head.root.hex(), time=time_seconds)
+        if self._store.erasures.is_known(snapshot.key) and (mirror := snapshot.find_mirror(head.origin)):
+            start = self._store.erasures.get_selection(snapshot.key, mirror.generation).declined_start
+            newest_ledger = snapshot.list_site_mirrors()[-1].ledger
+            if start is not None and start < head.size and newest_ledger.supports_feature(LogFeature.ERASURE):
+                receipt = replace(receipt, declined_start=start)
         return receipt.sign_note(self._replica.settings.key)
 
 

@@ -71,6 +71,14 @@ _ADVICE = {
         "Tell its operator. Releases and audits continue while a quorum of witnesses answers.",
         has_raw_detail=True,
     ),
+    "site-removed": Advice(
+        "The vendor has removed this site, so a further release spends budget and is never merged.",
+        "Run `egressgate site close` if the site is still open.",
+    ),
+    "gates-retired": Advice(
+        "The site is closed and its gate does not answer, so the witnesses and the mirror prove its log.",
+        "Keep the auditor's state directory. If the gate should still run, start it and audit again.",
+    ),
     "journal-unavailable": Advice(
         "A gate replica's record of its outbound requests could not be read, so they were not all checked.",
         "Restart that replica, which `egressgate site doctor` names, and audit again.",
@@ -157,7 +165,8 @@ _ADVICE = {
     ),
     "erasure-overdue": Advice(
         "A shard has not signed that it removed payloads which the owner erased, or whose retention ended.",
-        "Check that the gate and the auditor reach that shard, even a former one. Then ask the vendor.",
+        "Check that the gate and the auditor reach that shard, even a former one. Then ask the vendor. "
+        "A shard that was retired never signs, so ask the vendor what became of its disks.",
     ),
     "still-mergeable": Advice(
         "The site is closed, but the vendor may still train on some of its releases.",

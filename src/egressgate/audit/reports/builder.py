@@ -32,11 +32,14 @@ from egressgate.audit.reports.report import (
     convert_to_datetime,
 )
 from egressgate.errors import UnavailableError, UpgradeNeededError, VerificationError
+from egressgate.ledger.commands import Receipt
 from egressgate.ledger.entries import ReleaseEntry
 from egressgate.ledger.log_state import GenesisEntry, RosterEntry
 from egressgate.ledger.period import SECONDS_PER_DAY, convert_to_date
 from egressgate.ledger.remaining_runs import count_lifetime_runs, count_remaining_runs, predict_runs
 from egressgate.ledger.site_ledger import SiteLedger
+from egressgate.ledger.site_removal import SiteRemoval, find_removal
+from egressgate.ledger.statement import parse_statement
 from egressgate.lineage.manifest import list_inheriting_versions
 from egressgate.privacy.accounting import compute_epsilon
 from egressgate.tlog.keys import parse_verifier_key
@@ -55,6 +58,11 @@ class VerifiedRecords:
     receipts: ReceiptIndex
     model: ModelHistory
     erasure_statements: Statements = field(default_factory=dict)
+
+    def find_removal(self) -> SiteRemoval | None:
+        """Return the vendor's removal of this site, if the verified model log has one."""
+        chain, model_log = self.site.chain, self.model.newest_copy
+        return find_removal(model_log.state.chain, chain.enrolment.origin) if chain and model_log else None
 
 
 def summarize_findings(assessment: Assessment) -> AuditReport:
@@ -96,6 +104,7 @@ def build_report(
                 row.usage = "withdrawn" if pending[position] else "not-merged"
     lost_positions = set(list_lost_positions(records.site))
     is_mirror_behind = any(finding.check == "mirror-behind" for finding in assessment.warnings)
+    declined_starts = _find_declined_starts(records)
     for row in releases:
         row.is_payload_verified |= (position := (row.generation, row.index)) in checked_positions
         if position in lost_positions:
@@ -103,7 +112,7 @@ def build_report(
             if row.usage != "merged":
                 row.delivery, row.delivered_at = "lost", None
         elif row.delivery == "delivered" and not is_mirror_behind:
-            row.vendor_copy = "stored"
+            row.vendor_copy = "stored" if row.index < declined_starts[row.generation] else None
     mark_erased_releases(records.site, records.erasure_statements, releases)
     return msgspec.structs.replace(
         build_summary(records, assessment, coverage, traffic),
@@ -111,6 +120,18 @@ def build_report(
         releases=releases,
         versions=_list_version_rows(records, merged_counts),
     )
+
+
+def _find_declined_starts(records: VerifiedRecords) -> dict[int, int]:
+    """Return, by generation, the index from which the site's removal leaves the vendor no payload."""
+    removal, starts = records.find_removal(), {}
+    for generation, log in records.site.copies.items():
+        starts[generation] = 0 if removal and removal.erases_payloads else log.size
+        delivered_size = records.receipts.get_delivered_size(generation)
+        for receipt in records.receipts.read_receipts(generation, delivered_size - 1):
+            if isinstance(start := parse_statement(receipt.note, Receipt).body.declined_start, int):
+                starts[generation] = min(start, starts[generation])
+    return starts
 
 
 def build_summary(

@@ -26,7 +26,7 @@ def assess_conditions(records: VerifiedRecords) -> Assessment:
         _find_lost_payloads(records),
         *_list_overdue_erasures(records),
         _find_exhausted_cap(log),
-        _find_mergeable_releases(records) if log.state.is_closed else None,
+        _find_removal(records) or (_find_mergeable_releases(records) if log.state.is_closed else None),
     )
     return Assessment(warnings=[finding for finding in findings if finding is not None])
 
@@ -88,6 +88,16 @@ def _find_exhausted_cap(log: SiteCopy) -> Finding | None:
         return Finding("budget-exhausted", f"the period's privacy budget {consequence}")
     size = format_size(schedule.payload_cap_bytes)
     return Finding("payload-cap-exhausted", f"the period's payload cap of {size} {consequence}")
+
+
+def _find_removal(records: VerifiedRecords) -> Finding | None:
+    if (removal := records.find_removal()) is None:
+        return None
+    detail = (
+        "the vendor has removed this site: merges exclude its unmerged releases, "
+        f"and it may pull {removal.describe_pulls()}"
+    )
+    return Finding("site-removed", detail + "; its shards must erase all payloads" * removal.erases_payloads)
 
 
 def _find_mergeable_releases(records: VerifiedRecords) -> Finding | None:

@@ -35,6 +35,14 @@ from egressgate.transport.timing import CALL_TIMEOUT_SECONDS, MAX_DOWNLOAD_SECON
 MAX_PAGE_COUNT = 4096  # Of one journal in one audit; the next audit continues.
 
 
+def _sum_traffic(states: Sequence[JournalState]) -> Traffic:
+    return Traffic(
+        request_count=sum(state.request_count for state in states),
+        size_bytes=sum(state.size_bytes for state in states),
+        sent_ranges=merge_ranges([each for state in states for each in state.sent_ranges]),
+    )
+
+
 class JournalReader:
     def __init__(self, site: SiteReader, store: AuditStore, peers: Peers, urls: Sequence[str]) -> None:
         self.traffic: Traffic | None = None
@@ -50,6 +58,11 @@ class JournalReader:
             for _, member_id, data in self._store.list_records("journal")
             for violation in name_journal(member_id, self._decode_state(data).violations)
         ]
+
+    def load_stored_traffic(self) -> None:
+        self.traffic = _sum_traffic(
+            [self._decode_state(row[2]) for row in self._store.list_records("journal")]
+        )
 
     async def reconcile_journals(self, timeout_seconds: float) -> Assessment:
         assessment, history = Assessment(), self._site.history
@@ -69,7 +82,7 @@ class JournalReader:
                 "finish any interrupted `egressgate gate recover`"
             )
             assessment.lags.append(Finding("undecided-send", detail))
-        traffic = Traffic(sent_ranges=merge_ranges([each for state in states for each in state.sent_ranges]))
+        traffic = _sum_traffic(states)
         unjournalled_ranges = []
         if not failures:
             for generation, size in delivered_sizes.items():
@@ -78,8 +91,6 @@ class JournalReader:
             # If a concurrent audit stored its state first, the next audit continues from that one.
             if (data := msgspec.msgpack.encode(state)) != stored.get(member_id):
                 self._store.swap_journal_state(member_id, stored.get(member_id), data)
-            traffic.request_count += state.request_count
-            traffic.size_bytes += state.size_bytes
             assessment.violations += name_journal(member_id, state.violations)
             if (failure := failures.get(member_id)) is not None:
                 detail = f"the send journal of replica {member_id}: {failure}"

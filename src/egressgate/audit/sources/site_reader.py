@@ -38,10 +38,17 @@ class SiteReader(LogReader[SiteCopy, gate.HeadReply]):
         super().__init__(history, store, peers)
         self.receipts = receipts
         self.raises_refusals = True  # Otherwise a gate that refuses the auditor counts as unavailable.
+        self.is_retired = False  # The site is closed, and the last cross-check needed no gate.
         self._client = GroupClient(peers.gate_http, urls, history=peers.history)
         self._receipt_cursors: dict[int, int] = {}  # By generation: the last size read from the gate.
         self._stop_finding: Finding | None = None
         self._pause_position: Position = (0, 0)  # The gate's committed position, if it was paused or closed.
+
+    @property
+    def is_current(self) -> bool:
+        if self.is_retired and not self.is_reachable:
+            return not self.unread_entry_count
+        return super().is_current
 
     def load_stored(self) -> None:
         self.follower.load_stored()
@@ -83,6 +90,8 @@ class SiteReader(LogReader[SiteCopy, gate.HeadReply]):
 
     def assess_view(self) -> Assessment:
         assessment, log = super().assess_view(), self.history.newest_copy
+        if self.is_retired and not self.is_reachable:
+            assessment.lags = [each for each in assessment.lags if each not in self._read_findings.lags]
         is_copy_releasing = log is None or not (log.state.is_paused or log.state.is_closed)
         if self._stop_finding is not None:
             assessment.warnings.append(self._stop_finding)

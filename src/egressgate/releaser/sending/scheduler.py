@@ -448,6 +448,7 @@ class Scheduler:
                 "window %s: another client released some queries at the send time, perhaps from other files",
                 day.window,
             )
+        self._report_warnings(report.window, report.warnings)
         unlogged = {item.query: item.reason or item.status for item in report.releases if item.index is None}
         if not all(reason.startswith(_WITHDRAWN_REASON_PREFIX) for reason in unlogged.values()):
             self.metrics.error_count += 1

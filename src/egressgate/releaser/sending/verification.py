@@ -1,17 +1,22 @@
 """Verifies the gate's reply, so that a status of logged or delivered rests on proofs and not on its word."""
 
+import contextlib
 from contextlib import suppress
+
+from msgspec.structs import replace
 
 from egressgate.api.gate import ReleaseOutcome, ReleaseReply, ReleaseRequest
 from egressgate.errors import VerificationError
 from egressgate.ledger.canonical import compute_digest
 from egressgate.ledger.chain import RosterChain, TrustAnchor, verify_chain
+from egressgate.ledger.commands import Receipt
 from egressgate.ledger.entries import ReleaseEntry
 from egressgate.ledger.site_ledger import SiteLedger
+from egressgate.ledger.statement import parse_statement
 from egressgate.privacy.accounting import get_grid_step
 from egressgate.privacy.payload import decode_values
 from egressgate.privacy.plan import decode_plan
-from egressgate.releaser.reports import Release
+from egressgate.releaser.reports import DECLINED_REASON, Release
 from egressgate.tlog.checkpoint import Checkpoint, parse_checkpoint
 from egressgate.tlog.merkle import hash_leaf, verify_inclusion
 from egressgate.tlog.note import Note, parse_note
@@ -38,6 +43,10 @@ def verify_reply(
         delivered_indexes = [item.index or 0 for item in acknowledged if item.status == "delivered"]
         if delivered_indexes:
             _verify_receipt(reply.receipt or "", chain, checkpoint, max(delivered_indexes))
+        if (start := _find_declined_start(reply.receipt, chain, checkpoint)) is not None:
+            for query, release in releases.items():
+                if start <= (release.index or 0):
+                    releases[query] = replace(release, reason=DECLINED_REASON)
     return [
         releases.get(item.query) or Release(query=item.query, status=item.status, reason=item.reason)
         for item in reply.outcomes
@@ -88,3 +97,11 @@ def _verify_receipt(note: str, chain: RosterChain, checkpoint: Checkpoint, last_
         raise VerificationError("receipt", f"the receipt does not cover entry {last_index} of this log")
     if receipt.size == checkpoint.size and receipt.root != checkpoint.root.hex():
         raise VerificationError("receipt", f"the receipt names another root for size {receipt.size}")
+
+
+def _find_declined_start(note: str | None, chain: RosterChain, checkpoint: Checkpoint) -> int | None:
+    """An earlier release's receipt counts too, because `releaser serve` waits for no delivery."""
+    with contextlib.suppress(VerificationError):  # It may be that of a shard which `chain` lacks.
+        if note and isinstance(start := parse_statement(note, Receipt).body.declined_start, int):
+            return start if chain.verify_receipt(note).origin == checkpoint.origin else None
+    return None

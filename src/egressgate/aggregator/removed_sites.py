@@ -1,0 +1,36 @@
+"""Applies the vendor's removals of sites to merges, and sends them to the shards."""
+
+import asyncio
+import functools
+from collections.abc import Iterable
+
+from egressgate.aggregator.session import Session
+from egressgate.api.rosters import ADD_VENDOR_ROSTER, add_rosters
+from egressgate.errors import EgressGateError, NotFoundError
+from egressgate.ledger.chain import RosterChain
+from egressgate.ledger.roster import Enrolment, Mirror
+from egressgate.ledger.site_removal import find_removal
+from egressgate.lineage.version_payload import SiteUsage
+from egressgate.transport.group_client import ShardClient
+
+
+def select_removed_sites(model_chain: RosterChain | None, sites: Iterable[Enrolment | SiteUsage]) -> set[str]:
+    return {each.site for each in sites if find_removal(model_chain, each.origin)}
+
+
+async def send_removals(session: Session, model_chain: RosterChain, timeout_seconds: float) -> list[str]:
+    """Have a majority of every shard enforce the witnessed `model_chain`. Return each shard's failure."""
+
+    async def find_failure(mirror: Mirror) -> str | None:
+        client = ShardClient(session.http, mirror.urls)
+        send_page = functools.partial(client.call, ADD_VENDOR_ROSTER, timeout_seconds=timeout_seconds)
+        try:
+            await add_rosters(send_page, model_chain.notes, model_chain.roster.epoch)
+        except NotFoundError:
+            return f"{mirror.shard} needs an upgrade"
+        except EgressGateError as error:
+            return f"{mirror.shard} has not confirmed it: {error}"
+        return None
+
+    shards = session.config.shards if session.config else ()
+    return list(filter(None, await asyncio.gather(*map(find_failure, shards))))
