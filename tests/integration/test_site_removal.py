@@ -1,9 +1,12 @@
 """`vendor remove-site`, and the audit of a site whose gates are retired, on a running cluster."""
 
+import base64
+import json
+import shutil
 from pathlib import Path
 from typing import Any
 
-from tests.support.cluster import SITE, RunningCluster, run_cli
+from tests.support.cluster import SITE, RunningCluster, run_cli, wait_until
 
 OTHER_SITE = "site-0001"
 
@@ -34,7 +37,7 @@ def test_removed_site_is_not_merged_and_pulls_no_later_version(create_cluster, t
     assert cluster.run_release(1, site=OTHER_SITE)["warnings"] == []
     assert "was removed" in str(merge_releases(cluster, "second", "--pin", pin_file, expected_exit_code=3))
     second = merge_releases(cluster, "second")
-    assert (second["release_count"], second["exclusion_counts"]) == (2, {"excluded-site": 4})
+    assert (second["release_count"], second["exclusion_counts"]) == (4, {"excluded-site": 4})
     assert merge_releases(cluster, "second")["duplicate"]
     for version in (1, 2):
         cluster.run_as("operator", "model", "verify", version)
@@ -47,9 +50,44 @@ def test_removed_site_is_not_merged_and_pulls_no_later_version(create_cluster, t
     cluster.run_as("owner", "roster", "rotate-key", "auditor")
     report = cluster.run_as("auditor", "audit")
     assert list_checks(report) == ["site-removed"]
-    assert [row["vendor_copy"] == "stored" for row in report["releases"][::2]] == [True, True, False]
+    assert [row["vendor_copy"] for row in report["releases"][::2]] == ["stored", "stored", "erased"]
     assert list_checks(cluster.run_as("auditor", "audit", site=OTHER_SITE)) == []
     cluster.run_as("owner", "policy", "erase", "--all", "--yes")
+
+
+def test_erasure_survives_a_restore_of_every_shard_replica(cluster: RunningCluster, tmp_path: Path) -> None:
+    names = cluster.list_members("shard-0")
+    directories = [cluster.get_node(name).config_file.with_name("data") for name in names]
+    cluster.run_release()
+    cluster.run_as("auditor", "audit", "--export", bundle_file := tmp_path / "bundle.jsonl")
+    records = map(json.loads, bundle_file.read_text().splitlines())
+    payload = base64.b64decode([each["payload"] for each in records if each.get("payload")][-1])
+
+    def count_holders() -> int:
+        return sum(payload in (directory / "mirrors.log").read_bytes() for directory in directories)
+
+    wait_until(lambda: count_holders() == 3)
+    cluster.kill_nodes(*names)
+    for name, directory in zip(names, directories, strict=True):
+        shutil.copytree(directory, tmp_path / name)
+    cluster.start_nodes(names[1:])
+    assert cluster.run_as("operator", "vendor", "remove-site", SITE, "--erase")["shards"] == ["shard-0"]
+    assert count_holders() == 1
+    cluster.start_nodes(names[:1])
+    wait_until(lambda: count_holders() == 0)
+
+    cluster.kill_nodes(*cluster.list_members(f"{SITE}-gate"))
+    for has_file in (True, False):
+        cluster.erase_disks(*names)
+        for name, directory in zip(names, directories, strict=True):
+            shutil.copytree(tmp_path / name, directory)
+            if not has_file:
+                (directory.with_name("tls") / "revocations.json").unlink()
+        cluster.start_nodes(names)
+        if not has_file:
+            assert count_holders() == 3
+            assert merge_releases(cluster, "first")["release_count"] == 0
+        wait_until(lambda: count_holders() == 0)
 
 
 def test_closed_site_is_proven_without_its_gates(cluster: RunningCluster, tmp_path: Path) -> None:

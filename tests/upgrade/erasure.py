@@ -8,6 +8,7 @@ def check_erasure(fleet: Fleet) -> None:
     fleet.create_cluster(site_count=2)
     try:
         erase_beside_old_site(fleet)
+        remove_old_site(fleet)
     finally:
         fleet.run("new", "cluster", "down", "--dir", ".")
 
@@ -36,3 +37,20 @@ def erase_beside_old_site(fleet: Fleet) -> None:
     fleet.release("old", 1, 0)
     usages = [row["usage"] for row in fleet.run_as("old", "auditor", 1, "audit")["releases"][::2]]
     fleet.check(usages == ["merged"] * 3 + ["not-merged"], f"the old auditor reports {usages}")
+
+
+def remove_old_site(fleet: Fleet) -> None:
+    def list_values(release: str, field: str) -> list[str]:
+        return [row[field] for row in fleet.run_as(release, "auditor", 1, "audit")["releases"][::2]]
+
+    fleet.run_operator("new", "vendor", "remove-site", "site-0001")
+    fleet.release("old", 1, 3)
+    fleet.run_operator("new", "model", "merge", "--label", "removed")
+    usages = list_values("old", "usage")
+    fleet.check(usages == ["merged"] * 3 + ["excluded"] * 2, f"the old auditor reports {usages}")
+    error = fleet.run_as("old", "auditor", 1, "model", "pull", "--output", "model.safetensors", exit_code=75)
+    fleet.check("has removed site-0001" in str(error), f"the old pull gave {error}")
+    for options, expected in (((), "stored"), (("--erase",), "erased")):
+        fleet.run_operator("new", "vendor", "remove-site", "site-0001", *options)
+        copies = list_values("new", "vendor_copy")
+        fleet.check(copies == [expected] * 5, f"the vendor's copies are {copies}")

@@ -13,6 +13,7 @@ from egressgate.aggregator.mirror_heads import SiteRead
 from egressgate.aggregator.proposals import fetch_service_proposals
 from egressgate.aggregator.registry import REBUILD_ADVICE
 from egressgate.aggregator.release_reader import open_release_store, read_releases
+from egressgate.aggregator.removed_sites import select_removed_sites
 from egressgate.aggregator.session import Session
 from egressgate.aggregator.version_attempt import VersionAttempt
 from egressgate.api.merge_state import RegisteredWithdrawal
@@ -38,6 +39,8 @@ async def read_new_releases(
 ) -> MergeInput:
     """Read every mirror up to its head, and record in `attempt` the sites that are deferred or unchecked."""
     manifests = attempt.history.manifests
+    removed_sites = select_removed_sites(session.model_log_client.history_chain, attempt.enrolments.values())
+    excluded_sites = removed_sites.union(excluded_sites)
     limit_downloads(
         site_reads, resolve_recipe(recipe, {}, manifests), excluded_sites, manifests, attempt.version - 1
     )
@@ -47,6 +50,12 @@ async def read_new_releases(
     staleness = compute_staleness(attempt.history.manifests, attempt.version - 1, MERGE_ALGORITHM)
     expiring_versions = {version for version, count in staleness.items() if count == recipe.max_staleness}
     _apply_input_limit(reads.values(), excluded_sites, max_input_bytes, expiring_versions)
+    # No merge will use a removed site, so it is never deferred.
+    reads = {
+        slot: read
+        for slot, read in reads.items()
+        if read.releases or read.enrolment.site not in removed_sites
+    }
     errors = [read.error for read in reads.values() if isinstance(read.error, UnavailableError | InputError)]
     if errors and not any(read.releases and read.releases.release_count for read in reads.values()):
         raise errors[0]  # An empty version would only use up the label.
@@ -57,7 +66,7 @@ async def read_new_releases(
                 attempt.deferred_sites[cursor.site] = f"the registry has no enrolment; {REBUILD_ADVICE}"
         elif read.releases is None:
             attempt.deferred_sites[cursor.site] = str(read.error)
-        elif not read.witnessed.is_conclusive:
+        elif not read.witnessed.is_conclusive and cursor.site not in removed_sites:
             attempt.unchecked_sites.append(cursor.site)
     for site in sorted(attempt.deferred_sites.keys() & excluded_sites):
         # The version could not list its releases as excluded, so a later merge would use them.
@@ -67,7 +76,7 @@ async def read_new_releases(
         )
     for read in reads.values():
         # If the shard has lost a file, the entries after it may even have receipts.
-        if read.releases is not None and read.unreceipted_heads:
+        if read.releases is not None and read.unreceipted_heads and read.enrolment.site not in removed_sites:
             attempt.deferred_sites[read.enrolment.site] = (
                 "its newest entries follow a payload file that its mirror lacks, and only the earlier ones "
                 "were read; the site's gate delivers that file, or logs its loss"

@@ -389,6 +389,8 @@ class Auditor:
             await model_check
         finally:
             model_check.cancel()
+        if findings.state == "ok" and self._records.find_removal():
+            findings.merge(await self._erasures.read_statements(timeout_seconds, is_removed=True))
         if findings.state == "ok" and self._model.has_quorum:
             await self._proposals.refresh_proposals(timeout_seconds, is_periodic)
         return reports, findings

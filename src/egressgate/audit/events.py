@@ -311,7 +311,10 @@ def _list_erasure_events(summary: AuditReport, cursor: _Cursor) -> Iterator[Even
                 "id": f"{summary.origin}/erasure/{digest}",
                 "time": row.signed_at,
                 "vendor_copy": "erased",
-            } | {name: getattr(row, name) for name in ("shard", "windows", "expired_sizes", "note")}
+            } | {
+                name: getattr(row, name)
+                for name in ("shard", "windows", "expired_sizes", "declined_starts", "note")
+            }
 
 
 def _list_proposal_events(summary: AuditReport, cursor: _Cursor) -> Iterator[Event]:

@@ -99,10 +99,12 @@ class ErasureStatement(Statement, frozen=True, kw_only=True):
     windows: ErasedWindows  # Removed on the owner's command.
     expired_sizes: tuple[Count, ...]  # By generation: the vendor chose to remove those below this index.
     time: Timestamp
+    # Of a removed site: a generation, and the index from which the shard has no payload.
+    declined_starts: tuple[tuple[Count, Count], ...] | msgspec.UnsetType = msgspec.UNSET
 
     @property
     def is_empty(self) -> bool:
-        return not (self.windows or any(self.expired_sizes))
+        return not (self.windows or any(self.expired_sizes) or self.declined_starts)
 
     def covers_release(
         self, position: tuple[int, int], first_window: datetime.date | None, window: datetime.date
@@ -110,7 +112,8 @@ class ErasureStatement(Statement, frozen=True, kw_only=True):
         """`position` is the release's generation and index."""
         generation, index = position
         is_expired = generation < len(self.expired_sizes) and index < self.expired_sizes[generation]
-        return is_expired or self.windows.matches_release(first_window, window)
+        is_declined = any(each == generation and start <= index for each, start in self.declined_starts or ())
+        return is_expired or is_declined or self.windows.matches_release(first_window, window)
 
 
 def combine_erasure_policies(policies: Iterable[ErasurePolicy]) -> ErasurePolicy:

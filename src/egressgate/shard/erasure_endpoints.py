@@ -3,6 +3,8 @@
 import asyncio
 from collections.abc import Awaitable, Callable
 
+import msgspec
+
 from egressgate.api.admission import SiteAdmission
 from egressgate.api.erasure import ADD_ERASURE, READ_ERASURE, ErasureNotice, ErasureReply
 from egressgate.api.expiry import ADD_MERGED_HEADS, ExpirySettings, MergedHeads
@@ -52,12 +54,16 @@ class ErasureEndpoints:
         if not (common := await self._find_common_removals(key)):
             return ErasureReply(statement=None)
         sizes = tuple(common[generation].expired_size for generation in sorted(common))
+        starts = [
+            (each, start) for each in sorted(common) if (start := common[each].declined_start) is not None
+        ]
         ledgers = self._store.get_snapshot(key).get_site_ledgers()
         statement = ErasureStatement(
             origin=key,
             windows=common[max(common)].windows,
             expired_sizes=sizes if any(sizes) else (),
             time=max([self._replica.get_time_seconds(), *(ledger.time for ledger in ledgers.values())]),
+            declined_starts=tuple(starts) or msgspec.UNSET,
         )
         return ErasureReply(statement=statement.sign_note(self._replica.settings.key))
 

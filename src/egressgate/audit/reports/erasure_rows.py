@@ -31,6 +31,7 @@ def list_statement_rows(statements: Statements) -> list[ErasureStatementRow]:
             signed_at=convert_to_datetime(body.time),
             windows=body.windows,
             expired_sizes=body.expired_sizes,
+            declined_starts=body.declined_starts or (),
             note=note,
         )
         for _, (mirror, body, note) in sorted(statements.items())
@@ -84,6 +85,10 @@ def describe_statement(row: ErasureStatementRow) -> str:
         f"the entries below {size} of generation {generation}, which the vendor expired"
         for generation, size in enumerate(row.expired_sizes)
         if size
+    ]
+    parts += [
+        f"the entries from {start} of generation {generation}, because the vendor removed the site"
+        for generation, start in row.declined_starts
     ]
     subjects = "; ".join(parts) or "no release"
     return (

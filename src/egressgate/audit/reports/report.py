@@ -109,6 +109,7 @@ class ErasureStatementRow(msgspec.Struct, frozen=True, kw_only=True):
     signed_at: datetime.datetime
     windows: ErasedWindows
     expired_sizes: tuple[int, ...]
+    declined_starts: tuple[tuple[int, int], ...] = ()
     note: str
 
 

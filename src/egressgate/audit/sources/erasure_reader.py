@@ -45,10 +45,10 @@ class ErasureReader:
                     raise self._store.create_corruption_error(error) from error
                 self.statements[statement.mirror.key] = statement
 
-    async def read_statements(self, timeout_seconds: float) -> Assessment:
+    async def read_statements(self, timeout_seconds: float, *, is_removed: bool = False) -> Assessment:
         """A missing statement is no finding here: the erasure stays pending, and then becomes overdue."""
         assessment, log = Assessment(), self._history.newest_copy
-        if log is None or not log.state.supports_feature(LogFeature.ERASURE):
+        if log is None or not (is_removed or log.state.supports_feature(LogFeature.ERASURE)):
             return assessment
         reads = [
             self._read_statement(
@@ -59,7 +59,7 @@ class ErasureReader:
                 min(timeout_seconds, LIVE_SERVER_OVERDUE_SECONDS) if holder.end_position else timeout_seconds,
             )
             for holder in list_payload_holders(self._history)
-            if holder.end_position is None or log.state.erasure_policy or self.statements
+            if holder.end_position is None or log.state.erasure_policy or self.statements or is_removed
         ]
         await asyncio.gather(*reads)
         return assessment
