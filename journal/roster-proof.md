@@ -20,7 +20,7 @@ The releaser first sends empty totals, and asks for the proof only if the gate c
 
 ## Cost
 
-- A release needs a third round trip to the vendor, which `release` overlaps with its reading. `releaser serve` gets its proof with the path check, 1.5 s before it sends, if that takes under 0.75 s.
+- A release needs a third round trip to the vendor. `releaser serve` gets its proof with the path check, 1.5 s before it sends, if that takes under 0.75 s.
 - A run during an outage of the witnesses commits nothing. It ends as `pending`, as before, and must be repeated.
 - A releaser must be upgraded after its gate.
 
@@ -43,11 +43,11 @@ The upgrade tests are weaker, because an upgraded releaser sends nothing to a le
 
 Medians in milliseconds, for 20,000 rows through a proxy with a round trip of 100 ms. Both versions ran at the same time on a busy machine, so compare only within a row.
 
-| Form | 0.4.0 | Now | Runs |
+| Form | 0.4.0 | With the proof | Runs |
 | --- | --- | --- | --- |
 | The command, with the proof after the reading | 908 | 1,097 | 5 |
 | The command, with the proof during the reading | 625 | 732 | 5 |
-| The command, with the proof during the import of pyarrow, as now | 602 | 695 | 20 |
+| The command, with the proof during the import of pyarrow | 602 | 695 | 20 |
 | The same, with no delay to the vendor | 410 | 457 | 20 |
 | `ReleaseClient.release`, whose reading is far shorter than a round trip | 269 | 370 | 5 |
 | `submit_totals`, after a pause | 255 | 363 | 5 |
@@ -56,6 +56,7 @@ Medians in milliseconds, for 20,000 rows through a proxy with a round trip of 10
 In seven traced commands, the proof had arrived before the reading began, and the one release request took 242 to 276 ms, against 243 to 265 ms in 0.4.0.
 The API has nothing to overlap on a small night, and stays one round trip slower unless the program calls `request_path_check` just before.
 A proof with `announce_release` was rejected, because programs rely on that call being invisible to the vendor. The overlap's cost is that the witnesses see when a manual run starts, even one whose files are then refused.
+That reveals the reading's duration, which no noise covers, and broke a test of 0.4.0's behaviour. So both overlaps (`c39128ff` and `8a52f9f5`) were removed again, and a manual run costs the round trip.
 
 In simulation, a release was delivered with a witness down, black-holed, slow, restored or emptied, with one or two replicas cut off from the vendor, and across an outage of 20 s.
 A quorum's slowness counts twice: at 6 s for each request, 12.3 s instead of 6.2 s. So witnesses that need about 30 s now exceed the default timeout. Three defects were fixed:

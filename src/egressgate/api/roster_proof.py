@@ -11,7 +11,6 @@ from typing import Annotated
 
 import msgspec
 
-from egressgate.api.announcement import Announcement
 from egressgate.api.log import Message
 from egressgate.api.witness import LogReport
 from egressgate.ledger.chain import RosterChain, RosterNotes, verify_chain
@@ -26,9 +25,6 @@ _Nonce = Annotated[bytes, msgspec.Meta(min_length=NONCE_SIZE_BYTES, max_length=N
 
 class RosterChallenge(Message, frozen=True, kw_only=True):
     challenge: _Nonce
-    announcement: Announcement | None = (
-        None  # The gate then refuses unless it could admit one of its queries.
-    )
 
 
 class SignedReport(Message, frozen=True, kw_only=True):

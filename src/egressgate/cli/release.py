@@ -2,7 +2,8 @@
 
 import asyncio
 import datetime
-from typing import Annotated
+from pathlib import Path
+from typing import TYPE_CHECKING, Annotated
 
 import typer
 
@@ -23,6 +24,9 @@ from egressgate.releaser.process import prepare_process
 from egressgate.releaser.reports import DryRunReport, Release, ReleaseReport
 from egressgate.releaser.results import Diagnostics
 from egressgate.transport.timing import DEFAULT_TIMEOUT_SECONDS
+
+if TYPE_CHECKING:
+    from egressgate.releaser.client import ReleaseClient
 
 app = create_app()
 
@@ -63,15 +67,9 @@ def release_outcomes(
     Running it again is safe: a query that already has a release for the window returns the original.
     """
     window_date, names = _parse_window(window), query_names or []
-    prepare_process("egressgate.releaser.command_client")
-    from egressgate.releaser.command_client import open_command_client  # --help must not import TLS.
-    from egressgate.releaser.config import ReleaserConfig
-    from egressgate.transport.config import load_config
 
     async def run_release() -> ReleaseReport | DryRunReport:
-        async with open_command_client(
-            load_config(config, ReleaserConfig), None if is_dry_run else window_date, names, timeout_seconds
-        ) as client:
+        async with _create_client(config) as client:
             try:
                 if is_dry_run:
                     return await client.dry_run(
@@ -103,6 +101,13 @@ def release_outcomes(
     if report.exit_code == UnavailableError.exit_code:
         print_progress("error: not finished before the timeout; running the command again is safe")
     raise typer.Exit(report.exit_code)
+
+
+def _create_client(config: Path) -> "ReleaseClient":
+    prepare_process()
+    from egressgate.releaser.client import ReleaseClient  # --help must not import pyarrow.
+
+    return ReleaseClient.from_config_file(config)
 
 
 def _parse_window(text: str) -> datetime.date:

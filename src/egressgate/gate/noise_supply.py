@@ -104,7 +104,7 @@ class NoiseSupply:
     async def announce_release(self, announcement: Announcement) -> Empty:
         self._log.require_leadership()
         ledger = self._log.store.state
-        if charges := self.find_admissible_charges(ledger, announcement):
+        if charges := self._find_admissible_charges(ledger, announcement):
             reservation = self._reservation
             if reservation is None or not self._is_current(reservation, ledger):
                 self._erase_reservation()
@@ -117,7 +117,7 @@ class NoiseSupply:
             self._log.notify_waiters()
         return Empty()
 
-    def find_admissible_charges(self, ledger: SiteLedger, announcement: Announcement) -> dict[str, Charge]:
+    def _find_admissible_charges(self, ledger: SiteLedger, announcement: Announcement) -> dict[str, Charge]:
         schedule = ledger.get_schedule()
         if (
             schedule is None

@@ -18,13 +18,13 @@ from egressgate.api.policy_version import (
     parse_policy_version,
 )
 from egressgate.api.proposals import LIST_OUTBOUND_AUTHORITIES, PROBE_PROPOSAL
-from egressgate.api.roster_proof import PROVE_ROSTER, RosterChallenge, RosterProof
+from egressgate.api.roster_proof import PROVE_ROSTER
 from egressgate.api.serial_reports import REPORT_SERIALS
 from egressgate.api.shard import Proposal
 from egressgate.api.stop import GET_STOP, STOP, StopReply
 from egressgate.api.successor import GET_PREDECESSOR
-from egressgate.api.withdrawals import GET_WITHDRAWN, WithdrawnRequest
-from egressgate.errors import InputError, RefusedError, UpgradeNeededError
+from egressgate.api.withdrawals import GET_WITHDRAWN
+from egressgate.errors import InputError, UpgradeNeededError
 from egressgate.gate import recovery, successor
 from egressgate.gate.access import check_client_certificate, get_roster_view
 from egressgate.gate.commands import (
@@ -117,7 +117,9 @@ class GateService:
         )
         router.add_endpoint(CHECK_PATHS, lambda *_: self._path_checker.request_check(), ("releaser",))
         router.add_endpoint(UPLOAD_TOTALS, lambda message, _: uploads.receive_chunks(message), ("releaser",))
-        router.add_endpoint(PROVE_ROSTER, self._prove_roster, ("releaser",))
+        router.add_endpoint(
+            PROVE_ROSTER, lambda message, _: log.prove_roster(message.challenge), ("releaser",)
+        )
         router.add_endpoint(gate.RELEASE, self._run_release, ("releaser",))
         router.add_endpoint(
             gate.FIND_RELEASED, lambda message, _: find_released_queries(log, message), ("releaser",)
@@ -248,16 +250,6 @@ class GateService:
         # An idle gate opens a period only with the release for which this plan is requested.
         is_period_due = ledger.needs_period(estimate_time(self.log))
         return gate.PlanReply(plan=ledger.next_plan if ledger.next_plan and is_period_due else ledger.plan)
-
-    async def _prove_roster(self, message: RosterChallenge, _: Request) -> RosterProof:
-        # A refused or repeated run must stay invisible to the vendor.
-        if (announcement := message.announcement) is not None:
-            request = WithdrawnRequest(window=announcement.window, queries=announcement.queries)
-            refusals = (await predict_refusals(self.log, request)).refusals
-            charges = self._noise_supply.find_admissible_charges(self.log.store.state, announcement)
-            if not self.log.is_checked or charges.keys() <= refusals.keys():
-                raise RefusedError("the gate cannot admit any announced query now")
-        return await self.log.prove_roster(message.challenge)
 
     async def _run_release(self, message: gate.ReleaseRequest, request: Request) -> gate.ReleaseReply:
         if (version := parse_policy_version(request.headers)) is None:

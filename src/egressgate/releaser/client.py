@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import datetime
+import functools
 import random
 from collections.abc import Collection, Iterable, Mapping
 from os import PathLike
@@ -11,19 +12,21 @@ from typing import Literal, Self
 
 import msgspec
 
-from egressgate.api.announcement import ANNOUNCE, CHECK_PATHS
+from egressgate.api.announcement import ANNOUNCE, CHECK_PATHS, Announcement
 from egressgate.api.gate import (
     FIND_RELEASED,
     GET_PLAN,
     GET_POLICY,
+    GET_ROSTER,
     RELEASE,
     ReleaseOutcome,
     ReleaseReply,
     ReleaseRequest,
     WindowRequest,
 )
-from egressgate.api.log import Empty
+from egressgate.api.log import Empty, RosterView
 from egressgate.api.policy_version import PolicyVersionClient, pin_policy
+from egressgate.api.replica_serials import ReplicaSerials, get_serials_file
 from egressgate.api.vouching import VouchedGroupClient
 from egressgate.api.withdrawals import GET_WITHDRAWN, WithdrawnRequest
 from egressgate.errors import (
@@ -34,7 +37,7 @@ from egressgate.errors import (
     RefusedError,
     UnavailableError,
 )
-from egressgate.ledger.cadence import list_due_names
+from egressgate.ledger.cadence import is_due, list_due_names
 from egressgate.ledger.canonical import compute_digest
 from egressgate.ledger.chain import Trust
 from egressgate.ledger.period import convert_to_date
@@ -43,16 +46,17 @@ from egressgate.privacy.plan import decode_plan
 from egressgate.releaser.config import ReleaserConfig
 from egressgate.releaser.reports import DECLINED_REASON, DryRunReport, Release, ReleaseReport
 from egressgate.releaser.results import Diagnostics, Totals
-from egressgate.releaser.sending.due_queries import build_announcement, encode_due_plan, list_cadence_warnings
+from egressgate.releaser.sending.due_queries import encode_due_plan, list_cadence_warnings
 from egressgate.releaser.sending.estimates import advance_ledger, estimate_charges
 from egressgate.releaser.sending.file_values import add_file_values
-from egressgate.releaser.sending.gate_connection import GateConnection, open_gate_connection
 from egressgate.releaser.sending.manual_days import (
     ManualAttempt,
     get_manual_days_file,
     record_first_release,
     record_manual_attempt,
 )
+from egressgate.releaser.sending.pause_record import get_pause_file, read_pause, store_pause
+from egressgate.releaser.sending.roster_confirmation import RosterConfirmation
 from egressgate.releaser.sending.totals_sender import TotalsSender
 from egressgate.releaser.sending.verification import verify_reply
 from egressgate.releaser.sources.client_calls import ClientCalls
@@ -61,7 +65,9 @@ from egressgate.releaser.sources.marker import check_base_version
 from egressgate.releaser.sources.store import FileEntry
 from egressgate.releaser.totals import compute_totals_in_thread
 from egressgate.transport.config import load_config
+from egressgate.transport.http_client import CertificateReloadingClient, create_internal_client
 from egressgate.transport.interfaces import HttpClient
+from egressgate.transport.rpc import call_endpoint
 from egressgate.transport.site_config import read_time_seconds
 from egressgate.transport.timing import CALL_TIMEOUT_SECONDS
 
@@ -88,9 +94,8 @@ class ReleaseClient:
         http: HttpClient | None = None,
         trust: Trust | None = None,
         random_source: random.Random | None = None,
-        connection: GateConnection | None = None,
     ) -> None:
-        """The keyword arguments replace the TLS client, trust file, source of attempt IDs and connection.
+        """The keyword arguments replace the TLS client, the trust file and the source of attempt IDs.
 
         Without `http`, entering the client raises InputError unless `replica-serials.json` exists.
         """
@@ -99,36 +104,47 @@ class ReleaseClient:
         self._anchor = (trust or load_config(config.trust_file, Trust)).site
         self._random = random_source or random.SystemRandom()
         self._resources = contextlib.AsyncExitStack()
-        if http is not None:
-            connection = GateConnection(config, self._anchor, PolicyVersionClient(http), self._random)
-        self._connection = connection
+        self._gate = None if http is None else self._create_gate(PolicyVersionClient(http))
 
     @classmethod
     def from_config_file(cls, path: str | PathLike[str]) -> Self:
         return cls(load_config(Path(path), ReleaserConfig))
 
     async def __aenter__(self) -> Self:
-        if self._connection is None:
-            self._connection = await self._resources.enter_async_context(
-                open_gate_connection(self.config, self._anchor, self._random)
+        if self._gate is None:
+            self._load_serials().require_file()
+            pooled = await self._resources.enter_async_context(
+                create_internal_client(self.config.tls, ["gate"])
             )
-            self._resources.callback(setattr, self, "_connection", None)
+            http, path = CertificateReloadingClient(pooled), get_pause_file(self.config.tls, self._anchor)
+            self._gate = self._create_gate(
+                PolicyVersionClient(http, read_pause(path), functools.partial(store_pause, path))
+            )
+            self._resources.push_async_callback(self._gate.cancel_polls)
+            self._resources.callback(setattr, self, "_gate", None)
         return self
 
     async def __aexit__(self, *_: object) -> None:
         await self._resources.aclose()
 
-    def _get_connection(self) -> GateConnection:
-        if self._connection is None:
-            raise RuntimeError("ReleaseClient must be used inside `async with`")
-        return self._connection
+    def _load_serials(self) -> ReplicaSerials:
+        return ReplicaSerials(get_serials_file(self.config.tls), self._anchor.origin)
+
+    def _create_gate(self, http: PolicyVersionClient) -> VouchedGroupClient:
+        self._versions = http
+        serials = self._load_serials()
+        gate = VouchedGroupClient(http, self.config.gate_urls, self._anchor, serials, _fetch_roster_view)
+        self._confirmation = RosterConfirmation(gate, self._random)
+        return gate
 
     def _get_gate(self) -> VouchedGroupClient:
-        return self._get_connection().gate
+        if self._gate is None:
+            raise RuntimeError("ReleaseClient must be used inside `async with`")
+        return self._gate
 
     def require_new_windows(self) -> None:
         """Make the gate refuse this connection's further queries for any window that has a release."""
-        self._get_connection().versions.requires_new_window = True
+        self._versions.requires_new_window = True
 
     async def fetch_plan(self, timeout_seconds: float = DEFAULT_TIMEOUT_SECONDS) -> bytes:
         """Return the approved plan in its canonical encoding. Raises RefusedError if there is none."""
@@ -219,9 +235,19 @@ class ReleaseClient:
         Nothing is sent for fewer than `min_value_count` values. A failure, or a gate without the endpoint,
         only leaves the draw to the release, and raises nothing.
         """
+        query_names = tuple(query_names)
         _check_window(window)
-        announcement, value_count = build_announcement(encoded_plan, window, tuple(query_names))
-        if value_count >= max(1, min_value_count):
+        queries = [
+            each
+            for each in decode_plan(encoded_plan).queries
+            if is_due(each.cadence, window) and (not query_names or each.name in query_names)
+        ]
+        if sum(query.size for query in queries) >= max(1, min_value_count):
+            announcement = Announcement(
+                window=window,
+                plan_sha256=compute_digest(encoded_plan),
+                queries=[each.name for each in queries],
+            )
             with contextlib.suppress(EgressGateError):
                 await self._get_gate().call(ANNOUNCE, announcement, timeout_seconds)
 
@@ -236,7 +262,7 @@ class ReleaseClient:
         with contextlib.suppress(EgressGateError):
             await self._get_gate().call(CHECK_PATHS, Empty(), timeout_seconds)
             if confirms_roster:
-                await self._get_connection().confirmation.confirm_roster(deadline - loop.time())
+                await self._confirmation.confirm_roster(deadline - loop.time())
 
     async def release(
         self,
@@ -322,22 +348,20 @@ class ReleaseClient:
                 encoded_plan, window, query_names=planned_names, timeout_seconds=announcement_timeout_seconds
             )
             remaining_seconds = deadline - loop.time()
-            announcement, _value_count = build_announcement(encoded_plan, window, planned_names)
-            with self._get_connection().confirmation.prefetch_proof(announcement, remaining_seconds):
-                totals = await calls.close_if_cancelled(
-                    compute_totals_in_thread(due_plan, files, planned_names, options=self._read_options)
-                )
-                request = _build_request(
-                    encoded_plan, {**totals.payloads, **dropped}, window, base_version, wait_for, attempt_id
-                )
-                if ledger is not None:
-                    await self._record_files(ledger, request, files.entries)
-                deadline = loop.time() + remaining_seconds
-                try:
-                    with policy_scope:
-                        report = await self._submit_request(request, encoded_plan, deadline)
-                except ConflictError:
-                    continue  # The owner changed the plan or the pinned policy while the files were read.
+            totals = await calls.close_if_cancelled(
+                compute_totals_in_thread(due_plan, files, planned_names, options=self._read_options)
+            )
+            request = _build_request(
+                encoded_plan, {**totals.payloads, **dropped}, window, base_version, wait_for, attempt_id
+            )
+            if ledger is not None:
+                await self._record_files(ledger, request, files.entries)
+            deadline = loop.time() + remaining_seconds
+            try:
+                with policy_scope:
+                    report = await self._submit_request(request, encoded_plan, deadline)
+            except ConflictError:
+                continue  # The owner changed the plan or the pinned policy while the files were read.
             await self._record_first_release(report, attempt_id)
             diagnostics = totals.diagnostics
             return msgspec.structs.replace(
@@ -450,8 +474,8 @@ class ReleaseClient:
 
     async def _call_release(self, request: ReleaseRequest, deadline: float) -> ReleaseReply:
         """Send the totals only once the gate can admit them, and the witnesses have confirmed its roster."""
-        loop, connection, gate = asyncio.get_running_loop(), self._get_connection(), self._get_gate()
-        if connection.versions.is_leader_unchecked or not connection.confirmation.is_valid():
+        loop, gate = asyncio.get_running_loop(), self._get_gate()
+        if self._versions.is_leader_unchecked or not self._confirmation.is_valid():
             empty_request = msgspec.structs.replace(request, totals=dict.fromkeys(request.totals, b""))
             try:
                 return await gate.call(RELEASE, empty_request, deadline - loop.time())
@@ -459,7 +483,7 @@ class ReleaseClient:
                 # A gate checks the sizes of the totals only once it could admit them.
                 if type(error) is not InputError:
                     raise
-            await connection.confirmation.renew_if_expired(deadline - loop.time())
+            await self._confirmation.renew_if_expired(deadline - loop.time())
         return await gate.call(RELEASE, request, deadline - loop.time())
 
     async def _submit_request(
@@ -471,10 +495,7 @@ class ReleaseClient:
         replies: dict[str, ReleaseReply] = {}  # By query: the one that proves its release.
         final_statuses = ("refused", "delivered", "lost", request.wait_for)
         sender = TotalsSender(
-            self._get_gate(),
-            request.totals,
-            self._random,
-            self._get_connection().confirmation.renew_if_expired,
+            self._get_gate(), request.totals, self._random, self._confirmation.renew_if_expired
         )
         first_deadline = deadline
         while request.totals and (remaining_seconds := deadline - loop.time()) > 0:
@@ -548,6 +569,10 @@ def release_outcomes(
             )
 
     return asyncio.run(run_release())
+
+
+async def _fetch_roster_view(http: HttpClient, url: str, timeout_seconds: float) -> RosterView:
+    return await call_endpoint(http, url, GET_ROSTER, Empty(), timeout_seconds)
 
 
 async def _find_files(

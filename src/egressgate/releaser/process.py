@@ -6,9 +6,9 @@ from egressgate.node.core_dumps import disable_core_dumps
 from egressgate.node.imports import import_frozen_module
 
 
-def prepare_process(module_name: str = "egressgate.releaser.client") -> None:
-    """Disable core dumps, and import `module_name` as cheaply as possible."""
+def prepare_process() -> None:
+    """Disable core dumps, and import the release client as cheaply as possible."""
     disable_core_dumps()
     # pyarrow imports numpy if it can, which takes 50 ms and starts a thread for each core. Nothing uses it.
     sys.modules.setdefault("numpy", None)  # type: ignore[arg-type]
-    import_frozen_module(module_name)
+    import_frozen_module("egressgate.releaser.client")

@@ -137,12 +137,9 @@ async def release_file(site: SimulatedSite, directory: Path, read_seconds: float
         return [each.status for each in (await create_releaser(site).release(path, START_DATE)).releases]
 
 
-@pytest.mark.parametrize(
-    ("read_seconds", "delay_seconds", "expected_proof_count"),
-    [(0.05, 0.1, 1), (1, 0.1, 1), (1, 3, 1), (3, 0.1, 2), (3, 4, 2)],
-)
-def test_proof_overlaps_the_reading_and_is_repeated_if_it_expires(
-    tmp_path: Path, read_seconds: float, delay_seconds: float, expected_proof_count: int
+@pytest.mark.parametrize(("read_seconds", "delay_seconds"), [(0.05, 0.1), (3, 0.1), (3, 4)])
+def test_one_proof_follows_the_reading_and_so_hides_its_duration(
+    tmp_path: Path, read_seconds: float, delay_seconds: float
 ) -> None:
     @simulate_site()
     async def run_scenario(site: SimulatedSite) -> None:
@@ -150,8 +147,8 @@ def test_proof_overlaps_the_reading_and_is_repeated_if_it_expires(
         requests = record_all_requests(site)
         site.sent_paths.clear()
         assert await release_file(site, tmp_path, read_seconds) == DELIVERED
-        assert site.sent_paths.index(REPORT_LOG.path) < site.sent_paths.index("end of reading")
-        assert count_proofs(requests) == expected_proof_count
+        assert site.sent_paths[0] == "end of reading"
+        assert count_proofs(requests) == 1
 
     run_scenario()
 
@@ -169,7 +166,7 @@ def test_reading_for_a_refused_or_repeated_run_causes_no_request(tmp_path: Path,
     run_scenario()
 
 
-def test_failed_proof_during_the_reading_permits_no_totals(tmp_path: Path, monkeypatch) -> None:
+def test_failed_proof_permits_no_totals(tmp_path: Path, monkeypatch) -> None:
     monkeypatch.setattr(roster_prover, "confirms_roster", lambda *_: True)
 
     @simulate_site()

@@ -140,6 +140,7 @@ def test_vendor_sees_requests_only_at_fixed_offsets_from_send_times(
         check_times = [time - lead_seconds for time in send_times for lead_seconds in (10, 1.5)]
         assert set(requests) == {
             *itertools.product(check_times, ("/add-checkpoint", "/v1/mirror-head")),
+            *((time - 1.5, "/v1/report") for time in send_times),
             *itertools.product(send_times[-1:], ("/add-checkpoint", "/v1/deliver")),
         }
 

@@ -84,7 +84,9 @@ def test_day_that_is_partly_released_while_its_totals_wait_is_not_completed(tmp_
             await asyncio.sleep(SEND_TIME_SECONDS - 2 - site.get_time_seconds())
             await site.create_client().release(directory, WINDOW, query_names=["tasks"])
             await list_released_ages(site, 1)
-        assert (len(site.release_times), scheduler.metrics.partial_windows) == (1, {WINDOW})
+        # The manual run sends empty totals before it has a proof of the roster. The scheduler sends nothing.
+        assert [size_bytes > 0 for size_bytes in site.totals_sizes_bytes] == [False, True]
+        assert scheduler.metrics.partial_windows == {WINDOW}
 
     directory = publish_day(tmp_path, 1).directory
     run_scenario(scenario)
@@ -96,7 +98,8 @@ def test_day_that_is_partly_released_while_its_request_is_delayed_is_not_complet
             await asyncio.sleep(SEND_TIME_SECONDS - 0.5 - site.get_time_seconds())  # After the last check.
             await site.create_client().release(directory, WINDOW, query_names=["tasks"])
             await list_released_ages(site, 1)
-        assert (len(site.release_times), scheduler.metrics.partial_windows) == (2, {WINDOW})
+        assert [size_bytes > 0 for size_bytes in site.totals_sizes_bytes] == [False, True, True]
+        assert scheduler.metrics.partial_windows == {WINDOW}
         assert not (await site.fetch_ledger()).is_released(WINDOW, "update")
 
     directory = publish_day(tmp_path, 1).directory

@@ -1,12 +1,10 @@
 """Restricts a run to the queries that are due for its window."""
 
 import datetime
-from collections.abc import Collection, Iterable
+from collections.abc import Iterable
 
-from egressgate.api.announcement import Announcement
 from egressgate.errors import InputError
 from egressgate.ledger.cadence import describe_cadence_error, is_due
-from egressgate.ledger.canonical import compute_digest
 from egressgate.privacy.plan import Plan, decode_plan, encode_plan
 
 
@@ -43,18 +41,3 @@ def list_cadence_warnings(
         "are weekly; write the whole week's rows to its Sunday"
         for table in sorted(list_unread_tables(encoded_plan, window).intersection(present_tables))
     ]
-
-
-def build_announcement(
-    encoded_plan: bytes, window: datetime.date, query_names: Collection[str]
-) -> tuple[Announcement, int]:
-    """Return the announcement of the due queries, and their number of values."""
-    queries = [
-        each
-        for each in decode_plan(encoded_plan).queries
-        if is_due(each.cadence, window) and (not query_names or each.name in query_names)
-    ]
-    announcement = Announcement(
-        window=window, plan_sha256=compute_digest(encoded_plan), queries=[each.name for each in queries]
-    )
-    return announcement, sum(each.size for each in queries)

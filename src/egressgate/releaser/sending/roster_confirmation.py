@@ -1,14 +1,11 @@
 """Keeps totals from replaced replicas that pose as a majority. See journal/roster-proof.md."""
 
 import asyncio
-import contextlib
 import math
 import random
-from collections.abc import Iterator
 
 import msgspec
 
-from egressgate.api.announcement import Announcement
 from egressgate.api.roster_proof import (
     PROVE_ROSTER,
     RosterChallenge,
@@ -19,7 +16,7 @@ from egressgate.api.roster_proof import (
 )
 from egressgate.api.vouching import VOUCHER_LIFETIME_SECONDS, VouchedGroupClient
 from egressgate.api.witness import REPORT_LOG, LogQuery, LogReport
-from egressgate.errors import EgressGateError, NotFoundError, UnavailableError, VerificationError
+from egressgate.errors import NotFoundError, UnavailableError, VerificationError
 from egressgate.ledger.chain import RosterChain
 from egressgate.tlog.keys import parse_verifier_key
 from egressgate.transport.interfaces import Request
@@ -34,17 +31,14 @@ class RosterConfirmation:
         self._gate = gate
         self._random = random_source
         self._expiry_time = -math.inf
-        self._prefetch_expiry_times: dict[asyncio.Task[bool], float] = {}
 
     def is_valid(self) -> bool:
         return asyncio.get_running_loop().time() < self._expiry_time
 
-    async def confirm_roster(self, timeout_seconds: float, announcement: Announcement | None = None) -> None:
+    async def confirm_roster(self, timeout_seconds: float) -> None:
         """Raise `UnavailableError` unless the client now refuses every replica that was replaced."""
         start_time = asyncio.get_running_loop().time()
-        request = RosterChallenge(
-            challenge=self._random.randbytes(NONCE_SIZE_BYTES), announcement=announcement
-        )
+        request = RosterChallenge(challenge=self._random.randbytes(NONCE_SIZE_BYTES))
         try:
             proof = await self._gate.call(PROVE_ROSTER, request, timeout_seconds)
         except NotFoundError:
@@ -54,43 +48,9 @@ class RosterConfirmation:
         verify_roster_proof(proof, self._gate.add_chain(proof.roster_notes), request.challenge)
         self._expiry_time = start_time + VOUCHER_LIFETIME_SECONDS
 
-    @contextlib.contextmanager
-    def prefetch_proof(self, announcement: Announcement, timeout_seconds: float) -> Iterator[None]:
-        """Request a proof while the block reads the totals. `renew_if_expired` repeats one that fails."""
-
-        async def fetch_proof() -> bool:
-            with contextlib.suppress(EgressGateError):
-                await self.confirm_roster(timeout_seconds, announcement)
-                return True
-            return False
-
-        start_time = asyncio.get_running_loop().time()
-        expiry_time = max([self._expiry_time, *self._prefetch_expiry_times.values()])
-        if expiry_time - start_time > VOUCHER_LIFETIME_SECONDS / 2:
-            yield
-            return
-        task = asyncio.create_task(fetch_proof())
-        self._prefetch_expiry_times[task] = start_time + VOUCHER_LIFETIME_SECONDS
-        task.add_done_callback(self._prefetch_expiry_times.pop)
-        try:
-            yield
-        finally:
-            task.cancel()
-
     async def renew_if_expired(self, timeout_seconds: float) -> None:
-        loop = asyncio.get_running_loop()
-        start_time = loop.time()
-        tasks = [
-            task for task, expiry_time in self._prefetch_expiry_times.items() if start_time < expiry_time
-        ]
-        if tasks and not self.is_valid():
-            done, _ = await asyncio.wait(
-                tasks, timeout=timeout_seconds / 2, return_when=asyncio.FIRST_COMPLETED
-            )
-            if any(not task.cancelled() and task.result() for task in done):
-                return  # Like a new proof, it serves its waiters however long it took.
         if not self.is_valid():
-            await self.confirm_roster(start_time + timeout_seconds - loop.time())
+            await self.confirm_roster(timeout_seconds)
 
 
 def verify_roster_proof(proof: RosterProof, chain: RosterChain, challenge: bytes) -> None:
