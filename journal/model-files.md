@@ -65,7 +65,9 @@ After each case it checked the version's number and release count, `model verify
 | The whole shard emptied at that time | The merge was correct. `model verify` exited with 75 until the gates had refilled it |
 | Two merges at once, with one label and with two; a revert, a pin and a publish | Correct |
 | Damaged files, deleted files, an old disk and an empty disk, at the leader and at every replica | Correct. `model recover` took 7 s for 16 versions |
-| A flipped bit in every file of every shard replica, and the model log emptied before any scrub | No copy of the usage files was left. It showed the first two bugs below. The run ended there, so an old disk at the shard was not tried |
+| A flipped bit in every file of every shard replica, and the model log emptied before any scrub | No copy of the usage files was left. It showed the first two bugs below. The run ended there |
+| Deleted files, an old disk and an empty disk at every shard replica; then a merge, and the model log emptied | Correct |
+| A kill, a power loss and ENOSPC at each step of the leader, a follower and a shard replica: 341 faults | Nothing was lost. The leader's full disk took 157 s, and 24 s after its fix |
 | An auditor of 0.4.0 pulls a version of 0.4.0 and one in files, and audits | Correct |
 | An operator of 0.4.0 merges after a version with Adam | Exit 1, "not a valid VersionList". The changelog has the upgrade step |
 
@@ -74,6 +76,7 @@ Each fix has a test that failed before it:
 | Bug | Fix |
 | --- | --- |
 | After one lost file, a recovery never copied that version's other files. It also advised a restore of the shard before it had copied the later versions | It copies all that exists, and then reports the loss |
+| A leader with a full disk kept leading and refused every upload. It would also have repeated a failed sync | It stops, as a gate does |
 | A pull of a missing file said "no reply" | The transfer waits 0.1 s for the request's own error |
 | If two queries shared a definition, `model init` left the weights under the first name at zero, or refused them. The code of 0.4.0 is the same | Either name counts |
 | `model recover` had a fixed timeout; a merge report and a version of 0.4.0 were single bodies | Progress restarts the timeout, and both move in chunks |
