@@ -92,10 +92,19 @@ def test_site_recovers_from_delivered_roster_branches_with_a_move(seed, steps):
     assert run_steps(seed, parse_steps(steps)).counts["restores of owner"] == 1
 
 
-@pytest.mark.xfail(strict=True, raises=ViolationError, reason="only restored witnesses hold the branch")
-def test_lifetime_spend_counts_a_branch_that_only_restored_witnesses_hold():
-    steps = "backup a; release 3; backup b; restore a gate witnesses shard-0; release 0; restore b witnesses"
+@pytest.mark.parametrize(
+    "later_steps",
+    ["release 0; restore b witnesses", "release 0; release 1; restore b witnesses; release 2"],
+    ids=["equal-tree", "larger-tree"],
+)
+def test_lifetime_spend_counts_a_branch_that_only_restored_witnesses_hold(later_steps):
+    steps = f"backup a; release 3; backup b; restore a gate witnesses shard-0; {later_steps}"
     assert run_steps(2407072, parse_steps(steps)).counts["restores of witnesses"] == 2
+
+
+def test_witnesses_that_catch_up_on_their_own_branch_cause_no_successor():
+    steps = "release 3; backup a; release 0; restore a witnesses"
+    assert run_steps(0, parse_steps(steps)).counts["successors"] == 0
 
 
 @pytest.mark.xfail(strict=True, raises=ViolationError, reason="the recovery needs a deleted owner key")

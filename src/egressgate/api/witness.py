@@ -53,6 +53,7 @@ class LogReport(Message, frozen=True, kw_only=True, omit_defaults=True):
     trees: tuple[
         CosignedTree, ...
     ] = ()  # The last cosigned trees, oldest first. Each extends the one before.
+    replaced_trees: tuple[CosignedTree, ...] = ()  # Earlier ones, which it left without a consistency proof.
 
 
 class KnownCheckpoints(Message, frozen=True, kw_only=True):

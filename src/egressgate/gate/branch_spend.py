@@ -7,7 +7,7 @@ prefix. journal/branch-spend.md has the argument.
 
 import asyncio
 import logging
-from collections.abc import AsyncIterator, Iterable, Sequence
+from collections.abc import AsyncIterator, Iterable, Mapping, Sequence
 from typing import NamedTuple
 
 from egressgate.api.witness import CosignedTree
@@ -23,7 +23,9 @@ from egressgate.ledger.log_state import MAX_RUN_LENGTH, Leaf
 from egressgate.ledger.roster import TreeHead
 from egressgate.ledger.site_ledger import SiteLedger
 from egressgate.signedlog.mirror_copy import Branch
+from egressgate.signedlog.replaced_branch import find_replaced_branch
 from egressgate.tlog.checkpoint import Checkpoint
+from egressgate.tlog.keys import VerifierKey
 from egressgate.tlog.merkle import compute_root
 
 logger = logging.getLogger(__name__)
@@ -39,7 +41,19 @@ class WitnessedFork(NamedTuple):
 
 async def find_witnessed_fork(log: GateLog, chain: RosterChain, generation: int) -> WitnessedFork | None:
     """Return None if the forfeit must cover a continuation of the gate's own copy."""
-    trees_by_key = await log.refiller.fetch_cosigned_trees(chain, generation, waits_for_all=False)
+    reports = await log.refiller.fetch_tree_reports(chain, generation, waits_for_all=False)
+    fork = _find_current_fork(log, chain, generation, {key: each.trees for key, each in reports.items()})
+    if replaced := find_replaced_branch(log.store, chain.get_last_roster(generation), reports):
+        return WitnessedFork(generation, min(replaced.shared_size, (fork or replaced).shared_size), None)
+    return fork
+
+
+def _find_current_fork(
+    log: GateLog,
+    chain: RosterChain,
+    generation: int,
+    trees_by_key: Mapping[VerifierKey, Sequence[CosignedTree]],
+) -> WitnessedFork | None:
     comparison = compare_witness_trees(log, chain, generation, trees_by_key)
     if comparison.is_confirmed or not comparison.contradictions:
         head = log.store.heads[generation]

@@ -20,6 +20,7 @@ from egressgate.ledger.roster import UNKNOWN_ROOT, Mirror, TreeHead
 from egressgate.signedlog.file_search import SKIPPED_SHARD_SETTING
 from egressgate.signedlog.log import refuse_invalid_entry
 from egressgate.signedlog.refill import SURVEYED_SIZE_SETTING
+from egressgate.signedlog.replaced_branch import REPLACED_BRANCH_SOURCE
 from egressgate.signedlog.rollback_check import (
     ARCHIVE_SOURCE,
     Rollback,
@@ -76,6 +77,8 @@ async def recover_from_chain(log: GateLog, request: ChainRecoveryRequest) -> Cha
         return ChainRecoveryReply(recovery=recovery, times_seconds=[int(log.environment.get_time_seconds())])
     reports, failure = await refiller.survey_witnesses(archived)  # The mirror may have shown a longer chain.
     await refiller.check_lost_rosters(archived)
+    if failure is None:
+        await refiller.check_replaced_trees(refiller.select_chain(archived))
     # The log's own check also needs the witnesses that a lost roster has replaced.
     is_check_blocked = are_witnesses_lost or (request.skips_lost_witnesses and not log.is_checked)
     if is_check_blocked and not _can_override_follow(log, archived):
@@ -183,7 +186,7 @@ def _select_last_witnessed(log: GateLog, chain: RosterChain, rollback: Rollback)
         return TreeHead(forked.size, forked.root.hex())
     is_current = origin == log.store.state.chain.roster.origin
     heads = [log.get_last_witnessed() if is_current else TreeHead(0, EMPTY_ROOT.hex())]
-    for report in rollback.reports:
+    for report in (each for each in rollback.reports if each.source != REPLACED_BRANCH_SOURCE):
         if report.checkpoint is not None and report.checkpoint.origin == origin:
             heads.append(TreeHead(report.checkpoint.size, report.checkpoint.root.hex()))
     head = max(heads, key=lambda head: (head.size, head.root))

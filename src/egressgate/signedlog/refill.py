@@ -7,7 +7,7 @@ import itertools
 from collections.abc import Callable, Iterator
 from typing import Any
 
-from egressgate.api.witness import CosignedTree
+from egressgate.api.witness import CosignedTree, LogReport
 from egressgate.errors import (
     AuthorizationError,
     CorruptStateError,
@@ -28,6 +28,7 @@ from egressgate.signedlog.mirror_link import MirrorLink
 from egressgate.signedlog.model_copy import copy_model_log
 from egressgate.signedlog.outbound import WitnessAttempt, get_mirror
 from egressgate.signedlog.publisher import Publisher
+from egressgate.signedlog.replaced_branch import REPLACED_BRANCH_SOURCE, find_replaced_branch
 from egressgate.signedlog.replica import LogReplica
 from egressgate.signedlog.rollback_check import (
     ARCHIVE_SOURCE,
@@ -123,33 +124,44 @@ class Refiller:
             if self.select_chain(archived) == chain:
                 return reports, failure
 
+    async def check_replaced_trees(self, chain: RosterChain) -> None:
+        """Halt the log if the witnesses of `chain` have left another branch, whose releases it must count."""
+        reports = await self.fetch_tree_reports(chain, chain.roster.generation, waits_for_all=False)
+        await self._replica.node.confirm_leadership()
+        if branch := find_replaced_branch(self._replica.store, chain.roster, reports):
+            checkpoint = Checkpoint(chain.roster.origin, branch.tree.size, branch.tree.root_prefix)
+            self.add_archive(REPLACED_BRANCH_SOURCE, self._replica.store.state.chain, checkpoint)
+
     async def fetch_cosigned_trees(
-        self, chain: RosterChain, generation: int, *, waits_for_all: bool = True
+        self, chain: RosterChain, generation: int
     ) -> dict[VerifierKey, tuple[CosignedTree, ...]]:
         """Return the last trees of `generation` that each current witness has cosigned, oldest first."""
-        outbound, trees_by_key = self._replica.outbound, {}
+        return {key: each.trees for key, each in (await self.fetch_tree_reports(chain, generation)).items()}
+
+    async def fetch_tree_reports(
+        self, chain: RosterChain, generation: int, *, waits_for_all: bool = True
+    ) -> dict[VerifierKey, LogReport]:
+        outbound, reports = self._replica.outbound, {}
         roster = chain.get_last_roster(generation)
 
         async def request_trees(witness: Witness, attempt: WitnessAttempt) -> None:
-            trees: tuple[CosignedTree, ...] = ()
+            report = LogReport(roster_notes=(), checkpoint=None)
             if not witness.is_standard and witness in roster.witnesses:
-                trees = (
-                    await outbound.fetch_report(attempt, witness, roster, lists_trees=True, chain=chain)
-                ).trees
-            trees_by_key[parse_verifier_key(witness.key)] = trees
+                report = await outbound.fetch_report(attempt, witness, roster, lists_trees=True, chain=chain)
+            reports[parse_verifier_key(witness.key)] = report
 
         await outbound.call_witnesses(
             [chain.roster],
             request_trees,
             lambda: (
-                len(trees_by_key) == len(chain.roster.witnesses)
-                or (not waits_for_all and chain.roster.has_witness_quorum(trees_by_key))
+                len(reports) == len(chain.roster.witnesses)
+                or (not waits_for_all and chain.roster.has_witness_quorum(reports))
             ),
             None,
             operation="report",
             straggler_seconds=STRAGGLER_SECONDS,
         )
-        return trees_by_key
+        return reports
 
     async def discard_abandoned_rosters(self, chain: RosterChain) -> None:
         """Truncate the log before its first roster that `chain` has replaced."""

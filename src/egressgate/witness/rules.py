@@ -123,6 +123,7 @@ def adopt_witnessed(record: LogRecord, create_cosignature: Callable[[bytes], Not
         record,
         cosigned=note.add_signatures([create_cosignature(note.text)]).encode().decode(),
         earlier_trees=(),
+        replaced_trees=(*record.replaced_trees, *list_cosigned_trees(record))[-MAX_EARLIER_TREE_COUNT:],
         conflicts=tuple(
             replace(each, is_abandoned=True) if each.accepted == record.cosigned else each
             for each in record.conflicts

@@ -224,6 +224,7 @@ class WitnessService:
             roster_notes=chain.notes,
             checkpoint=note.encode() if note else None,
             trees=rules.list_cosigned_trees(record) if query.lists_trees else (),
+            replaced_trees=record.replaced_trees if query.lists_trees else (),
         )
 
     async def _read_known_checkpoints(

@@ -66,6 +66,7 @@ class LogRecord(_JournalRecord, frozen=True, kw_only=True, tag="log"):
     witnessed: str | None = None  # The note of the largest tree known to have reached its witness quorum.
     conflicts: tuple[Conflict, ...] = ()
     earlier_trees: tuple[CosignedTree, ...] = ()  # The last ones that `cosigned` extends, oldest first.
+    replaced_trees: tuple[CosignedTree, ...] = ()  # Those before an adoption. They may be of another branch.
 
 
 Record = ChainRecord | LogRecord
