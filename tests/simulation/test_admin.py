@@ -71,7 +71,6 @@ def test_former_failure_passes(seed, steps):
     assert run_steps(seed, parse_steps(steps)).counts["commands with exit code 0"] > 0
 
 
-@pytest.mark.xfail(strict=True, raises=ViolationError, reason="the two branches name different shards")
 @pytest.mark.parametrize(
     ("seed", "steps"),
     [
@@ -116,13 +115,11 @@ def test_site_recovers_from_a_former_shard_that_missed_an_owner_rotation():
     assert run_steps(2406459, parse_steps(steps)).counts["restores of owner"] == 1
 
 
-@pytest.mark.xfail(
-    strict=True, raises=ViolationError, reason="the restored branch names deleted replica keys"
-)
-def test_site_recovers_on_a_branch_whose_replica_keys_the_other_branch_retired():
+@pytest.mark.parametrize("rotation", ["rotate-replicas 012", "rotate-log"])
+def test_site_recovers_on_a_branch_whose_replica_keys_the_other_branch_retired(rotation):
     steps = (
         "deploy delete-retired-keys; backup a; propose shard-1; accept; backup b; "
-        "restore a gate owner shard-0 witnesses; rotate-replicas 012; restore b gate"
+        f"restore a gate owner shard-0 witnesses; {rotation}; restore b gate"
     )
     assert run_steps(2600723, parse_steps(steps)).counts["restores of gate"] == 2
 

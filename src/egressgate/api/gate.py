@@ -195,6 +195,8 @@ class RecoveryReply(Message, frozen=True, kw_only=True, omit_defaults=True):
     last_witnessed: TreeHead | None
     roster_notes: RosterNotes  # The longest chain that the gate or any witness holds.
     withheld_releases: tuple[WithheldRelease, ...] = ()
+    # The replicas have only the keys of the request's branch. The owner must add those, and ask again.
+    lacks_keys: bool = False
 
 
 class ChainRecoveryRequest(Message, frozen=True, kw_only=True, omit_defaults=True):

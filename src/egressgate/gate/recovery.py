@@ -55,8 +55,12 @@ async def recover_from_chain(log: GateLog, request: ChainRecoveryRequest) -> Cha
     try:
         refill = await refiller.refill_log(archived)
     except AuthorizationError:
+        if reply := await _report_missing_keys(log, archived, request, 0):
+            return reply
         await refiller.transfer_to_key_holder(archived)
         raise
+    if reply := await _report_missing_keys(log, archived, request, refill.refilled_count):
+        return reply
     needed_shards = _list_needed_shards(log, refiller.select_chain(archived), refill.shard_errors)
     if needed_shards and not request.skips_former_shard:
         raise UnavailableError(
@@ -111,6 +115,23 @@ async def recover_from_chain(log: GateLog, request: ChainRecoveryRequest) -> Cha
     return ChainRecoveryReply(
         recovery=recovery, times_seconds=[int(log.environment.get_time_seconds()), *witness_times]
     )
+
+
+async def _report_missing_keys(
+    log: GateLog, archived: RosterChain, request: ChainRecoveryRequest, refilled_count: int
+) -> ChainRecoveryReply | None:
+    """Return a reply if the replicas can sign only on the branch of `request`, which does not continue."""
+    chain = log.refiller.select_chain(archived)
+    if (
+        not find_fork_epoch(chain.notes, request.roster_notes)
+        or not await log.refiller.lacks_keys(chain.roster)
+        or await log.refiller.lacks_keys(verify_chain(request.roster_notes).roster)
+    ):
+        return None
+    recovery = RecoveryReply(
+        refilled_count=refilled_count, last_witnessed=None, roster_notes=chain.notes, lacks_keys=True
+    )
+    return ChainRecoveryReply(recovery=recovery, times_seconds=[int(log.environment.get_time_seconds())])
 
 
 def _can_override_follow(log: GateLog, archived: RosterChain) -> bool:

@@ -11,7 +11,7 @@ from egressgate.api.log import Empty
 from egressgate.api.successor import GET_PREDECESSOR
 from egressgate.errors import ConflictError, NotFoundError, RefusedError, UpgradeNeededError
 from egressgate.ledger.abandoned_branches import find_fork_epoch
-from egressgate.ledger.chain import RosterChain
+from egressgate.ledger.chain import RosterChain, RosterNotes, verify_chain
 from egressgate.ledger.commands import SUCCESSOR_START_SEQUENCE
 from egressgate.ledger.roster import Roster, TreeHead
 from egressgate.owner.acknowledgement import verify_acknowledgement
@@ -21,7 +21,7 @@ from egressgate.owner.policy import summarize_policy
 from egressgate.owner.session import LogSession, fetch_policy, submit_note
 from egressgate.owner.stop import restore_stop, submit_stop
 from egressgate.owner.successor import draft_successor
-from egressgate.owner.supersession import supersede_branches
+from egressgate.owner.supersession import adopt_signing_keys, supersede_branches
 from egressgate.tlog.checkpoint import parse_checkpoint
 from egressgate.tlog.keys import parse_verifier_key
 from egressgate.tlog.note import parse_note
@@ -85,16 +85,19 @@ async def _attempt_recovery(
     session: LogSession, skips_former_shard: bool, skips_lost_witnesses: bool
 ) -> Recovery:
     refill = await _request_refill(session, skips_former_shard, skips_lost_witnesses)
-    abandoned_roster_count = session.archive.discard_abandoned_rosters(refill.roster_notes)
+    notes = _append_archived_keys(session, refill.roster_notes) if refill.lacks_keys else refill.roster_notes
+    abandoned_roster_count = session.archive.discard_abandoned_rosters(notes)
     is_outgrown = refill.last_witnessed is not None and session.archive.discard_outgrown_successor(
         (await session.call_endpoint(gate.GET_POLICY, Empty())).ledger
     )
     # Without witnesses, the gate leaves its log unchecked until the archive has its branch.
-    if is_outgrown or (abandoned_roster_count and skips_lost_witnesses):
+    if is_outgrown or refill.lacks_keys or (abandoned_roster_count and skips_lost_witnesses):
         repeated = await _request_refill(session, skips_former_shard, skips_lost_witnesses)
         refill = msgspec.structs.replace(
             repeated, refilled_count=refill.refilled_count + repeated.refilled_count
         )
+        if refill.lacks_keys:
+            raise ConflictError("the gate has selected another branch; run `egressgate gate recover` again")
     started = None
     if refill.last_witnessed is None:
         # The gate can lose a roster that it committed before any witness saw it, and still be consistent.
@@ -110,6 +113,13 @@ async def _attempt_recovery(
         withheld_releases=refill.withheld_releases,
         abandoned_roster_count=abandoned_roster_count,
     )
+
+
+def _append_archived_keys(session: LogSession, roster_notes: RosterNotes) -> RosterNotes:
+    """Return `roster_notes` with one more link, which has the signing keys of the archive's branch."""
+    chain = verify_chain(roster_notes).verify_anchor(session.archive.anchor)
+    roster = adopt_signing_keys(chain, build_next_roster(chain), session.archive.read_chain())
+    return (*chain.notes, *session.signer.sign_statements([roster], chain.roster.owner_key))
 
 
 async def _request_refill(

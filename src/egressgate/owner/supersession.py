@@ -14,6 +14,7 @@ from egressgate.ledger.revocation import (
 )
 from egressgate.ledger.roster import Replica, Roster, Supersession
 from egressgate.owner.signer import Signer
+from egressgate.tlog.keys import parse_verifier_key
 
 logger = logging.getLogger(__name__)
 
@@ -38,6 +39,20 @@ def supersede_branches(
         supersessions = (*(roster.supersessions or ()), *signer.sign_statements([statement], owner_key))
         roster = replace(roster, supersessions=supersessions)
     return roster
+
+
+def adopt_signing_keys(chain: RosterChain, roster: Roster, branch: RosterChain) -> Roster:
+    """Return `roster` with the log key and the replica keys of `branch`, unless `chain` has revoked them."""
+    revoked_keys = list_revoked_readers(chain)
+    replicas = tuple(
+        Replica(own.key if other.key in revoked_keys else other.key, max(own.serial, other.serial))
+        for own, other in zip(roster.replicas, branch.roster.replicas, strict=True)
+    )
+    log_key = replace(parse_verifier_key(branch.roster.log_key), name=roster.origin)
+    is_known = any(
+        parse_verifier_key(each.log_key).public_key == log_key.public_key for each in chain.rosters
+    )
+    return replace(roster, replicas=replicas, log_key=roster.log_key if is_known else log_key.encode())
 
 
 def _keep_revocations(chain: RosterChain, roster: Roster, branch: RosterChain) -> Roster:

@@ -57,19 +57,23 @@ class MirrorCopier:
         self._features = features
         self._commit_lock = asyncio.Lock()
 
-    async def copy_generation(self, chain: RosterChain, generation: int, mirror: Mirror) -> CopyResult:
+    async def copy_generation(
+        self, chain: RosterChain, generation: int, mirror: Mirror, request_chain: RosterChain | None = None
+    ) -> CopyResult:
         """Adopt what `mirror` holds beyond the log's last receipt. `chain` may be longer than the log's.
 
+        `request_chain` is for a shard that serves only another branch than `chain`.
         Raise `VerificationError` for an invalid page, and `UnavailableError` if the log changed meanwhile.
         """
+        request_chain = request_chain or chain
         start = self._store.heads[generation].delivered_size if generation <= self._store.generation else 0
-        if await self._has_other_root(chain, generation, mirror, start):
+        if await self._has_other_root(request_chain, generation, mirror, start):
             start = 0  # A conflicting branch that ends by that receipt has no page after it.
         if start:
             # The page of a branch that diverges before that receipt verifies only from the first entry.
             with contextlib.suppress(VerificationError):
-                return await self._copy_pages(chain, generation, mirror, start)
-        return await self._copy_pages(chain, generation, mirror, 0)
+                return await self._copy_pages(chain, request_chain, generation, mirror, start)
+        return await self._copy_pages(chain, request_chain, generation, mirror, 0)
 
     async def has_branch(self, chain: RosterChain, mirror: Mirror, branch: Branch) -> bool:
         """Return whether the copy in `mirror` still ends where `branch` does."""
@@ -99,14 +103,14 @@ class MirrorCopier:
         return False
 
     async def _copy_pages(
-        self, chain: RosterChain, generation: int, mirror: Mirror, start: int
+        self, chain: RosterChain, request_chain: RosterChain, generation: int, mirror: Mirror, start: int
     ) -> CopyResult:
         result, state = CopyResult(shared_size=start), None
         while (
-            page := await self._replica.outbound.fetch_mirror_page(chain, generation, start, mirror)
+            page := await self._replica.outbound.fetch_mirror_page(request_chain, generation, start, mirror)
         ).leaves:
             draft = Draft(state or await self._replay_prefix(generation, start))
-            checkpoint, receipts = _verify_page(chain, generation, draft, page)
+            checkpoint, receipts = _verify_page(request_chain, generation, draft, page)
             state, branch = draft.state, result.conflicting_branch
             async with self._commit_lock:
                 if branch is None and await self._resolve_conflict(chain, draft):

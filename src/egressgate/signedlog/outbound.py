@@ -321,9 +321,14 @@ class Outbound:
 
     async def fetch_mirror_head(self, generation: int, chain: RosterChain) -> shard.MirrorHead:
         message = shard.MirrorRequest(roster_notes=chain.notes, generation=generation)
+        with self._record_refused_key(chain):
+            return await self._call_mirror(shard.READ_MIRROR_HEAD, message)
+
+    @contextlib.contextmanager
+    def _record_refused_key(self, chain: RosterChain) -> Iterator[None]:
         signing_key = self._select_request_key(chain)
         try:
-            return await self._call_mirror(shard.READ_MIRROR_HEAD, message)
+            yield
         except AuthorizationError:
             self._keyring.refused_keys[chain.head_sha256].add(signing_key.verifier)
             raise
@@ -335,12 +340,25 @@ class Outbound:
         message = shard.MirrorReadRequest(roster_notes=chain.notes, generation=generation, start=start)
         return await self._call_mirror(shard.READ_MIRROR, message, mirror)
 
-    async def fetch_mirror_chain(self, chain: RosterChain, mirror: Mirror) -> RosterChain:
-        """Return `chain` with the later links of `mirror`, which only a request with `roster_base` gets."""
-        message = shard.MirrorReadRequest(roster_notes=chain.notes, generation=0, start=MAX_COUNT)
+    async def fetch_mirror_chain(
+        self, chain: RosterChain, mirror: Mirror, link_count: int | None = None
+    ) -> RosterChain:
+        """Return the first `link_count` links of `chain`, by default all, and the later ones of `mirror`.
+
+        Only a request with `roster_base` gets those.
+        """
+        notes = chain.notes[:link_count]
+        message = shard.MirrorReadRequest(roster_notes=notes, generation=0, start=MAX_COUNT)
         call = functools.partial(self._send_mirror_request, chain, mirror, {"generation": 0})
-        page = await call_with_chain(call, shard.READ_MIRROR, message, len(chain.notes), stores_links=False)
-        return verify_chain(chain.notes + page.later_roster_notes)
+        page = await call_with_chain(call, shard.READ_MIRROR, message, len(notes), stores_links=False)
+        return verify_chain(notes + page.later_roster_notes)
+
+    async def fetch_mirror_branch(self, chain: RosterChain, mirror: Mirror) -> RosterChain:
+        """Return the chain of `mirror`, on any branch that lists one of this replica's keys."""
+        for _ in self._keyring.list_cosignature_keys()[1:]:  # Each attempt signs with the next key.
+            with contextlib.suppress(AuthorizationError), self._record_refused_key(chain):
+                return await self.fetch_mirror_chain(chain, mirror, 1)
+        return await self.fetch_mirror_chain(chain, mirror, 1)
 
     async def fetch_mirror_chunks(
         self,

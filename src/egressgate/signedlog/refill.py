@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import dataclasses
 import itertools
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Mapping
 from typing import Any
 
 from egressgate.api.witness import CosignedTree, LogReport
@@ -86,6 +86,7 @@ class Refiller:
         self._get_mirror = get_mirror
         self._lock = asyncio.Lock()
         self.copier = MirrorCopier(replica, features)
+        self.lacks_keys = replica.key_check.lacks_keys
         replica.outbound.can_relay_rosters = lambda: features.is_enabled(DISCARD_FEATURE)  # Of one release.
         self.conflicting_branches: list[Branch] = []  # Of the last refill. A successor obeys them too.
         self._refill_publisher: Publisher[Any] | None = None  # Identifies the term of the last refill.
@@ -194,7 +195,7 @@ class Refiller:
         store = self._replica.store
         for roster, next_roster in itertools.pairwise(archived.rosters[store.state.chain.roster.epoch :]):
             if (head := next_roster.last_witnessed) is None:  # Its handover needs the earlier keys.
-                is_loggable = not await self._replica.key_check.lacks_keys(roster)
+                is_loggable = not await self.lacks_keys(roster)
             else:
                 is_loggable = store.has_prefix(Checkpoint(roster.origin, head.size, bytes.fromhex(head.root)))
             if not is_loggable:
@@ -229,39 +230,66 @@ class Refiller:
             while True:  # Each pass has added a roster, which can name other witnesses or another shard.
                 await publisher.request_round(skips_backoff=True)
                 await self.discard_abandoned_rosters(self.select_chain(archived))
-                own_chain, other_branch = store.state.chain, self._find_shard_branch(archived)
-                refusal = await self._find_refusal(other_branch or self.select_chain(archived))
-                selected_chain = self.select_chain(archived)
-                chain = other_branch or selected_chain
-                if isinstance(refusal, VerificationError):
+                own_chain, branches = store.state.chain, self._map_shard_branches(archived)
+                chain = selected_chain = self.select_chain(archived)
+                head_chain = self._find_head_chain(archived)
+                refusal = await self._find_refusal(head_chain) if head_chain else None
+                if not isinstance(refusal, VerificationError):
+                    chain = selected_chain = self.select_chain(archived)
+                elif await self._discover_shard_branch(chain, get_mirror(chain)):
+                    continue
+                else:
                     chain = await self._find_accepted_chain(chain, archived, refusal)
                 refill.conflicting_branches = []  # The log may have adopted one since the last pass.
-                await self._copy_shards(chain, refill)
-                chains = (store.state.chain, self.select_chain(archived), self._find_shard_branch(archived))
-                if chains == (own_chain, selected_chain, other_branch):
+                await self._copy_shards(chain, branches, refill)
+                chains = (store.state.chain, self.select_chain(archived), self._map_shard_branches(archived))
+                if chains == (own_chain, selected_chain, branches):
                     if refusal is not None:
                         raise refusal
                     self.conflicting_branches = refill.conflicting_branches
                     self._refill_publisher = self._get_publisher()
                     return refill
 
-    def _find_shard_branch(self, archived: RosterChain | None) -> RosterChain | None:
-        """Return the present shard's chain, if a successor must supersede it. Only that one is served."""
+    def _map_shard_branches(self, archived: RosterChain | None) -> dict[str, RosterChain]:
+        """Return, by shard name, each chain that a successor must supersede. Its shard serves no other."""
         chain, rollback = self.select_chain(archived), self._get_publisher().rollback
-        branches = (
-            report.chain
-            for report in (rollback.reports if rollback else ())
-            if report.source.startswith(SHARD_SOURCE)
-            and find_fork_epoch(chain.notes, report.chain.notes)
-            and report.chain.roster.mirror == chain.roster.mirror
-            and report.chain.roster.generation <= chain.roster.generation
-        )
-        return max(branches, key=lambda branch: len(branch.notes), default=None)
+        branches = {}
+        for report in sorted(rollback.reports if rollback else (), key=lambda each: len(each.chain.notes)):
+            if (
+                report.source.startswith(SHARD_SOURCE)
+                and find_fork_epoch(chain.notes, report.chain.notes)
+                and report.chain.roster.generation <= chain.roster.generation
+            ):
+                name = report.source.removeprefix(SHARD_SOURCE).strip() or get_mirror(report.chain).shard
+                branches[name] = report.chain
+        return branches
+
+    def _find_head_chain(self, archived: RosterChain | None) -> RosterChain | None:
+        """Return the chain under which the present shard shows its head, unless its branch has left it."""
+        chain = self.select_chain(archived)
+        if (mirror := chain.enrolment.mirror) is None:
+            return chain
+        branch = self._map_shard_branches(archived).get(mirror.shard, chain)
+        return branch if branch.enrolment.mirror == mirror else None
+
+    async def _discover_shard_branch(self, chain: RosterChain, mirror: Mirror) -> bool:
+        """Keep the branch for which `mirror` has refused `chain`, and return whether it was unknown."""
+        replica = self._replica
+        try:
+            branch = await replica.outbound.fetch_mirror_branch(chain, mirror)
+        except FormatError:  # The shard may be of 0.4.0.
+            return False
+        # A shard that the final rosters have left may lack a rotation, and so accept a stolen owner key.
+        final_chain = read_final_chain(replica.store, None)
+        has_left = all(each.key != mirror.key for each in chain.list_mirrors()[final_chain.roster.epoch :])
+        if has_left and find_fork_epoch(final_chain.notes, branch.notes):
+            return False
+        return await self._keep_shard_chain(mirror, branch)
 
     async def _find_accepted_chain(
         self, refused: RosterChain, archived: RosterChain | None, refusal: VerificationError
     ) -> RosterChain:
-        """Return `archived` or a prefix of `refused`, under which the shard shows its own branch."""
+        """Return `archived` or a prefix of `refused`, under which a shard of 0.4.0 shows its entries."""
         prefixes = (refused.notes[:count] for count in reversed(range(1, len(refused.notes))))
         is_archive_other = archived is not None and find_fork_epoch(archived.notes, refused.notes)
         for notes in itertools.chain([archived.notes] if archived and is_archive_other else [], prefixes):
@@ -269,9 +297,6 @@ class Refiller:
             with contextlib.suppress(VerificationError):  # Only the shard's later rosters may prove its head.
                 if isinstance(await self._find_refusal(chain), VerificationError):
                     continue
-            with contextlib.suppress(AuthorizationError, FormatError):  # The shard may be of 0.4.0.
-                mirrored = await self._replica.outbound.fetch_mirror_chain(chain, get_mirror(chain))
-                await self._keep_shard_chain(get_mirror(chain), mirrored)
             return chain
         raise refusal
 
@@ -291,38 +316,49 @@ class Refiller:
                 return None
         return refusal
 
-    async def _keep_shard_chain(self, mirror: Mirror, mirrored: RosterChain) -> None:
+    async def _keep_shard_chain(self, mirror: Mirror, mirrored: RosterChain) -> bool:
+        """Return whether that has added `mirrored` to the proof of a rollback."""
         await self._replica.node.confirm_leadership()
-        source = f"{SHARD_SOURCE} {mirror.shard}"
-        reports = rollback.reports if (rollback := self._get_publisher().rollback) else []
-        # The rosters that a shard stores can be ahead of those in its entries.
-        if not any(each.source == source and mirrored.notes[-1] in each.chain.notes for each in reports):
-            self._get_publisher().keep_report(Report(source, mirrored, None))
+        publisher, source = self._get_publisher(), f"{SHARD_SOURCE} {mirror.shard}"
 
-    async def _follow_former_shard(self, chain: RosterChain, mirror: Mirror) -> None:
-        """Select the branch of `mirror`, unless it refuses the log's final rosters: the move may be lost."""
-        final_chain = read_final_chain(self._replica.store, None)
-        mirrored = await self._replica.outbound.fetch_mirror_chain(final_chain, mirror)
-        if find_fork_epoch(chain.notes, mirrored.notes):
-            await self._keep_shard_chain(mirror, mirrored)
+        def is_kept() -> bool:  # The rosters that a shard stores can be ahead of those in its entries.
+            reports = publisher.rollback.reports if publisher.rollback else []
+            return any(each.source == source and mirrored.notes[-1] in each.chain.notes for each in reports)
 
-    async def _copy_shards(self, chain: RosterChain, refill: Refill) -> None:
-        replica, mirrors = self._replica, list_shards(chain)
+        if is_kept():
+            return False
+        publisher.keep_report(Report(source, mirrored, None))
+        return is_kept()
+
+    async def _copy_shards(
+        self, chain: RosterChain, shard_branches: Mapping[str, RosterChain], refill: Refill
+    ) -> None:
+        """Read each shard that any of the chains names, under its own branch if `shard_branches` has one."""
+        replica = self._replica
+        request_chains: dict[Mirror, RosterChain] = {}
+        for naming_chain in (chain, *shard_branches.values()):
+            for mirror in list_shards(naming_chain):
+                if all(each.key != mirror.key for each in request_chains):
+                    request_chains[mirror] = shard_branches.get(mirror.shard, naming_chain)
+        mirrors = list(request_chains)
 
         async def probe_shard(mirror: Mirror) -> None:
+            request_chain = request_chains[mirror]
             with _record_shard_error(chain, mirror, refill):
                 try:
-                    page = await replica.outbound.fetch_mirror_page(chain, 0, MAX_COUNT, mirror)
+                    page = await replica.outbound.fetch_mirror_page(request_chain, 0, MAX_COUNT, mirror)
                 except VerificationError as error:
-                    if error.check == "roster-fork":
-                        await self._follow_former_shard(chain, mirror)
+                    if error.check == "roster-fork" and await self._discover_shard_branch(chain, mirror):
+                        mirrors.remove(mirror)  # The next pass reads it.
+                        return
                     raise
                 if page.later_roster_notes:  # Even a former shard gets each witnessed roster.
-                    await self._keep_shard_chain(mirror, verify_chain(chain.notes + page.later_roster_notes))
+                    notes = request_chain.notes + page.later_roster_notes
+                    await self._keep_shard_chain(mirror, verify_chain(notes))
                 elif not (replica.outbound.count_omitted_links() or chain.enrolment.is_model_log):
                     with contextlib.suppress(FormatError, UnavailableError):  # The shard may be of 0.4.0.
-                        mirrored = await replica.outbound.fetch_mirror_chain(chain, mirror)
-                        if len(mirrored.notes) > len(chain.notes):
+                        mirrored = await replica.outbound.fetch_mirror_chain(request_chain, mirror)
+                        if len(mirrored.notes) > len(request_chain.notes):
                             await self._keep_shard_chain(mirror, mirrored)
 
         def list_readable_shards() -> list[Mirror]:
@@ -339,7 +375,9 @@ class Refiller:
                     if chain.enrolment.is_model_log:
                         refill.refilled_count += await copy_model_log(replica, chain, mirror)
                         continue
-                    result = await self.copier.copy_generation(chain, generation, mirror)
+                    result = await self.copier.copy_generation(
+                        chain, generation, mirror, request_chains[mirror]
+                    )
                     refill.refilled_count += result.copied_count
                     refill.shared_sizes[generation] = max(
                         result.shared_size, refill.shared_sizes.get(generation, 0)
@@ -348,7 +386,7 @@ class Refiller:
                         branches.append(result.conflicting_branch)
                         mirrored = result.conflicting_branch.state.chain
                         if (
-                            mirror == mirrors[0]
+                            mirror == chain.enrolment.mirror
                             and mirrored.notes[-1] not in replica.store.state.roster_notes
                         ):
                             await self._keep_shard_chain(mirror, mirrored)
@@ -360,9 +398,8 @@ class Refiller:
 
     async def inspect_mirror(self, archived: RosterChain | None = None) -> bool:
         """Return False, with the log halted, if its mirror holds entries that it lacks."""
-        return await self._inspect_chain_mirror(
-            self._find_shard_branch(archived) or self.select_chain(archived)
-        )
+        head_chain = self._find_head_chain(archived)
+        return head_chain is not None and await self._inspect_chain_mirror(head_chain)
 
     async def _inspect_chain_mirror(self, chain: RosterChain) -> bool:
         return chain.enrolment.mirror is None or await self._get_mirror().inspect_mirror(
