@@ -6,7 +6,7 @@ were restored too. The check signs no checkpoint.
 """
 
 import contextlib
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 from dataclasses import dataclass
 from typing import Any
 
@@ -18,7 +18,7 @@ from egressgate.ledger.abandoned_branches import (
     is_abandoned,
 )
 from egressgate.ledger.chain import RosterChain, verify_chain
-from egressgate.ledger.roster import Witness
+from egressgate.ledger.roster import Roster, Witness
 from egressgate.node.waiting import Spawn
 from egressgate.signedlog.outbound import Outbound, WitnessAttempt
 from egressgate.signedlog.store import LogStore
@@ -272,7 +272,12 @@ def find_own_checkpoint(store: LogStore[Any], chain: RosterChain, note: Note) ->
     if store.state.outgoing_epoch is not None:
         first_epoch = min(first_epoch, store.state.outgoing_epoch)
     # A restored witness can adopt a checkpoint without the log's newest roster.
-    for roster in (*chain.rosters[first_epoch:], *store.state.chain.rosters[first_epoch:]):
+    rosters = (*chain.rosters[first_epoch:], *store.state.chain.rosters[first_epoch:])
+    return _find_signed_checkpoint(rosters, note)
+
+
+def _find_signed_checkpoint(rosters: Iterable[Roster], note: Note) -> Checkpoint | None:
+    for roster in rosters:
         with contextlib.suppress(VerificationError):
             return roster.verify_replica_signatures(note)
     return None
@@ -300,9 +305,8 @@ async def _fetch_report(
     note = parse_note(reply.checkpoint)
     if (checkpoint := find_own_checkpoint(store, chain, note)) is None:
         # Only a recovery names `roster`. Restored witnesses may have followed a branch with revoked keys.
-        if roster is None:
+        if roster is None or (checkpoint := _find_signed_checkpoint(chain.rosters, note)) is None:
             raise UnavailableError("it reported a checkpoint that no replica majority signed")
-        checkpoint = chain.roster.verify_replica_signatures(note)
     time_seconds = verify_signatures(note, [key]).get(key)
     return Report(source, chain, checkpoint, time_seconds=time_seconds, witness_key=key, note=note)
 
