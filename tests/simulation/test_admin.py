@@ -124,6 +124,44 @@ def test_site_recovers_on_a_branch_whose_replica_keys_the_other_branch_retired(r
     assert run_steps(2600723, parse_steps(steps)).counts["restores of gate"] == 2
 
 
+def format_fork_steps(first_branch: str, second_branch: str) -> str:
+    return f"backup a; {first_branch}; backup b; restore a gate witnesses shard-0 owner; {second_branch}"
+
+
+def test_each_shard_is_read_with_the_replica_key_of_its_own_branch():
+    steps = format_fork_steps("propose shard-1; accept; release 2", "rotate-replicas 0; restore b gate")
+    assert run_steps(132, parse_steps(steps)).counts["successors"] == 1
+
+
+def test_lifetime_spend_counts_another_roster_branch_on_a_former_shard():
+    steps = format_fork_steps("release 4; rotate-log", "propose shard-1; accept; restore b shard-0")
+    assert run_steps(139, parse_steps(steps)).counts["successors"] == 1
+
+
+def test_site_recovers_if_witnesses_have_a_checkpoint_and_a_rotation_of_different_branches():
+    steps = (
+        "backup a; rotate-replicas 01; backup b; restore a gate witnesses shard-0; release 3; release 4; "
+        "restore a gate; restore b shard-0; backup b7; restore b7 witnesses"
+    )
+    assert run_steps(31791, parse_steps(steps)).counts["successors"] == 1
+
+
+@pytest.mark.xfail(strict=True, raises=ViolationError, reason="neither roster branch revokes the other's key")
+def test_replica_rotation_revokes_the_key_of_an_earlier_branch():
+    steps = format_fork_steps("rotate-replicas 0", "rotate-replicas 0; restore b gate")
+    assert run_steps(55, parse_steps(steps)).counts["successors"] == 1
+
+
+@pytest.mark.xfail(strict=True, raises=ViolationError, reason="the shard accepts only deleted replica keys")
+@pytest.mark.parametrize("move", ["", "propose shard-1; accept; "], ids=["present-shard", "former-shard"])
+def test_recovery_reads_a_shard_whose_branch_has_deleted_replica_keys(move):
+    steps = format_fork_steps("release 4; rotate-log", f"{move}rotate-replicas 012; restore b shard-0")
+    assert (
+        run_steps(139, parse_steps(f"deploy delete-retired-keys; {steps}; restart gate")).counts["successors"]
+        == 1
+    )
+
+
 @pytest.mark.parametrize("mutation", MUTATIONS)
 def test_planted_defect_is_caught(mutation):
     check, steps = CASES_BY_MUTATION[mutation]

@@ -12,8 +12,8 @@ logger = logging.getLogger(__name__)
 
 class Keyring:
     def __init__(self, load_keys: Callable[[], Sequence[SigningKey]]) -> None:
-        # By the digest of a request's roster: a key can be refused only because that roster is outdated.
-        self.refused_keys: dict[str, set[VerifierKey]] = collections.defaultdict(set)
+        # By the digest of a request's roster, and the shard's name: each shard can hold another branch.
+        self.refused_keys: dict[tuple[str, str], set[VerifierKey]] = collections.defaultdict(set)
         self._load_keys = load_keys
         self._logged_error: str | None = None
         self._keys: dict[VerifierKey, SigningKey] = {key.verifier: key for key in load_keys()}
@@ -42,17 +42,21 @@ class Keyring:
             self._logged_error = str(error)
             return ()
 
+    def load_new_keys(self) -> None:
+        """Add keys that no known roster names. Another branch may list them."""
+        self._keys.update((key.verifier, key) for key in self._reload_keys())
+
     def list_cosignature_keys(self) -> list[SigningKey]:
         return [key for verifier, key in self._keys.items() if verifier.key_type == KeyType.COSIGNATURE]
 
-    def select_request_key(self, vkey: str, roster_sha256: str) -> SigningKey:
+    def select_request_key(self, vkey: str, roster_sha256: str, audience: str) -> SigningKey:
         """Return the key `vkey`, or the newest cosignature key that the shard has not refused.
 
         A restored log can name a key that a later roster has retired.
         """
         cosigners = self.list_cosignature_keys()
         keys = [key for key in (self.find_key(vkey), *reversed(cosigners)) if key is not None]
-        refused_keys = self.refused_keys[roster_sha256]
+        refused_keys = self.refused_keys[roster_sha256, audience]
         if all(key.verifier in refused_keys for key in keys):
             refused_keys.clear()
         return next(key for key in keys if key.verifier not in refused_keys)

@@ -321,16 +321,16 @@ class Outbound:
 
     async def fetch_mirror_head(self, generation: int, chain: RosterChain) -> shard.MirrorHead:
         message = shard.MirrorRequest(roster_notes=chain.notes, generation=generation)
-        with self._record_refused_key(chain):
+        with self._record_refused_key(chain, get_mirror(chain)):
             return await self._call_mirror(shard.READ_MIRROR_HEAD, message)
 
     @contextlib.contextmanager
-    def _record_refused_key(self, chain: RosterChain) -> Iterator[None]:
-        signing_key = self._select_request_key(chain)
+    def _record_refused_key(self, chain: RosterChain, mirror: Mirror) -> Iterator[None]:
+        signing_key = self._select_request_key(chain, mirror.shard)
         try:
             yield
         except AuthorizationError:
-            self._keyring.refused_keys[chain.head_sha256].add(signing_key.verifier)
+            self._keyring.refused_keys[chain.head_sha256, mirror.shard].add(signing_key.verifier)
             raise
 
     async def fetch_mirror_page(
@@ -356,7 +356,7 @@ class Outbound:
     async def fetch_mirror_branch(self, chain: RosterChain, mirror: Mirror) -> RosterChain:
         """Return the chain of `mirror`, on any branch that lists one of this replica's keys."""
         for _ in self._keyring.list_cosignature_keys()[1:]:  # Each attempt signs with the next key.
-            with contextlib.suppress(AuthorizationError), self._record_refused_key(chain):
+            with contextlib.suppress(AuthorizationError), self._record_refused_key(chain, mirror):
                 return await self.fetch_mirror_chain(chain, mirror, 1)
         return await self.fetch_mirror_chain(chain, mirror, 1)
 
@@ -547,11 +547,12 @@ class Outbound:
         return self.relays.create_client(via, **description)
 
     def _create_credentials(self, chain: RosterChain, audience: str, reply_key: str) -> Credentials:
-        key = self._select_request_key(chain)
+        key = self._select_request_key(chain, audience)
         return Credentials(key, audience, parse_verifier_key(reply_key), self._environment.random)
 
-    def _select_request_key(self, chain: RosterChain) -> SigningKey:
-        return self._keyring.select_request_key(chain.roster.replicas[self._member_id].key, chain.head_sha256)
+    def _select_request_key(self, chain: RosterChain, audience: str) -> SigningKey:
+        vkey = chain.roster.replicas[self._member_id].key
+        return self._keyring.select_request_key(vkey, chain.head_sha256, audience)
 
 
 def get_mirror(chain: RosterChain) -> Mirror:

@@ -226,6 +226,7 @@ class Refiller:
         """
         publisher, store = self._get_publisher(), self._replica.store
         refill = Refill()
+        self._replica.keyring.load_new_keys()
         async with self._lock:
             while True:  # Each pass has added a roster, which can name other witnesses or another shard.
                 await publisher.request_round(skips_backoff=True)
@@ -282,7 +283,8 @@ class Refiller:
         # A shard that the final rosters have left may lack a rotation, and so accept a stolen owner key.
         final_chain = read_final_chain(replica.store, None)
         has_left = all(each.key != mirror.key for each in chain.list_mirrors()[final_chain.roster.epoch :])
-        if has_left and find_fork_epoch(final_chain.notes, branch.notes):
+        epoch = find_fork_epoch(final_chain.notes, branch.notes)
+        if has_left and epoch and branch.rosters[epoch - 1].owner_key != chain.roster.owner_key:
             return False
         return await self._keep_shard_chain(mirror, branch)
 

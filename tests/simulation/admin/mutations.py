@@ -21,9 +21,9 @@ from tests.simulation.mutation_registry import MutationRegistry
 MUTATIONS = MutationRegistry()
 
 
-async def _copy_no_ended_generation(copier, chain, generation, mirror, copy=MirrorCopier.copy_generation):
+async def _copy_no_ended_generation(copier, chain, generation, *arguments, copy=MirrorCopier.copy_generation):
     has_ended = generation < copier._store.generation
-    return CopyResult() if has_ended else await copy(copier, chain, generation, mirror)
+    return CopyResult() if has_ended else await copy(copier, chain, generation, *arguments)
 
 
 def _open_period_without_closing(ledger, entry, open_period=site_ledger.SiteLedger._open_period):

@@ -66,10 +66,10 @@ async def test_failed_read_of_the_former_shard_skips_no_generation(site, session
     await restore_during_move(site, session, uses_backup=False)
     copy_generation, errors = MirrorCopier.copy_generation, [UnavailableError("shard outage")]
 
-    async def copy_after_error(copier, chain, generation, mirror):
+    async def copy_after_error(copier, chain, generation, mirror, *arguments):
         if errors and mirror.shard == "shard-0":
             raise errors.pop()
-        return await copy_generation(copier, chain, generation, mirror)
+        return await copy_generation(copier, chain, generation, mirror, *arguments)
 
     with mock.patch.object(MirrorCopier, "copy_generation", copy_after_error):
         await recover_site(site, session)
