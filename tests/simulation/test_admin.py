@@ -149,7 +149,7 @@ def test_site_recovers_if_witnesses_have_a_checkpoint_and_a_rotation_of_differen
 @pytest.mark.xfail(strict=True, raises=ViolationError, reason="neither roster branch revokes the other's key")
 def test_replica_rotation_revokes_the_key_of_an_earlier_branch():
     steps = format_fork_steps("rotate-replicas 0", "rotate-replicas 0; restore b gate")
-    assert run_steps(55, parse_steps(steps)).counts["successors"] == 1
+    assert run_steps(55, parse_steps(f"deploy delete-retired-keys; {steps}")).counts["successors"] == 1
 
 
 @pytest.mark.xfail(strict=True, raises=ViolationError, reason="the shard accepts only deleted replica keys")

@@ -303,10 +303,12 @@ async def _fetch_report(
     if reply.checkpoint is None:
         return Report(source, chain, None, witness_key=key)
     note = parse_note(reply.checkpoint)
-    if (checkpoint := find_own_checkpoint(store, chain, note)) is None:
-        # Only a recovery names `roster`. Restored witnesses may have followed a branch with revoked keys.
-        if roster is None or (checkpoint := _find_signed_checkpoint(chain.rosters, note)) is None:
-            raise UnavailableError("it reported a checkpoint that no replica majority signed")
+    checkpoint = find_own_checkpoint(store, chain, note)
+    # Only a recovery names `roster`. Restored witnesses may have followed a branch with revoked keys.
+    if checkpoint is None and roster is not None:
+        checkpoint = _find_signed_checkpoint(chain.rosters, note)
+    if checkpoint is None:
+        raise UnavailableError("it reported a checkpoint that no replica majority signed")
     time_seconds = verify_signatures(note, [key]).get(key)
     return Report(source, chain, checkpoint, time_seconds=time_seconds, witness_key=key, note=note)
 
