@@ -10,7 +10,7 @@ import dataclasses
 import functools
 import hashlib
 from collections.abc import Awaitable, Callable, Iterator, Sequence
-from typing import Any, Protocol
+from typing import Any, Protocol, TypeVar
 
 from egressgate.api import shard, witness
 from egressgate.api.erasure import ADD_ERASURE, ErasureNotice
@@ -73,6 +73,9 @@ class Relays(Protocol):
 
     def create_client(self, member_id: int, **description: Any) -> HttpClient:
         """Return a client whose requests `member_id` journals with `description`, and sends."""
+
+
+_Result = TypeVar("_Result")
 
 
 class _JournalledClient:
@@ -353,12 +356,14 @@ class Outbound:
         page = await call_with_chain(call, shard.READ_MIRROR, message, len(notes), stores_links=False)
         return verify_chain(notes + page.later_roster_notes)
 
-    async def fetch_mirror_branch(self, chain: RosterChain, mirror: Mirror) -> RosterChain:
-        """Return the chain of `mirror`, on any branch that lists one of this replica's keys."""
-        for _ in self._keyring.list_cosignature_keys()[1:]:  # Each attempt signs with the next key.
+    async def call_with_each_key(
+        self, chain: RosterChain, mirror: Mirror, send_request: Callable[[], Awaitable[_Result]]
+    ) -> _Result:
+        """Repeat a request under `chain` until `mirror` accepts its key. Later requests use that key too."""
+        for _ in self._keyring.list_cosignature_keys()[1:]:
             with contextlib.suppress(AuthorizationError), self._record_refused_key(chain, mirror):
-                return await self.fetch_mirror_chain(chain, mirror, 1)
-        return await self.fetch_mirror_chain(chain, mirror, 1)
+                return await send_request()
+        return await send_request()
 
     async def fetch_mirror_chunks(
         self,

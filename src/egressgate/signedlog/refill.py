@@ -242,7 +242,10 @@ class Refiller:
                 else:
                     chain = await self._find_accepted_chain(chain, archived, refusal)
                 refill.conflicting_branches = []  # The log may have adopted one since the last pass.
-                await self._copy_shards(chain, branches, refill)
+                try:
+                    await self._copy_shards(chain, branches, refill)
+                except AuthorizationError as error:  # Another shard may have shown the chain with its key.
+                    refusal = error
                 chains = (store.state.chain, self.select_chain(archived), self._map_shard_branches(archived))
                 if chains == (own_chain, selected_chain, branches):
                     if refusal is not None:
@@ -277,7 +280,9 @@ class Refiller:
         """Keep the branch for which `mirror` has refused `chain`, and return whether it was unknown."""
         replica = self._replica
         try:
-            branch = await replica.outbound.fetch_mirror_branch(chain, mirror)
+            branch = await replica.outbound.call_with_each_key(
+                chain, mirror, lambda: replica.outbound.fetch_mirror_chain(chain, mirror, link_count=1)
+            )
         except FormatError:  # The shard may be of 0.4.0.
             return False
         # A shard that the final rosters have left may lack a rotation, and so accept a stolen owner key.
@@ -348,7 +353,11 @@ class Refiller:
             request_chain = request_chains[mirror]
             with _record_shard_error(chain, mirror, refill):
                 try:
-                    page = await replica.outbound.fetch_mirror_page(request_chain, 0, MAX_COUNT, mirror)
+                    page = await replica.outbound.call_with_each_key(
+                        request_chain,
+                        mirror,
+                        lambda: replica.outbound.fetch_mirror_page(request_chain, 0, MAX_COUNT, mirror),
+                    )
                 except VerificationError as error:
                     if error.check == "roster-fork" and await self._discover_shard_branch(chain, mirror):
                         mirrors.remove(mirror)  # The next pass reads it.

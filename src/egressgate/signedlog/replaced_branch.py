@@ -10,7 +10,7 @@ from typing import Any, NamedTuple
 from egressgate.api.witness import CosignedTree, LogReport
 from egressgate.ledger.abandoned_branches import intersects_every_quorum
 from egressgate.ledger.roster import Roster
-from egressgate.signedlog.store import LogStore
+from egressgate.signedlog.view import LogView
 from egressgate.tlog.keys import VerifierKey
 from egressgate.tlog.merkle import compute_root
 
@@ -23,7 +23,7 @@ class ReplacedBranch(NamedTuple):
 
 
 def find_replaced_branch(
-    store: LogStore[Any], roster: Roster, reports: Mapping[VerifierKey, LogReport]
+    store: LogView[Any], roster: Roster, reports: Mapping[VerifierKey, LogReport]
 ) -> ReplacedBranch | None:
     """Return the earliest fork in the generation of `roster` that a member of every quorum has cosigned."""
     if roster.generation > store.generation:
