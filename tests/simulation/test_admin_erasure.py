@@ -37,6 +37,14 @@ def test_successor_has_the_longest_retention_of_its_sources(steps: str) -> None:
     assert (counts["successors"], counts["final retentions of 400 days"]) == (1, 1)
 
 
+@pytest.mark.parametrize("move", ["", "propose shard-1; accept"])
+@pytest.mark.parametrize("commands", ["retain 400; backup a; retain 3", "backup a; retain 3; retain 400"])
+def test_successor_revives_no_window_that_a_shorter_retention_ended(move: str, commands: str) -> None:
+    steps = f"deploy files; release 6; release 2; {move}; {commands}; restore a gate shard-0 shard-1; recover"
+    counts = run_steps(0, parse_steps(steps)).counts
+    assert (counts["successors"], counts["final retentions of 400 days"]) == (1, 1)
+
+
 @pytest.mark.parametrize("seed", range(8))
 def test_promises_hold_under_random_command_sequences(seed: int) -> None:
     assert run_admin_erasure_seed(seed).counts["commands with exit code 0"] > 0

@@ -2,8 +2,6 @@
 
 from collections.abc import Iterable
 
-from msgspec.structs import replace
-
 from egressgate.api.log import MAX_ROSTER_CHAIN_BYTES, Empty, Message
 from egressgate.api.shard import MirrorRequest
 from egressgate.errors import VerificationError
@@ -40,9 +38,7 @@ class ErasureNotice(MirrorRequest, frozen=True, kw_only=True):
             raise VerificationError("erasure", "the entry is no valid erase or set-retention of this log")
         policy = ErasurePolicy().apply_command(command.action, entry.time)
         # A successor's repetition has time 0. The site may return, so the rule must not stay open for ever.
-        last_window = convert_to_date(entry.time or self.start_time)
-        rules = tuple(replace(rule, last_window=last_window) for rule in policy.retention_rules)
-        return replace(policy, retention_rules=rules)
+        return policy.limit_retention(convert_to_date(entry.time or self.start_time))
 
 
 def find_start_time(entries: Iterable[Entry]) -> int:

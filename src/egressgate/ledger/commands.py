@@ -92,10 +92,11 @@ class Erase(Withdraw, frozen=True, kw_only=True, tag="erase"):
 Withdrawal = Withdraw | Erase  # For a message's field, because a decoder does not accept a subclass.
 
 
-class SetRetention(_Action, frozen=True, kw_only=True, tag="set-retention"):
+class SetRetention(_Action, frozen=True, kw_only=True, omit_defaults=True, tag="set-retention"):
     """Make the vendor delete each payload `days` days after its window. It postpones no earlier deletion."""
 
     days: Annotated[int, msgspec.Meta(ge=1, le=MAX_RETENTION_DAYS)]
+    last_window: datetime.date | None = None  # If set, it covers no later window, and replaces no period.
 
 
 class Close(_Action, frozen=True, tag="close"):

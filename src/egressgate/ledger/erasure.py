@@ -49,11 +49,19 @@ class ErasurePolicy(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fi
     def select_windows(self, today: datetime.date) -> "ErasedWindows":
         return ErasedWindows(ranges=self.ranges, ended_through=self.find_last_ended_window(today))
 
+    def limit_retention(self, date: datetime.date) -> "ErasurePolicy":
+        """Return this policy without any retention period for the windows after `date`."""
+        rules = [replace(rule, last_window=min(rule.last_window, date)) for rule in self.retention_rules]
+        return replace(self, retention_rules=_merge_rules(rules))
+
     def apply_command(self, action: Erase | SetRetention, time_seconds: int) -> "ErasurePolicy":
         """Return the policy after the log's next command, whose entry has `time_seconds`."""
         date = convert_to_date(time_seconds)
-        if isinstance(action, SetRetention):
-            rules = [replace(rule, last_window=min(rule.last_window, date)) for rule in self.retention_rules]
+        if isinstance(action, SetRetention) and (last_window := action.last_window) is not None:
+            rule = RetentionRule(action.days, min(last_window, date) if time_seconds else last_window)
+            policy = replace(self, retention_rules=_merge_rules([*self.retention_rules, rule]))
+        elif isinstance(action, SetRetention):
+            rules = self.limit_retention(date).retention_rules
             policy = replace(self, retention_rules=_merge_rules([*rules, RetentionRule(action.days)]))
         else:
             is_repeated = time_seconds == 0 and action.last_window is not None  # By a successor log.

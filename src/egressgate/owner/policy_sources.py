@@ -4,6 +4,7 @@ Any source can be the one that was restored, so none takes precedence, and their
 """
 
 import dataclasses
+import datetime
 from collections.abc import Iterator, Sequence
 from decimal import Decimal
 from typing import get_args
@@ -14,6 +15,8 @@ from egressgate.api.successor import BranchState
 from egressgate.ledger import commands
 from egressgate.ledger.canonical import MAX_COUNT
 from egressgate.ledger.commands import PeriodLength, SetBudget, SetLifetimeCap, Withdraw
+from egressgate.ledger.erasure import ErasurePolicy, combine_erasure_policies
+from egressgate.ledger.period import convert_to_date
 from egressgate.ledger.plan_text import YEARLY_PERIOD_COUNTS, explain_plan
 from egressgate.ledger.site_ledger import SiteLedger
 from egressgate.owner.archive import CommandCopy
@@ -33,6 +36,8 @@ class SourcePolicy:
     lifetime_cap: SetLifetimeCap | None = None
     plan: bytes | None = None
     retention_days: int | None = None
+    # Its retention periods end at a date when they were in force, so no later command can extend them.
+    earlier_retention: ErasurePolicy = dataclasses.field(default_factory=ErasurePolicy)
     withdrawals: frozenset[Withdraw] = frozenset()
     is_closed: bool = False
 
@@ -56,6 +61,7 @@ def combine_policies(policies: Sequence[SourcePolicy]) -> SourcePolicy:
         plan=plan,
         # No command removes a retention period, so a source without one is merely older.
         retention_days=max(each.retention_days or 0 for each in policies) or None,
+        earlier_retention=combine_erasure_policies(each.earlier_retention for each in policies),
         withdrawals=frozenset().union(*(each.withdrawals for each in policies)),
         is_closed=any(each.is_closed for each in policies),
     )
@@ -89,6 +95,7 @@ def read_branch_policy(branch: BranchState) -> SourcePolicy:
         lifetime_cap=ledger.lifetime_cap,
         plan=ledger.next_plan or ledger.plan,
         retention_days=ledger.erasure_policy.retention_days,
+        earlier_retention=_limit_open_retention(ledger.erasure_policy, ledger.time),
         withdrawals=frozenset(branch.withdrawals),
         is_closed=ledger.is_closed,
     )
@@ -132,7 +139,14 @@ def _read_copy_policy(generation: int, copy: CommandCopy, gate_position: tuple[i
         case SetLifetimeCap():
             return dataclasses.replace(policy, lifetime_cap=action)
         case commands.SetRetention():
-            return dataclasses.replace(policy, retention_days=action.days)
+            proof = copy.acknowledgement
+            time_seconds = SiteLedger.decode_entry(proof.entry).time if proof else 0
+            logged = ErasurePolicy().apply_command(action, time_seconds)
+            return dataclasses.replace(
+                policy,
+                retention_days=logged.retention_days,
+                earlier_retention=_limit_open_retention(logged, time_seconds),
+            )
         case commands.ApprovePlan():
             return dataclasses.replace(policy, plan=copy.payload)
         case commands.Close():  # It is irreversible, so it counts only if a log is known to have had it.
@@ -141,6 +155,13 @@ def _read_copy_policy(generation: int, copy: CommandCopy, gate_position: tuple[i
     is_needed = copy.acknowledgement or copy.log_time or policy.position > gate_position
     withdrawal = copy.find_withdrawal() if is_needed else None
     return dataclasses.replace(policy, withdrawals=frozenset([withdrawal] if withdrawal else []))
+
+
+def _limit_open_retention(policy: ErasurePolicy, time_seconds: int) -> ErasurePolicy:
+    """Return the periods for the windows up to `time_seconds`. If that is 0, only the bounded ones count."""
+    rules = (each for each in policy.retention_rules if time_seconds or each.last_window < datetime.date.max)
+    retention = ErasurePolicy(retention_rules=tuple(rules))
+    return retention.limit_retention(convert_to_date(time_seconds)) if time_seconds else retention
 
 
 def _combine_guarantees(limits: Sequence[SetBudget | SetLifetimeCap]) -> SetLifetimeCap:

@@ -81,6 +81,11 @@ def draft_successor(archive: Archive, predecessor: Predecessor, generation: int)
     ]
     if policy.retention_days is not None:
         actions.append((SetRetention(days=policy.retention_days), b""))
+        actions += [
+            (SetRetention(days=rule.days, last_window=rule.last_window), b"")
+            for rule in policy.earlier_retention.retention_rules
+            if rule.days < policy.retention_days
+        ]
     return SuccessorDraft(actions, list_copies(gate_position), list_differing_settings(policies))
 
 

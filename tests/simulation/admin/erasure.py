@@ -77,6 +77,9 @@ def check_erasures(simulation: Simulation) -> None:
         return
     if days is not None:
         ranges.append(Selection(datetime.date.min, oracle.get_today() - datetime.timedelta(days + 1), None))
+    for fact, window in oracle.ended_windows.items():  # No longer period, and no recovery, revives a window.
+        if fact.is_held_by("owner") and "owner" not in fact.former_holders:
+            ranges.append(Selection(datetime.date.min, window, None))
 
     # 2. Every replica of every shard removes the payloads, and each shard signs.
     hosts, directory = simulation.cluster.list_hosts("shard"), copy_credentials(simulation)

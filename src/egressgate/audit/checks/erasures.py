@@ -157,7 +157,11 @@ def _iterate_rules(site: SiteHistory) -> Iterator[tuple[Position, int, Erase | R
             for index, entry in log.control_entries.items()
             if isinstance(entry, CommandEntry)
         ]
-        retention_times = [time for _, time, action in commands if isinstance(action, SetRetention)]
+        retention_times = [
+            time
+            for _, time, action in commands
+            if isinstance(action, SetRetention) and action.last_window is None
+        ]
         replacement_dates = map(convert_to_date, retention_times[1:])
         for index, time_seconds, action in commands:
             if isinstance(action, Erase) and (time_seconds or action not in seen_ranges):
@@ -165,5 +169,7 @@ def _iterate_rules(site: SiteHistory) -> Iterator[tuple[Position, int, Erase | R
                     seen_ranges.add(selection)
                     yield (generation, index), time_seconds or start_seconds, selection
             elif isinstance(action, SetRetention) and log is site.newest_copy:
-                rule = RetentionRule(action.days, next(replacement_dates, datetime.date.max))
+                (rule,) = ErasurePolicy().apply_command(action, time_seconds).retention_rules
+                if action.last_window is None:
+                    rule = _limit_rule(rule, next(replacement_dates, datetime.date.max))
                 yield (generation, index), time_seconds or start_seconds, rule

@@ -233,7 +233,8 @@ def _describe_action(action: commands.Action, state: SiteLedger) -> str:
             settings = [_describe_action(setting, state) for setting in _list_settings(action)]
             return ". ".join(["Began paused, with the open period forfeited", *settings])
         case commands.SetRetention():
-            return f"Set the vendor's retention of payloads to {action.days:,} days after their windows"
+            windows = "their windows" + (f", up to window {action.last_window}" if action.last_window else "")
+            return f"Set the vendor's retention of payloads to {action.days:,} days after {windows}"
         case commands.Erase():
             windows = f"{action.first_window or 'up'} to {action.last_window or 'the day of the erasure'}"
             return f"Withdrew unmerged releases and erased the vendor's payloads, windows {windows}"
