@@ -12,6 +12,7 @@ from typing import NamedTuple
 
 from egressgate.errors import InputError
 from egressgate.releaser.sources.concurrency import check_cancellation, map_requests, start_request
+from egressgate.releaser.sources.local_store import open_listed_file, read_listed_range
 from egressgate.releaser.sources.running_digest import RunningDigest
 from egressgate.releaser.sources.store import FileEntry, Store, convert_file_errors
 
@@ -44,13 +45,16 @@ class _BlockReader(NamedTuple):
         self, entry: FileEntry, block_size_bytes: int, first_offset: int = 0
     ) -> Generator[bytes | memoryview, None, None]:
         offsets = range(first_offset, entry.size_bytes, block_size_bytes)
+        if self.store.is_local:  # The kernel reads ahead. One descriptor saves waits for the GIL.
+            with open_listed_file(entry) as descriptor:
+                for offset in offsets:
+                    check_cancellation(self.cancellation)
+                    yield read_listed_range(descriptor, entry, offset, offset + block_size_bytes)
+            return
         requests: deque[Future[memoryview]] = deque()
         try:
-            for index, offset in enumerate(offsets):
+            for index in range(len(offsets)):
                 check_cancellation(self.cancellation)
-                if self.store.is_local:  # The kernel reads ahead.
-                    yield self.store.read_file(entry, offset, offset + block_size_bytes)
-                    continue
                 for start in offsets[index + len(requests) : index + 1 + self.read_ahead_count]:
                     end = min(start + block_size_bytes, entry.size_bytes)
                     requests.append(start_request(self.store.fetch_range(entry, start, end)))

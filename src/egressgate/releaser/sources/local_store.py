@@ -51,14 +51,8 @@ class LocalStore:
         return {path: status.st_mtime for path in paths if (status := _find_status(path))}
 
     def read_file(self, entry: FileEntry, start: int = 0, end: int | None = None) -> bytes:
-        span = range(entry.size_bytes)[start:end]
         with open_listed_file(entry) as descriptor:
-            data = os.pread(descriptor, len(span), span.start)
-            while len(data) < len(span):
-                if not (rest := os.pread(descriptor, len(span) - len(data), span.start + len(data))):
-                    raise build_change_error(entry.path)
-                data += rest
-        return data
+            return read_listed_range(descriptor, entry, start, end)
 
     async def fetch_range(self, entry: FileEntry, start: int, end: int) -> memoryview:
         import asyncio
@@ -83,6 +77,17 @@ class LocalStore:
 
 
 LOCAL_STORE = LocalStore()
+
+
+def read_listed_range(descriptor: int, entry: FileEntry, start: int, end: int | None) -> bytes:
+    """`descriptor` is from `open_listed_file`."""
+    span = range(entry.size_bytes)[start:end]
+    data = os.pread(descriptor, len(span), span.start)
+    while len(data) < len(span):
+        if not (rest := os.pread(descriptor, len(span) - len(data), span.start + len(data))):
+            raise build_change_error(entry.path)
+        data += rest
+    return data
 
 
 @contextmanager
