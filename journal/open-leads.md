@@ -53,8 +53,8 @@ manifests on a cluster, or `OutcomeWriter` on real NFS. The leads on overload an
 
 ## What adapters still lack
 
-- Reading takes 0.5 to 1.4 times the CPU time of the NumPy reference for tensor parts, and 2.4 times for scattered Parquet, against a target of 0.5. Scattered Parquet takes 13 times the time for ten times the units.
-  These figures are from a loaded machine. Scattered units in one large text file or compressed Arrow batch are still quadratic.
+- Reading misses [half of NumPy's CPU time](wide-vectors.md#what-misses-the-target) for float32 and bfloat16 parts of 300,000 values, units of many rows, uncompressed Arrow, and values that compress well. No figure is from a quiet machine.
+  Scattered units in one large compressed text file, main-table part, or Arrow batch that Zstandard or LZ4 compresses throughout are still quadratic.
 - `plan simulate` takes one `--units` for daily and weekly releases alike. After a change of cadence in mid-week, a merge uses both a week and its days.
 - No stored fixture has a tensor part, log format 3 or an optimiser's state.
 - Untried: a part near 5,000 MiB in an object store, and the example's download from GitHub itself. A local server stands in for it.
