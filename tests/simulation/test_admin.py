@@ -106,7 +106,6 @@ def test_witnesses_that_catch_up_on_their_own_branch_cause_no_successor():
     assert run_steps(0, parse_steps(steps)).counts["successors"] == 0
 
 
-@pytest.mark.xfail(strict=True, raises=ViolationError, reason="the recovery needs a deleted owner key")
 def test_site_recovers_from_a_former_shard_that_missed_an_owner_rotation():
     steps = (
         "backup a; propose shard-1; accept; rotate-owner; down shard-0; rotate-owner; "
@@ -136,6 +135,12 @@ def test_each_shard_is_read_with_the_replica_key_of_its_own_branch():
 def test_lifetime_spend_counts_another_roster_branch_on_a_former_shard():
     steps = format_fork_steps("release 4; rotate-log", "propose shard-1; accept; restore b shard-0")
     assert run_steps(139, parse_steps(steps)).counts["successors"] == 1
+
+
+def test_model_log_follows_a_successor_past_a_former_shard_with_a_longer_branch():
+    rotations = "release 3; rotate-replicas 012; rotate-replicas 012"
+    steps = format_fork_steps(rotations, "propose shard-1; accept; restore b shard-0 owner")
+    assert run_steps(455, parse_steps(steps)).counts["successors"] == 1
 
 
 def test_site_recovers_if_witnesses_have_a_checkpoint_and_a_rotation_of_different_branches():

@@ -1,5 +1,7 @@
 """`egressgate gate`."""
 
+import asyncio
+import functools
 from typing import Annotated
 
 import typer
@@ -14,6 +16,7 @@ from egressgate.cli.common import (
 )
 from egressgate.owner.client import Owner
 from egressgate.owner.recovery import Recovery
+from egressgate.owner.signer import SignatureNeededError
 from egressgate.provision.organisation import POLICY_FILE_NAME
 from egressgate.storage.files import write_file
 from egressgate.transport.timing import DEFAULT_TIMEOUT_SECONDS
@@ -56,9 +59,17 @@ def recover_gate(
     `egressgate policy resume`. A healthy gate is left unchanged.
     """
     owner = Owner(config, timeout_seconds)
-    recovery = owner.recover_gate(
-        skips_former_shard=skips_former_shard, skips_lost_witnesses=skips_lost_witnesses
+    recover = functools.partial(
+        owner.recover_gate, skips_former_shard=skips_former_shard, skips_lost_witnesses=skips_lost_witnesses
     )
+    try:
+        recovery = recover()
+    except SignatureNeededError:
+        from egressgate.admin.revocation import restore_owner_rotation  # It loads the auditor.
+
+        if not asyncio.run(restore_owner_rotation(config, owner.archive, owner.signer)):
+            raise
+        recovery = recover()
     if (policy_file := config.parent / POLICY_FILE_NAME).exists():  # A successor has another origin.
         write_file(policy_file, owner.archive.read_chain().roster.format_policy().encode())
     stop_text = "\nReleases are stopped. `egressgate policy resume` ends the stop."

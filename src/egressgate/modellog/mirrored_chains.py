@@ -53,7 +53,9 @@ class MirroredChains:
         The vendor signed the URLs of each mirror, so a site cannot choose them.
         """
         origin, asked_mirrors = presented.enrolment.origin, set[Mirror]()
-        mirrors = max(presented, self._chains.get(origin, presented), key=_count_links).list_mirrors()
+        known = self._chains.get(origin, presented)
+        newest = presented if presented.supersedes_branch(known) else max(presented, known, key=_count_links)
+        mirrors = newest.list_mirrors()
         chains = []
         while mirrors := [mirror for mirror in mirrors if mirror not in asked_mirrors]:
             asked_mirrors.add(mirrors[-1])

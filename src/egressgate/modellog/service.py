@@ -19,6 +19,7 @@ from egressgate.api.payloads import Chunks
 from egressgate.api.proposals import CONFIRM_PROPOSALS, RAISE_PROPOSAL_SERIALS, UPDATE_PROPOSAL_PAGE
 from egressgate.api.rosters import ADD_ROSTER, ADD_VENDOR_ROSTER
 from egressgate.api.serial_reports import REPORT_SERIALS
+from egressgate.api.witness import READ_KNOWN_CHECKPOINTS
 from egressgate.errors import NotFoundError, UnavailableError, UpgradeNeededError
 from egressgate.ledger.canonical import encode_canonical
 from egressgate.ledger.chain import verify_chain
@@ -167,6 +168,7 @@ class ModelLogService:
         router.add_endpoint(ADD_VENDOR_ROSTER, self._access.add_rosters, roles)
         router.add_endpoint(REGISTER_WITHDRAWAL, self._withdrawals.register_withdrawal, None)
         router.add_endpoint(ADD_ROSTER, self._rosters.add_rosters, None)
+        router.add_endpoint(READ_KNOWN_CHECKPOINTS, self._rosters.read_stored_chain, None)
         router.add_endpoint(model_log.READ_MODEL_HEAD, self._read_head, None)
         self._proposals.add_routes(router)
         if (reply_key := self.log.find_signing_key(log_key)) is not None:

@@ -13,6 +13,7 @@ import msgspec
 from egressgate.api.admission import SiteAdmission
 from egressgate.api.log import Empty
 from egressgate.api.rosters import ChainRequest
+from egressgate.api.witness import KnownCheckpoints, LogQuery
 from egressgate.errors import AuthorizationError, UnavailableError
 from egressgate.ledger.abandoned_branches import find_fork_epoch, list_revoked_readers
 from egressgate.ledger.chain import RosterChain, RosterNotes, verify_chain
@@ -72,6 +73,15 @@ class SiteRosters:
                 await log.commit_setting(_SETTING_NAME.format(origin, start), _encode_links(notes, start))
         await log.features.require_feature(SITE_ROSTERS_FEATURE)
         return Empty()
+
+    async def read_stored_chain(self, query: LogQuery, _: Request) -> KnownCheckpoints:
+        """As on a shard or a witness, the origin's random suffix is the capability to read the chain."""
+        self._log.require_leadership()
+        is_known = _SETTING_NAME.format(query.origin, 0) in self._log.store.settings
+        await self._share.wait_for_turn(client := (query.origin if is_known else "", "read"))
+        reply = KnownCheckpoints(roster_notes=self._read_notes(query.origin)[0], checkpoints=[])
+        self._share.charge_client(client, reply.count_bytes(), request_count=0)
+        return reply
 
     async def _overrule_merged_head(self, chain: RosterChain) -> None:
         """Record that the site's shard now holds `chain`, if the last merge has read another branch there."""

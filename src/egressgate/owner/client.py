@@ -70,7 +70,7 @@ class LogClient:
         self.archive = archive
         self._tls = tls
         self._urls = urls
-        self._signer = signer
+        self.signer = signer
         self._timeout_seconds = timeout_seconds
         self._deadline = math.inf  # In monotonic time.
 
@@ -95,7 +95,7 @@ class LogClient:
                 http = refuse_replaced_replicas(connections, self.archive.find_chain)
                 deadline = asyncio.get_running_loop().time() + end_time - time.monotonic()
                 group = GroupClient(PolicyVersionClient(http), self._urls)
-                result = operation(LogSession(group, self._signer, self.archive, deadline))
+                result = operation(LogSession(group, self.signer, self.archive, deadline))
                 return await (
                     _abort_on_halt(result, GroupClient(http, self._urls)) if aborts_on_halt else result
                 )

@@ -360,6 +360,7 @@ class Outbound:
         self, chain: RosterChain, mirror: Mirror, send_request: Callable[[], Awaitable[_Result]]
     ) -> _Result:
         """Repeat a request under `chain` until `mirror` accepts its key. Later requests use that key too."""
+        self._keyring.refused_keys[chain.head_sha256, mirror.shard].clear()  # The shard may be restored.
         for _ in self._keyring.list_cosignature_keys()[1:]:
             with contextlib.suppress(AuthorizationError), self._record_refused_key(chain, mirror):
                 return await send_request()
