@@ -33,8 +33,20 @@ The forfeit covers the witnesses' branch. The ledger lists the tree heads whose 
 Where a proof is missing, the rule counts too much: late entries are charged if only standard witnesses could prove them.
 One expected value fell: if the shard holds the witnesses' branch, the forfeit covers it, and only the gate's own run is added.
 
+## Witnesses that catch up
+
+Restored witnesses adopted the shard's checkpoint before the gate could ask them. An adoption has no consistency proof, so it erased the last trace of their own branch.
+
+| Option | Result |
+| --- | --- |
+| A witness keeps a checkpoint that a quorum cosigned | Rejected on paper. It recognises a fork only between trees of equal size |
+| It keeps the trees that it replaces, and a recovery compares them with the log | Chosen. If a member of every quorum lists one that the log contradicts, a successor starts, and its forfeit covers that branch |
+
+Every recovery therefore asks the witnesses for their trees.
+
 ## What remains
 
+- One forfeit covers one lost branch. If the witnesses have left one, and hold lost entries of another, the second is not added.
 - Witnesses that are standard, lost, or over 32 checkpoints ahead contradict nothing. A refill then has the same inputs whether or not their branch extends the shard's, and assumes that it does.
 - A successor that 0.4.0 started logs charges only after `policy activate-format`, and only for conflicting branches, because it lists no head.
 

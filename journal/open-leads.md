@@ -37,7 +37,6 @@ manifests on a cluster, or `OutcomeWriter` on real NFS. The leads on overload an
 ## What payload files still lack
 
 - The [independent check](payload-files-check.md) used one site on loopback, and left three observations without a test. No planted defect covers the check of files at a replica's start.
-- `admin-files` seeds 30747, 31635 and 31791 fail in the last `gate recover`, which gets no witness quorum. They were not traced. Seed 31635 passes without files.
 - A gate hashes its files at 100 kB/s, so it finds a flipped bit in an unread file only after about three hours for each GB.
 - The lists of versions and of withdrawal positions are single replies, which grow with the fleet's age and size. `model recover` looks only for the leader's absent files, not for damaged ones.
   If every copy of a version's usage file is lost, a site's first audit probably cannot pass that version.
@@ -61,7 +60,9 @@ manifests on a cluster, or `OutcomeWriter` on real NFS. The leads on overload an
 
 ## What remains of inputs, reports and recovery
 
-- No run of 20,000 new `admin` seeds has passed. At `703e6ff3`, 2 of 3,250 failed. The README's omitted spend was not traced: the restored witnesses may adopt the shard's checkpoint before the gate asks.
+- No run of 20,000 new `admin` seeds has passed. Random pairs of roster branches with moves and rotations fail more often than the generator's seeds, which rarely draw them.
+- The `admin` oracle reports `spend-omitted` if a restore loses a move directly after a rotation, and not with `wait 1` between them. Probably a delivery in flight makes the unknown shard a holder again.
+- `Owner.recover_gate` does not ask the model log for a lost owner rotation; only the command does. That request, and a recovery with another branch's keys, have run only in the simulator.
 - Supersessions are untried with standard witnesses, payload files and a rolling upgrade. A former shard keeps a superseded branch, so it gets no later revocation.
 - On 0.4.0, the simulator rediscovered four of the eight scripted bugs. In about one seed in four, a log may have forked, and [its oracle checks less](admin-simulation.md).
 - The [roster's proof](roster-proof.md) adds a round trip to `submit_totals`, and to a `release` whose reading is very short or takes over 2 s. The vendor's operator has no such proof of the model log's replicas.

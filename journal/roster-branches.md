@@ -28,6 +28,16 @@ It now does so only if a quorum cosigned the checkpoint, and only that branch's 
 A request could also outlive the discard of its roster, directly or at a relay. The send journal then named the log's roster, and the audit reported `unjustified-send`.
 Each attempt now journals the request's own roster if the log lacks it by then, and syncs that record.
 
+## Shards and keys
+
+**Each shard is read under its own branch,** with whichever replica key it accepts. A request that names only epoch 0 reveals that branch. This replaces one search for the present shard and another
+for former ones, which both failed if a branch had moved the site. A shard that the final rosters have left is ignored only if a rotated owner key signed its branch, which a thief could have done.
+
+| A needed key is deleted | Rule | Rejected on paper |
+| --- | --- | --- |
+| The replicas have only the keys of the archive's abandoned branch | The owner adds them to the continuing branch in one link, before any shard is read | Shards that accept the keys of any owner-signed branch. Nothing revokes those of an abandoned one |
+| Every source lacks the last rotation of the owner's key | The command fetches it from the model log, which stored it before the key was deleted | Keeping former owner keys, which defeats a rotation to an offline key |
+
 ## Withdrawals
 
 A merge ignored a registered withdrawal whose chain contradicted the mirror's, [because a rotated owner key can sign one](bug-rotated_owner_key_defers_site_permanently.md). An honest restore gives the same two chains.
@@ -38,6 +48,8 @@ and every registered one binds. The site is deferred until its owner repeats it.
 
 - A rotation of the log key on a superseded branch is not kept, because a successor without that key file could sign nothing. Repeat it.
 - If the shard's branch has a later generation than a conflicting one for which the gate has receipts, `gate recover` exits with 1.
+- If both branches rotated a replica's key, the continuing one keeps its own. Only the model log saw which rotation was later.
+- A shard on another branch cannot be read once that branch's replica keys are deleted. It would need a supersession before the successor's policy is known.
 - A witness or a shard of 0.4.0 rejects a roster with a supersession.
 
 **Removed.** The advice to empty every replica after a conflict with the witnesses, and the refill's own ranking. The code grew nevertheless.
