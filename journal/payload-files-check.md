@@ -11,6 +11,7 @@ Each has a test that failed before its fix.
 | Damage to the leader's new file, before a follower had copied it, committed a release that was charged and then logged as lost. Followers answered "complete" for a file that no member had | The load below logged four losses in one run, with one faulty disk | They answer "absent", and the leader draws the noise again. The first draw has no entry, so it is never served |
 | `--skip-former-shard` lasted forever. After a move back to that shard and away again, a file was logged as lost while its only holder was down | Reading, then real processes | A skip records its epoch, and ends with a later roster that names the shard |
 | If the only uploaded copy on a shard was deleted or truncated, its replica still reported it, so no gate sent it again. Receipts stopped until the scrub, which takes at least 1 s for each file of the shard | Reading, then a simulated shard | A replica looks again at the first file that a peer lacks |
+| A receipt passed a lost file before a shard majority had synced the loss, because replicas reported sizes from records that they had only applied | Seed 700016 of `files`, in a separate run | A size counts only once its replica has synced the records of that site and of its erasures |
 
 ## The protocol page
 

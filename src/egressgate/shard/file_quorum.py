@@ -1,7 +1,8 @@
 """Finds the prefix of each mirror whose files a verified majority holds, and copies files to extend it.
 
 A replica's *complete size* is the index of the first leaf of which it lacks a needed file. Replicas exchange
-those sizes, and each copies the files below a larger one.
+those sizes, and each copies the files below a larger one. A record of a loss or an erasure raises a size,
+so a size counts towards a majority only once its replica has synced the site's records.
 """
 
 import asyncio
@@ -17,7 +18,7 @@ from egressgate.shard.peers import Peer
 from egressgate.shard.quorum import CONFIRM_TIMEOUT_SECONDS, Quorum
 from egressgate.shard.quota import SiteQuota
 from egressgate.shard.repair import MAX_CONCURRENT_EXCHANGE_COUNT
-from egressgate.shard.snapshot import Heads, Snapshot
+from egressgate.shard.snapshot import ERASURE_KEY_PREFIX, Heads, Snapshot
 
 # A peer delays its answer this long for a copy, so that a receipt usually needs one exchange.
 COPY_WAIT_SECONDS = CONFIRM_TIMEOUT_SECONDS / 2
@@ -71,6 +72,10 @@ class FileQuorum:
             reports[peer] = _Report(answer, restart_count) if answer else None
             self._record_change()
 
+        async def signal_own_sync() -> None:
+            await quorum.log.wait_until_synced()
+            self._record_change()
+
         rebuild_count, loop = quorum.log.derived.rebuild_count, asyncio.get_running_loop()
         incarnation, deadline = quorum.get_incarnation(), loop.time() + CONFIRM_TIMEOUT_SECONDS
         with open_task_scope() as spawn:
@@ -86,6 +91,8 @@ class FileQuorum:
                 sizes, is_final = self._evaluate_reports(snapshot.key, heads, reports)
                 if is_final or not has_changed or loop.time() >= deadline:
                     break
+                if not self._is_synced(snapshot.key):
+                    spawn(signal_own_sync())
         if sizes is None:
             raise UnavailableError("no majority of the shard's verified replicas has reported its files")
         return sizes
@@ -103,10 +110,11 @@ class FileQuorum:
         return answer
 
     def answer_offer(self, peer: Peer, call_id: int, offer: FilesOffer) -> FilesAnswer | None:
-        """Return the answer, unless it is sent after a copy."""
-        if not self._start_copy(peer, offer.key, offer.heads, offer.complete_sizes):
+        """Return the answer, unless it is sent after a copy or a sync."""
+        is_copying = self._start_copy(peer, offer.key, offer.heads, offer.complete_sizes)
+        if not is_copying and self._is_synced(offer.key):
             return self._build_answer(offer)
-        self._spawn(self._answer_after_copy(peer, call_id, offer))
+        self._spawn(self._send_delayed_answer(peer, call_id, offer, is_copying))
         return None
 
     def compute_own_sizes(self, key: str, heads: Heads) -> Sizes:
@@ -135,7 +143,8 @@ class FileQuorum:
     ) -> tuple[dict[str, CompleteSizes] | None, bool]:
         """Return the sizes, if a majority has reported, and whether further waiting cannot raise them."""
         group, own_sizes = self._quorum.group, self.compute_own_sizes(key, heads)
-        votes = [own_sizes] if self._is_verified(key) else []
+        is_synced = self._is_synced(key)
+        votes = [own_sizes] if self._is_verified(key) and is_synced else []
         peer_votes = [
             report.answer.complete_sizes
             for peer, report in reports.items()
@@ -145,7 +154,7 @@ class FileQuorum:
         votes = [sizes for sizes in votes + peer_votes if all(sizes)]
         pending_peers = group.peers.values() - reports.keys()
         if len(votes) < group.majority:
-            return None, not pending_peers
+            return None, is_synced and not pending_peers
         reported = [own_sizes, *(report.answer.complete_sizes for report in reports.values() if report)]
         majority_sizes, largest_sizes = select_sizes(votes, group.majority), select_sizes(reported, 1)
         pending_count = len(pending_peers - self._quorum.silent_peers)
@@ -163,13 +172,23 @@ class FileQuorum:
         )
         return sizes, select_sizes(best_votes, group.majority) == majority_sizes
 
+    def _is_synced(self, key: str) -> bool:
+        snapshots = map(self._store.get_snapshot, (key, ERASURE_KEY_PREFIX + key))
+        return all(each.record_index <= self._quorum.log.synced_index for each in snapshots)
+
     def _build_answer(self, offer: FilesOffer) -> FilesAnswer:
         return FilesAnswer(self.compute_own_sizes(offer.key, offer.heads), self._is_verified(offer.key))
 
-    async def _answer_after_copy(self, peer: Peer, call_id: int, offer: FilesOffer) -> None:
-        await self.changes.wait_until(lambda: offer.key not in self.copy_sources, COPY_WAIT_SECONDS)
+    async def _send_delayed_answer(
+        self, peer: Peer, call_id: int, offer: FilesOffer, is_copying: bool
+    ) -> None:
+        if is_copying:
+            await self.changes.wait_until(lambda: offer.key not in self.copy_sources, COPY_WAIT_SECONDS)
         try:
-            peer.send_message(call_id, self._build_answer(offer))
+            answer = self._build_answer(offer)
+            if not self._is_synced(offer.key):
+                await self._quorum.log.wait_until_synced()
+            peer.send_message(call_id, answer)
         except EgressGateError as error:
             peer.send_message(call_id, Refusal(str(error)))
 

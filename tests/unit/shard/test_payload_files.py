@@ -240,6 +240,29 @@ async def test_only_copy_that_is_deleted_after_its_upload_is_requested_again_bef
     assert (await vendor.deliver_log(site)).missing_indexes == (index,)
 
 
+@pytest.mark.parametrize("slow_member_ids", [(0, 1), (1, 2)])
+def test_loss_counts_for_a_receipt_only_once_a_majority_has_synced_it(slow_member_ids):
+    @simulate_vendor(site_count=1)
+    async def confirm_during_sync(vendor):
+        index = append_wide_night(site := vendor.sites[0])
+        size = (await vendor.deliver_log(site)).size
+        replicas, key = [host.program.replica for host in vendor.shards[0]], vendor.enrolments[0].origin
+        snapshot = await replicas[0].confirm_state(key)
+        await asyncio.sleep(1)
+        for member_id in slow_member_ids:
+            vendor.shards[0][member_id].drive.max_sync_seconds = 1000
+        site.append_loss(index)
+        with pytest.raises(UnavailableError):
+            await vendor.deliver_log(site, size)
+        assert not any(each.store.get_snapshot(key).is_file_needed(0, index) for each in replicas)
+        with pytest.raises(UnavailableError, match="reported its files"):
+            await replicas[0].file_quorum.confirm_sizes(snapshot)
+        await asyncio.sleep(2000)
+        assert (await replicas[0].file_quorum.confirm_sizes(snapshot))[key].majority == size
+
+    confirm_during_sync()
+
+
 async def set_quota(vendor, quota_mib):
     with mock.patch.object(replica, "DEFAULT_SITE_QUOTA_MIB", quota_mib):
         await restart_shard(vendor)
