@@ -24,6 +24,13 @@ def test_erasure_holds(name: str, deployment: str) -> None:
     assert run_steps(0, steps).counts["erasures"] == 1
 
 
+@pytest.mark.parametrize("deployment", ["", "deploy files", "deploy format-1"])
+@pytest.mark.parametrize("restore", ["a shard-0 shard-1", "empty shard-1", "empty gate"])
+def test_removal_holds_after_a_move_and_a_restore(restore: str, deployment: str) -> None:
+    steps = f"{deployment}; release 6; propose shard-1; accept; release 3; backup a; remove-site --erase"
+    assert run_steps(0, parse_steps(f"{steps}; release 2; restore {restore}")).counts["removals"] == 1
+
+
 def test_successor_without_an_agreed_time_resends_nothing_past_retention() -> None:
     steps = "release 7; retain 3; propose shard-1; backup a; clock gate -1; accept; restore a gate shard-1"
     assert run_steps(346, parse_steps(f"{steps}; recover")).counts["restores of gate"] == 1

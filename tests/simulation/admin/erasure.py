@@ -6,7 +6,7 @@ import json
 import random
 
 from tests.simulation.admin.actions import copy_credentials, record_result, register_action
-from tests.simulation.admin.cluster import RECHECK_INTERVAL_SECONDS
+from tests.simulation.admin.cluster import RECHECK_INTERVAL_SECONDS, SITE_NAME
 from tests.simulation.admin.facts import SHARDS, Selection
 from tests.simulation.admin.generator import draw_steps
 from tests.simulation.admin.simulation import Simulation
@@ -44,6 +44,31 @@ def set_retention(simulation: Simulation, days: str) -> None:
         entry = json.loads(base64.b64decode(result.output["proof"]["entry"]))
         logged_on = datetime.datetime.fromtimestamp(entry["time"], datetime.UTC).date()
         simulation.oracle.ended_windows[fact] = logged_on - datetime.timedelta(fact.value + 1)
+
+
+@register_action("remove-site")
+def remove_site(simulation: Simulation, *options: str) -> None:
+    simulation.oracle.has_removal_command = True
+    if simulation.run_as("operator", "vendor", "remove-site", SITE_NAME, "--yes", *options).exit_code == 0:
+        simulation.counts["removals"] += 1
+        simulation.counts["removals with --erase"] += bool(options)
+
+
+def check_removal(simulation: Simulation) -> None:
+    """After healing, a confirmed removal binds merges and pulls, and its erasure binds every disk."""
+    if not simulation.counts["removals"]:
+        return
+    merge = simulation.run_as("operator", "model", "merge", "--label", "after-removal")
+    require(merge.output.get("release_count") == 0, "removed-site-merged", f"{merge}")
+    if not simulation.oracle.may_fork:
+        arguments = ("model", "pull", "--output", simulation.cluster.directory / "model")
+        pull = simulation.run_as("auditor", *arguments, directory=copy_credentials(simulation))
+        require(pull.exit_code == 3, "removed-site-pulled", f"{pull}")
+    if simulation.counts["removals with --erase"]:
+        simulation.runner.advance_time(RECHECK_INTERVAL_SECONDS)
+        selection = Selection(datetime.date.min, datetime.date.max, None)
+        names = _list_holders(simulation, simulation.cluster.list_hosts("shard"), selection)
+        require(not names, "removed-payload-kept", f"{names}")
 
 
 def check_erasures(simulation: Simulation) -> None:
@@ -97,7 +122,9 @@ def check_erasures(simulation: Simulation) -> None:
 
     # 3. Nothing else was removed.
     for row in report["releases"]:
-        is_permitted = row["vendor_copy"] != "erased" or oracle.may_erase(row["window"])
+        is_permitted = (
+            row["vendor_copy"] != "erased" or oracle.has_removal_command or oracle.may_erase(row["window"])
+        )
         require(is_permitted, "erased-without-command", f"{row}")
         if row["vendor_copy"] == "stored" and not oracle.may_erase(row["window"]):
             payload = oracle.payloads[row["payload_sha256"]]
@@ -114,7 +141,7 @@ def _list_holders(simulation: Simulation, hosts: list[Host], selection: Selectio
 
 
 def draw_erasure_steps(seed: int) -> list[Step]:
-    """Each withdrawal becomes an erasure. Half of the seeds have payload files."""
+    """Each withdrawal becomes an erasure. Half of the seeds have payload files, and a quarter a removal."""
     generator = random.Random(f"erasure-steps-{seed}")
     steps = [
         step._replace(action="erase", arguments=step.arguments[:2]) if step.action == "withdraw" else step
@@ -124,4 +151,7 @@ def draw_erasure_steps(seed: int) -> list[Step]:
         interruption = f"interrupt@{generator.randint(1, 50)}" if generator.random() < 0.15 else ""
         index = generator.randint(0, len(steps))
         steps[index:index] = parse_steps(f"{interruption}; {text}; {generator.choice(('', '', 'merge'))}")
+    if (removal_generator := random.Random(f"removal-steps-{seed}")).random() < 0.25:
+        index = removal_generator.randint(0, len(steps))
+        steps[index:index] = parse_steps(removal_generator.choice(("remove-site", "remove-site --erase")))
     return [*parse_steps(generator.choice(("deploy files; release 7", "release 7"))), *steps]

@@ -54,6 +54,7 @@ class Oracle(FactTable):
         self._revoked_requests: set[str] = set()  # The nonces of requests that must be refused.
         self._files: dict[str, bytes] = {}  # The payloads that gates have stored as files, by digest.
         self.payloads: dict[str, bytes] = {}  # Those that a releaser or a shard could have, by digest.
+        self.has_removal_command = False  # `vendor remove-site` began.
         self.ended_windows: dict[Fact, datetime.date] = {}  # The last that each retention ended at once.
         self.destroyed_digests: set[str] = set()  # Of the files that at some time no source had.
         self.sent_site_entries: set[bytes] = set()
@@ -107,7 +108,7 @@ class Oracle(FactTable):
         self.destroyed_digests |= {digest for digest, each in self._files.items() if each not in payloads}
 
     def has_erasure_commands(self) -> bool:
-        return bool(self.list_erasures() or self.list_facts("retention"))
+        return bool(self.list_erasures() or self.list_facts("retention") or self.has_removal_command)
 
     def list_erasures(self, *holders: str) -> list[Selection]:
         """Without `holders`, return every erasure whose command began."""

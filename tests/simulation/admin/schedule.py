@@ -9,7 +9,7 @@ from tests.simulation.admin.actions import ACTIONS, start_hosts
 from tests.simulation.admin.cluster import START_TIME_SECONDS, Cluster, provision_files
 from tests.simulation.admin.command_runner import CommandKilled, CommandRunner
 from tests.simulation.admin.directories import Snapshot, read_snapshot, restore_snapshot
-from tests.simulation.admin.erasure import check_erasures, draw_erasure_steps
+from tests.simulation.admin.erasure import check_erasures, check_removal, draw_erasure_steps
 from tests.simulation.admin.generator import draw_steps
 from tests.simulation.admin.healing import heal_and_check
 from tests.simulation.admin.simulation import Simulation
@@ -25,6 +25,7 @@ from tests.simulation.system.schedule import forbid_error_logs
 _GROUPS_BY_ACTION = {
     "own-witness": "witnesses-site",
     "propose": "shard-1",
+    "remove-site": "shard-1",
     "revoke-operator": "shard-1",
     "rotate-vendor-key": "shard-1",
     "set-witnesses": "witnesses-1",
@@ -108,6 +109,7 @@ def run_steps(seed: int, steps: Sequence[Step]) -> RunSummary:
             world.trace_event("healing")
             heal_and_check(simulation)
             check_erasures(simulation)
+            check_removal(simulation)
             simulation.counts["seeds beyond the bound on forks"] += simulation.oracle.may_fork
             return RunSummary(world.compute_run_digest(), simulation.counts)
         finally:

@@ -1,12 +1,19 @@
 """A removed site in merges, at the model log and at shards."""
 
+import pytest
+
 from egressgate.aggregator.removed_sites import send_removals
 from egressgate.aggregator.versions import merge_releases
+from egressgate.api import model_log
 from egressgate.api.log import CHANGE_ROSTER, RosterChange
 from egressgate.api.vendor import SUBMIT_VERSION
+from egressgate.errors import RefusedError
 from egressgate.ledger.commands import Receipt
 from egressgate.ledger.site_removal import SiteRemoval
 from egressgate.ledger.statement import parse_statement
+from egressgate.tlog.keys import parse_verifier_key
+from egressgate.transport.group_client import GroupClient
+from egressgate.transport.signed import Credentials
 from tests.simulation.runtime.disk import EMPTY_BACKUP
 from tests.simulation.shard.erasure_schedule import has_bytes
 from tests.unit.aggregator.test_deferred_sites import configure_shards, move_site
@@ -83,6 +90,24 @@ async def test_removal_during_a_merge_excludes_the_site(vendor):
 
     result = await merge_releases(intercept_requests(vendor.session, remove_before_submission), "first")
     assert (result.release_count, result.exclusion_counts) == (2, {"excluded-site": 2})
+
+
+@simulate_vendor(site_count=1)
+async def test_model_log_refuses_each_read_of_a_later_model(vendor):
+    await remove_first_site(vendor)
+    await merge_releases(vendor.session, "first")
+    site, session = vendor.sites[0], vendor.session
+    reply_key = parse_verifier_key(vendor.model_keys.ledger.chain.roster.log_key)
+    credentials = Credentials(site.auditor_key, session.model_log.origin, reply_key, vendor.world.random)
+    group = GroupClient(vendor.world.create_client("auditor"), session.model_log_urls, credentials)
+    fields = {"roster_notes": site.ledger.roster_notes, "version": 1}
+    for endpoint, request in (
+        (model_log.READ_MODEL, model_log.ModelRequest(**fields)),
+        (model_log.DESCRIBE_MODEL, model_log.ModelRequest(**fields)),
+        (model_log.READ_MODEL_CHUNKS, model_log.ModelChunksRequest(**fields, start=0, end=1)),
+    ):
+        with pytest.raises(RefusedError, match="has removed"):
+            await group.call(endpoint, request, 10)
 
 
 @simulate_vendor(site_count=2, shard_count=2)
