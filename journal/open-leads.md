@@ -72,7 +72,7 @@ manifests on a cluster, or `OutcomeWriter` on real NFS. The leads on overload an
 - `gate recover --skip-lost-witnesses` waits for its whole timeout. Discarding a stale tail replays its generation on the event loop.
 - Replies still carry the whole roster chain: after 1,100 revocations, an audit took 14 s.
 - Only the vendor's merge reports a withdrawal that a restored log has lost. The loss of service proposals is not detected if the model log and the first shard lose them together.
-- A closed site still pulls later models (`closed_site_pulls_later_model`), until offboarding exists. `recovery_widens_withdrawal` cannot set up.
+- `recovery_widens_withdrawal` cannot set up.
 - Sites on 0.5.0 could sign a proposal's acceptance, so that `fleet proposals` says `unknown` less often.
 - The docs are about 20,000 words over their aim of 40,000.
 - Earlier reproductions that expect replaced behaviour now fail or cannot set up:
@@ -96,7 +96,9 @@ manifests on a cluster, or `OutcomeWriter` on real NFS. The leads on overload an
 - Not tested: a new authority after the newest one's key is lost, a successor log after a new authority, and the cost to a large merge of the shard's extra majority read.
 - "A key leaked" has no row for the directory of a shard, a witness or a model-log replica.
 - A window that is already past the owner's retention is still admitted and charged, though no merge can use it. Audits call such a release `not-merged` until a version excludes it.
-- A former shard that the vendor has removed never signs an erasure, so `erasure-overdue` stays, and the owner cannot acknowledge it.
+- The vendor cannot sign that it destroyed a retired shard's disks, so `erasure-overdue` stays. At most 896 [removals](site-removal.md) fit, and one command removes one site.
+- `vendor remove-site` does not check that every model-log replica is upgraded. It is untried with an offline owner key and with many removed sites. `fleet proposals` and `vendor propose` still include a removed site.
+- A releaser learns of its site's removal only in format 3, and `releaser serve` a night late, which no test covers. An audit without gates needs its earlier state directory.
 - The history checker does not accept a gate's log without small payloads, as after a refill from a shard that erased them, or payloads that the vendor expired.
 - Without an agreed time, a gate dates retention by its last entry. A refill can then resend a payload whose retention has ended since.
 - A shard replica without the space for a second `mirrors.log` cannot remove small payloads, and each erasure rewrites the whole log. That was timed at 346 MiB only, and never with a year of files.

@@ -196,6 +196,7 @@ class Receipt(Closed):
     size: int
     root: Digest
     time: int
+    declined_start: Count | None = None
 
 
 class Entry(Closed, tag_field="type"):
