@@ -101,6 +101,14 @@ def test_lifetime_spend_counts_a_branch_that_only_restored_witnesses_hold(later_
     assert run_steps(2407072, parse_steps(steps)).counts["restores of witnesses"] == 2
 
 
+def test_receipt_of_a_restored_shard_covers_no_release_of_an_erased_branch():
+    steps = (
+        "release 0; backup b2; restore empty gate witnesses shard-0; release 4; "
+        "restore b2 gate witnesses shard-0; rotate-replicas 0; recover-model"
+    )
+    assert run_steps(3040172, parse_steps(steps)).counts["successors"] == 0
+
+
 def test_witnesses_that_catch_up_on_their_own_branch_cause_no_successor():
     steps = "release 3; backup a; release 0; restore a witnesses"
     assert run_steps(0, parse_steps(steps)).counts["successors"] == 0

@@ -144,6 +144,17 @@ class Oracle(FactTable):
         self.restore_holder("witnesses", set())
         self.record_loss()
 
+    def back_up_holder(self, holder: str) -> set[Fact]:
+        positions = {key: fact for key, fact in self._releases_by_position.items() if key[0] == holder}
+        return super().back_up_holder(holder) | {Fact("positions", positions, len(self.facts))}
+
+    def restore_holder(self, holder: str, backup: set[Fact]) -> None:
+        """A restored shard's receipts cover the releases that its backup has at those indexes."""
+        super().restore_holder(holder, backup)
+        positions = {key: fact for key, fact in self._releases_by_position.items() if key[0] != holder}
+        saved_positions = next((fact.value for fact in backup if fact.kind == "positions"), {})
+        self._releases_by_position = positions | saved_positions
+
     def record_recovery(self, *sources: str) -> None:
         """A successful `gate recover` gives the gate whatever `sources` hold."""
         for fact in self.facts:
