@@ -165,3 +165,21 @@ def test_load_balancer_serves_both_authorities(tmp_path, balancer_type):
         with balancer:
             cluster.run_release()
             cluster.run_as("auditor", "audit")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/vendor-credential-tests.md")
+def test_end_of_the_overlap_names_a_site_whose_auditor_is_outdated(tmp_path):
+    with provision_machines(tmp_path, [DEFAULT_PLAN]) as cluster:
+        cluster.start_nodes([node.name for node in cluster.nodes])
+        cluster.run_release()
+        old_pem = (ca_file := tmp_path / "sites" / SITE / "auditor/outbound-ca.pem").read_bytes()
+        cluster.run_as(*NEW_AUTHORITY)
+        install_files(cluster)
+        cluster.run_as("operator", "vendor", "distrust-authority")
+        install_files(cluster)
+        accept_authority(cluster)
+        ca_file.write_bytes(old_pem)  # The auditor runs on another machine.
+        result = cluster.run_as("operator", "vendor", "end-overlap", "--cut-off-sites")
+        install_files(cluster)
+        report = cluster.run_as("auditor", "audit", "--timeout", 3, expected_exit_code=None)
+        assert report.get("ok") or result["cut_off_sites"] == [SITE]

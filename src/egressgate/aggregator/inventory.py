@@ -11,14 +11,14 @@ from egressgate.aggregator.proposal_archive import ProposalArchive
 from egressgate.aggregator.session import Session
 from egressgate.api import vendor
 from egressgate.api.log import Empty
-from egressgate.errors import EgressGateError, UnavailableError
+from egressgate.errors import AuthorizationError, EgressGateError, UnavailableError
 from egressgate.ledger.chain import RosterChain, verify_chain
 from egressgate.ledger.commands import PlanProposal
 from egressgate.ledger.roster import Enrolment, Mirror
 from egressgate.ledger.statement import parse_statement, parse_statement_text
 from egressgate.tlog.note import parse_note
 from egressgate.transport.call_history import CallHistory, Candidate
-from egressgate.transport.calls import Attempt, run_call
+from egressgate.transport.calls import Answers, Attempt, run_call
 from egressgate.transport.group_client import ShardClient
 from egressgate.transport.rpc import call_endpoint
 
@@ -33,8 +33,19 @@ async def fetch_inventory(session: Session, shard: Mirror, timeout_seconds: floa
         )
 
     candidates, majority_count = [Candidate(url) for url in shard.urls], len(shard.urls) // 2 + 1
+
+    def has_majority(answers: Answers[str, vendor.Inventory]) -> bool:
+        """A refusal of the certificate is not retried."""
+        refusal_count = sum(isinstance(error, AuthorizationError) for error in answers.errors.values())
+        return max(len(answers.replies), refusal_count) >= majority_count
+
     answers = await run_call(
-        CallHistory(random.Random(0)), candidates, ask_replica, timeout_seconds, needed_count=majority_count
+        CallHistory(random.Random(0)),
+        candidates,
+        ask_replica,
+        timeout_seconds,
+        needed_count=majority_count,
+        is_enough=has_majority,
     )
     if len(answers.replies) < majority_count:
         raise UnavailableError(f"no majority of {shard.shard} listed its sites: {answers.describe_errors()}")
