@@ -146,6 +146,10 @@ def check_upgraded_site(fleet: Fleet, vendor_key: str) -> None:
     fleet.run_as("old", "owner", 1, "roster", "replace-replica", 1)
     fleet.run("old", "cluster", "start", "site-0001-gate-1", "--dir", ".")
     fleet.wait_until_ready("site-0001-gate-1")
+    # Only an upgraded operator sends the enrolments of the joined sites, which have delivered nothing.
+    error = fleet.run_operator("old", "model", "merge", "--label", "second", exit_code=2).get("error", {})
+    fleet.check(error.get("code") == "upgrade-needed", f"the old merge of an unstarted site gave {error}")
+    fleet.run_operator("new", "model", "revert", 3, "--label", "enrolments")
     fleet.run_operator("old", "model", "merge", "--label", "second")
 
 
@@ -200,7 +204,7 @@ def check_mixed_faults(fleet: Fleet) -> None:
         result = fleet.run_operator("old", "model", "merge", "--label", "old")
         fleet.check(not result["deferred_sites"], f"0.4.0 deferred a site: {result}")
         fleet.run_operator("new", "model", "merge", "--label", "fifth")
-        for version in range(1, 7):
+        for version in range(1, 8):
             fleet.run_operator("new", "model", "verify", version)
         fleet.run_as("new", "auditor", 1, "audit", "--export", "bundle")
         fleet.run("old", "verify", "bundle", "--trust", fleet.get_config("trust", 1))

@@ -25,6 +25,7 @@ from egressgate.api.merge_state import (
     WithdrawalRange,
 )
 from egressgate.api.replica_serials import ReplicaSerials
+from egressgate.api.usage_evidence import UsageEvidence
 from egressgate.api.vouching import VouchedGroupClient
 from egressgate.errors import (
     FormatError,
@@ -257,17 +258,17 @@ class ModelLogClient:
                 return msgspec.msgpack.decode(zlib.decompress(data), type=MergeReport)
         raise FormatError(f"a merge report has at most {MAX_BATCH_BYTES:,} bytes")
 
-    async def submit_version(self, payload: VersionPayload) -> None:
+    async def submit_version(self, payload: VersionPayload, evidence: UsageEvidence) -> None:
         """Return once a version with the payload's label is witnessed. `fetch_history` then proves it."""
         check_usage_size(payload)
         version, contents = split_version(payload)
         if (size_bytes := sum(map(len, contents.values()))) > MAX_INLINE_PAYLOAD_BYTES:
             try:
-                return await self._submit_files(contents, lambda: self._submit_record(version))
+                return await self._submit_files(contents, lambda: self._submit_record(version, evidence))
             except UpgradeNeededError:  # Until a rolling upgrade ends, the record holds the whole version.
                 if size_bytes > MAX_INLINE_VERSION_BYTES:
                     raise
-        return await self._submit_record(payload)
+        return await self._submit_record(payload, evidence)
 
     async def _submit_files(
         self, contents: dict[PayloadFile, bytes], submit_request: Callable[[], Awaitable[object]]
@@ -281,10 +282,14 @@ class ModelLogClient:
                 return
         raise UnavailableError(f"the model log's leader changed after each of {MAX_UPLOAD_COUNT} uploads")
 
-    async def _submit_record(self, version: StoredVersion) -> None:
-        await self.call_leader(
-            vendor.SUBMIT_VERSION, vendor.EncodedVersion(payload=msgspec.msgpack.encode(version))
-        )
+    async def _submit_record(self, version: StoredVersion, evidence: UsageEvidence) -> None:
+        request = vendor.VersionSubmission(payload=msgspec.msgpack.encode(version), evidence=evidence)
+        try:
+            await self.call_leader(vendor.SUBMIT_VERSION, request)
+        except VerificationError as error:
+            if "not a valid EncodedVersion" not in error.detail:  # The reply of a replica of 0.4.0.
+                raise
+            await self.call_leader(vendor.SUBMIT_VERSION, vendor.VersionSubmission(payload=request.payload))
 
     async def _upload_file(self, file: PayloadFile, data: bytes) -> None:
         async def send_range(chunks: range) -> list[int]:

@@ -36,6 +36,16 @@ def load_enrolments(registry_directory: Path, *vendor_keys: str) -> dict[int, En
     return dict(sorted(enrolments.items()))
 
 
+def load_enrolment_notes(registry_directory: Path) -> dict[str, str]:
+    """Return every signed note, by origin, without verifying its signature."""
+    notes = {}
+    for path in sorted(registry_directory.glob(f"*{ENROLMENT_SUFFIX}"), key=str):
+        with _explain_invalid_file(path):
+            note = read_bounded_text(path, "enrolment")
+            notes[parse_statement(note, Enrolment).body.origin] = note
+    return notes
+
+
 def read_verified_files(registry_directory: Path, *vendor_keys: str) -> dict[Path, Enrolment]:
     statements = []
     for path in sorted(registry_directory.glob(f"*{ENROLMENT_SUFFIX}"), key=str):

@@ -12,7 +12,7 @@ from urllib.parse import urlsplit
 
 from egressgate.aggregator.config import OperatorConfig
 from egressgate.aggregator.model_log_client import History, ModelLogClient
-from egressgate.aggregator.registry import load_enrolments
+from egressgate.aggregator.registry import load_enrolment_notes, load_enrolments
 from egressgate.aggregator.witness_reader import WitnessReader
 from egressgate.api.replica_serials import ReplicaSerials, get_serials_file
 from egressgate.errors import UnavailableError
@@ -39,6 +39,7 @@ class Session:
     other_witness_urls: tuple[str, ...] = ()
     config: OperatorConfig | None = None  # From which another process can open a session of its own.
     has_deadline: bool = True  # Whether `timeout_seconds` also limits each whole operation.
+    load_enrolment_notes: Callable[[], Mapping[str, str]] = dict  # The signed enrolments, by origin.
 
     @functools.cached_property
     def model_log_client(self) -> ModelLogClient:
@@ -111,6 +112,7 @@ async def open_session(
             other_witness_urls=config.other_witness_urls or (),
             config=config,
             has_deadline=timeout_seconds is not None,
+            load_enrolment_notes=functools.partial(load_enrolment_notes, config.registry_directory),
         )
         try:
             yield session

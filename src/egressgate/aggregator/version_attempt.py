@@ -2,7 +2,7 @@
 
 import re
 from collections import Counter
-from collections.abc import Awaitable, Callable, Mapping
+from collections.abc import Awaitable, Callable, Mapping, Sequence
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
@@ -13,6 +13,7 @@ from egressgate.aggregator.model_log_client import History
 from egressgate.aggregator.registry import REBUILD_ADVICE
 from egressgate.aggregator.results import VersionResult, summarize_version
 from egressgate.aggregator.session import Session
+from egressgate.aggregator.usage_evidence import collect_evidence
 from egressgate.api.merge_state import MergeReport
 from egressgate.errors import ConflictError, InputError, UnavailableError
 from egressgate.ledger.canonical import compute_digest
@@ -23,6 +24,7 @@ from egressgate.lineage.model_file import EMPTY_MODEL_FILES
 from egressgate.lineage.model_ledger import LoggedVersion
 from egressgate.lineage.recipe import Recipe
 from egressgate.lineage.usage import ExclusionReason
+from egressgate.lineage.usage_claims import list_claims
 from egressgate.lineage.version_payload import SALT_SEED_SIZE_BYTES, FleetUsage, SiteUsage, VersionPayload
 
 # Another operator can take the next version number first, or a site can withdraw. Each attempt starts anew.
@@ -35,6 +37,7 @@ class VersionAttempt:
     enrolments: Mapping[int, Enrolment]
     cursors: list[SiteUsage]
     salt_seed: bytes
+    previous_sites: Sequence[SiteUsage] = ()  # Those of `cursors` that the previous version has.
     deferred_sites: dict[str, str] = field(default_factory=dict)
     unchecked_sites: list[str] = field(default_factory=list)
     shard_errors: list[str] = field(default_factory=list)  # Of the shards that did not list their sites.
@@ -61,6 +64,7 @@ async def add_version(
     own_payload: VersionPayload | None = None
     own_report: MergeReport | None = None
     located_enrolments: Mapping[int, Enrolment] = {}
+    last_conflict = "the version was not listed"
     async with session.limit_duration(f"adding the version {label!r}"):
         for _ in range(MAX_ATTEMPT_COUNT):
             history = await client.fetch_history()
@@ -72,14 +76,17 @@ async def add_version(
             located_enrolments = attempt.located_enrolments
             if own_report is not None:
                 await client.store_merge_report(own_report)
+            claims = list_claims(own_payload.sites, attempt.previous_sites)
             try:
+                evidence = await collect_evidence(session, claims, located_enrolments)
                 # The model, records and cursors commit together. After a crash, the label finds them.
-                await client.submit_version(own_payload)
-            except ConflictError:
-                continue
+                await client.submit_version(own_payload, evidence)
+            except ConflictError as error:
+                last_conflict = str(error)
         else:
             raise UnavailableError(
-                f"other versions or withdrawals were added during all {MAX_ATTEMPT_COUNT} attempts"
+                f"versions, withdrawals or shards changed during all {MAX_ATTEMPT_COUNT} attempts; "
+                f"in the last, {last_conflict}"
             )
         await client.report_serials()
         if own_payload is not None and compute_digest(own_payload.manifest) == logged.entry.manifest_sha256:
@@ -121,6 +128,7 @@ async def start_attempt(session: Session, history: History) -> VersionAttempt:
         enrolments,
         [cursors[slot] for slot in sorted(cursors)],
         session.salt_source.randbytes(SALT_SEED_SIZE_BYTES),
+        previous.sites if previous else (),
     )
 
 

@@ -17,6 +17,7 @@ from egressgate.api.log import (
     RosterView,
 )
 from egressgate.api.payloads import ChunkData, ChunkIndex, Chunks, MissingChunks
+from egressgate.api.usage_evidence import UsageEvidence
 from egressgate.ledger.canonical import Count, Digest
 from egressgate.ledger.chain import MAX_CHAIN_BYTES, RosterNotes
 from egressgate.ledger.entries import ModelVersion
@@ -181,6 +182,10 @@ class EncodedVersion(Message, frozen=True, kw_only=True):
     payload: bytes  # A `StoredVersion`.
 
 
+class VersionSubmission(EncodedVersion, frozen=True, kw_only=True, omit_defaults=True):
+    evidence: UsageEvidence | None = None  # Version 0.4.0 neither sends nor accepts it.
+
+
 class VersionDescription(Message, frozen=True, kw_only=True):
     payload: ChunkData | PayloadFile  # A `StoredVersion`, or its chunks' digests if it exceeds one range.
 
@@ -232,4 +237,4 @@ UPLOAD_VERSION_CHUNKS = Endpoint(
 RECOVER_MODEL_LOG = Endpoint("/v1/recover", RecoveryRequest, RecoveryResult, MAX_CHAIN_BYTES + 2**20)
 # If a version has the label already, it is acknowledged instead. Otherwise ConflictError unless the payload
 # is the next version, and NotFoundError unless the leader has its files.
-SUBMIT_VERSION = Endpoint("/v1/submit-version", EncodedVersion, Acknowledgement, MAX_BATCH_BYTES)
+SUBMIT_VERSION = Endpoint("/v1/submit-version", VersionSubmission, Acknowledgement, MAX_BATCH_BYTES)

@@ -26,6 +26,7 @@ from egressgate.lineage.version_payload import (
     decode_version_payload,
     list_version_files,
 )
+from egressgate.tlog.encoding import HASH_SIZE_BYTES
 from egressgate.tlog.merkle import MemoryTree, build_inclusion_proof, hash_leaf
 
 MIN_USAGE_SIZE = 256
@@ -137,10 +138,14 @@ def verify_sites(manifest: Manifest, sites: Sequence[SiteUsage], previous_sites:
             raise VerificationError("slot", f"slot {usage.slot} belongs to {cursor.site} permanently")
         verify_ranges(manifest, usage.ranges, cursor.ranges if cursor else ())
         frontier_heads = [
-            (frontier.size, len(frontier.hashes), frontier.compute_root().hex())
+            (frontier.size, list(map(len, frontier.hashes)), frontier.compute_root().hex())
             for frontier in usage.frontiers
         ]
-        if frontier_heads != [(item.end, item.end.bit_count(), item.root) for item in usage.ranges]:
+        # A root does not determine the boundary between two hashes, so their lengths are checked too.
+        expected_heads = [
+            (item.end, [HASH_SIZE_BYTES] * item.end.bit_count(), item.root) for item in usage.ranges
+        ]
+        if frontier_heads != expected_heads:
             raise VerificationError("usage-root", f"the frontiers of {usage.site} do not match its ranges")
     if cursors:
         raise VerificationError("slot", f"version {manifest.version} has no record for slot {min(cursors)}")

@@ -10,6 +10,7 @@ from collections.abc import AsyncIterator, Iterator
 
 from egressgate.api.log import Acknowledgement
 from egressgate.api.shard import MAX_RANGE_BYTES
+from egressgate.api.usage_evidence import CONFIRM_MODEL_USAGE, ModelClaimsRequest
 from egressgate.errors import (
     EgressGateError,
     NotFoundError,
@@ -23,12 +24,15 @@ from egressgate.ledger.payload_file import PayloadFile
 from egressgate.ledger.roster import Roster
 from egressgate.ledger.statement import parse_statement
 from egressgate.lineage.model_ledger import ModelLedger
+from egressgate.lineage.usage_claims import UsageClaim
 from egressgate.node.backoff import Backoff
 from egressgate.signedlog.draft import Draft
 from egressgate.signedlog.log import SignedLog, refuse_invalid_entry
+from egressgate.signedlog.outbound import get_mirror
 from egressgate.signedlog.rollback_check import MIRROR_SOURCE, Rollback, describe_difference
 from egressgate.transport.chunk_transfer import upload_chunks
-from egressgate.transport.timing import MAX_CALL_SECONDS, POLL_INTERVAL_SECONDS
+from egressgate.transport.group_client import ShardClient
+from egressgate.transport.timing import CALL_TIMEOUT_SECONDS, MAX_CALL_SECONDS, POLL_INTERVAL_SECONDS
 
 GENERATION = 0
 
@@ -101,6 +105,33 @@ class ModelMirror:
         with self._report_mirror_failure(), contextlib.suppress(NotFoundError):
             return await self._log.get_mirror().raise_proposal_revision(revision)
         return revision
+
+    async def list_unproven_sites(self, claims: list[UsageClaim]) -> list[str]:
+        """Return the sites whose claim the mirror's shard does not confirm."""
+        if not self.has_mirror:
+            return [claim.site for claim in claims]
+        try:
+            with self._report_mirror_failure():
+                return await self._log.get_mirror().list_unproven_sites(claims)
+        except UnavailableError:
+            if await self._is_shard_outdated():
+                return []  # The check starts with that shard's upgrade, like revocations.
+            raise
+
+    async def _is_shard_outdated(self) -> bool:
+        """A shard of 0.4.0 does not sign its 404, so only an unsigned call can raise `NotFoundError`."""
+        group = ShardClient(
+            self._log.environment.http, get_mirror(self._log.store.state.chain).urls, fails_fast=True
+        )
+        try:
+            await group.call(
+                CONFIRM_MODEL_USAGE,
+                ModelClaimsRequest(roster_notes=(), generation=GENERATION, claims=[]),
+                CALL_TIMEOUT_SECONDS,
+            )
+        except EgressGateError as error:
+            return isinstance(error, NotFoundError)
+        return False
 
     async def recover_log(self, archived_notes: RosterNotes) -> int:
         """Refill the log from its mirror, and return the number of leaves that it had lost.

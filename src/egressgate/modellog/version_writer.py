@@ -6,6 +6,7 @@ import contextlib
 from egressgate.api import vendor
 from egressgate.api.log import Acknowledgement, Empty
 from egressgate.api.payloads import MissingChunks
+from egressgate.api.usage_evidence import UsageEvidence
 from egressgate.errors import ConflictError, NotFoundError, UnavailableError, VerificationError
 from egressgate.ledger.payload_file import PayloadFile
 from egressgate.ledger.site_removal import find_removal
@@ -14,6 +15,7 @@ from egressgate.lineage.model_ledger import ModelLedger, build_version_leaf, ver
 from egressgate.lineage.model_metadata import verify_state_digest
 from egressgate.lineage.version_payload import FileVersion, FleetUsage, StoredVersion, decode_version_payload
 from egressgate.modellog.mirror import ModelMirror
+from egressgate.modellog.usage_evidence import require_evidence
 from egressgate.modellog.version_reader import VersionReader
 from egressgate.modellog.withdrawals import WithdrawalRegistry
 from egressgate.signedlog.log import SignedLog, refuse_invalid_entry
@@ -60,7 +62,7 @@ class VersionWriter:
             range_count=sent_count + log.payloads.written_range_count, log_size=log.store.state.size
         )
 
-    async def submit_version(self, request: vendor.EncodedVersion, _: Request) -> Acknowledgement:
+    async def submit_version(self, request: vendor.VersionSubmission, _: Request) -> Acknowledgement:
         log = self._log
         await log.confirm_leadership()
         with refuse_invalid_entry():
@@ -71,7 +73,7 @@ class VersionWriter:
         files = stored.payload_files if isinstance(stored, FileVersion) else ()
         with log.payloads.hold_files(files):
             # 1. The version is valid, and a majority has its files. A crash leaves files that no entry names.
-            usage = await self._verify_version(stored, manifest)
+            usage = await self._verify_version(stored, manifest, request.evidence)
             if usage is not None and files:
                 await self._mirror.require_file_support(files[0])
                 await log.replicate_files(files)
@@ -80,7 +82,9 @@ class VersionWriter:
         # 3. The mirror stores the files and then the leaf, and the witnesses cosign.
         return await log.acknowledge_leaf(index)
 
-    async def _verify_version(self, stored: StoredVersion, manifest: Manifest) -> FleetUsage | None:
+    async def _verify_version(
+        self, stored: StoredVersion, manifest: Manifest, evidence: UsageEvidence | None
+    ) -> FleetUsage | None:
         """Check what the ledger does not read. Return None unless `stored` is the next version."""
         cursors = await self._reader.load_cursors()
         if manifest.version != len(self._log.store.state.versions) + 1:
@@ -95,6 +99,7 @@ class VersionWriter:
             await self._run_in_worker(lambda: verify_usage(manifest, usage, cursors))
             if usage.release_count != stored.release_count:
                 raise VerificationError("usage-range", "release_count is not the sum over the sites")
+        await require_evidence(self._log, self._mirror, usage.sites, cursors, evidence)
         return usage
 
     async def _read_header(self, model_file: PayloadFile) -> bytes:

@@ -91,7 +91,7 @@ class OperatorEndpoints:
         await self._retention.advance_sites(request.origins)
         keys = [ERASURE_KEY_PREFIX + key for key in filter(self._store.erasures.is_known, request.origins)]
         await _gather_results(map(self._replica.confirm_state, keys))
-        snapshots = await self._confirm_sites(request.origins)
+        snapshots = await self.confirm_sites(request.origins)
         reasons = {origin: DIVERGENCE_REASON for origin in request.origins if origin not in snapshots}
         for origin, snapshot in snapshots.items():
             if (reason := self._replica.quota.find_refusal(snapshot)) is not None:
@@ -133,7 +133,7 @@ class OperatorEndpoints:
         )
 
     async def _read_ranges(self, request: vendor.RangesRequest, _: Request) -> vendor.RangesPage:
-        snapshots = await self._confirm_sites([item.origin for item in request.ranges])
+        snapshots = await self.confirm_sites([item.origin for item in request.ranges])
         mirrors = {
             (origin, mirror.ledger.chain.roster.generation): mirror
             for origin, snapshot in snapshots.items()
@@ -160,7 +160,7 @@ class OperatorEndpoints:
         return vendor.StoredPlan(plan=plan)
 
     async def _read_window_status(self, request: vendor.StatusRequest, _: Request) -> vendor.WindowStatuses:
-        snapshots = await self._confirm_sites(request.origins)
+        snapshots = await self.confirm_sites(request.origins)
         rebuild_count = self._replica.log.derived.rebuild_count
 
         async def build_status(origin: str) -> vendor.WindowStatus:
@@ -178,7 +178,7 @@ class OperatorEndpoints:
 
         return vendor.WindowStatuses(sites=await _gather_results(map(build_status, request.origins)))
 
-    async def _confirm_sites(self, origins: list[str]) -> dict[str, Snapshot]:
+    async def confirm_sites(self, origins: list[str]) -> dict[str, Snapshot]:
         """Return the majority's state of each site. One whose replicas have diverged is left out."""
         rebuild_count = self._replica.log.derived.rebuild_count
         confirmations = map(self._replica.confirm_state, dict.fromkeys(origins))

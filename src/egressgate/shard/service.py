@@ -13,6 +13,7 @@ from egressgate.shard.removed_sites import enforce_removals_forever
 from egressgate.shard.replica import ShardReplica, ShardSettings
 from egressgate.shard.retention import RetentionClock
 from egressgate.shard.site_endpoints import SiteEndpoints
+from egressgate.shard.usage_endpoints import UsageEndpoints
 from egressgate.transport.error_body import encode_error
 from egressgate.transport.interfaces import PeerNetwork, Request, Response
 from egressgate.transport.router import Router
@@ -30,7 +31,10 @@ class ShardService:
         self._retention = RetentionClock(self.replica)
         erasures = ErasureEndpoints(self.replica, self._sites.confirm_former_chain)
         erasures.add_routes(self._router, self._sites.admission)
-        OperatorEndpoints(self.replica, self._retention).add_routes(self._router)
+        operator = OperatorEndpoints(self.replica, self._retention)
+        operator.add_routes(self._router)
+        usage = UsageEndpoints(self.replica, self._sites.confirm_former_chain, operator.confirm_sites)
+        usage.add_routes(self._router, self._sites.admission)
 
     async def run(self) -> None:
         with open_task_scope() as spawn:

@@ -14,6 +14,7 @@ from egressgate.ledger.log_state import Leaf, LogState
 from egressgate.ledger.payload_file import PayloadFile
 from egressgate.ledger.roster import Mirror, Roster
 from egressgate.ledger.statement import parse_statement
+from egressgate.lineage.usage_claims import UsageClaim
 from egressgate.signedlog.mirror_check import MirrorCheck
 from egressgate.signedlog.publisher import Publisher
 from egressgate.signedlog.records import StoreCheckpoint, StoreReceipt
@@ -64,6 +65,9 @@ class MirrorLink:
 
     async def raise_proposal_revision(self, revision: int) -> int:
         return await self._replica.outbound.raise_proposal_revision(revision)
+
+    async def list_unproven_sites(self, claims: list[UsageClaim]) -> list[str]:
+        return await self._replica.outbound.list_unproven_sites(claims)
 
     async def send_leaves(self, start: int, leaves: list[Leaf], witnessed: StoreCheckpoint) -> MirrorHead:
         """Deliver a site's `leaves`, from index `start` up to the checkpoint `witnessed`."""

@@ -17,6 +17,7 @@ from egressgate.api.erasure import ADD_ERASURE, ErasureNotice
 from egressgate.api.gate import SendRecord
 from egressgate.api.roster_proof import SignedReport
 from egressgate.api.rosters import ADD_ROSTER, ChainRequest, add_rosters, call_with_chain, select_first_epoch
+from egressgate.api.usage_evidence import CONFIRM_MODEL_USAGE, ModelClaimsRequest
 from egressgate.errors import (
     AuthorizationError,
     EgressGateError,
@@ -29,6 +30,7 @@ from egressgate.ledger.chain import RosterChain, verify_chain
 from egressgate.ledger.log_state import Leaf, is_payload_omitted, verify_payload_digest
 from egressgate.ledger.payload_file import PayloadFile, compute_chunk_digests, count_chunks
 from egressgate.ledger.roster import Mirror, Roster, Witness
+from egressgate.lineage.usage_claims import UsageClaim
 from egressgate.node.environment import Environment
 from egressgate.signedlog.keyring import Keyring
 from egressgate.signedlog.records import StoreCheckpoint
@@ -61,6 +63,7 @@ _OUTBOUND_PATHS = frozenset((witness.ADD_CHECKPOINT_PATH, ADD_ROSTER.path, witne
         shard.DELIVER_CHUNKS,
         shard.READ_MIRROR_CHUNKS,
         shard.STAGE_MODEL_CHUNKS,
+        CONFIRM_MODEL_USAGE,
         ADD_ERASURE,
     )
 }
@@ -435,6 +438,10 @@ class Outbound:
     async def raise_proposal_revision(self, revision: int) -> int:
         message = shard.RevisionRequest(roster_notes=self._get_chain().notes, generation=0, revision=revision)
         return (await self._call_mirror(shard.RAISE_PROPOSAL_REVISION, message)).revision
+
+    async def list_unproven_sites(self, claims: list[UsageClaim]) -> list[str]:
+        message = ModelClaimsRequest(roster_notes=self._get_chain().notes, generation=0, claims=claims)
+        return (await self._call_mirror(CONFIRM_MODEL_USAGE, message)).unproven_sites
 
     async def send_leaves(
         self, frontier: Frontier, leaves: list[Leaf], witnessed: StoreCheckpoint

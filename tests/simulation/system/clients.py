@@ -279,6 +279,9 @@ class OperatorClient:
             lambda: enrolments,
             timeout_seconds,
             self._random,
+            load_enrolment_notes=lambda: {
+                site.enrolment.origin: site.chain.roster.enrolment for site in sites
+            },
         )
 
     async def merge_version(self, label: str, timeout_seconds: float) -> VersionResult:

@@ -64,10 +64,10 @@ def withdraw_before_submissions(vendor: SimulatedVendor, selections: list[Withdr
     client = vendor.session.model_log_client
     submit_version = client.submit_version
 
-    async def withdraw_and_submit(payload) -> None:
+    async def withdraw_and_submit(payload, evidence) -> None:
         if selections:
             await withdraw_releases(vendor, selections.pop())
-        await submit_version(payload)
+        await submit_version(payload, evidence)
 
     client.submit_version = withdraw_and_submit
 

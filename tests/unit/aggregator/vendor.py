@@ -133,6 +133,9 @@ class SimulatedVendor:
             lambda: self.enrolments,
             TIMEOUT_SECONDS,
             self.world.create_generator(),
+            load_enrolment_notes=lambda: {
+                each.origin: each.sign_note(VENDOR_KEY) for each in self.enrolments.values()
+            },
         )
 
     def enrol_site(self, slot: int) -> SiteLogBuilder:
