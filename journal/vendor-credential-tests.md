@@ -11,11 +11,12 @@ A tester (a model) that wrote none of [these commands](vendor-credentials.md) fo
 | `--new-authority` in a backup from before an earlier one exited with 0. Copying its files cut off the site that had accepted | The same check, and one of the certificate that the model log presents, because it may already refuse the backup's |
 | With an offline owner key, both commands said to run them again, which created another secret and statement each time. `--new-authority` exited with 75 | Exit code 2, and the advice names `--resume` |
 | SIGKILL of `--new-authority` just before it submitted its roster made every repeat create an authority, and then exit with 75 | An unfinished announcement blocks no other change |
+| With a revoked certificate, `fleet status` and `fleet proposals` took 20 s to exit with 2 | A shard majority's refusal of the inventory is not retried |
 | A version with a false `roster_head` stopped that site's audits and pulls, and later merges copied it | A merge records the mirror's roster if the witnesses confirm that the mirror is current |
 
-## Open: false usage records
+## False usage records
 
-The model log checks that usage records continue the previous ones, and not that they are true. An altered program with the operator's certificate logged these before its revocation:
+The model log checked that usage records continue the previous ones, and not that they are true. An altered program with the operator's certificate logged these before its revocation:
 
 | Record | Lasting effect |
 | --- | --- |
@@ -23,13 +24,23 @@ The model log checks that usage records continue the previous ones, and not that
 | Another origin in a free slot | No site can use that slot. With slot 65,535, `vendor enrol` fails |
 
 Other sites were still merged, and `proven`. No later version can repair a range, because auditors of 0.4.0 require it to start at the previous end.
-So the model log must refuse it. It would need the enrolment of each new slot, and a witnessed checkpoint with a consistency proof for each range that grows.
-That changes the operator's protocol and adds signature checks for each site to every merge, and was not built.
+So the model log now refuses them. It also refuses a false root, an extra empty generation, another site name, and a frontier with hashes of 31 and 33 bytes, which has the true root.
+
+| Evidence | Result |
+| --- | --- |
+| The model log's slot reservations | The operator makes those too |
+| Each site's roster chain and witnessed checkpoint | Kilobytes and several signatures for each site, and a pinned merge would need consistency proofs |
+| The leader asks every shard | It knows only its own, and none knows a site that has delivered nothing |
+| **The operator brings enrolments, and one shard signature for each 32 sites** | In one merge of 3,400 sites on one shard, which took 4.8 s, collecting took 0.75 s and the leader's check 35 ms, with no election |
+
+An operator of 0.4.0 brings nothing, so the leader asks its own shard for the rest. While that shard runs 0.4.0, its own 404, unlike a proxy's, skips the check: no certificate can be revoked yet either.
+A shard that fails between the read and the confirmation restarts the merge, which then defers its sites.
+
+False exclusions and release counts are not checked. They affect only their own version, whose audit or `model verify` fails. A false record that is already stored stays.
 
 ## Seen, and left
 
-- `end-overlap` did not name a site whose auditor or own witness lacked the new authority, as the docs say. The audit was `incomplete`. Releases continued until the witness rebooted, and again once it had the file.
-- With a revoked certificate, `fleet status` and `fleet proposals` take 20 s to exit with 2.
+- `end-overlap` did not name a site whose auditor or own witness lacked the new authority, as the docs say. The audit was `incomplete`. Releases continued until the witness rebooted, and again once it had the file. Neither reports its trusted authorities to anyone, so a fix needs a new message.
 
 ## No failure
 
