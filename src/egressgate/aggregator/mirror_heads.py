@@ -44,6 +44,7 @@ class SiteRead:
     # By generation, from the shard: the windows whose payloads no operation may use, and the expired prefix.
     erased_windows: dict[int, ErasedWindows] = field(default_factory=dict)
     expired_sizes: dict[int, int] = field(default_factory=dict)
+    declined_starts: dict[int, int] = field(default_factory=dict)  # Of a removed site.
     releases: SiteReleases | None = None
     error: EgressGateError | None = None  # Set exactly when `releases` is not.
     missing_position: LogPosition | None = None  # The end of a range that the mirror could not return.
@@ -55,6 +56,8 @@ class SiteRead:
     witnessed: WitnessVerdict = field(default_factory=WitnessVerdict)
 
     def is_erased(self, release: DecodedRelease) -> bool:
+        if (start := self.declined_starts.get(release.generation)) is not None and start <= release.index:
+            return True
         windows = self.erased_windows.get(release.generation)
         return release.index < self.expired_sizes.get(release.generation, 0) or (
             windows is not None and windows.matches_release(release.first_window, release.window)
@@ -149,6 +152,7 @@ class HeadReader:
         await self._fetch_mirrored(repeats)
         for read, repeat in zip(reads, repeats, strict=True):
             read.erased_windows, read.expired_sizes = repeat.erased_windows, repeat.expired_sizes
+            read.declined_starts = repeat.declined_starts
 
     async def detect_lost_entries(self, reads: Sequence[SiteRead]) -> None:
         """After `fetch_heads`, make `is_behind` true for each read whose mirror has since become shorter."""
@@ -224,6 +228,8 @@ def _select_heads(read: SiteRead, logs: Sequence[vendor.MirroredLog]) -> None:
             read.erased_windows[roster.generation] = log.erased_windows
         if log.expired_size:
             read.expired_sizes[roster.generation] = log.expired_size
+        if log.declined_start is not None:
+            read.declined_starts[roster.generation] = log.declined_start
         if log.receipted_checkpoint is not None and read.includes_files:
             read.unreceipted_heads[roster.generation] = mirrored[roster.generation]
             mirrored[roster.generation] = _verify_earlier_checkpoint(chain, log.receipted_checkpoint)

@@ -177,7 +177,7 @@ class _ShardReader:
 
 def _create_verifier(read: SiteRead) -> RangeVerifier:
     new_generations = (read.heads or [])[len(read.cursors) :]
-    is_erased = read.is_erased if read.erased_windows or read.expired_sizes else None
+    is_erased = read.is_erased if read.erased_windows or read.expired_sizes or read.declined_starts else None
     return RangeVerifier(read.slot, [*read.cursors, *(Frontier() for _ in new_generations)], is_erased)
 
 

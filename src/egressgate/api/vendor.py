@@ -59,6 +59,7 @@ class MirroredLog(Message, frozen=True, kw_only=True, omit_defaults=True):
     receipted_checkpoint: bytes | None = None
     erased_windows: ErasedWindows | None = None  # On the shard's date. It may not have removed them yet.
     expired_size: Count = 0  # The vendor has expired the payloads below this index.
+    declined_start: Count | None = None  # The site is removed, and no payload is kept from this index on.
 
 
 class MirroredLogs(Message, frozen=True, kw_only=True):

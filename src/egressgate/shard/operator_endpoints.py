@@ -119,7 +119,12 @@ class OperatorEndpoints:
                 prefix = find_receipted_prefix(self._store.segments, mirror, complete_size)
                 log = replace(log, receipted_checkpoint=prefix.checkpoint)
             if erased := self._store.erasures.get_selection(snapshot.key, mirror.generation):
-                log = replace(log, erased_windows=erased.windows or None, expired_size=erased.expired_size)
+                log = replace(
+                    log,
+                    erased_windows=erased.windows or None,
+                    expired_size=erased.expired_size,
+                    declined_start=erased.declined_start,
+                )
             logs.append(log)
         return logs
 

@@ -141,7 +141,7 @@ def _list_holders(simulation: Simulation, hosts: list[Host], selection: Selectio
 
 
 def draw_erasure_steps(seed: int) -> list[Step]:
-    """Each withdrawal becomes an erasure. Half of the seeds have payload files."""
+    """Each withdrawal becomes an erasure. Half of the seeds have payload files, and a quarter a removal."""
     generator = random.Random(f"erasure-steps-{seed}")
     steps = [
         step._replace(action="erase", arguments=step.arguments[:2]) if step.action == "withdraw" else step
@@ -151,4 +151,7 @@ def draw_erasure_steps(seed: int) -> list[Step]:
         interruption = f"interrupt@{generator.randint(1, 50)}" if generator.random() < 0.15 else ""
         index = generator.randint(0, len(steps))
         steps[index:index] = parse_steps(f"{interruption}; {text}; {generator.choice(('', '', 'merge'))}")
+    if (removal_generator := random.Random(f"removal-steps-{seed}")).random() < 0.25:
+        index = removal_generator.randint(0, len(steps))
+        steps[index:index] = parse_steps(removal_generator.choice(("remove-site", "remove-site --erase")))
     return [*parse_steps(generator.choice(("deploy files; release 7", "release 7"))), *steps]

@@ -2,12 +2,13 @@
 
 import pytest
 
+from egressgate.aggregator.inspection import recompute_version
 from egressgate.aggregator.removed_sites import send_removals
 from egressgate.aggregator.versions import merge_releases
 from egressgate.api import model_log
 from egressgate.api.log import CHANGE_ROSTER, RosterChange
 from egressgate.api.vendor import SUBMIT_VERSION
-from egressgate.errors import RefusedError
+from egressgate.errors import NotFoundError, RefusedError
 from egressgate.ledger.commands import Receipt
 from egressgate.ledger.site_removal import SiteRemoval
 from egressgate.ledger.statement import parse_statement
@@ -40,6 +41,7 @@ async def remove_first_site(vendor, *, erases_payloads=False):
 @simulate_vendor(site_count=1)
 async def test_receipt_passes_declined_payloads_until_erase_deletes_the_earlier_ones(vendor):
     site, first_index = vendor.sites[0], await deliver_wide_night(vendor, 2)
+    await merge_releases(vendor.session, "first")
     await remove_first_site(vendor)
     vendor.shards[0][0].restore_backup(EMPTY_BACKUP)
     await restart_shard(vendor)
@@ -52,6 +54,8 @@ async def test_receipt_passes_declined_payloads_until_erase_deletes_the_earlier_
     assert await count_holders(vendor, payloads) == [3, 0]
     await remove_first_site(vendor, erases_payloads=True)
     assert await count_holders(vendor, payloads) == [0, 0]
+    with pytest.raises(NotFoundError, match="2 of tasks, update"):
+        await recompute_version(vendor.session, 1)
 
 
 @simulate_vendor(site_count=1)

@@ -7,6 +7,7 @@ import tracemalloc
 
 import pytest
 
+from egressgate.api.erasure import READ_ERASURE, ErasureReply
 from egressgate.api.gate_files import READ_RELEASE_CHUNKS
 from egressgate.api.payloads import Chunks
 from egressgate.audit.bundle_verifier import verify_file
@@ -17,8 +18,8 @@ from egressgate.audit.reports.report import ReleaseFilter
 from egressgate.cli.audit_text import format_report
 from egressgate.errors import NotFoundError
 from egressgate.ledger.period import SECONDS_PER_DAY
-from tests.support.audit_site import GATE_URLS, FakeSite, list_checks
-from tests.support.site_log import PLAN_TOML
+from tests.support.audit_site import GATE_URLS, SHARD_URL, FakeSite, list_checks
+from tests.support.site_log import PLAN_TOML, SHARD_KEY
 from tests.unit.audit.test_events import read_events, write_events
 
 DIMENSION = 40_000  # Three chunks.
@@ -34,6 +35,10 @@ class FileSite(FakeSite):
         )
         for url in GATE_URLS:
             self.routers[url].add_endpoint(READ_RELEASE_CHUNKS, self._read_chunks, None)
+        self.routers[SHARD_URL].add_signed(READ_ERASURE, self._read_statement, "shard-0", SHARD_KEY)
+
+    async def _read_statement(self, *_):
+        return ErasureReply(statement=None)
 
     def log_night(self):
         self.log.time_seconds += SECONDS_PER_DAY
