@@ -191,7 +191,7 @@ class Command(Closed, omit_defaults=True):
     expires_at: Count | None = None
 
 
-class Receipt(Closed):
+class Receipt(Closed, omit_defaults=True):
     origin: str
     size: int
     root: Digest
