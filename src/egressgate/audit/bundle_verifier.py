@@ -13,7 +13,7 @@ import msgspec
 from egressgate.audit.bundles import records
 from egressgate.audit.bundles.file_verifier import verify_files
 from egressgate.audit.bundles.writer import build_seal
-from egressgate.audit.checks.erasures import verify_statement
+from egressgate.audit.checks.erasures import add_statement, verify_statement
 from egressgate.audit.checks.fork_evidence import (
     EVIDENCE_FORMAT,
     EVIDENCE_TYPE,
@@ -149,8 +149,7 @@ class _BundleVerifier:
         has_files = bundle_format >= records.FILES_BUNDLE_FORMAT
         if has_files and site.chain is not None:
             for record in self._take_group(records.ErasureRecord):
-                statement = verify_statement(site.chain, record.note)
-                self._records.erasure_statements[statement.mirror.key] = statement
+                add_statement(self._records.erasure_statements, verify_statement(site.chain, record.note))
         checked_positions = verify_files(site, self._take_group(records.ChunkRecord) if has_files else ())
         forks = [verify_evidence(evidence, self._trust) for evidence in self._take_group(ForkEvidence)]
         verdicts = list(itertools.islice(self._take_group(records.VerdictRecord), 2))

@@ -189,3 +189,31 @@ def test_journalled_payload_that_the_gate_lacks_is_unverifiable(site: ErasingSit
     remove_payloads(site.gate[0])
     report = site.run_audit()
     assert report.verdict == "incomplete" and "unverifiable-send" in list_checks(report.warnings)
+
+
+def test_retracted_statement_is_kept_and_its_payloads_are_not_stored(
+    site: ErasingSite, tmp_path: Path
+) -> None:
+    """A gate that was refilled after the expiry cannot give those payloads to an emptied shard."""
+    site.sign_statement(expired_sizes=(site.log.ledger.size - 2,))
+    site.run_audit()
+    signature = str(site.statement).split()[-1]
+    site.sign_statement()
+    site.run_audit()
+    with site.open_auditor() as auditor:
+        report = asyncio.run(auditor.run_audit(TIMEOUT_SECONDS))
+        auditor.export_bundle(bundle_file := tmp_path / "bundle.jsonl")
+    assert summarize_report(report) == ([], [None, "stored"], [])
+    assert verify_file(bundle_file, site.trust).releases == report.releases
+    assert signature in bundle_file.read_text()
+    site.sign_statement(expired_sizes=(site.log.ledger.size,))
+    assert summarize_report(site.run_audit()) == ([], ["erased"] * 2, [])
+
+
+def test_audit_finishes_after_a_successor_lost_leaves_without_payloads(site: ErasingSite) -> None:
+    site.deliver_command(Erase())
+    remove_payloads(site.gate[0])
+    site.run_audit()
+    site.start_successor()
+    del site.gate[0].leaves[-3:]
+    assert "unavailable" not in list_checks(site.run_audit().warnings)

@@ -99,4 +99,4 @@ def _list_records(source: VerifiedRecords, read_leaves: LeafReader) -> Iterator[
             )
         yield records.ModelCheckpointRecord(model_log.checkpoint.decode())
     for statement in source.erasure_statements.values():
-        yield records.ErasureRecord(statement.note)
+        yield from (records.ErasureRecord(each.note) for each in (*statement.retracted, statement))

@@ -1,6 +1,7 @@
 """Compares the owner's erasures with the statements of the site's present and former shards."""
 
 import datetime
+import itertools
 from collections.abc import Iterator
 from typing import Literal, NamedTuple
 
@@ -19,6 +20,7 @@ from egressgate.ledger.statement import parse_statement, select_signature
 
 ERASURE_TIMEOUT_SECONDS = 3600
 RETENTION_TIMEOUT_SECONDS = SECONDS_PER_DAY  # A shard's date may differ from the witnesses'.
+MAX_RETRACTED_STATEMENT_COUNT = 8  # For each shard.
 
 ErasureStatus = Literal["erased", "pending", "overdue"]
 
@@ -27,6 +29,9 @@ class VerifiedStatement(NamedTuple):
     mirror: Mirror
     body: ErasureStatement
     note: str
+    retracted: tuple[
+        "VerifiedStatement", ...
+    ] = ()  # The shard's earlier ones that stated more, oldest first.
 
 
 Statements = dict[str, VerifiedStatement]  # The newest of each shard, by `Mirror.key`.
@@ -59,6 +64,28 @@ def verify_statement(chain: RosterChain, note: str) -> VerifiedStatement:
         if select_signature(note, mirror.key) and signed.body.origin == chain.enrolment.origin:
             return VerifiedStatement(mirror, signed.verify_signer(mirror.key), note)
     raise VerificationError("erasure-signature", "no shard of this site signed the statement for it")
+
+
+def add_statement(statements: Statements, statement: VerifiedStatement) -> VerifiedStatement:
+    """Make `statement` its shard's newest, and return it with the earlier ones that it retracts."""
+    if (previous := statements.get(statement.mirror.key)) is not None:
+        earlier = (*previous.retracted, previous._replace(retracted=()))
+        retracted = tuple(each for each in earlier if not _covers_statement(statement.body, each.body))
+        statement = statement._replace(retracted=retracted[:MAX_RETRACTED_STATEMENT_COUNT])
+    statements[statement.mirror.key] = statement
+    return statement
+
+
+def _covers_statement(statement: ErasureStatement, other: ErasureStatement) -> bool:
+    windows, ended_through = statement.windows, other.windows.ended_through
+    sizes = itertools.zip_longest(statement.expired_sizes, other.expired_sizes, fillvalue=0)
+    starts = dict(statement.declined_starts or ())
+    return (
+        all(map(windows.covers_range, set(other.windows.ranges).difference(windows.ranges)))
+        and (ended_through is None or windows.covers_retention(Erase(last_window=ended_through)))
+        and all(size >= other_size for size, other_size in sizes)
+        and all(each in starts and starts[each] <= start for each, start in other.declined_starts or ())
+    )
 
 
 def list_payload_holders(site: SiteHistory) -> list[PayloadHolder]:

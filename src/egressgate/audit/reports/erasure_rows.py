@@ -34,7 +34,7 @@ def list_statement_rows(statements: Statements) -> list[ErasureStatementRow]:
             declined_starts=body.declined_starts or (),
             note=note,
         )
-        for _, (mirror, body, note) in sorted(statements.items())
+        for _, (mirror, body, note, _) in sorted(statements.items())
     ]
 
 
@@ -50,6 +50,7 @@ def mark_erased_releases(site: SiteHistory, statements: Statements, releases: It
         )
         for first in policies
     }
+    retracted = [each.body for statement in statements.values() for each in statement.retracted]
     for row in releases:
         position = (row.generation, row.index)
         confirmations = [
@@ -61,7 +62,9 @@ def mark_erased_releases(site: SiteHistory, statements: Statements, releases: It
         if confirmations and all(confirmations):
             row.vendor_copy = "erased"
         elif row.vendor_copy == "stored" and (
-            any(confirmations) or due_windows[row.generation].matches_release(row.first_window, row.window)
+            any(confirmations)
+            or due_windows[row.generation].matches_release(row.first_window, row.window)
+            or any(each.covers_release(position, row.first_window, row.window) for each in retracted)
         ):
             row.vendor_copy = None
 

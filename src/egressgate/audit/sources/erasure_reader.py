@@ -9,7 +9,7 @@ from egressgate.api.erasure import READ_ERASURE
 from egressgate.api.gate import READ_LEAVES
 from egressgate.api.log import LeavesRequest
 from egressgate.api.shard import MirrorRequest
-from egressgate.audit.checks.erasures import Statements, list_payload_holders, verify_statement
+from egressgate.audit.checks.erasures import Statements, add_statement, list_payload_holders, verify_statement
 from egressgate.audit.checks.log_copy import SiteHistory
 from egressgate.audit.findings import Assessment
 from egressgate.audit.sources.peers import Peers, await_reply, record_failure
@@ -36,14 +36,14 @@ class ErasureReader:
     def load_stored(self) -> None:
         if (log := self._history.newest_copy) is None:
             return
-        for _, number, note in self._store.list_records("erasure"):
+        for _, number, note in reversed(self._store.list_records("erasure")):  # Oldest first.
             # Another audit may have stored that of a shard which only later entries name.
             if number < len(log.state.chain.list_mirrors()):
                 try:
                     statement = verify_statement(log.state.chain, note.decode(errors="replace"))
                 except VerificationError as error:
                     raise self._store.create_corruption_error(error) from error
-                self.statements[statement.mirror.key] = statement
+                add_statement(self.statements, statement)
 
     async def read_statements(self, timeout_seconds: float, *, is_removed: bool = False) -> Assessment:
         """A missing statement is no finding here: the erasure stays pending, and then becomes overdue."""
@@ -82,8 +82,10 @@ class ErasureReader:
                 return
             if stored is None or replace(statement.body, time=stored.body.time) != stored.body:
                 number = [each.key for each in chain.list_mirrors()].index(key)
+                statement = add_statement(self.statements, statement)
+                for age, each in enumerate(reversed(statement.retracted), 1):
+                    self._store.replace_record("erasure", age, number, each.note.encode())
                 self._store.replace_record("erasure", 0, number, statement.note.encode())
-                self.statements[key] = statement
 
     async def restore_payloads(self, timeout_seconds: float) -> Assessment:
         """Complete the leaves that came from a shard, because the send journals cover their payloads."""
@@ -97,11 +99,19 @@ class ErasureReader:
 
     async def _restore_page(self, generation: int, start: int, timeout_seconds: float) -> None:
         request = LeavesRequest(generation=generation, start=start, end=self._history.get_size(generation))
+        is_ended = self._history.copies[generation] is not self._history.newest_copy
         page = await await_reply(
             self._gate_client.call(
-                READ_LEAVES, request, timeout_seconds, is_download=True, is_stale=lambda page: not page.leaves
+                READ_LEAVES,
+                request,
+                timeout_seconds,
+                is_download=True,
+                is_stale=lambda page: not (page.leaves or is_ended),
             )
         )
+        if not page.leaves and is_ended:  # The gate lost these entries before its successor log.
+            self._requested_sizes[generation] = self._history.get_size(generation)
+            return
         if not page.leaves:
             raise UnavailableError(f"no entry was served at index {start}")
         log = self._history.copies[generation]
