@@ -59,7 +59,8 @@ def check_removal(simulation: Simulation) -> None:
     if not simulation.counts["removals"]:
         return
     merge = simulation.run_as("operator", "model", "merge", "--label", "after-removal")
-    require(merge.output.get("release_count") == 0, "removed-site-merged", f"{merge}")
+    is_halted = simulation.oracle.may_fork and "the log is halted" in str(merge)  # Lost with its mirror.
+    require(is_halted or merge.output.get("release_count") == 0, "removed-site-merged", f"{merge}")
     if not simulation.oracle.may_fork:
         arguments = ("model", "pull", "--output", simulation.cluster.directory / "model")
         pull = simulation.run_as("auditor", *arguments, directory=copy_credentials(simulation))
