@@ -88,7 +88,7 @@ class ClientProcess:
         self, serve: Callable[[Connection, Sequence[Site]], Coroutine], sites: Sequence[Site]
     ) -> None:
         context = multiprocessing.get_context("forkserver")
-        context.set_forkserver_preload([__name__])
+        context.set_forkserver_preload([serve.__module__])
         self.connection, child_connection = context.Pipe()
         self.process = context.Process(target=_run_client, args=(serve, child_connection, sites), daemon=True)
         self.process.start()
@@ -119,7 +119,7 @@ async def serve_releasers(connection: Connection, sites: Sequence[Site]) -> None
     while True:
         night: Night = connection.recv()
         async with contextlib.AsyncExitStack() as stack:
-            run_sites = _run_api_clients if night.form == "api" else _run_commands
+            run_sites = run_api_clients if night.form == "api" else _run_commands
             calls = await run_sites(sites, night, stack)
             # Checking waits until every process has finished, so that it takes no core from a release.
             connection.send(None)
@@ -127,7 +127,7 @@ async def serve_releasers(connection: Connection, sites: Sequence[Site]) -> None
         connection.send([_check_site(*item, night) for item in zip(sites, references, calls, strict=True)])
 
 
-async def _run_api_clients(
+async def run_api_clients(
     sites: Sequence[Site], night: Night, stack: contextlib.AsyncExitStack
 ) -> list[list[Call]]:
     payloads = [

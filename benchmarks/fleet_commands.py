@@ -19,7 +19,8 @@ from egressgate.releaser.writer import OutcomeWriter
 
 RELEASE_TIMEOUT_SECONDS = 600.0
 RETRY_INTERVAL_SECONDS = 8  # The scheduler starts to read half of it before the send time.
-SCHEDULER_START_LEAD_SECONDS = RETRY_INTERVAL_SECONDS / 2 + 1
+_STARTUP_SECONDS = 1
+SCHEDULER_START_LEAD_SECONDS = RETRY_INTERVAL_SECONDS / 2 + _STARTUP_SECONDS
 
 Call = tuple[float, float, ReleaseReport]  # The start and the end are in POSIX seconds.
 
@@ -27,6 +28,23 @@ Call = tuple[float, float, ReleaseReport]  # The start and the end are in POSIX 
 async def run_scheduled_release(
     config_file: Path,
     outcome_file: Path,
+    window: datetime.date,
+    send_time: float,
+    resources: contextlib.AsyncExitStack,
+) -> Call:
+    """Complete a day that has only `outcome_file`, and release it with `run_scheduler`."""
+    config = ScheduleConfig(
+        directory=outcome_file.with_suffix(""), retry_interval_seconds=RETRY_INTERVAL_SECONDS, catch_up_days=1
+    )
+    writer = OutcomeWriter(config.directory, window)
+    (writer.directory / outcome_file.name).hardlink_to(outcome_file)
+    writer.mark_complete()
+    return await run_scheduler(config_file, config, window, send_time, resources)
+
+
+async def run_scheduler(
+    config_file: Path,
+    config: ScheduleConfig,
     window: datetime.date,
     send_time: float,
     resources: contextlib.AsyncExitStack,
@@ -44,16 +62,10 @@ async def run_scheduled_release(
             result.set_result((send_time, time.time(), report))
             return report
 
-    config = ScheduleConfig(
-        directory=outcome_file.with_suffix(""), retry_interval_seconds=RETRY_INTERVAL_SECONDS, catch_up_days=1
-    )
-    writer = OutcomeWriter(config.directory, window)
-    (writer.directory / outcome_file.name).hardlink_to(outcome_file)
-    writer.mark_complete()
     # Each night has another window, so the scheduler's clock shows the day after it.
     due_time = datetime.datetime.combine(window + datetime.timedelta(days=1), config.send_time, datetime.UTC)
     offset_seconds = due_time.timestamp() - send_time
-    await asyncio.sleep(send_time - SCHEDULER_START_LEAD_SECONDS - time.time())
+    await asyncio.sleep(send_time - config.retry_interval_seconds / 2 - _STARTUP_SECONDS - time.time())
     scheduler = Scheduler(
         config, lambda: RecordingClient.from_config_file(config_file), lambda: time.time() + offset_seconds
     )

@@ -16,7 +16,7 @@ import signal
 import sys
 import tempfile
 import time
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
 from pathlib import Path
@@ -110,14 +110,20 @@ def list_sites(
 
 class FleetClients:
     def __init__(
-        self, sites: Sequence[Site], arguments: argparse.Namespace, stack: contextlib.ExitStack
+        self,
+        sites: Sequence[Site],
+        arguments: argparse.Namespace,
+        stack: contextlib.ExitStack,
+        run_releasers: Callable = serve_releasers,
+        run_auditors: Callable = serve_auditors,
+        sites_per_auditor_process: int = SITES_PER_AUDITOR_PROCESS,
     ) -> None:
         releaser_count = min(len(sites), arguments.releaser_processes or len(sites))
-        auditor_count = 0 if arguments.no_auditors else -(-len(sites) // SITES_PER_AUDITOR_PROCESS)
+        auditor_count = 0 if arguments.no_auditors else -(-len(sites) // sites_per_auditor_process)
         self.releasers, self.auditors = [], []
         for processes, serve, count in (
-            (self.releasers, serve_releasers, releaser_count),
-            (self.auditors, serve_auditors, auditor_count),
+            (self.releasers, run_releasers, releaser_count),
+            (self.auditors, run_auditors, auditor_count),
         ):
             for index in range(count):
                 processes.append(ClientProcess(serve, sites[index::count]))
@@ -138,6 +144,9 @@ class FleetClients:
     def schedule_night(self, night: Night) -> None:
         for client in self.releasers:
             client.connection.send(night)
+
+    def have_releases_ended(self) -> bool:
+        return all(client.connection.poll() for client in self.releasers)
 
     def wait_for_releases(self) -> None:
         for client in self.releasers:

@@ -21,6 +21,7 @@ from tests.history.events import (
     FinalLineage,
     FinalLog,
     LineageItem,
+    decode_body,
     encode_body,
 )
 from tests.history.formats import parse_checkpoint, parse_statement
@@ -70,6 +71,12 @@ def record_final_state(recorder: Recorder, auditor_file: Path, timeout_seconds: 
 def read_journals(auditor_file: Path, timeout_seconds: float = 60) -> list[Any]:
     """Return the send journal records of every gate replica."""
     return _LogReader(auditor_file, timeout_seconds).read_journals()
+
+
+def read_payload_file(auditor_file: Path, index: int, timeout_seconds: float = 60) -> bytes:
+    """Return the gate's payload file of entry `index` in generation 0."""
+    reader, skipped = _LogReader(auditor_file, timeout_seconds), {(0, each) for each in range(index)}
+    return decode_body(reader.read_gate_files(0, reader.read_gate_leaves(0, index + 1), skipped)[index])
 
 
 class _LogReader:

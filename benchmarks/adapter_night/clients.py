@@ -1,0 +1,119 @@
+"""A site's releaser and auditor. Each is a process on the site's host, which `FleetClients` controls."""
+
+import asyncio
+import contextlib
+import datetime
+import os
+from collections.abc import Sequence
+from dataclasses import dataclass
+from multiprocessing.connection import Connection
+from typing import Any
+
+import msgspec
+
+from benchmarks import workload
+from benchmarks.adapter_night import phases
+from benchmarks.adapter_night.checks import check_adapter, check_totals
+from benchmarks.adapter_night.inputs import AdapterSite, Reference, write_day
+from benchmarks.adapter_night.links import Link, enter_host
+from benchmarks.fleet_clients import Night, SiteResult, run_api_clients, serve_auditors
+from benchmarks.fleet_commands import Call, run_release_command, run_scheduler
+from egressgate.api.gate import ReleaseRequest
+from egressgate.releaser.client import ReleaseClient
+from egressgate.releaser.config import ScheduleConfig
+from tests.history.log_reader import read_payload_file
+
+
+@dataclass(frozen=True, kw_only=True)
+class AdapterNight(Night):
+    read_lead_seconds: int  # The scheduler starts to read this long before `start_time`.
+
+
+@dataclass(frozen=True)
+class AdapterResult(SiteResult):
+    contract_count: int
+    link: Link
+    phase_seconds: dict[str, float]
+    sigma_ratio: float | None  # None unless the adapter was delivered.
+
+
+def _enter_site(site: AdapterSite) -> None:
+    os.setsid()  # Linux weighs sessions first, and each node has its own.
+    enter_host(site.link.host)
+
+
+async def serve_site_auditor(connection: Connection, sites: Sequence[AdapterSite]) -> None:
+    _enter_site(*sites)
+    await serve_auditors(connection, sites)
+
+
+async def serve_site_releaser(connection: Connection, sites: Sequence[AdapterSite]) -> None:
+    """Follows the protocol of `serve_releasers`. Each night renames the one day that the site has."""
+    [site] = sites
+    _enter_site(site)
+    phases.install_probes(phases.RELEASER_PROBES, site.directory)
+    totals = _capture_totals()
+    reference = write_day(site, window := datetime.date(2000, 1, 1))
+    connection.send(None)
+    while True:
+        night: AdapterNight = connection.recv()
+        (site.outcome_file / str(window)).rename(site.outcome_file / str(window := night.window))
+        async with contextlib.AsyncExitStack() as stack:
+            call = await _release_day(site, night, stack)
+            connection.send(None)
+            await asyncio.to_thread(connection.recv)
+        if night.form != "command":
+            check_totals(site.build_plan(), totals, reference, site.contract_count)
+            totals.clear()
+        connection.send([_check_call(site, reference, call)])
+
+
+def _capture_totals() -> dict[str, bytes]:
+    """Return a dictionary that receives the totals that any client of this process submits."""
+    totals: dict[str, bytes] = {}
+    submit_request = ReleaseClient._submit_request
+
+    def record_request(client: ReleaseClient, request: ReleaseRequest, *arguments: Any) -> Any:
+        totals.update(request.totals)
+        return submit_request(client, request, *arguments)
+
+    ReleaseClient._submit_request = record_request
+    return totals
+
+
+async def _release_day(site: AdapterSite, night: AdapterNight, stack: contextlib.AsyncExitStack) -> Call:
+    config_file = site.directory / "releaser.toml"
+    if night.form == "command":
+        return await run_release_command(config_file, site.outcome_file, night.window, night.start_time)
+    if night.form == "serve":
+        schedule = ScheduleConfig(
+            directory=site.outcome_file, retry_interval_seconds=2 * night.read_lead_seconds, catch_up_days=1
+        )
+        return await run_scheduler(config_file, schedule, night.window, night.start_time, stack)
+    [[call]] = await run_api_clients([site], night, stack)
+    return call
+
+
+def _check_call(site: AdapterSite, reference: Reference, call: Call) -> AdapterResult:
+    (start_time, end_time, report), plan, sigma_ratio = call, site.build_plan(), None
+    delivered = [release for release in report.releases if release.status == "delivered"]
+    for release in delivered:
+        query, expected = plan.get_query(release.query), reference[release.query]
+        if release.duplicate:
+            raise ValueError(f"{report.site} already had {query.name} for {report.window}")
+        if query.tensors:
+            payload = read_payload_file(site.directory / "auditor.toml", release.index)
+            sigma_ratio = check_adapter(payload, expected, query.clip_norm, release.sigma)
+        else:
+            workload.check_values(query, release.values, expected, site.contract_count, release.sigma)
+    return AdapterResult(
+        site=report.site,
+        row_count=site.row_count,
+        seconds=end_time - start_time,
+        delivered_count=len(delivered),
+        calls=[(start_time, end_time, msgspec.to_builtins(report))],
+        contract_count=site.contract_count,
+        link=site.link,
+        phase_seconds=phases.compute_phase_seconds(phases.read_spans(site.directory), start_time, end_time),
+        sigma_ratio=sigma_ratio,
+    )

@@ -1,0 +1,127 @@
+"""The sites, their plan, and their outcome files with reference totals."""
+
+import datetime
+from collections.abc import Iterator, Sequence
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from benchmarks import workload
+from benchmarks.adapter_night.links import Link, choose_links
+from benchmarks.fleet_clients import Site
+from egressgate.privacy.plan import Plan, Query
+from egressgate.releaser import OutcomeWriter
+
+ADAPTER_QUERY_NAME = "adapter"
+STATISTIC_COUNT = 39
+_CLIP_NORM = 1.0
+# The attention projections of Qwen2.5-0.5B. Their LoRA has 192 tensors, and 135,168 values for each rank.
+_LAYER_COUNT, _HIDDEN_SIZE = 24, 896
+_OUTPUT_SIZES = {"q_proj": 896, "k_proj": 128, "v_proj": 128, "o_proj": 896}
+
+Reference = dict[str, NDArray[np.float64]]
+
+
+@dataclass(frozen=True, kw_only=True)
+class AdapterSite(Site):
+    """`outcome_file` is a directory of days. Each contract has one gradient, and 20 other rows on average."""
+
+    contract_count: int
+    rank: int
+    dtype: str
+    link: Link
+
+    def build_plan(self) -> Plan:
+        adapter = Query(
+            name=ADAPTER_QUERY_NAME,
+            kind="vector_sum",
+            table="gradients",
+            column="gradient",
+            tensors=build_shapes(self.rank),
+            clip_norm=_CLIP_NORM,
+            weight=STATISTIC_COUNT,  # Half of the budget.
+        )
+        return Plan(privacy_unit="contract_id", queries=(*_build_statistics_plan().queries, adapter))
+
+
+def _build_statistics_plan() -> Plan:
+    return Plan(privacy_unit="contract_id", queries=workload.build_plan().queries[:STATISTIC_COUNT])
+
+
+def build_shapes(rank: int) -> dict[str, tuple[int, ...]]:
+    return {
+        f"base_model.model.model.layers.{layer}.self_attn.{module}.lora_{factor}.weight": shape
+        for layer in range(_LAYER_COUNT)
+        for module, output_size in _OUTPUT_SIZES.items()
+        for factor, shape in (("A", (rank, _HIDDEN_SIZE)), ("B", (output_size, rank)))
+    }
+
+
+def count_payload_bytes(plan: Plan) -> int:
+    return sum(query.payload_size_bytes for query in plan.queries)
+
+
+def count_gradient_bytes(sites: Sequence[AdapterSite]) -> int:
+    value_count = sites[0].build_plan().get_query(ADAPTER_QUERY_NAME).size
+    return sum(site.contract_count * value_count * np.dtype(site.dtype).itemsize for site in sites)
+
+
+def list_adapter_sites(
+    directory: Path,
+    input_directory: Path,
+    *,
+    site_count: int,
+    max_contract_count: int,
+    rank: int,
+    dtype: str,
+    seed: int,
+) -> list[AdapterSite]:
+    """Return the sites, the largest first. The k-th has `max_contract_count` / k contracts."""
+    contract_counts = [max(1, round(max_contract_count / (index + 1))) for index in range(site_count)]
+    return [
+        AdapterSite(
+            directory=directory / "sites" / f"site-{index:04}",
+            outcome_file=input_directory / f"site-{index:04}",
+            row_count=contract_counts[index] * workload.ROWS_PER_UNIT,
+            seed=seed * 100_000 + index,
+            contract_count=contract_counts[index],
+            rank=rank,
+            dtype=dtype,
+            link=link,
+        )
+        for index, link in enumerate(choose_links(site_count, seed))
+    ]
+
+
+def write_day(site: AdapterSite, window: datetime.date) -> Reference:
+    """Write and complete the day, and return its clipped sums, which no code of the releaser computes."""
+    query, generator = site.build_plan().get_query(ADAPTER_QUERY_NAME), np.random.default_rng(site.seed)
+    table = workload.generate_outcomes(site.row_count, site.seed, unit_count=site.contract_count)
+    # A gradient is the site's direction plus a random slice of `pool`. About half of the norms exceed 1.
+    direction = generator.standard_normal(query.size, np.float32)
+    pool = generator.standard_normal(2 * query.size, np.float32)
+    clipped_sum = np.zeros(query.size)
+
+    def generate_rows(contract_ids: list[str]) -> Iterator[dict[str, Any]]:
+        for contract_id in contract_ids:
+            offset, scale = generator.integers(query.size), generator.lognormal(0, 0.5)
+            gradient = direction + pool[offset : offset + query.size]
+            gradient = (gradient * (scale * (2 * query.size) ** -0.5)).astype(site.dtype, copy=False)
+            values = gradient.astype(np.float64)
+            values *= _CLIP_NORM / max(_CLIP_NORM, np.linalg.norm(values))
+            np.add(clipped_sum, values, out=clipped_sum)
+            tensors = {
+                name: gradient[start:end].reshape(shape) for name, shape, start, end in query.tensor_ranges
+            }
+            yield {"contract_id": contract_id, "gradient": tensors}
+
+    writer, contract_ids = OutcomeWriter(site.outcome_file, window), table["contract_id"].unique().to_pylist()
+    writer.write_table(table)
+    for start in range(0, len(contract_ids), workload.PART_ROW_COUNT):
+        rows = generate_rows(contract_ids[start : start + workload.PART_ROW_COUNT])
+        writer.write_rows(rows, table_name=query.table)
+    writer.mark_complete()
+    return workload.compute_reference(_build_statistics_plan(), table) | {query.name: clipped_sum}
