@@ -61,8 +61,10 @@ def create_links(links: Sequence[Link], directory: Path, stack: contextlib.ExitS
 def _create_delay(program: Path, round_trip_ms: int, prefix: str, stack: contextlib.ExitStack) -> None:
     uplink, downlink, table = f"up{round_trip_ms}", f"down{round_trip_ms}", 1000 + round_trip_ms
     command = ["nice", "-n", "-15", program, uplink, downlink, str(500 * round_trip_ms)]
-    process = stack.enter_context(subprocess.Popen(command))
+    process = stack.enter_context(subprocess.Popen(command, start_new_session=True))
     stack.callback(process.terminate)
+    # Linux weighs sessions first. A late link process adds jitter, which ends TCP's slow start early.
+    Path(f"/proc/{process.pid}/autogroup").write_text("-15")
     while downlink not in dict(socket.if_nameindex()).values() and process.poll() is None:
         time.sleep(0.01)
     _run_batch(
