@@ -120,6 +120,7 @@ Each bug that was found in or after 0.3.0 has its own `bug-NAME.md`: how it show
 - [adapter-merges](adapter-merges.md): Merging adapters: wide updates, optimizers and tensor names
 - [lora-example](lora-example.md): The worked example trains a LoRA adapter
 - [adapter-baseline](adapter-baseline.md): The adapter night's baseline
+- [adapter-night](adapter-night.md): The adapter night: method, first runs and gaps
 - [merge-streaming](merge-streaming.md): A merge whose memory does not grow with its payloads
 
 ## Checks

@@ -103,3 +103,8 @@ manifests on a cluster, or `OutcomeWriter` on real NFS. The leads on overload an
 - Without an agreed time, a gate dates retention by its last entry. A refill can then resend a payload whose retention has ended since.
 - A shard replica without the space for a second `mirrors.log` cannot remove small payloads, and each erasure rewrites the whole log. That was timed at 346 MiB only, and never with a year of files.
 - An emptied shard expires payloads again only after the next merge. No test erases the payloads of a dropped branch, or erases while a shard still has a replica of 0.4.0.
+
+## The adapter night
+
+- `benchmarks.adapter_night` never ran with over 20 sites, or on a quiet machine. Its links were not shown to carry 1 Gbit/s in all. [Its gaps](adapter-night.md#gaps-the-largest-first) are open.
+- It lacks the steps for separate machines, a shard's power loss, a lost zone, Parquet, Arrow and bfloat16 inputs, a check of the shard's copies, and the comparison with Flower.
