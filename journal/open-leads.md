@@ -95,14 +95,13 @@ manifests on a cluster, or `OutcomeWriter` on real NFS. The leads on overload an
 - Nothing confirms that a witness has `revocations.json`, or that a site's auditor and own witness have a new authority.
 - Not tested: a new authority after the newest one's key is lost, a successor log after a new authority, and the cost to a large merge of the shard's extra majority read.
 - "A key leaked" has no row for the directory of a shard, a witness or a model-log replica.
-- A window that is already past the owner's retention is still admitted and charged, though no merge can use it. Audits call such a release `not-merged` until a version excludes it.
+- Audits call a release past retention `not-merged` until a version excludes it. An auditor that never saw a retracted statement says `stored` of a payload that a refill lacked.
 - The vendor cannot sign that it destroyed a retired shard's disks, so `erasure-overdue` stays. At most 896 [removals](site-removal.md) fit, and one command removes one site.
 - `vendor remove-site` does not check that every model-log replica is upgraded. It is untried with an offline owner key and with many removed sites. `fleet proposals` and `vendor propose` still include a removed site.
 - A releaser learns of its site's removal only in format 3, and `releaser serve` a night late, which no test covers. An audit without gates needs its earlier state directory.
 - The history checker does not accept a gate's log without small payloads, as after a refill from a shard that erased them, or payloads that the vendor expired.
-- Without an agreed time, a gate dates retention by its last entry. A refill can then resend a payload whose retention has ended since.
 - A shard replica without the space for a second `mirrors.log` cannot remove small payloads, and each erasure rewrites the whole log. That was timed at 346 MiB only, and never with a year of files.
-- An emptied shard expires payloads again only after the next merge. No test erases the payloads of a dropped branch, or erases while a shard still has a replica of 0.4.0.
+- An emptied shard expires payloads again only after the next merge. No test erases the payloads of a dropped branch. Erasure beside a shard replica of 0.4.0 was run once, and has no test.
 
 ## The adapter night
 
