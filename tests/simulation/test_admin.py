@@ -109,6 +109,14 @@ def test_receipt_of_a_restored_shard_covers_no_release_of_an_erased_branch():
     assert run_steps(3040172, parse_steps(steps)).counts["successors"] == 0
 
 
+def test_successor_names_the_checkpoint_of_the_quorum_among_two_of_equal_size():
+    steps = (
+        "backup b1; down witnesses 123; withdraw 2 2 all; restore b1 gate; up witnesses; down witnesses 0; "
+        "withdraw 5 1 all; restore b1 gate shard-0"
+    )
+    assert run_steps(3060811, parse_steps(steps)).counts["successors"] == 1
+
+
 def test_witnesses_that_catch_up_on_their_own_branch_cause_no_successor():
     steps = "release 3; backup a; release 0; restore a witnesses"
     assert run_steps(0, parse_steps(steps)).counts["successors"] == 0

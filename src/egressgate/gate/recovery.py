@@ -28,6 +28,7 @@ from egressgate.signedlog.rollback_check import (
     find_forked_mirror,
 )
 from egressgate.tlog.checkpoint import parse_checkpoint
+from egressgate.tlog.keys import VerifierKey
 from egressgate.tlog.merkle import EMPTY_ROOT
 from egressgate.tlog.note import parse_note
 
@@ -206,10 +207,13 @@ def _select_last_witnessed(log: GateLog, chain: RosterChain, rollback: Rollback)
     if (forked := find_forked_mirror(rollback, log.store)) is not None and forked.origin == origin:
         return TreeHead(forked.size, forked.root.hex())
     is_current = origin == log.store.state.chain.roster.origin
-    heads = [log.get_last_witnessed() if is_current else TreeHead(0, EMPTY_ROOT.hex())]
+    own_head = log.get_last_witnessed() if is_current else TreeHead(0, EMPTY_ROOT.hex())
+    holder_keys: dict[TreeHead, set[VerifierKey | None]] = {own_head: set()}
     for report in (each for each in rollback.reports if each.source != REPLACED_BRANCH_SOURCE):
         if report.checkpoint is not None and report.checkpoint.origin == origin:
-            heads.append(TreeHead(report.checkpoint.size, report.checkpoint.root.hex()))
-    head = max(heads, key=lambda head: (head.size, head.root))
+            head = TreeHead(report.checkpoint.size, report.checkpoint.root.hex())
+            holder_keys.setdefault(head, set()).add(report.witness_key)
+    # One witness may hold an abandoned checkpoint of the same size as the quorum's.
+    head = max(holder_keys, key=lambda head: (head.size, len(holder_keys[head]), head.root))
     claimed_size = min(find_claimed_size(rollback.reports, chain.roster.generation), MAX_COUNT)
     return TreeHead(claimed_size, UNKNOWN_ROOT) if claimed_size > head.size else head
