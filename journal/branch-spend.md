@@ -42,7 +42,7 @@ Restored witnesses adopted the shard's checkpoint before the gate could ask them
 | A witness keeps a checkpoint that a quorum cosigned | Rejected on paper. It recognises a fork only between trees of equal size |
 | It keeps the trees that it replaces, and a recovery compares them with the log | Chosen. If a member of every quorum lists one that the log contradicts, a successor starts, and its forfeit covers that branch |
 
-Every recovery therefore asks the witnesses for their trees.
+Before format 3, a recovery asks for those trees only if a successor starts anyway, because an auditor of 0.4.0 cannot check that request.
 
 ## What remains
 

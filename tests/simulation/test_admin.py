@@ -117,6 +117,12 @@ def test_successor_names_the_checkpoint_of_the_quorum_among_two_of_equal_size():
     assert run_steps(3060811, parse_steps(steps)).counts["successors"] == 1
 
 
+@pytest.mark.xfail(strict=True, raises=ViolationError, reason="only format 3 asks for replaced trees")
+def test_lifetime_spend_of_format_1_counts_a_branch_that_only_restored_witnesses_hold():
+    steps = format_fork_steps("release 3", "release 0; restore b witnesses")
+    assert run_steps(2407072, parse_steps(f"deploy format-1; {steps}")).counts["successors"] == 1
+
+
 def test_witnesses_that_catch_up_on_their_own_branch_cause_no_successor():
     steps = "release 3; backup a; release 0; restore a witnesses"
     assert run_steps(0, parse_steps(steps)).counts["successors"] == 0

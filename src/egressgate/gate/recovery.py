@@ -82,7 +82,8 @@ async def recover_from_chain(log: GateLog, request: ChainRecoveryRequest) -> Cha
         return ChainRecoveryReply(recovery=recovery, times_seconds=[int(log.environment.get_time_seconds())])
     reports, failure = await refiller.survey_witnesses(archived)  # The mirror may have shown a longer chain.
     await refiller.check_lost_rosters(archived)
-    if failure is None:
+    # An auditor of 0.4.0 cannot check that request, and may still read a log of an earlier format.
+    if failure is None and log.store.state.supports_feature(LogFeature.BRANCH_SPEND):
         await refiller.check_replaced_trees(refiller.select_chain(archived))
     # The log's own check also needs the witnesses that a lost roster has replaced.
     is_check_blocked = are_witnesses_lost or (request.skips_lost_witnesses and not log.is_checked)
