@@ -119,7 +119,7 @@ class Erase(Withdraw, tag="erase"):
     pass
 
 
-class SetRetention(Action, tag="set-retention"):
+class SetRetention(Action, tag="set-retention", omit_defaults=True):
     days: Annotated[int, msgspec.Meta(ge=1)]
     last_window: datetime.date | None = None
 
