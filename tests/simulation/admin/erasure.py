@@ -59,9 +59,9 @@ def check_removal(simulation: Simulation) -> None:
     if not simulation.counts["removals"]:
         return
     merge = simulation.run_as("operator", "model", "merge", "--label", "after-removal")
-    is_halted = simulation.oracle.may_fork and "the log is halted" in str(merge)  # Lost with its mirror.
+    is_halted = simulation.oracle.is_model_log_lost and "the log is halted" in str(merge)
     require(is_halted or merge.output.get("release_count") == 0, "removed-site-merged", f"{merge}")
-    if not simulation.oracle.may_fork:
+    if not (is_halted or simulation.oracle.may_fork):
         arguments = ("model", "pull", "--output", simulation.cluster.directory / "model")
         pull = simulation.run_as("auditor", *arguments, directory=copy_credentials(simulation))
         require(pull.exit_code == 3, "removed-site-pulled", f"{pull}")

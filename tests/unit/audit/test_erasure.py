@@ -80,6 +80,15 @@ def test_erasure_is_pending_and_then_overdue_until_the_shard_signs(site: Erasing
         site.statement = None
 
 
+@pytest.mark.parametrize(("start", "expected_status"), [(0, "erased"), (7, "pending")])
+def test_removal_of_every_payload_confirms_an_erasure(
+    site: ErasingSite, start: int, expected_status: str
+) -> None:
+    site.deliver_command(Erase())
+    site.sign_statement(windows=ErasedWindows(), declined_starts=((0, start),))
+    assert summarize_report(site.run_audit())[0] == [expected_status]
+
+
 def test_retention_needs_a_new_statement_for_each_ended_window(site: ErasingSite) -> None:
     site.deliver_command(SetRetention(days=1))
     site.advance_time(SECONDS_PER_DAY)

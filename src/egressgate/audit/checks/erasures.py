@@ -120,6 +120,9 @@ def list_erasures(site: SiteHistory, receipts: ReceiptIndex, statements: Stateme
 
     def get_windows(holder: PayloadHolder) -> ErasedWindows:
         statement = statements.get(holder.mirror.key)
+        starts = statement.body.declined_starts if statement else None
+        if starts and all(position == (generation, 0) for generation, position in enumerate(starts)):
+            return ErasedWindows(ranges=(Erase(last_window=datetime.date.max),))  # It keeps no payload.
         return statement.body.windows if statement else ErasedWindows()
 
     def is_confirmed(holder: PayloadHolder, selection: Erase | None) -> bool:
