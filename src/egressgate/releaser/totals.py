@@ -24,7 +24,7 @@ from egressgate.releaser.options import (
 from egressgate.releaser.readers.cell_reader import CellReader
 from egressgate.releaser.readers.segments import list_segments, read_segments
 from egressgate.releaser.results import Diagnostics, QueryDiagnostics, RowStatus, Totals
-from egressgate.releaser.sources.checksums import verify_while_reading
+from egressgate.releaser.sources.checksums import count_hashing_threads, verify_while_reading
 from egressgate.releaser.sources.concurrency import check_cancellation
 from egressgate.releaser.sources.copies import find_copies
 from egressgate.releaser.sources.day_tables import check_table_schemas, describe_table, split_files_by_table
@@ -37,6 +37,7 @@ from egressgate.releaser.sources.files import (
 )
 from egressgate.releaser.sums.batches import EncodedBatch
 from egressgate.releaser.sums.layout import Layout, compile_layout, compile_unit_layout
+from egressgate.releaser.sums.part_hashing import attach_part_digests, create_part_digests
 from egressgate.releaser.sums.passes import Sums, sum_rows
 from egressgate.releaser.sums.register import UNREGISTERED_STATUS, UnitRegister, load_register
 from egressgate.releaser.sums.resources import (
@@ -242,15 +243,26 @@ def _compute_table_totals(
                 yield batch
 
     counts, pass_indexes, formats = _RowCounts(), count(), {file.format for file in files}
-    with verify_while_reading(files.checksums, cancellation):
-        if any(column.is_wide for column in layout.value_columns):
+    wide_lengths = [column.max_length for column in layout.value_columns if column.is_wide]
+    digests = create_part_digests(files, max(wide_lengths)) if wide_lengths else {}
+    unit_index = index_units(read_units()) if digests else None
+    if unit_index is not None and unit_index.is_scattered:
+        digests = {}  # The parts will not be read in order.
+    with verify_while_reading(attach_part_digests(files.checksums, digests), cancellation):
+        if wide_lengths:
             # Hadoop's checksum file may be in a format that states nothing.
             verified_paths = {each.entry.path for each in files.checksums if each.algorithm != "crc"}
             cell_reader = CellReader(segments, layout, max(1, thread_count), budget)
             table = WideTable(
-                index_units(read_units()), read_batches, cell_reader, verified_paths, cancellation
+                unit_index or index_units(read_units()),
+                read_batches,
+                cell_reader,
+                verified_paths,
+                digests,
+                cancellation,
             )
-            sums = sum_wide_rows(table, layout, max(1, thread_count), budget.sums_bytes)
+            clipper_count = max(count_hashing_threads() if digests else 1, thread_count)
+            sums = sum_wide_rows(table, layout, clipper_count, budget.sums_bytes)
         else:
             sums = sum_rows(read_batches, layout, max(1, thread_count), budget.sums_bytes)
     if options.row_id_column is None:  # Otherwise the rows of a copy count once.

@@ -76,6 +76,10 @@ def check_size(entry: FileEntry, expected_size_bytes: int, source: FileEntry) ->
         raise _build_mismatch_error(entry, "size", source)
 
 
+def count_hashing_threads() -> int:
+    return min(len(os.sched_getaffinity(0)), _MAX_LOCAL_THREAD_COUNT)
+
+
 def compute_sha256_digests(store: Store, entries: Sequence[FileEntry]) -> list[str]:
     def hash_file(index: int, reader: _BlockReader) -> None:
         digests[index] = reader.finish_digest(
@@ -141,8 +145,7 @@ def _read_files(
     for index, (store, entry) in enumerate(files):
         is_cpu_bound = store.is_local and entry.size_bytes >= _MIN_PARALLEL_SIZE_BYTES
         (cpu_bound_indexes if is_cpu_bound else other_indexes).append(index)
-    thread_count = min(len(os.sched_getaffinity(0)), _MAX_LOCAL_THREAD_COUNT)
-    map_requests(run_reader, cpu_bound_indexes, is_local=False, thread_count=thread_count)
+    map_requests(run_reader, cpu_bound_indexes, is_local=False, thread_count=count_hashing_threads())
     map_requests(run_reader, other_indexes, all(store.is_local for store, _ in files))
 
 

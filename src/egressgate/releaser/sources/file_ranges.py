@@ -37,6 +37,16 @@ def read_ranges(ranges: Sequence[tuple[OutcomeFile, range]]) -> Generator[memory
             prefetcher.finish_segment(index)
 
 
+def fill_buffer(buffer: memoryview, file: OutcomeFile, descriptor: int, offset: int) -> memoryview:
+    """Return `buffer`, with the bytes at `offset` of a local `file` that is open as `descriptor`."""
+    size_bytes = 0
+    while size_bytes < len(buffer):
+        if not (count := os.preadv(descriptor, [buffer[size_bytes:]], offset + size_bytes)):
+            raise build_change_error(file.path)
+        size_bytes += count
+    return buffer
+
+
 def _list_runs(ranges: Sequence[tuple[OutcomeFile, range]]) -> list[tuple[OutcomeFile, list[range]]]:
     """Group adjacent ranges. Each run has its own PrefetchedFile, because other threads read the file too."""
     runs: list[tuple[OutcomeFile, list[range]]] = []
@@ -60,14 +70,7 @@ def _read_local_ranges(file: OutcomeFile, spans: list[range], buffer: memoryview
     """The file's version is checked before the last range is yielded, so the caller need not ask for more."""
 
     def read_range(span: range) -> memoryview:
-        size_bytes = 0
-        while size_bytes < len(span):
-            if not (
-                count := os.preadv(descriptor, [buffer[size_bytes : len(span)]], span.start + size_bytes)
-            ):
-                raise build_change_error(file.path)
-            size_bytes += count
-        return buffer[:size_bytes]
+        return fill_buffer(buffer[: len(span)], file, descriptor, span.start)
 
     with open_listed_file(file.entry) as descriptor:
         yield from map(read_range, spans[:-1])

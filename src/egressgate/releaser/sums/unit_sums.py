@@ -18,6 +18,7 @@ from egressgate.releaser.sources.concurrency import check_cancellation
 from egressgate.releaser.sources.local_store import open_listed_file
 from egressgate.releaser.sources.outcome_file import OutcomeFile
 from egressgate.releaser.sources.store import convert_file_errors
+from egressgate.releaser.sums.part_hashing import ROW_BUFFER_SIZE_BYTES, PartDigests, PartReader
 from egressgate.releaser.sums.vectors import (
     ELEMENT_SIZES,
     EncodedVector,
@@ -28,6 +29,7 @@ from egressgate.releaser.sums.vectors import (
 )
 
 _TASK_VALUE_COUNT = 2**24
+_MIN_LOADED_SIZE_BYTES = 2**22  # Of hashed rows, whose units share a pass over the totals.
 _WORKSPACE_BYTES_PER_VALUE, _WORKSPACE_PADDING_BYTES = 8, 512
 # The limits of one call of `add_clipped_units`. A byte holds a unit's row count, with one for its sums.
 _MAX_OPEN_FILE_COUNT, _MAX_DECODED_BYTES_PER_VALUE, _MAX_UNIT_ROW_COUNT = 32, 16, 254
@@ -137,19 +139,25 @@ class UnitClipper:
         queries: Sequence[Query],
         thread_count: int,
         verified_paths: Collection[str],
+        part_digests: PartDigests,
         cancellation: threading.Event | None,
     ) -> None:
         self.executor = ThreadPoolExecutor(thread_count, "clipper")
         self._verified_paths, self._cancellation = verified_paths, cancellation
-        self._max_task_count = thread_count
+        self._part_digests, self._max_task_count = part_digests, thread_count
         self._tasks: deque[Future[None]] = deque()
+        self._pending_units, self._pending_value_count = list[UnitSum](), 0
+        self._pending_part: OutcomeFile | None = None
+        self._started_paths: set[str] = set()
         self._has_ended = threading.Event()
         self._totals = [{query.name: _PartialTotals(query) for query in queries} for _ in range(thread_count)]
-        self._idle_totals = LifoQueue[tuple[dict[str, _PartialTotals], memoryview]]()
+        self._idle_totals = LifoQueue[tuple[dict[str, _PartialTotals], memoryview, memoryview]]()
         max_size = max((query.size for query in queries), default=0)
         for totals in self._totals:
             workspace = _map_memory(_WORKSPACE_BYTES_PER_VALUE * max_size + _WORKSPACE_PADDING_BYTES)
-            self._idle_totals.put((totals, workspace))
+            self._idle_totals.put(
+                (totals, workspace, _map_memory(ROW_BUFFER_SIZE_BYTES if part_digests else 1))
+            )
 
     def close(self) -> None:
         self._has_ended.set()
@@ -158,8 +166,7 @@ class UnitClipper:
     def load_vectors(self, vectors: Sequence[Vector]) -> Iterator[LoadedVector]:
         with closing(load_vectors(vectors, self._verified_paths)) as loaded_vectors:
             for vector in loaded_vectors:
-                check_cancellation(self._cancellation)
-                check_cancellation(self._has_ended)
+                self._check_stop()
                 yield vector
 
     def sum_pending_rows(self, unit: UnitSum) -> None:
@@ -168,20 +175,28 @@ class UnitClipper:
         unit.vectors.clear()
 
     def add_units(self, units: Iterable[UnitSum]) -> None:
-        """Queue units that have all their rows."""
-        task: list[UnitSum] = []
-        value_count = 0
+        """Queue units that have all their rows. The units of one hashed part share a task across calls."""
         for unit in units:
-            if unit.sums or unit.vectors:
-                task.append(unit)
-                value_count += sum(vector.length for vector in unit.vectors if not _has_latency(vector))
-            if value_count >= _TASK_VALUE_COUNT:
-                self._start_task(task)
-                task, value_count = [], 0
-        if task:
-            self._start_task(task)
+            if not (unit.sums or unit.vectors):
+                continue
+            if (part := self._find_hashed_part(unit)) and part.path not in self._started_paths:
+                self._start_pending_task()
+                self._started_paths.add(part.path)
+                self._pending_part = part
+            self._pending_units.append(unit)
+            self._pending_value_count += sum(
+                row.length for row in unit.vectors if not self._is_read_in_order(row)
+            )
+            if self._pending_value_count >= _TASK_VALUE_COUNT:
+                self._start_pending_task()
+        if self._pending_part is None or self._pending_value_count:
+            self._start_pending_task()
 
-    def wait_for_tasks(self, remaining_count: int = 0) -> None:
+    def wait_for_tasks(self) -> None:
+        self._start_pending_task()
+        self._wait_for_task_count(0)
+
+    def _wait_for_task_count(self, remaining_count: int) -> None:
         while len(self._tasks) > remaining_count:
             for task in wait(self._tasks, return_when=FIRST_COMPLETED).done:
                 self._tasks.remove(task)
@@ -199,9 +214,26 @@ class UnitClipper:
             sum(part.clipped_unit_count for part in parts),
         )
 
-    def _start_task(self, units: list[UnitSum]) -> None:
-        self._tasks.append(self.executor.submit(self._run_task, units))
-        self.wait_for_tasks(self._max_task_count)
+    def _check_stop(self) -> None:
+        check_cancellation(self._cancellation)
+        check_cancellation(self._has_ended)
+
+    def _is_read_in_order(self, vector: Vector) -> bool:
+        """One task reads such a vector's part, so that its digest needs no second read."""
+        return isinstance(vector, StoredVector) and (
+            vector.file.path in self._part_digests if vector.file.is_local else vector.file.digest is not None
+        )
+
+    def _find_hashed_part(self, unit: UnitSum) -> OutcomeFile | None:
+        """Return the part of the unit's last row, if its task must hash it."""
+        row = unit.vectors[-1] if unit.vectors else None
+        return row.file if isinstance(row, StoredVector) and row.file.path in self._part_digests else None
+
+    def _start_pending_task(self) -> None:
+        if self._pending_units:
+            self._tasks.append(self.executor.submit(self._run_task, self._pending_units, self._pending_part))
+            self._pending_units, self._pending_value_count = [], 0
+            self._wait_for_task_count(self._max_task_count)
 
     def _can_read_natively(self, vector: Vector) -> bool:
         return not isinstance(vector, StoredVector) or (
@@ -229,19 +261,36 @@ class UnitClipper:
                 other_units.append(unit)
         return groups, other_units
 
-    def _run_task(self, task: list[UnitSum]) -> None:
-        groups, units = self._group_units(task)
-        totals, workspace = self._idle_totals.get()
+    def _run_task(self, task: list[UnitSum], hashed_part: OutcomeFile | None) -> None:
+        totals, workspace, row_buffer = state = self._idle_totals.get()
         try:
-            for group in groups:
-                check_cancellation(self._cancellation)
-                units += totals[group[0].query.name].add_group(group, workspace)
-            vectors = self.load_vectors([vector for unit in units for vector in unit.vectors])
-            for unit in units:
-                totals[unit.query.name].add_unit(unit, islice(vectors, len(unit.vectors)))
-                unit.vectors.clear()
+            if hashed_part is None:
+                self._clip_units(task, totals, workspace)
+                return
+            with _open_file(hashed_part) as descriptor:
+                digest, units = self._part_digests[hashed_part.path], list[UnitSum]()
+                reader = PartReader(hashed_part, descriptor, digest, row_buffer, self._check_stop)
+                for unit in task:
+                    unit.vectors = list(map(reader.load_row, unit.vectors))
+                    units.append(unit)
+                    if reader.used_size_bytes >= _MIN_LOADED_SIZE_BYTES or unit is task[-1]:
+                        self._clip_units(units, totals, workspace)
+                        units.clear()
+                        reader.clear_buffer()
         finally:
-            self._idle_totals.put((totals, workspace))
+            self._idle_totals.put(state)
+
+    def _clip_units(
+        self, task: list[UnitSum], totals: dict[str, _PartialTotals], workspace: memoryview
+    ) -> None:
+        groups, units = self._group_units(task)
+        for group in groups:
+            check_cancellation(self._cancellation)
+            units += totals[group[0].query.name].add_group(group, workspace)
+        vectors = self.load_vectors([vector for unit in units for vector in unit.vectors])
+        for unit in units:
+            totals[unit.query.name].add_unit(unit, islice(vectors, len(unit.vectors)))
+            unit.vectors.clear()
 
 
 @contextmanager
@@ -258,8 +307,3 @@ def _map_memory(size_bytes: int) -> memoryview:
         with suppress(AttributeError, OSError):  # Not every system has transparent huge pages.
             memory.madvise(mmap.MADV_HUGEPAGE)
     return memoryview(memory)[:size_bytes]
-
-
-def _has_latency(vector: Vector) -> bool:
-    """One task reads such a part in order, so that its digest needs no second download."""
-    return isinstance(vector, StoredVector) and vector.file.digest is not None and not vector.file.is_local

@@ -20,17 +20,20 @@ from egressgate.releaser.sources.file_ranges import PREFETCH_SIZE_BYTES
 from egressgate.releaser.sums.accumulator import explain_memory_error
 from egressgate.releaser.sums.batches import EncodedBatch
 from egressgate.releaser.sums.layout import CompiledQuery, Layout
+from egressgate.releaser.sums.part_hashing import PartDigests
 from egressgate.releaser.sums.passes import ReadBatches, Sums, sum_rows
 from egressgate.releaser.sums.unit_sums import UnitClipper, WideTotals
 from egressgate.releaser.sums.wide_accumulator import WideAccumulator
 
 _KEY_SIZE_BYTES = 16  # A row has an identity key and a content key; see native/row_keys.h.
 _NARROW_SUMS_RATIO = 0.125
+_MAX_MEAN_BATCHES_PER_UNIT = 1.25  # Of a table that is not scattered.
 
 
 class UnitIndex(NamedTuple):
     row_counts: dict[int, int]  # By the hash of a unit's key.
     identity_counts: Counter[int]  # Under `row_id_column`, by the hash of a unit and a row ID.
+    is_scattered: bool  # Many units have rows in several batches.
 
 
 class WideTable(NamedTuple):
@@ -38,15 +41,20 @@ class WideTable(NamedTuple):
     read_batches: ReadBatches
     cell_reader: CellReader
     verified_paths: Collection[str]  # Of the files that a digest covers.
+    part_digests: PartDigests
     cancellation: threading.Event | None
 
 
 def index_units(batches: Iterable[EncodedBatch]) -> UnitIndex:
     row_counts, identity_counts = Counter[int](), Counter[int]()
+    unit_batch_count = 0
     for batch in batches:
-        row_counts.update(memoryview(batch.units.key_hashes).cast("q"))
+        row_counts.update(key_hashes := memoryview(batch.units.key_hashes).cast("q"))
+        unit_batch_count += len(set(key_hashes))
         identity_counts.update(_view_identity_hashes(batch))
-    return UnitIndex(row_counts, identity_counts)
+    return UnitIndex(
+        row_counts, identity_counts, unit_batch_count > _MAX_MEAN_BATCHES_PER_UNIT * len(row_counts)
+    )
 
 
 def sum_wide_rows(table: WideTable, layout: Layout, thread_count: int, memory_limit_bytes: int) -> Sums:
@@ -78,7 +86,7 @@ def sum_wide_rows(table: WideTable, layout: Layout, thread_count: int, memory_li
         queries, thread_count, memory_limit_bytes - narrow_limit_bytes
     )
     pass_indexes, duplicates = count(), DuplicateFilter(2**62)  # A row's keys are tiny beside its vector.
-    clipper = UnitClipper(queries, thread_count, table.verified_paths, table.cancellation)
+    clipper = UnitClipper(queries, thread_count, table.verified_paths, table.part_digests, table.cancellation)
     with explain_memory_error(), closing(clipper):
         accumulator = WideAccumulator(
             layout, table.unit_index.row_counts, table.cell_reader, clipper, open_sums_limit_bytes
