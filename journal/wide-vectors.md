@@ -68,15 +68,39 @@ Each later change by itself, at a load average of 25 to 60. Differences under 20
 | A scan of Snappy without branches | DuckDB's bfloat16 values, ns a value | 18 | 17 to 19. Removed |
 | One or two threads, or tasks four times as long | 3,000 rows of parts with hashing, CPU s | 4.0 | 3.7, 3.9 and 3.9. Not kept |
 
+## Hashing the buffer that is clipped
+
+Separate hashing threads copy each part from the page cache a second time. So one task reads a local tensor part in order, hashes each row and the gap before it, and clips every 4 MiB.
+For those rows, the verified bytes are the summed bytes. A row is still read twice if its unit ends in a later part or exceeds the buffer of 16 MiB. What no task hashed is hashed at the end.
+
+SHA-256 is sequential, so separate threads remain if a part exceeds one thread's share of the table, or if units are scattered over parts. They also remain outside 2^17 to 2^20 values,
+the range that was measured. Cells are medians of alternating runs on four shared cores, in CPU seconds, at a load average of 50 to 70.
+
+| Parts | Runs | Before | After | Hashing alone | NumPy | Ratio before and after |
+| --- | --- | --- | --- | --- | --- | --- |
+| 1,500 rows of 300,000 float32 | 7 | 2.60 | 2.43 | 1.67 | 1.47 | 0.63, 0.52 |
+| The same in bfloat16 | 7 | 1.68 | 1.44 | 0.88 | 1.63 | 0.49, 0.34 |
+| 125 units of eight float32 rows | 7 | 1.77 | 1.67 | 1.15 | 0.49 | 1.3, 1.1 |
+| 3,200 rows of 2^17 bfloat16 | 3 | 1.72 | 1.56 | 0.79 | 1.31 | 0.71, 0.59 |
+| 240 rows of 2^20 float32 | 3 | 1.0 to 1.8 | 0.95 to 1.6 | 0.87 | 1.47 | Too variable |
+| One part of 600 rows, which keeps separate threads | 3 | 1.10 | 1.09 | 0.67 | 0.71 | 0.61, 0.59 |
+
+The ranges of the runs overlap. Wall times tied over seven runs, but another three gave 2.9 s against 2.4 s before for the first row, and no CPU gain for the third. Threads' own clocks give the saved copy as 0.2 s for the first row. With over eight idle cores, which was not measured,
+wall time may be a fifth longer, because the eight hashing threads also clip.
+
+| Variant | Result |
+| --- | --- |
+| Clip after each row, or after 2, 4 or 8 MiB | Clipping takes 0.31, 0.25, 0.22 and 0.21 of the time of SHA-256 |
+| Reduce the cost of starting | Not changed. Four rows take 0.06 CPU s, mostly to import `pyarrow.compute`, which decodes the units |
+
 ## What misses the target
 
 The target is half of NumPy's CPU time.
 
 | Case | Ratio | Cause |
 | --- | --- | --- |
-| float32 parts of 300,000 values; bfloat16 | 0.38 to 0.97; 0.34 to 0.59 | NumPy's arrays fit the cache, so the roofline alone is 0.4. Starting costs 0.35 s, and the hashing threads compete for memory |
-| Eight rows for each unit | 1.2 | NumPy clips once for eight rows, so copying the file is half of its time |
+| float32 parts of 300,000 values | 0.52 | NumPy's arrays fit the cache. Clipping is about half of the rest, and starting and Python's work for each row are the other half |
+| bfloat16 parts of 131,072 values | 0.59 | Not profiled. Python's work for each row is a larger share |
+| Eight rows for each unit | 1.1 | NumPy clips once for eight rows |
 | Uncompressed Arrow | 0.52 | NumPy maps the file, and copies nothing |
 | Compressible values | 0.69 to 1.3 | Both programs use the same codec. Indexing a compressible Snappy page adds 7 ns a value, about what skipping pyarrow saves |
-
-Not tried: hashing the buffer that was read for clipping, which would save one copy of 0.45 ns. It needs each part to be read in order.

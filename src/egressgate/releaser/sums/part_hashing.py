@@ -15,7 +15,7 @@ PartDigests = Mapping[str, RunningDigest]  # By path.
 
 ROW_BUFFER_SIZE_BYTES = 16 * 2**20  # It replaces a thread's PREFETCH_SIZE_BYTES.
 _GAP_BLOCK_SIZE_BYTES = 2**20
-# Shorter rows cost more in Python than the copy, and longer ones exceed the cache (journal/wide-vectors.md).
+# The measured range (journal/wide-vectors.md). Each row costs Python calls, and should fit the cache.
 _MIN_VALUE_COUNT, _MAX_VALUE_COUNT = 2**17, 2**20
 
 
