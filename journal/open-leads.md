@@ -60,7 +60,7 @@ manifests on a cluster, or `OutcomeWriter` on real NFS. The leads on overload an
 
 ## What remains of inputs, reports and recovery
 
-- No run of 20,000 new `admin` seeds has passed. Random pairs of roster branches with moves and rotations fail more often than the generator's seeds, which rarely draw them.
+- No run of 20,000 new `admin` seeds has passed. At `1ce144d7`, 3 of 2,114 failed, and two of those still do. Seed 3061860 is neither shrunk nor traced. Random pairs of roster branches with moves and rotations fail more often than the generator's seeds, which rarely draw them.
 - The `admin` oracle reports `spend-omitted` if a restore loses a move directly after a rotation, and not with `wait 1` between them. A reply in flight makes that shard a holder again, although only the model log names it.
 - `Owner.recover_gate` does not ask the model log for a lost owner rotation; only the command does. That request, and a recovery with another branch's keys, have run only in the simulator.
 - Supersessions are untried with standard witnesses, payload files and a rolling upgrade. A former shard keeps a superseded branch, so it gets no later revocation.

@@ -195,6 +195,30 @@ def test_model_log_accepts_a_revocation_after_every_other_party_lost_a_move():
     assert run_steps(651, parse_steps(steps)).counts["restores of owner"] == 1
 
 
+@pytest.mark.xfail(strict=True, raises=ViolationError, reason="`gate recover` fails with roster-fork")
+@pytest.mark.parametrize(
+    ("seed", "steps"),
+    [
+        (
+            3061691,
+            "backup b0; down witnesses 01; release 1; set-witnesses 1 override; restart witnesses; "
+            "release 2; backup b1; restore b0 gate shard-0; recover; restore b1 gate",
+        ),
+        (
+            3061860,
+            "release 6; backup b0; release 0; backup b1; down witnesses; audit; up witnesses; wait 1; "
+            "down witnesses 0; set-witnesses 0; up witnesses; wait 1; restore b0 gate witnesses; clock "
+            "owner -2400 0; release 0; recover; down witnesses 12; set-witnesses 1 override; "
+            "set-witnesses 1; restore b1 gate shard-0 owner; up witnesses; wait 1; clock gate 2400; "
+            "release 6; recover; resume; set-witnesses 1 override",
+        ),
+    ],
+    ids=["successor-on-shard", "branch-on-new-witnesses"],
+)
+def test_site_recovers_from_a_roster_fork_at_a_lost_override(seed, steps):
+    assert run_steps(seed, parse_steps(steps)).counts["restores of gate"] == 2
+
+
 @pytest.mark.parametrize("mutation", MUTATIONS)
 def test_planted_defect_is_caught(mutation):
     check, steps = CASES_BY_MUTATION[mutation]
