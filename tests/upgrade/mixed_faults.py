@@ -163,6 +163,7 @@ def check_released_site_with_new_vendor(fleet: Fleet, vendor_key: str) -> None:
         fleet.wait_until_ready(name)
     fleet.upgrade_nodes(*others)
     fleet.run_operator("new", "model", "merge", "--label", "third")
+    fleet.run_operator("new", "vendor", "propose", "--timeout", 20)  # Its shard still runs 0.4.0.
     for name in cluster.list_members("shard-0"):
         reboot_node(fleet, "new", name)
     fleet.run_operator("new", "model", "merge", "--label", "fourth")

@@ -101,22 +101,27 @@ class ModelMirror:
 
     async def raise_proposal_revision(self, revision: int) -> int:
         """Return the higher of `revision` and the mirror's, once the mirror holds it."""
-        # A shard of 0.4.0 lacks the endpoint, and holds no revision.
-        with self._report_mirror_failure(), contextlib.suppress(NotFoundError):
+        async with self._skip_outdated_shard():
             return await self._log.get_mirror().raise_proposal_revision(revision)
-        return revision
+        return revision  # Such a shard holds none.
 
     async def list_unproven_sites(self, claims: list[UsageClaim]) -> list[str]:
         """Return the sites whose claim the mirror's shard does not confirm."""
         if not self.has_mirror:
             return [claim.site for claim in claims]
+        async with self._skip_outdated_shard():
+            return await self._log.get_mirror().list_unproven_sites(claims)
+        return []  # The check starts with that shard's upgrade, like revocations.
+
+    @contextlib.asynccontextmanager
+    async def _skip_outdated_shard(self) -> AsyncIterator[None]:
+        """Suppress the block's failure if the shard runs 0.4.0, and so lacks the endpoint."""
         try:
             with self._report_mirror_failure():
-                return await self._log.get_mirror().list_unproven_sites(claims)
+                yield
         except UnavailableError:
-            if await self._is_shard_outdated():
-                return []  # The check starts with that shard's upgrade, like revocations.
-            raise
+            if not await self._is_shard_outdated():
+                raise
 
     async def _is_shard_outdated(self) -> bool:
         """A shard of 0.4.0 does not sign its 404, so only an unsigned call can raise `NotFoundError`."""
