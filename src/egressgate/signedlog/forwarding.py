@@ -31,6 +31,8 @@ MAX_HEDGED_BYTES = 2 * 2**20
 # than a slow link carries them, and its acknowledgements and cosignatures would queue behind all of them.
 MAX_CONCURRENTLY_FORWARDED_BYTES = 64 * 2**10
 _FORWARD_RETRY_SECONDS = 1.0
+# Heartbeats resume once timers have been on time for this long, so a single stall causes no copy.
+_MAX_LAG_SECONDS = 0.5
 
 
 class _ForwardedRequest(msgspec.Struct, frozen=True, array_like=True, tag="forward/1"):
@@ -203,8 +205,15 @@ class Forwarder:
 async def _send_heartbeats_forever(
     send_heartbeat: Callable[[float], None], is_waiting_for_peers: Callable[[], bool]
 ) -> None:
-    """Keep the client from sending copies, unless this replica hangs, loses its leader or computes slowly."""
+    """Keep the client from sending copies, unless this replica hangs, loses its leader or lacks CPU time.
+
+    Timers that are late by more than their interval, on average, show that this replica is the bottleneck.
+    """
+    loop, interval_seconds, lag_seconds = asyncio.get_running_loop(), MIN_OVERDUE_SECONDS / 2, 0.0
     for index in itertools.count():
-        await asyncio.sleep(MIN_OVERDUE_SECONDS / 2)
-        if index == 0 or is_waiting_for_peers():
+        due_time = loop.time() + interval_seconds
+        await asyncio.sleep(interval_seconds)
+        lag_seconds += loop.time() - due_time - interval_seconds
+        lag_seconds = min(max(lag_seconds, 0.0), _MAX_LAG_SECONDS)
+        if index == 0 or (lag_seconds == 0 and is_waiting_for_peers()):
             send_heartbeat(LIVE_SERVER_OVERDUE_SECONDS)

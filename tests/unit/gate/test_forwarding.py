@@ -2,6 +2,7 @@
 
 import asyncio
 import functools
+import itertools
 from unittest import mock
 
 import msgspec
@@ -236,6 +237,21 @@ async def test_only_the_client_of_a_large_request_gets_heartbeats_while_it_waits
         assert request.send_heartbeat.called == has_heartbeats
 
 
+@simulate_site()
+async def test_heartbeats_resume_within_their_timeout_after_a_single_stall(site):
+    process, send_times = site.gates[0].process, []
+    process.create_task(
+        forwarding._send_heartbeats_forever(lambda _: send_times.append(get_loop_seconds()), lambda: True)
+    )
+    await asyncio.sleep(1)
+    process.pause()
+    await asyncio.sleep(2)
+    process.resume()
+    await asyncio.sleep(2)
+    gaps_seconds = [end - start for start, end in itertools.pairwise([*send_times, get_loop_seconds()])]
+    assert 2 < max(gaps_seconds) < forwarding.LIVE_SERVER_OVERDUE_SECONDS
+
+
 class HeartbeatClient:
     """Passes a handler's heartbeats to the caller, which the simulated network does not do."""
 
@@ -254,11 +270,6 @@ class HeartbeatClient:
         return await self._http.send_request(base_url, request, timeout_seconds)
 
 
-STARVED_LEADER_BUG = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-starved_leader_holds_large_release.md"
-)
-
-
 @pytest.mark.parametrize(
     ("max_hedged_bytes", "slow_method"),
     [
@@ -266,7 +277,7 @@ STARVED_LEADER_BUG = pytest.mark.xfail(
         (0, (NoiseSupply, "take_noise")),
         (0, (Sequencer, "submit_request")),
         (2**21, (Deliverer, "_send_range")),
-        pytest.param(0, (Deliverer, "_send_range"), marks=STARVED_LEADER_BUG),
+        (0, (Deliverer, "_send_range")),
     ],
 )
 def test_release_is_delivered_although_the_leader_lacks_cpu_time(max_hedged_bytes, slow_method, monkeypatch):
