@@ -5,6 +5,7 @@ journal/raft-batching.md, journal/raft-failure-detection.md and journal/cold-ope
 """
 
 import asyncio
+from collections.abc import Callable
 
 from egressgate.node.disk import LocalFile
 from egressgate.raft.core import RaftCore
@@ -55,9 +56,9 @@ def replicate_to_quorum_first() -> None:
     """Patch this process, so that the last follower gets its entries and reads only with the heartbeats."""
     collect_messages, handle_timer = Leadership.collect_messages, Leadership.handle_heartbeat_timer
 
-    def handle_heartbeat_timer(leadership: Leadership) -> bool:
+    def handle_heartbeat_timer(leadership: Leadership, get_reply_delay_seconds: Callable[[], float]) -> bool:
         leadership.is_heartbeat_due = True
-        return handle_timer(leadership)
+        return handle_timer(leadership, get_reply_delay_seconds)
 
     def collect_quorum_messages(leadership: Leadership) -> list[tuple[int, Message]]:
         followers = leadership._followers

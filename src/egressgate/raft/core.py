@@ -13,6 +13,7 @@ It extends Raft with the restart rule, which keeps committed entries through old
    resets the leader's progress for that member (here and in `leader`).
 """
 
+import math
 from collections import deque
 from collections.abc import Callable
 from dataclasses import dataclass, field
@@ -66,10 +67,13 @@ class RaftCore:
         self.confirm_branch: Callable[[], bool] = lambda: True
         # By member ID. It includes the time in the link's queues, which bulk transfers fill.
         self.read_round_trip_seconds: Callable[[int], float] = lambda _: 0.0
+        # By member ID: the time since bytes of a bulk transfer arrived from it.
+        self.read_bulk_silence_seconds: Callable[[int], float] = lambda _: math.inf
         self.election_count = 0
         self._leaderless_term_count = 0  # The terms that this member has entered since it last knew a leader.
         self._deferral_count = 0  # The elections that it has left to others since then.
         self._deferral_end_seconds = now_seconds  # It starts no pre-vote before this time.
+        self._trust_seconds = now_seconds  # When a leader's request or partial frame last arrived.
         self._pre_vote_grantee_ids: set[int] = set()  # For the next term.
         self._next_grant_seconds = now_seconds  # No further member gets its pre-vote before this time.
         self._outbox: deque[tuple[int, Message]] = deque(maxlen=MAX_HELD_MESSAGE_COUNT)
@@ -166,9 +170,14 @@ class RaftCore:
         role, timing = self.role, self._timing
         if isinstance(role, Leadership):
             self.deadline_seconds = now_seconds + role.get_heartbeat_seconds()
-            if not role.handle_heartbeat_timer():
+            if not role.handle_heartbeat_timer(self._get_reply_delay_seconds):
                 self._wait_for_leader(now_seconds)
         elif isinstance(role, Followership) and not role.is_leader_suspected:
+            silence_seconds = self.get_bulk_silence_seconds(role, now_seconds)
+            remaining_seconds = timing.election_timeout_seconds - timing.grace_seconds - silence_seconds
+            if remaining_seconds > timing.pre_vote_retry_seconds:
+                self.deadline_seconds = now_seconds + remaining_seconds
+                return
             # A late timer means that this machine is saturated, and the leader's may be too. The grace
             # period starts now and grows with the delay, so that pending frames are read first.
             lateness_seconds = min(now_seconds - self.deadline_seconds, timing.election_timeout_seconds)
@@ -176,6 +185,12 @@ class RaftCore:
             self._suspect_leader(role, now_seconds + timing.grace_seconds + lateness_seconds)
         else:
             self._start_pre_vote(now_seconds)
+
+    def get_bulk_silence_seconds(self, role: Followership, now_seconds: float) -> float:
+        """Return the time since the last bytes of a bulk transfer that count as the leader's heartbeat."""
+        if now_seconds >= self._trust_seconds + self._timing.max_congestion_seconds:
+            return math.inf  # A member that no longer leads still serves chunks.
+        return self.read_bulk_silence_seconds(role.leader_id)
 
     def handle_partial_frame(self, sender_id: int, now_seconds: float) -> None:
         """A large frame blocks heartbeats or their replies, so its progress counts in their place."""
@@ -219,6 +234,13 @@ class RaftCore:
             self._timing.max_round_trip_seconds,
         )
 
+    def _get_reply_delay_seconds(self) -> float:
+        """Return how long the links may delay a follower's reply: its round trip and one retransmission."""
+        peer_ids, max_seconds = self.replica.list_peer_ids(), self._timing.max_congestion_seconds
+        if any(self.read_bulk_silence_seconds(peer_id) < max_seconds for peer_id in peer_ids):
+            return max_seconds
+        return 2 * self._get_round_trip_seconds(peer_ids)
+
     def _get_stagger_seconds(self, candidate_ids: list[int]) -> float:
         """Return the time from the pre-vote of one of `candidate_ids` to this member's vote for it."""
         timing = self._timing
@@ -244,6 +266,7 @@ class RaftCore:
 
     def _trust_leader(self, role: Followership, now_seconds: float, timeout_seconds: float) -> None:
         role.is_leader_suspected, role.silence_start_seconds = False, now_seconds
+        self._trust_seconds = now_seconds
         self.deadline_seconds = now_seconds + timeout_seconds - self._timing.grace_seconds
 
     def _suspect_leader(self, role: Followership, first_pre_vote_seconds: float) -> None:

@@ -82,6 +82,9 @@ class RaftDriver:
         self.core = RaftCore(self.replica, timing, self._loop.time())
         self.core.confirm_branch = self._confirm_branch
         self.core.read_round_trip_seconds = lambda peer_id: peers.read_link_state(peer_id).round_trip_seconds
+        self.core.read_bulk_silence_seconds = lambda peer_id: (
+            peers.read_link_state(peer_id).bulk_silence_seconds
+        )
         self._is_branch_checked = False
         self._is_branch_check_due = asyncio.Event()
         self._branch_conflict: BranchConflictError | None = None

@@ -2,6 +2,7 @@
 
 import struct
 from collections import deque
+from collections.abc import Callable
 from dataclasses import dataclass, field
 
 from egressgate.raft.messages import (
@@ -91,6 +92,7 @@ class Leadership:
         self._heartbeat_sequences: deque[int] = deque(maxlen=2 * timing.reply_heartbeat_count)
         self._stalled_heartbeat_count = 0
         self._blocked_link_seconds = 0.0  # For this long, unanswered heartbeats do not count.
+        self._overdue_seconds = 0.0  # For this long, check-quorum has failed.
         self.is_transferring = False
         self._is_transfer_request_due = False
         self._transfer_sequence = 0
@@ -157,8 +159,11 @@ class Leadership:
             return self.is_transferring
         return self.is_transferring or progress.replied_sequence >= progress.transfer_reply_sequence
 
-    def handle_heartbeat_timer(self) -> bool:
-        """Schedule heartbeats. Return whether this member should remain the leader."""
+    def handle_heartbeat_timer(self, get_reply_delay_seconds: Callable[[], float]) -> bool:
+        """Schedule heartbeats. Return whether this member should remain the leader.
+
+        It waits `get_reply_delay_seconds()` longer for a quorum's replies.
+        """
         sequences = self._heartbeat_sequences
         # If no follower is ahead, every disk is slow, and another leader would be no faster.
         is_behind = bool(self.list_current_followers(self._replica.log.durable_index + 1))
@@ -168,8 +173,11 @@ class Leadership:
         if self._blocked_link_seconds > 0:
             self._blocked_link_seconds -= self._timing.heartbeat_seconds
         elif len(sequences) == sequences.maxlen and self._should_step_down(sequences[0]):
-            return False
+            self._overdue_seconds += self._timing.heartbeat_seconds
+            if self._overdue_seconds > get_reply_delay_seconds():
+                return False
         else:
+            self._overdue_seconds = 0.0
             sequences.append(self._sequence + 1)
             for _, progress in self._followers:
                 progress.unanswered_heartbeat_count += not self._is_follower_idle(progress)

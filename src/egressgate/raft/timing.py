@@ -25,6 +25,8 @@ class RaftTiming:
     stagger_round_trip_count: float = 2.0
     # A longer round trip counts as this long, which bounds the time to replace a leader.
     max_round_trip_seconds: float = 2.0
+    # A bulk transfer's packets can displace those of consensus. Its bytes replace heartbeats for this long.
+    max_congestion_seconds: float = 4.0
     # A leader's sync is slow if it ends later than a quorum's by this multiple of the quorum's time.
     max_sync_lag_ratio: float = 3.0
     # A leader steps down if its sync is still running this long after a follower's has ended.

@@ -6,12 +6,14 @@ A connection carries one call at a time. It is opened on demand, and closed when
 import asyncio
 import collections
 import logging
+import math
 from collections.abc import Awaitable, Callable
 
 from egressgate.errors import EgressGateError, UnavailableError
 from egressgate.transport.frame_parser import encode_frame_header
 from egressgate.transport.interfaces import BulkHandler
 from egressgate.transport.sliced_write import write_message
+from egressgate.transport.sockets import read_transfer_state
 
 MAX_CONNECTION_COUNT = 32  # To each member. Further calls wait.
 IDLE_TIMEOUT_SECONDS = 30.0
@@ -29,6 +31,7 @@ class BulkConnection:
         self.serial = serial
         self.is_open = True
         self._transport = transport
+        self._socket = transport.get_extra_info("socket")
         self._frames: asyncio.Queue[bytes | None] = asyncio.Queue()
 
     def send_frame(self, frame: bytes) -> None:
@@ -45,6 +48,9 @@ class BulkConnection:
         if not self.is_open or (frame := await self._frames.get()) is None:
             raise ConnectionError("the connection closed")
         return frame
+
+    def read_silence_seconds(self) -> float:
+        return read_transfer_state(self._socket).data_silence_seconds
 
     def close(self) -> None:
         if self.is_open:
@@ -78,6 +84,11 @@ class BulkCalls:
             task.cancel()
         if (timer := self._idle_timers.pop(connection, None)) is not None:
             timer.cancel()
+
+    def read_silence_seconds(self, member_id: int) -> float:
+        """Return the time since the kernel last received data from `member_id`, on any connection."""
+        connections = (each for each in self.connections if each.member_id == member_id)
+        return min((each.read_silence_seconds() for each in connections), default=math.inf)
 
     async def call_member(
         self, member_id: int, request: bytes, timeout_seconds: float, minimum_serial: int

@@ -26,10 +26,11 @@ class PeerReceiver(Protocol):
 
 
 class LinkState(NamedTuple):
-    """The kernel's view of the connections to one member. All values are 0 without a connection."""
+    """The kernel's view of the connections to one member. The defaults apply without a connection."""
 
     received_bytes: int = 0  # It includes the bytes of an incomplete TLS record.
     round_trip_seconds: float = 0.0  # The smoothed value, which includes queueing delays.
+    bulk_silence_seconds: float = math.inf  # Since data last arrived on a connection of `call_bulk`.
 
 
 class PeerNetwork(Protocol):

@@ -196,15 +196,14 @@ class _Link(asyncio.Protocol):
         self._remove_link()
 
     def _establish_link(self, first_frame: bytes) -> None:
+        _limit_silence(self._socket, PEER_TIMEOUT_SECONDS)
+        set_socket_option(self._socket, socket.IPPROTO_TCP, TCP_NOTSENT_LOWAT, MAX_UNSENT_KERNEL_BYTES)
         if BULK_HELLO_FRAME in (first_frame, self._hello_frame):
-            _limit_silence(self._socket, PEER_TIMEOUT_SECONDS)
             self.bulk_connection = self._network.add_bulk_connection(self)
             self.is_setup_finished.set()
             return
         if first_frame != HELLO_FRAME:
             raise UpgradeNeededError(f"member {self.member_id} does not use {HELLO_FRAME.decode()}")
-        _limit_silence(self._socket, PEER_TIMEOUT_SECONDS)
-        set_socket_option(self._socket, socket.IPPROTO_TCP, TCP_NOTSENT_LOWAT, MAX_UNSENT_KERNEL_BYTES)
         self._network.add_link(self)
         self.is_established = True
         self.is_setup_finished.set()
@@ -296,6 +295,7 @@ class TlsPeerNetwork:
         return LinkState(
             sum(state.received_bytes for state in states),
             max((state.round_trip_seconds for state in states), default=0.0),
+            self.bulk_calls.read_silence_seconds(member_id),
         )
 
     def get_link_serial(self, member_id: int) -> int | None:

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import errno
 import functools
+import math
 import os
 import socket
 import ssl
@@ -129,6 +130,7 @@ class TransferState(NamedTuple):
     round_trip_seconds: float
     min_round_trip_seconds: float
     received_segment_count: int
+    data_silence_seconds: float  # Since data last arrived. A hung process's kernel still acknowledges.
 
 
 def read_transfer_state(tcp_socket: ConnectionSocket) -> TransferState:
@@ -150,6 +152,7 @@ def read_transfer_state(tcp_socket: ConnectionSocket) -> TransferState:
         round_trip_seconds=round_trip_us / 1e6,
         min_round_trip_seconds=min(counts[3], round_trip_us) / 1e6,  # It is 2^32 - 1 without a sample.
         received_segment_count=counts[2],
+        data_silence_seconds=received_ms / 1e3 if info else math.inf,
     )
 
 

@@ -61,6 +61,7 @@ class Network:
         self.request_observers: list[Callable[[str, str, Request], None]] = []
         # and with the response too when the destination produces one. Their errors end the simulation.
         self.response_observers: list[Callable[[str, str, Request, Response], None]] = []
+        self.bulk_arrival_times: dict[tuple[str, str], float] = {}  # Of each link's last bulk call or reply.
         self.frame_count = 0
         self.pending_request_count = 0  # HTTP requests that are in flight or being handled.
         self.context = contextvars.Context()  # Packets in flight belong to no process.
@@ -85,7 +86,8 @@ class Network:
         faults = self.faults
         busy_time = min(get_loop_seconds(), self._last_arrival_seconds.get((source, destination), 0.0))
         received_bytes = int(busy_time * faults.bytes_per_second) if faults.bytes_per_second < math.inf else 0
-        return LinkState(received_bytes, 2 * faults.base_latency_seconds)
+        bulk_time = self.bulk_arrival_times.get((source, destination), -math.inf)
+        return LinkState(received_bytes, 2 * faults.base_latency_seconds, get_loop_seconds() - bulk_time)
 
     def heal_links(self) -> None:
         for links in (self.blocked_links, self.refused_links, self.slow_links, self.lost_connect_counts):
@@ -167,6 +169,7 @@ class FakePeerNetwork:
         await asyncio.sleep(
             arrival_times[0] - get_loop_seconds() + size_bytes / network.faults.bytes_per_second
         )
+        network.bulk_arrival_times[source, destination] = get_loop_seconds()
 
     def repair_link(self, member_id: int) -> bool:
         return False

@@ -11,7 +11,7 @@ from egressgate.raft.messages import TransferRequest, VoteRequest
 from tests.simulation.raft.core_simulator import CoreSimulator
 from tests.simulation.raft.group import RaftGroup
 from tests.simulation.raft.scripted_schedules import create_simulator
-from tests.simulation.runtime.loop import wait_until
+from tests.simulation.runtime.loop import get_loop_seconds, wait_until
 
 SLOW_BYTES_PER_SECOND = 100_000
 
@@ -418,7 +418,6 @@ async def test_leader_stays_if_equally_congested_links_delay_each_tls_record() -
     assert leader.is_leader and leader.term == 1
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/model-files.md")
 async def test_leader_stays_if_a_transfer_fills_the_queue_of_every_link() -> None:
     group = RaftGroup()
     leader = await group.start_members()
@@ -426,3 +425,51 @@ async def test_leader_stays_if_a_transfer_fills_the_queue_of_every_link() -> Non
     group.network.faults.base_latency_seconds = 1.5
     await asyncio.sleep(10)
     assert leader.is_leader and leader.term == 1
+
+
+async def displace_frames_with_bulk_bytes(group: RaftGroup, duration_seconds: float) -> None:
+    """Drop all frames to and from member 0, while the bytes of its bulk connections keep arriving."""
+    leader_name, *follower_names = group.names
+    group.network.block_links([leader_name], follower_names)
+    for _ in range(round(10 * duration_seconds)):
+        await asyncio.sleep(0.1)
+        for name in follower_names:
+            for link in ((leader_name, name), (name, leader_name)):
+                group.network.bulk_arrival_times[link] = get_loop_seconds()
+
+
+@pytest.mark.parametrize("member_count", [3, 5])
+@pytest.mark.parametrize("has_client", [False, True])
+async def test_leader_stays_while_bulk_bytes_displace_its_frames(member_count: int, has_client: bool) -> None:
+    group = RaftGroup(member_count)
+    leader = await group.start_members()
+    with contextlib.ExitStack() as monitors:
+        for node in group.nodes if has_client else []:
+            monitors.enter_context(node.monitor_leader())
+        await displace_frames_with_bulk_bytes(group, 3)
+        group.network.heal_links()
+        await asyncio.sleep(5)
+    assert leader.is_leader and leader.term == 1
+
+
+@pytest.mark.parametrize(("has_client", "max_seconds"), [(False, 1.1), (True, 0.6)])
+async def test_leader_that_hangs_in_a_bulk_transfer_is_replaced_without_delay(
+    has_client: bool, max_seconds: float
+) -> None:
+    group = RaftGroup()
+    await group.start_members()
+    with contextlib.ExitStack() as monitors:
+        for node in group.nodes if has_client else []:
+            monitors.enter_context(node.monitor_leader())
+        await displace_frames_with_bulk_bytes(group, 2)
+        assert [node.term for node in group.nodes] == [1, 1, 1]
+        await asyncio.sleep(max_seconds)
+    assert [node.term for node in group.nodes[1:] if node.is_leader] == [2]
+
+
+async def test_bulk_bytes_alone_do_not_keep_a_leader() -> None:
+    group = RaftGroup()
+    leader = await group.start_members()
+    await displace_frames_with_bulk_bytes(group, 7)
+    assert not leader.is_leader
+    assert [node.term for node in group.nodes[1:] if node.is_leader] == [2]

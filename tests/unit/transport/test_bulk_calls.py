@@ -1,7 +1,9 @@
 """Calls on a group's bulk connections, and the copy of a file over them, with real sockets."""
 
 import asyncio
+import math
 import random
+import socket
 
 import pytest
 import uvloop
@@ -9,6 +11,7 @@ import uvloop
 from egressgate.errors import UnavailableError
 from egressgate.limits import CHUNK_SIZE_BYTES
 from egressgate.node.peer_files import PeerFiles
+from egressgate.transport.peer_network import MAX_UNSENT_KERNEL_BYTES, TCP_NOTSENT_LOWAT
 from tests.simulation.runtime.disk import Drive
 from tests.unit.node.test_payload_store import FILE, PAYLOAD, create_store
 from tests.unit.transport.support import wait_until
@@ -43,6 +46,27 @@ def test_bulk_connection_is_reused_is_no_link_and_obeys_revocation(configs):
             second.network.set_minimum_serial(0, 1)
             with pytest.raises(UnavailableError, match="failed"):
                 await first.network.call_bulk(1, b"revoked", 60)
+
+    uvloop.run(run())
+
+
+def test_link_state_shows_the_bulk_bytes_of_their_sender_only(configs):
+    async def echo_request(_sender_id, request):
+        return request
+
+    async def run():
+        async with Member(configs[0]) as first, Member(configs[1]) as second:
+            await wait_until(lambda: first.count_peers() == second.count_peers() == 1)
+            assert first.network.read_link_state(1).bulk_silence_seconds == math.inf
+            second.network.set_bulk_handler(echo_request)
+            await first.network.call_bulk(1, PAYLOAD, 60)
+            silence_seconds = first.network.read_link_state(1).bulk_silence_seconds
+            assert silence_seconds < first.network.read_link_state(2).bulk_silence_seconds == math.inf
+            await wait_until(lambda: first.network.read_link_state(1).bulk_silence_seconds > silence_seconds)
+            # The kernel of a hung sender would otherwise keep sending the queued chunks.
+            [connection] = second.network.bulk_calls.connections
+            max_unsent_bytes = connection._socket.getsockopt(socket.IPPROTO_TCP, TCP_NOTSENT_LOWAT)
+            assert max_unsent_bytes == MAX_UNSENT_KERNEL_BYTES
 
     uvloop.run(run())
 
