@@ -6,7 +6,7 @@
 Without `--round-trip-ms`, a TCP proxy limits the rate, and ends each request after 15 s. With it, real
 TCP crosses `emulated_hosts/delay_link.c` and a token bucket, which needs root and a private network.
 Copies include TLS, all requests on that link, and retransmissions, but not the headers of packets.
-With `--link peers`, both followers of the gate share the link, so it carries two copies.
+With `--link peers`, all packets between the gate's replicas share one queue, so it carries two copies.
 """
 
 import argparse
@@ -49,9 +49,12 @@ _PACKET_HEADER_BYTES = 52
 class KernelLink:
     """Routes the loopback traffic of some ports through two TUN devices."""
 
-    def __init__(self, round_trip_ms: int, *, is_upload: bool) -> None:
+    def __init__(self, round_trip_ms: int, queue_ms: int, *, is_upload: bool, is_shared: bool) -> None:
+        """If `is_shared`, both directions use the limited device."""
         self._device = "uplink" if is_upload else "downlink"  # The one that is limited and counted.
         self._round_trip_ms = round_trip_ms
+        self._queue_ms = max(queue_ms, round_trip_ms)
+        self._is_shared = is_shared
 
     @contextlib.contextmanager
     def route_ports(self, ports: list[int], directory: Path) -> Iterator[None]:
@@ -64,12 +67,13 @@ class KernelLink:
                 while "downlink" not in dict(socket.if_nameindex()).values() and process.poll() is None:
                     time.sleep(0.01)
                 run_commands("ip rule add priority 20 table local", "ip rule delete priority 0")
+                run_commands(*(f"ip link set {name} up txqueuelen 20000" for name in ("uplink", "downlink")))
                 for table, (device, field) in enumerate((("uplink", "dport"), ("downlink", "sport")), 100):
+                    route = f"default dev {self._device if self._is_shared else device} src 127.0.0.1"
                     run_commands(
                         f"sysctl net.ipv4.conf.{device}.route_localnet=1",
                         f"sysctl net.ipv4.conf.{device}.accept_local=1",
-                        f"ip link set {device} up txqueuelen 20000",
-                        f"ip route add default dev {device} src 127.0.0.1 congctl cubic table {table}",
+                        f"ip route add {route} congctl cubic table {table}",
                         *(f"ip rule add priority 10 iif lo {field} {port} table {table}" for port in ports),
                     )
                 yield
@@ -77,10 +81,8 @@ class KernelLink:
                 process.terminate()
 
     def set_rate(self, mbit: float) -> None:
-        """The queue holds one round trip of data, and the bucket 2 ms. The count of bytes restarts."""
-        bucket = (
-            f"rate {mbit}mbit burst {max(3000, round(250 * mbit))} latency {max(50, self._round_trip_ms)}ms"
-        )
+        """The queue holds at least one round trip, and the bucket 2 ms. The count of bytes restarts."""
+        bucket = f"rate {mbit}mbit burst {max(3000, round(250 * mbit))} latency {self._queue_ms}ms"
         run_commands(
             f"tc qdisc replace dev {self._device} root pfifo",
             f"tc qdisc replace dev {self._device} root tbf {bucket}",
@@ -158,7 +160,12 @@ def measure_link(arguments: argparse.Namespace, directory: Path, stack: contextl
     link = (
         None
         if arguments.round_trip_ms is None
-        else KernelLink(arguments.round_trip_ms, is_upload=arguments.link in ("gate", "shard"))
+        else KernelLink(
+            arguments.round_trip_ms,
+            arguments.queue_ms,
+            is_upload=arguments.link in ("gate", "shard"),
+            is_shared=arguments.link == "peers",
+        )
     )
     provision_local_cluster(directory, ClusterOptions(site_count=1, plan=build_plan(size_bytes)))
     cluster, proxy = Cluster(directory), CountingProxy(is_upload=is_upload)
@@ -218,6 +225,7 @@ def main() -> None:
     parser.add_argument("--size-mib", type=float, default=4)
     parser.add_argument("--mbit", type=float, nargs="+", default=[10])
     parser.add_argument("--round-trip-ms", type=int)
+    parser.add_argument("--queue-ms", type=int, default=50, help="the token bucket's maximum queueing delay")
     parser.add_argument("--nginx", action="store_true", help="with its default limits")
     parser.add_argument(
         "--reset", choices=RESET_COUNTS, nargs="+", default=["never"], help="at 90%% of the payload"
