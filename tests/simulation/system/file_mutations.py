@@ -6,6 +6,7 @@ from egressgate.aggregator.mirror_reader import _ShardReader
 from egressgate.errors import EgressGateError, UnavailableError
 from egressgate.gate.delivery import Deliverer
 from egressgate.gate.totals_uploads import TotalsUploads
+from egressgate.raft.driver import RaftDriver
 from egressgate.raft.file_barrier import FileBarrier
 from egressgate.shard import file_quorum
 from egressgate.shard.file_quorum import select_sizes
@@ -21,6 +22,7 @@ CHECK_BY_MUTATION = {
     "replay-needs-payload": "spend-refunded",
     "files-only-on-a-majority": "entry-without-file",
     "directory-not-synced": "entry-without-file",
+    "files-not-checked-at-start": "verified-without-file",
     "chunks-sent-before-entries": "chunk-before-entry",
     "loss-without-asking-shards": "needless-loss",
     "entries-wait-for-files": "P7-undelivered",
@@ -31,6 +33,7 @@ CHECK_BY_MUTATION = {
     "uncommitted-file-deleted": "logged-file-deleted",
 }
 _append_leaves = LogStore._append_leaves
+_check_files = RaftDriver.check_files
 _send_range = Deliverer._send_range
 _receive_chunks = TotalsUploads.receive_chunks
 
@@ -48,6 +51,11 @@ async def delete_unapplied_files(collector):
     names = {file.name for leaf in replica.store.files.leaves for file in leaf.files}
     if replica.node.is_verified:
         await replica.payloads.delete_files(sorted(set(replica.payloads.list_names()) - names))
+
+
+def check_files_only_after_start(driver):
+    if driver._peers._receiver is driver:
+        _check_files(driver)
 
 
 async def skip_call(*_arguments):
@@ -83,6 +91,9 @@ async def store_received_totals(uploads, message):
 
 
 MUTATIONS.add_mutation("directory-not-synced", (FakeDirectory, "sync_names", skip_call))
+MUTATIONS.add_mutation(
+    "files-not-checked-at-start", (RaftDriver, "check_files", check_files_only_after_start)
+)
 MUTATIONS.add_mutation("chunks-sent-before-entries", (Deliverer, "_send_range", send_chunks_first))
 MUTATIONS.add_mutation("entries-wait-for-files", (Deliverer, "_send_range", send_range_only_with_files))
 MUTATIONS.add_mutation(

@@ -14,6 +14,7 @@ from egressgate.ledger.commands import Withdraw
 from egressgate.ledger.log_state import Leaf
 from egressgate.lineage.version_payload import VersionPayload
 from egressgate.node import payload_store
+from egressgate.raft.driver import RaftDriver
 from egressgate.raft.storage import ENTRY_FILE_NAME
 from egressgate.signedlog import file_repair, orphan_files
 from tests.simulation.outcome import RunSummary, ViolationError
@@ -164,8 +165,32 @@ class FileSchedule(Format3Schedule):
                             not is_used, "merged-after-withdrawal", f"{index} in version {result.version}"
                         )
 
+    async def _check_start_without_file(self, site: LogGroup) -> None:
+        """A kill keeps the marker, so only the check of files keeps this replica from starting verified."""
+        await wait_for_repair(self._files, site)
+        host = self._random.choice(site.hosts)
+        logged_names = {leaf.files[0].name for leaf in host.program.log.store.files.leaves}
+        if not (names := sorted(logged_names - self._destroyed_names)):
+            return
+        host.kill_process()
+        for path in list_paths(host, name := self._random.choice(names)):
+            host.drive.link_file(path, None)
+        host.start_process()
+        peers = self.world.network.peer_endpoints[host.name]
+        set_receiver, verified_flags = peers.set_receiver, []
+
+        def record_verified_flag(driver: RaftDriver) -> None:
+            verified_flags.append(driver.replica.is_verified)
+            set_receiver(driver)
+
+        peers.set_receiver = record_verified_flag
+        await wait_until(lambda: bool(verified_flags))
+        require(not any(verified_flags), "verified-without-file", f"{host.name} lacks {name}")
+        await wait_for_repair(self._files, site)
+
     async def _check_history(self) -> RunSummary:
         summary, files = await super()._check_history(), self._files
+        await self._check_start_without_file(self._sites[0].site)
         files.check_stored_totals()
         require(not files.sent_names, "unlogged-file-sent", f"{sorted(files.sent_names)}")
         logged_count = sum("file" in entry for entries in self._final_entries.values() for entry in entries)
