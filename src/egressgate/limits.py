@@ -10,6 +10,8 @@ MAX_FILE_CHUNK_COUNT = MAX_FILE_BYTES // CHUNK_SIZE_BYTES
 MAX_RANGE_CHUNK_COUNT = 4
 # The body of a request with chunks. It is nginx's default limit.
 MAX_CHUNK_REQUEST_BYTES = 2**20
+# Of the items in one page of a list, so that the whole reply stays below that limit too.
+MAX_PAGE_BYTES = 512 * 2**10
 # Of the totals of a release whose payloads stay in its Raft record, as in log formats 1 and 2.
 MAX_INLINE_TOTALS_BYTES = 9 * 2**20
 # The largest plan's 128 MiB of float64, and other tensors. Adam's state, of twice the size, must fit a file.

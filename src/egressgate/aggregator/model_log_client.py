@@ -14,6 +14,7 @@ from egressgate.api.merge_state import (
     READ_MERGE_REPORT,
     READ_MERGE_REPORT_PAGE,
     READ_WITHDRAWAL_POSITIONS,
+    READ_WITHDRAWAL_POSITIONS_PAGE,
     READ_WITHDRAWAL_RANGES,
     STORE_MERGE_REPORT,
     STORE_MERGE_REPORT_FILE,
@@ -21,6 +22,7 @@ from egressgate.api.merge_state import (
     MergeReportFile,
     MergeReportPageRequest,
     MergeReportRequest,
+    PositionPageRequest,
     RegisteredWithdrawal,
     WithdrawalRange,
 )
@@ -60,6 +62,7 @@ from egressgate.transport.rpc import Endpoint, Message, Reply, call_endpoint
 
 MAX_USAGE_BYTES = 60 * 2**20
 MAX_INLINE_VERSION_BYTES = 32 * 2**20
+MAX_PAGE_COUNT = 1024
 MAX_UPLOAD_COUNT = 8  # Each change of the leader before the commit can need another upload.
 
 
@@ -119,9 +122,25 @@ class ModelLogClient:
         head = await self.call_leader(model_log.READ_MODEL_HEAD, request)
         return verify_chain(head.roster_notes).verify_anchor(self._anchor)
 
+    async def _fetch_version_list(self) -> vendor.VersionList:
+        """The log only grows, so the last page's checkpoint covers the entries of all pages."""
+        listing = vendor.VersionList(checkpoint=b"", items=[], release_counts=[])
+        for _ in range(MAX_PAGE_COUNT):
+            request = vendor.VersionPageRequest(start=len(listing.items))
+            try:
+                page = await self.call_leader(vendor.LIST_VERSIONS_PAGE, request)
+            except NotFoundError:  # A replica of 0.4.0 serves only the whole list.
+                return await self.call_leader(vendor.LIST_VERSIONS, Empty())
+            listing.items.extend(page.versions.items)
+            listing.release_counts.extend(page.versions.release_counts)
+            listing.optimizers.update(page.versions.optimizers)
+            if not page.has_more:
+                return msgspec.structs.replace(listing, checkpoint=page.versions.checkpoint)
+        raise FormatError(f"the list of versions exceeds {MAX_PAGE_COUNT} pages")
+
     async def fetch_history(self) -> History:
         """Return every version that was committed before the call."""
-        reply = await self._group.call(vendor.LIST_VERSIONS, Empty(), self._timeout_seconds)
+        reply = await self._fetch_version_list()
         # The operator verifies like a site whose slot is outside every usage tree.
         lineage = SiteLineage(model_log=self._anchor, site_origin="", slot=MAX_SLOT_COUNT)
         usages = [usage for item in reply.items if (usage := lineage.apply_item(item)) is not None]
@@ -226,7 +245,18 @@ class ModelLogClient:
         return (await self._group.call(READ_WITHDRAWAL_RANGES, Empty(), self._timeout_seconds)).ranges
 
     async def fetch_withdrawal_positions(self) -> dict[str, RegisteredWithdrawal]:
-        return (await self._group.call(READ_WITHDRAWAL_POSITIONS, Empty(), self._timeout_seconds)).positions
+        """Return each site's position as of the call's start, or later."""
+        positions: dict[str, RegisteredWithdrawal] = {}
+        for _ in range(MAX_PAGE_COUNT):
+            request = PositionPageRequest(after_origin=max(positions, default=""))
+            try:
+                page = await self.call_leader(READ_WITHDRAWAL_POSITIONS_PAGE, request)
+            except NotFoundError:  # A replica of 0.4.0 serves only the whole list.
+                return (await self.call_leader(READ_WITHDRAWAL_POSITIONS, Empty())).positions
+            positions.update(page.positions)
+            if not page.has_more:
+                return positions
+        raise FormatError(f"the list of withdrawal positions exceeds {MAX_PAGE_COUNT} pages")
 
     async def store_merge_report(self, report: MergeReport) -> None:
         if len(data := msgspec.msgpack.encode(report)) > MAX_RANGE_CHUNK_COUNT * CHUNK_SIZE_BYTES:

@@ -46,6 +46,14 @@ class WithdrawalPositions(Message, frozen=True, kw_only=True):
     positions: dict[str, RegisteredWithdrawal]  # By `Enrolment.origin`.
 
 
+class PositionPageRequest(Message, frozen=True, kw_only=True):
+    after_origin: str  # The greatest one of the previous page, or empty.
+
+
+class PositionPage(WithdrawalPositions, frozen=True, kw_only=True):
+    has_more: bool
+
+
 class WithdrawalRange(Message, frozen=True, kw_only=True):
     position: tuple[Count, Count]  # As in `Positions`.
     selection: Withdrawal  # It ends by the date of its entry.
@@ -89,6 +97,7 @@ REGISTER_WITHDRAWAL = Endpoint("/v1/register-withdrawal", WithdrawalProof, Empty
 
 # Role operator.
 READ_WITHDRAWAL_POSITIONS = Endpoint("/v1/withdrawal-positions", Empty, WithdrawalPositions)
+READ_WITHDRAWAL_POSITIONS_PAGE = Endpoint("/v1/withdrawal-positions-page", PositionPageRequest, PositionPage)
 READ_WITHDRAWAL_RANGES = Endpoint("/v1/withdrawal-ranges", Empty, WithdrawalRanges)
 # Idempotent. It precedes the submission of the version.
 STORE_MERGE_REPORT = Endpoint("/v1/store-merge-report", MergeReport, Empty, MAX_BATCH_BYTES)

@@ -165,6 +165,15 @@ class VersionList(Message, frozen=True, kw_only=True, omit_defaults=True):
     optimizers: dict[int, OptimizerSettings] = msgspec.field(default_factory=dict)  # By version.
 
 
+class VersionPageRequest(Message, frozen=True, kw_only=True):
+    start: Count  # The index of the first entry.
+
+
+class VersionPage(Message, frozen=True, kw_only=True):
+    versions: VersionList  # Its lists cover only this page's entries.
+    has_more: bool
+
+
 class RecoveryRequest(Message, frozen=True, kw_only=True):
     roster_notes: RosterNotes  # The operator's copy of the model log's chain; empty if it has none.
 
@@ -222,6 +231,7 @@ PUBLISH_PROPOSAL = Endpoint("/v1/publish-proposal", ProposalRequest, Empty, 2 * 
 
 # The model log.
 LIST_VERSIONS = Endpoint("/v1/versions", Empty, VersionList)
+LIST_VERSIONS_PAGE = Endpoint("/v1/versions-page", VersionPageRequest, VersionPage)
 # Unlike the chain of a model head, it includes the rosters that are not witnessed yet.
 READ_COMMITTED_CHAIN = Endpoint("/v1/committed-chain", Empty, RosterView)
 RESERVE_SLOT = Endpoint("/v1/reserve-slot", SlotReservation, SlotReservation)

@@ -2,7 +2,7 @@
 
 import asyncio
 import dataclasses
-from collections.abc import Mapping
+from collections.abc import Callable, Iterable, Mapping
 
 from msgspec.structs import replace
 
@@ -10,6 +10,7 @@ from egressgate.api import model_log, vendor
 from egressgate.api.log import CHANGE_ROSTER, Empty, RosterView
 from egressgate.api.merge_state import (
     READ_WITHDRAWAL_POSITIONS,
+    READ_WITHDRAWAL_POSITIONS_PAGE,
     READ_WITHDRAWAL_RANGES,
     REGISTER_WITHDRAWAL,
     STORE_MERGE_REPORT,
@@ -32,6 +33,7 @@ from egressgate.lineage.site_lineage import LineageItem
 from egressgate.modellog.access import ModelLogAccess
 from egressgate.modellog.merge_reports import add_report_routes
 from egressgate.modellog.mirror import GENERATION, ModelMirror
+from egressgate.modellog.pages import select_page
 from egressgate.modellog.proposals import ProposalEndpoints
 from egressgate.modellog.site_rosters import SITE_ROSTERS_FEATURE, SiteRosters
 from egressgate.modellog.slots import record_slots, reserve_slot
@@ -148,6 +150,7 @@ class ModelLogService:
     def _build_routes(self, log_key: str) -> _Routes:
         router, roles = Router(), vendor.OPERATOR_ROLES
         router.add_endpoint(vendor.LIST_VERSIONS, self._list_versions, roles)
+        router.add_endpoint(vendor.LIST_VERSIONS_PAGE, self._read_version_page, roles)
         router.add_endpoint(vendor.READ_COMMITTED_CHAIN, self._read_committed_chain, roles)
         router.add_endpoint(vendor.READ_VERSION, self._read_version, roles)
         router.add_endpoint(vendor.DESCRIBE_VERSION, self._describe_version, roles)
@@ -164,6 +167,7 @@ class ModelLogService:
         )
         add_report_routes(router, self.log)
         router.add_endpoint(READ_WITHDRAWAL_POSITIONS, self._withdrawals.read_positions, roles)
+        router.add_endpoint(READ_WITHDRAWAL_POSITIONS_PAGE, self._withdrawals.read_position_page, roles)
         router.add_endpoint(READ_WITHDRAWAL_RANGES, self._withdrawals.read_ranges, roles)
         router.add_endpoint(ADD_VENDOR_ROSTER, self._access.add_rosters, roles)
         router.add_endpoint(REGISTER_WITHDRAWAL, self._withdrawals.register_withdrawal, None)
@@ -187,6 +191,14 @@ class ModelLogService:
         )
 
     async def _list_versions(self, request: Empty, _: Request) -> vendor.VersionList:
+        return (await self._build_version_page(0, list)).versions
+
+    async def _read_version_page(self, request: vendor.VersionPageRequest, _: Request) -> vendor.VersionPage:
+        return await self._build_version_page(request.start, select_page)
+
+    async def _build_version_page(
+        self, start: int, select_items: Callable[[Iterable[LineageItem]], list[LineageItem]]
+    ) -> vendor.VersionPage:
         await self.log.confirm_leadership()
         self.log.require_complete_log()
         # A version whose client crashed may be committed but not witnessed yet. The next one follows it.
@@ -194,14 +206,16 @@ class ModelLogService:
             await self.log.acknowledge_leaf(versions[-1].index)
         checkpoint = self._get_checkpoint()
         versions_by_index = self._index_versions(checkpoint)
-        return vendor.VersionList(
+        indexes = range(start, checkpoint.size)
+        items = select_items(self._build_item(index, versions_by_index.get(index)) for index in indexes)
+        selected = [item for index, item in versions_by_index.items() if start <= index < start + len(items)]
+        listing = vendor.VersionList(
             checkpoint=checkpoint.note,
-            items=[self._build_item(index, versions_by_index.get(index)) for index in range(checkpoint.size)],
-            release_counts=[version.release_count for version in versions_by_index.values()],
-            optimizers={
-                item.entry.version: item.optimizer for item in versions_by_index.values() if item.optimizer
-            },
+            items=items,
+            release_counts=[item.release_count for item in selected],
+            optimizers={item.entry.version: item.optimizer for item in selected if item.optimizer},
         )
+        return vendor.VersionPage(versions=listing, has_more=len(items) < len(indexes))
 
     async def _read_committed_chain(self, request: Empty, _: Request) -> RosterView:
         await self.log.confirm_leadership()

@@ -11,6 +11,8 @@ import msgspec
 
 from egressgate.api.log import Empty
 from egressgate.api.merge_state import (
+    PositionPage,
+    PositionPageRequest,
     RegisteredWithdrawal,
     WithdrawalPositions,
     WithdrawalProof,
@@ -26,6 +28,7 @@ from egressgate.lineage.model_ledger import LoggedVersion, ModelLedger
 from egressgate.lineage.usage import find_withdrawal
 from egressgate.lineage.version_payload import FleetUsage, SiteUsage
 from egressgate.modellog.merge_reports import find_report
+from egressgate.modellog.pages import select_page
 from egressgate.modellog.site_rosters import SiteRosters
 from egressgate.modellog.version_reader import VersionReader
 from egressgate.signedlog.log import SignedLog
@@ -135,6 +138,13 @@ class WithdrawalRegistry:
     async def read_positions(self, _message: Empty, _request: Request) -> WithdrawalPositions:
         await self._log.confirm_leadership()
         return WithdrawalPositions(positions=self._load_positions())
+
+    async def read_position_page(self, message: PositionPageRequest, _request: Request) -> PositionPage:
+        await self._log.confirm_leadership()
+        positions = self._load_positions()
+        origins = sorted(origin for origin in positions if origin > message.after_origin)
+        page = select_page((origin, positions[origin]) for origin in origins)
+        return PositionPage(positions=dict(page), has_more=len(page) < len(origins))
 
     async def read_ranges(self, _message: Empty, _request: Request) -> WithdrawalRanges:
         await self._log.confirm_leadership()
