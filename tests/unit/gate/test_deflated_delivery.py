@@ -57,7 +57,7 @@ async def test_restarted_shard_accepts_the_first_deflated_delivery(site: Simulat
 async def test_shard_that_has_evicted_the_signer_gets_one_plain_delivery(site: SimulatedSite) -> None:
     await asyncio.sleep(1)
     for host in site.shards:
-        host.program._sites._admission._sites.clear()
+        host.program._sites.admission._sites.clear()
     assert list_codings(await release_and_capture(site, 0)) == ["deflate", None]
     assert list_codings(await release_and_capture(site, 1)) == ["deflate"]
 
