@@ -73,7 +73,9 @@ class RaftCore:
         self._leaderless_term_count = 0  # The terms that this member has entered since it last knew a leader.
         self._deferral_count = 0  # The elections that it has left to others since then.
         self._deferral_end_seconds = now_seconds  # It starts no pre-vote before this time.
-        self._trust_seconds = now_seconds  # When a leader's request or partial frame last arrived.
+        # The leader whose request or partial frame arrived last in this term, and the time of that.
+        self._trusted_leader_id: int | None = None
+        self._trust_seconds = now_seconds
         self._pre_vote_grantee_ids: set[int] = set()  # For the next term.
         self._next_grant_seconds = now_seconds  # No further member gets its pre-vote before this time.
         self._outbox: deque[tuple[int, Message]] = deque(maxlen=MAX_HELD_MESSAGE_COUNT)
@@ -173,7 +175,7 @@ class RaftCore:
             if not role.handle_heartbeat_timer(self._get_reply_delay_seconds):
                 self._wait_for_leader(now_seconds)
         elif isinstance(role, Followership) and not role.is_leader_suspected:
-            silence_seconds = self.get_bulk_silence_seconds(role, now_seconds)
+            silence_seconds = self.get_bulk_silence_seconds(now_seconds)
             remaining_seconds = timing.election_timeout_seconds - timing.grace_seconds - silence_seconds
             if remaining_seconds > timing.pre_vote_retry_seconds:
                 self.deadline_seconds = now_seconds + remaining_seconds
@@ -186,11 +188,12 @@ class RaftCore:
         else:
             self._start_pre_vote(now_seconds)
 
-    def get_bulk_silence_seconds(self, role: Followership, now_seconds: float) -> float:
+    def get_bulk_silence_seconds(self, now_seconds: float) -> float:
         """Return the time since the last bytes of a bulk transfer that count as the leader's heartbeat."""
-        if now_seconds >= self._trust_seconds + self._timing.max_congestion_seconds:
+        end_seconds = self._trust_seconds + self._timing.max_congestion_seconds
+        if self._trusted_leader_id is None or now_seconds >= end_seconds:
             return math.inf  # A member that no longer leads still serves chunks.
-        return self.read_bulk_silence_seconds(role.leader_id)
+        return self.read_bulk_silence_seconds(self._trusted_leader_id)
 
     def handle_partial_frame(self, sender_id: int, now_seconds: float) -> None:
         """A large frame blocks heartbeats or their replies, so its progress counts in their place."""
@@ -234,6 +237,10 @@ class RaftCore:
             self._timing.max_round_trip_seconds,
         )
 
+    def _is_leader_sending(self, now_seconds: float) -> bool:
+        """One queue can serve the followers in turn, so bytes may arrive after a suspicion."""
+        return self.get_bulk_silence_seconds(now_seconds) < self._timing.probe_silence_seconds
+
     def _get_reply_delay_seconds(self) -> float:
         """Return how long the links may delay a follower's reply: its round trip and one retransmission."""
         peer_ids, max_seconds = self.replica.list_peer_ids(), self._timing.max_congestion_seconds
@@ -252,7 +259,7 @@ class RaftCore:
         return reply.requester_incarnation == self.replica.incarnation
 
     def _wait_for_leader(self, now_seconds: float) -> None:
-        self.role = None
+        self.role = self._trusted_leader_id = None
         self._pre_vote_grantee_ids.clear()
         timing = self._timing
         timeout_seconds = timing.election_timeout_seconds + self.replica.member_id * timing.stagger_seconds
@@ -266,7 +273,7 @@ class RaftCore:
 
     def _trust_leader(self, role: Followership, now_seconds: float, timeout_seconds: float) -> None:
         role.is_leader_suspected, role.silence_start_seconds = False, now_seconds
-        self._trust_seconds = now_seconds
+        self._trusted_leader_id, self._trust_seconds = role.leader_id, now_seconds
         self.deadline_seconds = now_seconds + timeout_seconds - self._timing.grace_seconds
 
     def _suspect_leader(self, role: Followership, first_pre_vote_seconds: float) -> None:
@@ -347,6 +354,8 @@ class RaftCore:
         if is_term_newer:
             # A leader that asks for a pre-vote has restarted or stepped down.
             self.handle_disconnect(sender_id, now_seconds)
+            if sender_id == self._trusted_leader_id:
+                self._trusted_leader_id = None
         role = self.role
         if isinstance(role, Leadership) and not role.handle_pre_vote(sender_id, request.term):
             return
@@ -364,7 +373,7 @@ class RaftCore:
         # Two members that both win a pre-vote can split the election, which costs a term and a timeout.
         is_new_grantee = sender_id not in self._pre_vote_grantee_ids
         has_rival = is_new_grantee and now_seconds < self._next_grant_seconds
-        if has_leader or not is_term_newer or has_rival:
+        if has_leader or not is_term_newer or has_rival or self._is_leader_sending(now_seconds):
             self._send_vote_reply(sender_id, request, is_granted=False)
             return
         # The longest log has priority, then the lowest ID. An unverified member's vote matters only when
@@ -428,6 +437,8 @@ class RaftCore:
         if not isinstance(role, Candidacy) or not reply.is_granted or reply.is_pre_vote != role.is_pre_vote:
             return
         if reply.term != replica.vote.term + role.is_pre_vote:
+            return
+        if role.is_pre_vote and self._is_leader_sending(now_seconds):
             return
         role.voters[voter_id] = (reply.incarnation, reply.is_verified)
         level = self._count_votes(role)

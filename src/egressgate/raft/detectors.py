@@ -91,7 +91,7 @@ class LeaderFaultDetector:
             or await self._changes.confirm_stall(has_progress, self._timing.heartbeat_seconds)
         )
         # A bulk transfer's packets may have displaced the probe or its reply.
-        bulk_silence_seconds = driver.core.get_bulk_silence_seconds(role, asyncio.get_running_loop().time())
+        bulk_silence_seconds = driver.core.get_bulk_silence_seconds(asyncio.get_running_loop().time())
         is_silent &= bulk_silence_seconds >= self._timing.probe_silence_seconds + 2 * wait_seconds
         # On a slow link, only the kernel sees the progress of a TLS record.
         return is_silent and self._peers.read_link_state(role.leader_id).received_bytes <= link.received_bytes

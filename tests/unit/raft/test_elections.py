@@ -473,3 +473,21 @@ async def test_bulk_bytes_alone_do_not_keep_a_leader() -> None:
     await displace_frames_with_bulk_bytes(group, 7)
     assert not leader.is_leader
     assert [node.term for node in group.nodes[1:] if node.is_leader] == [2]
+
+
+@pytest.mark.parametrize("receiver_ids", [(1, 2, 1, 2), (2, 1, 2, 1)])
+async def test_leader_stays_while_its_followers_get_bulk_bytes_in_turn(receiver_ids: tuple[int, ...]) -> None:
+    group = RaftGroup()
+    leader = await group.start_members()
+    with group.nodes[1].monitor_leader(), group.nodes[2].monitor_leader():
+        group.network.block_links(group.names[:1], group.names[1:], one_way=True)
+        for index, member_id in enumerate(receiver_ids, 1):
+            if index == len(receiver_ids):  # Frames pass again before the transfer ends.
+                group.network.heal_links()
+            link = (group.names[0], group.names[member_id])
+            group.network.bulk_arrival_times[link[::-1]] = get_loop_seconds()  # The request for a chunk.
+            for _ in range(70):
+                group.network.bulk_arrival_times[link] = get_loop_seconds()
+                await asyncio.sleep(0.01)
+        await asyncio.sleep(5)
+    assert leader.is_leader and leader.term == 1
