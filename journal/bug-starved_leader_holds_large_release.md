@@ -14,5 +14,7 @@ Ending the heartbeats once their timers had been late by 3 s in total was tried 
 **Cost.** If the noise takes over 3 s, the client sends copies through the followers, as with 0.3.0. On equal uplinks of 25 Mbit/s, three releases of 8 MiB took 24.4, 19.2 and 19.6 s,
 against 21.6, 19.7 and 19.4 s. At 10 Mbit/s, one timed out after 64 s and one took 45 s, against 62 and 56 s.
 
-**What remains.** A shortage still holds the client while the leader has leaves to replicate, witness or deliver. The test's last case models that, and is expected to fail.
-No real run has shown it: a model of 30 MiB took 9 s at such a leader, against 7 s on 0.3.0.
+**Second fix.** A shortage also held the client while the leader had leaves to replicate, witness or deliver, which is the test's last case. A replica now sends no heartbeat while
+its timers of 0.1 s are late by more than that on average. Heartbeats resume after 0.5 s of punctual timers, so a single stall causes no copy.
+
+The limit of 2 MiB stays. Without heartbeats, a releaser of 0.4.0 sends copies across the replicas' links. With heartbeats for every request, a hung leader would cost each client 3 s instead of 0.4 s.

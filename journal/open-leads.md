@@ -36,9 +36,10 @@ manifests on a cluster, or `OutcomeWriter` on real NFS. The leads on overload an
 
 ## What payload files still lack
 
-- The [independent check](payload-files-check.md) used one site on loopback, and left three observations without a test. No planted defect covers the check of files at a replica's start.
+- The [independent check](payload-files-check.md) used one site on loopback, and left three observations without a test.
+- [Congested links](raft-failure-detection.md#a-files-transfer-displaced-the-heartbeats) were measured with three replicas only. Of five, three followers that get no byte at all can still elect a leader.
 - A gate hashes its files at 100 kB/s, so it finds a flipped bit in an unread file only after about three hours for each GB.
-- The lists of versions and of withdrawal positions are single replies, which grow with the fleet's age and size. `model recover` looks only for the leader's absent files, not for damaged ones.
+- The list of unread withdrawal ranges is a single reply, which grows until the next merge. `model recover` looks only for the leader's absent files, not for damaged ones.
   If every copy of a version's usage file is lost, a site's first audit probably cannot pass that version.
 - Each hop waits for the whole file, so 128 MiB take 11 s on loopback, and the loss of the receiving shard replica repeats the upload. `download_payload` hashes on its client's event loop.
 - Totals of up to 128 KiB can still go to every replica on a slow link. Forwarded and relayed chunks ran only in the simulator, and no transfer ran with random packet loss.

@@ -98,3 +98,23 @@ because the pre-votes were lost too. The kernel now also ends a dial whose hands
 
 The matrix's one election under slow lookups was not reproduced, and that row breaks no peer link. One suspect was removed: `Thread.start` waits until the new
 thread runs, so five lookups blocked the loop for 60 to 80 ms beside 20 busy processes for each core. They now block it for under 1 ms.
+
+## A file's transfer displaced the heartbeats
+
+**Problem.** Chunks have their own connections, but share a slow link's queue with heartbeats and probes. The first chunks fill it before the kernel's round-trip time has grown.
+
+**Choice.** The kernel's time since data last arrived on a bulk connection counts like the time since a heartbeat, for up to 4 s after the last real one.
+That bound is needed, because a member that no longer leads still serves chunks. A sender's kernel holds about 32 KiB of unsent data for each connection, so a hung leader's bytes soon stop.
+Check-quorum waits two round trips longer, or 4 s during a transfer. A smaller window was not tried: one chunk for each of two followers takes 1.4 s at 1.5 Mbit/s.
+
+**What failed.** One queue can serve the followers in turn, so five of eight runs still had two suspicions. A member now neither grants nor wins a pre-vote while its last leader's bytes arrive.
+
+`benchmarks.chunk_transfer --link peers` at 1.5 Mbit/s had no election even before the change. These runs altered it: an initial window of 200 packets, a limit on the leader's port alone,
+and followers that always probe. Each is one release of 1 MiB on a new cluster, with a queue of 1 or 5 s, at a load average of about 50:
+
+| 20 runs | Before | After |
+| --- | --- | --- |
+| With a suspicion | 11 | 0 |
+| With an election | 3 | 0 |
+
+**Cost.** None was measurable: 32 MiB at 1 Gbit/s took 2.6 s before, and 2.4 to 2.9 s after. In virtual time, a leader that hangs in a transfer is replaced within 1.1 s of its last byte, or 0.6 s while a client waits.
