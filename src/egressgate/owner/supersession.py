@@ -5,7 +5,7 @@ from collections.abc import Sequence
 
 from msgspec.structs import replace
 
-from egressgate.ledger.abandoned_branches import list_revoked_readers
+from egressgate.ledger.abandoned_branches import find_fork_epoch, list_revoked_readers
 from egressgate.ledger.chain import RosterChain, RosterNotes, verify_chain
 from egressgate.ledger.revocation import (
     compute_minimum_serials,
@@ -55,6 +55,15 @@ def adopt_signing_keys(chain: RosterChain, roster: Roster, branch: RosterChain) 
     return replace(roster, replicas=replicas, log_key=roster.log_key if is_known else log_key.encode())
 
 
+def _is_authorized(chain: RosterChain, branch: RosterChain) -> bool:
+    """Return whether an owner key that `chain` has not revoked signs a link of `branch`, or must end it."""
+    if branch.roster.owner_key not in {each.owner_key for each in chain.rosters}:
+        return True
+    fork_epoch = find_fork_epoch(chain.notes, branch.notes)
+    signer_keys = [chain.anchor.owner_key, *(each.owner_key for each in branch.rosters[:-1])]
+    return fork_epoch is None or chain.roster.owner_key in signer_keys[fork_epoch:]
+
+
 def _keep_revocations(chain: RosterChain, roster: Roster, branch: RosterChain) -> Roster:
     """Replace each owner's or reader's key that `branch` has revoked, and take the higher of each serial."""
     if roster.owner_key in {each.owner_key for each in branch.rosters} - {branch.roster.owner_key}:
@@ -66,7 +75,14 @@ def _keep_revocations(chain: RosterChain, roster: Roster, branch: RosterChain) -
     )
     revoked_auditor_keys = revoked_keys.intersection(list_auditor_keys(roster))
     keys = [key for key in roster.auditor_keys if key not in revoked_auditor_keys]
-    keys += list_auditor_keys(branch.roster) if revoked_auditor_keys else ()
+    if _is_authorized(chain, branch):
+        keys += list_auditor_keys(branch.roster) if revoked_auditor_keys else ()
+    elif revoked_auditor_keys or replicas != roster.replicas:
+        logger.warning(
+            "a revoked owner key signed another branch of the roster chain, so the successor omits that "
+            "branch's new replica and auditor keys; if they are yours, repeat that rotation"
+        )
+        replicas = roster.replicas
     keys += (
         encode_revocation(role, serial)
         for role, serial in compute_minimum_serials(branch.notes).items()

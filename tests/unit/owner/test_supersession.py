@@ -100,6 +100,32 @@ def test_successor_keeps_the_revocations_of_a_branch_that_an_offline_key_ends(tm
     assert (roster.auditor_keys, roster.replicas) == (auditor_keys, replicas)
 
 
+@pytest.mark.parametrize("is_delegated", [False, True], ids=["direct", "delegated"])
+@pytest.mark.parametrize("names_current_key", [False, True], ids=["ends-with-former", "ends-with-current"])
+def test_successor_adopts_no_key_that_only_a_revoked_owner_key_authorized(
+    tmp_path: Path, caplog: pytest.LogCaptureFixture, is_delegated: bool, names_current_key: bool
+) -> None:
+    chain = sign_rotation(site := SiteLogBuilder())
+    write_key_file(tmp_path / "owner.key", NEXT_OWNER_KEY)
+    branch, signing_key = site.ledger.chain, derive_key("thief") if is_delegated else site.owner_key
+    link = build_next_roster(
+        branch, owner_key=signing_key.verifier.encode(), auditor_keys=chain.roster.auditor_keys
+    )
+    branch = verify_chain((*branch.notes, link.sign_note(site.owner_key)))
+    replica = Replica(derive_key("thief-replica", KeyType.COSIGNATURE).verifier.encode(), 1)
+    auditor_key = derive_key("thief-auditor").verifier.encode()
+    link = build_next_roster(
+        branch,
+        owner_key=(NEXT_OWNER_KEY if names_current_key else site.owner_key).verifier.encode(),
+        replicas=(replica, *chain.roster.replicas[1:]),
+        auditor_keys=(auditor_key,),
+    )
+    branches = [(*branch.notes, link.sign_note(signing_key))]
+    roster = supersede_branches(Signer(tmp_path, tmp_path), chain, build_next_roster(chain), branches)
+    assert roster.replicas == chain.roster.replicas and auditor_key not in roster.auditor_keys
+    assert "repeat that rotation" in caplog.text
+
+
 @simulate_vendor()
 async def test_shard_leaves_a_branch_only_for_its_newest_owner_key(vendor: SimulatedVendor) -> None:
     await vendor.deliver_log(site := vendor.sites[0])
