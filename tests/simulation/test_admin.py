@@ -179,6 +179,12 @@ def test_replica_rotation_revokes_the_key_of_an_earlier_branch():
     assert run_steps(55, parse_steps(f"deploy delete-retired-keys; {steps}")).counts["successors"] == 1
 
 
+@pytest.mark.xfail(strict=True, raises=ViolationError, reason="a revoked owner key authorizes no replica key")
+def test_replica_rotation_survives_an_owner_rotation_on_another_branch():
+    steps = format_fork_steps("rotate-replicas 0", "rotate-owner; restore b shard-0")
+    assert run_steps(1, parse_steps(steps)).counts["successors"] == 1
+
+
 @pytest.mark.xfail(strict=True, raises=ViolationError, reason="the shard accepts only deleted replica keys")
 @pytest.mark.parametrize("move", ["", "propose shard-1; accept; "], ids=["present-shard", "former-shard"])
 def test_recovery_reads_a_shard_whose_branch_has_deleted_replica_keys(move):

@@ -269,8 +269,9 @@ def _check_lineage(simulation: Simulation) -> None:
             verify = functools.partial(simulation.run_as, "operator", "model", "verify", version)
             may_lack_inputs = bool(oracle.destroyed_digests) or oracle.has_erasure_commands()
             result = _repeat_command("model-verify", verify, *[2] * may_lack_inputs)
+            is_erased = oracle.has_erasure_commands() and "since erased" in str(result)
             require(
-                not result.exit_code or "logged its loss" in str(result) or "since erased" in str(result),
+                not result.exit_code or "logged its loss" in str(result) or is_erased,
                 "healed-model-verify-fails",
                 str(result),
             )
