@@ -9,6 +9,8 @@ Independent testers (models) read these in the code, or saw them once, and had n
 | Keys | The hint to copy a key also appears if `key_file` wrongly names another role's key |
 | Recovery | `policy show` may miss a lost command whose sequence number the gate has reused. Only `gate recover` compares them |
 | Shards | A revoked owner key may regain access to a shard that refuses the site for its quota, by signing a diverging chain |
+| Recovery | A successor keeps the revocations of a branch that a stolen former owner key signed, so they may lock out the auditor's key, or every client certificate with the highest serial |
+| Recovery | A successor may adopt the keys of a thief's branch that ends with an owner key from a lost rotation, if the owner still has that key |
 | Audits | `replica_notes` may be stale after a downgrade |
 | Witnesses | A proxy that holds token exchanges without a reply may block a catch-up |
 | Shards | A bit flip in one replica while another is down may stop the shard |

@@ -10,6 +10,7 @@ If the gate, the shard and enough witnesses disagreed, no command worked again. 
    If only the continuing branch has rotated that key, its newest key signs, because the former one is deleted.
 3. A witness or a shard leaves a branch for a chain that supersedes it. That gives nobody a new power, because the same key could have extended the branch with any roster.
 4. The successor keeps the branch's revocations of owner keys, auditor keys, replica keys and certificates.
+   It adopts no key from a branch that only revoked owner keys authorize, because a thief could have placed that branch on a restored shard.
 
 | Option | Result |
 | --- | --- |
@@ -49,6 +50,8 @@ and every registered one binds. The site is deferred until its owner repeats it.
 - A rotation of the log key on a superseded branch is not kept, because a successor without that key file could sign nothing. Repeat it.
 - If the shard's branch has a later generation than a conflicting one for which the gate has receipts, `gate recover` exits with 1.
 - If both branches rotated a replica's key, the continuing one keeps its own. Only the model log saw which rotation was later.
+- If the continuing branch revoked the owner key that rotated a replica on the other one, the replica's former key stays valid, and the command warns.
+  A replica's possession of the new key would separate that from a theft, but the gate does not report it.
 - A shard on another branch cannot be read once that branch's replica keys are deleted. It would need a supersession before the successor's policy is known.
 - A witness or a shard of 0.4.0 rejects a roster with a supersession.
 
