@@ -125,6 +125,14 @@ async def test_hedged_requests_share_one_proof(site: SimulatedSite) -> None:
     assert count_proofs(requests) == 1
 
 
+@simulate_site()
+async def test_concurrent_releases_share_one_proof(site: SimulatedSite) -> None:
+    delay_requests(site.witnesses, 0.5)
+    releaser, requests = create_releaser(site), record_all_requests(site)
+    assert await asyncio.gather(*(release_window(site, releaser) for _ in range(20))) == [DELIVERED] * 20
+    assert count_proofs(requests) == 1
+
+
 async def release_file(site: SimulatedSite, directory: Path, read_seconds: float) -> list[str]:
     async def compute_totals(*_, **__) -> Totals:
         await asyncio.sleep(read_seconds)

@@ -31,6 +31,7 @@ class RosterConfirmation:
         self._gate = gate
         self._random = random_source
         self._expiry_time = -math.inf
+        self._renewal_lock = asyncio.Lock()
 
     def is_valid(self) -> bool:
         return asyncio.get_running_loop().time() < self._expiry_time
@@ -49,8 +50,21 @@ class RosterConfirmation:
         self._expiry_time = start_time + VOUCHER_LIFETIME_SECONDS
 
     async def renew_if_expired(self, timeout_seconds: float) -> None:
-        if not self.is_valid():
-            await self.confirm_roster(timeout_seconds)
+        """Concurrent calls share a proof, if it had not expired when they began."""
+        if self.is_valid():
+            return
+        loop = asyncio.get_running_loop()
+        start_time = loop.time()
+        try:
+            async with asyncio.timeout(timeout_seconds):
+                await self._renewal_lock.acquire()
+        except TimeoutError:
+            raise UnavailableError(f"the roster was not confirmed within {timeout_seconds:.3g} s") from None
+        try:
+            if self._expiry_time <= start_time:
+                await self.confirm_roster(start_time + timeout_seconds - loop.time())
+        finally:
+            self._renewal_lock.release()
 
 
 def verify_roster_proof(proof: RosterProof, chain: RosterChain, challenge: bytes) -> None:
