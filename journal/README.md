@@ -3,7 +3,7 @@
 One entry for each design decision: the problem, the options with their numbers, and what failed. Entries describe the code as it was
 when they were written; `docs/` describes it as it is.
 
-Each bug that was found in or after 0.3.0 has its own `bug-NAME.md`: how it showed, its cause, the fix or the attempts, its test and its cost.
+Each bug that was found in or after 0.3.0 has its own `bugs/NAME.md`: how it showed, its cause, the fix or the attempts, its test and its cost.
 
 ## Privacy and the releaser
 

@@ -29,38 +29,38 @@ undelayed pair's CPU time were both 12% above those of 0.3.0. These fixes were n
 
 | Path | Added work or delay |
 | --- | --- |
-| `release` | One more read of the ledger with [a register](bug-catch_up_sends_totals_from_before_pause.md) or [a `[schedule]` table](bug-pending_manual_release_is_not_recorded.md), and one request for each [window before a successor](bug-successor_hides_delivered_days.md) |
-| Reading | A [byte comparison](bug-json_typed_unit_splits_beside_csv.md) for each row, and a regular expression match for each [unit of the JSON type](bug-json_typed_label_is_unlisted.md) |
-| An upload of 2 MiB that a store never answers | [The error](bug-slow_upload_fails_above_documented_rate.md) comes after 918 s instead of 406 s |
-| Raft | One more condition in each step, and [a probe](bug-slow_leader_uplink_stalls_group.md) that occupies slow links for about 1 s. On long links, a hung leader is [suspected later](bug-slow_transfer_deposes_leader.md) |
-| Large entries | If drawing noise takes over 3 s, the client [sends copies](bug-starved_leader_holds_large_release.md), as with 0.3.0. A leader with a slow link is [replaced 0.13 s later](bug-link_probe_ignores_announced_time.md) for each MiB above 8 MB |
-| A merge | [One request](bug-former_shard_hides_withdrawal.md) for each page of 32 slots with an unchecked site. Parsing 1,000 proposals took 0.05 s |
-| `fleet status` | [One request](bug-shard_emptied_during_fleet_status.md) for each batch with a site that has not delivered |
-| An audit | [One request](bug-not_sent_after_unstored_delivery.md) after a replica's restart. A watch makes [two synced writes](bug-watch_ignores_sigterm_on_full_pipe.md) for each change of verdict |
-| A refill | It also [downloads](bug-refill_drops_earlier_receipts.md) the entries that it holds without a receipt |
-| Witnesses | [One round trip](bug-k28c_disk_destroyed_leaves_two_copies.md) in a first catch-up. A silent one [delays `set-witnesses`](bug-unusable_roster_stops_releases.md) by 5 s, and [an enrolment](bug-enrolment_assigns_stopped_witnesses.md) by up to a twelfth of its timeout |
+| `release` | One more read of the ledger with [a register](bugs/catch_up_sends_totals_from_before_pause.md) or [a `[schedule]` table](bugs/pending_manual_release_is_not_recorded.md), and one request for each [window before a successor](bugs/successor_hides_delivered_days.md) |
+| Reading | A [byte comparison](bugs/json_typed_unit_splits_beside_csv.md) for each row, and a regular expression match for each [unit of the JSON type](bugs/json_typed_label_is_unlisted.md) |
+| An upload of 2 MiB that a store never answers | [The error](bugs/slow_upload_fails_above_documented_rate.md) comes after 918 s instead of 406 s |
+| Raft | One more condition in each step, and [a probe](bugs/slow_leader_uplink_stalls_group.md) that occupies slow links for about 1 s. On long links, a hung leader is [suspected later](bugs/slow_transfer_deposes_leader.md) |
+| Large entries | If drawing noise takes over 3 s, the client [sends copies](bugs/starved_leader_holds_large_release.md), as with 0.3.0. A leader with a slow link is [replaced 0.13 s later](bugs/link_probe_ignores_announced_time.md) for each MiB above 8 MB |
+| A merge | [One request](bugs/former_shard_hides_withdrawal.md) for each page of 32 slots with an unchecked site. Parsing 1,000 proposals took 0.05 s |
+| `fleet status` | [One request](bugs/shard_emptied_during_fleet_status.md) for each batch with a site that has not delivered |
+| An audit | [One request](bugs/not_sent_after_unstored_delivery.md) after a replica's restart. A watch makes [two synced writes](bugs/watch_ignores_sigterm_on_full_pipe.md) for each change of verdict |
+| A refill | It also [downloads](bugs/refill_drops_earlier_receipts.md) the entries that it holds without a receipt |
+| Witnesses | [One round trip](bugs/k28c_disk_destroyed_leaves_two_copies.md) in a first catch-up. A silent one [delays `set-witnesses`](bugs/unusable_roster_stops_releases.md) by 5 s, and [an enrolment](bugs/enrolment_assigns_stopped_witnesses.md) by up to a twelfth of its timeout |
 
 **After `0df4301`.** The night was not run again. Only the costs with a figure were measured:
 
 | Path | Added work or delay |
 | --- | --- |
-| Reading | 21 microseconds for each distinct [nested or JSON unit](bug-json_unit_splits_by_letter_case.md) of a batch, with two members, and 5 for [each Parquet file](bug-geometry_or_union_unit_splits_between_formats.md). Up to two `stat` calls for each ancestor of [a list from another directory](bug-input_list_through_link_to_other_volume.md) |
-| A manual release | [A synced write](bug-pending_manual_release_is_not_recorded.md) before the request, and [one after the reply](bug-refill_discards_manual_record.md). `releaser serve` makes one request for each recorded run, up to 8 a day |
-| Units | Beside a text file, [geometries, unions](bug-geometry_or_union_unit_splits_between_formats.md) and [tuples](bug-tuple_unit_splits_beside_json_lines.md) are refused or skipped. [A VARIANT](bug-variant_unit_depends_on_shredding.md) is always refused |
-| A mounted `key_file` | As in 0.3.0, after a revocation of the owner's certificate, even `policy pause` [exits with 2](bug-mounted_key_alone_blocks_revocation.md) until the new key is copied |
-| `releaser serve` | A second request for each [window before a successor](bug-successor_hides_delivered_days.md) |
-| A releaser of 0.3.0 during a pause | [One Raft record](bug-old_release_waits_through_stop.md) for each run. A record and a retry interval for [each later day](bug-old_serve_sends_later_days_after_pause.md) of `releaser serve` |
-| `gate recover` | Up to three requests for [a lost pause](bug-recovery_ignores_lost_pause.md), one for [a restored stop](bug-restored_stop_outlives_resume.md), and two for [a reused sequence number](bug-recovery_misses_pause_with_reused_sequence.md), with two more for each diverged command. Unless [the gate's last command is delivered and archived](bug-long_log_times_out_recovery.md), a successor's start [reads the delivered log](bug-diverged_gate_cancels_pending_year.md), and forfeits a year if a change to quarters is undelivered when the period ends. It reads that log again to find [conflicting commands](bug-stale_archive_overrides_delivered_commands.md), after which the owner must resume |
-| An owner's command | [One more verification](bug-newer_archive_format_exits_with_75.md) of the roster chain |
-| `fleet status` | Up to [one more replay](bug-next_day_spend_hides_missing_window.md) of the log of a site without lookback, for a window without a release |
-| Raft | On equally slow, long links, [the probe](bug-long_round_trips_keep_slow_leader.md) takes 1.8 to 4.8 s instead of about 1 s, and more timeouts are not ruled out. [One round trip](bug-old_backups_stop_intact_replica.md) before an election among rebooted members |
-| A new leader | It may [read the mirror's pages](bug-refill_of_commands_drops_receipt.md) if a release and a later command lack a committed receipt |
-| HTTP | A body is [parsed in parts](bug-headers_in_one_read_exceed_limit.md) of at most 64 KiB |
-| A shard | [One file](bug-quota_keeps_revoked_key.md) of up to 2 MiB for each refused site with a new roster, which is never deleted |
-| A merge | One request in [a repeated merge](bug-repeated_merge_reports_no_serials.md), if a replica was ever replaced. As in 0.3.0, a predecessor's unmerged releases [stay unused](bug-lost_successor_defers_site_permanently.md) if a successor that a version has read is lost |
-| `set-witnesses` | [One read of the log](bug-stale_archive_skips_witness_check.md), which adds up to 5 s to `--timeout` if the log does not answer |
-| `vendor add-shard` | With a proxy, [a restart](bug-added_shard_keeps_rotated_key_behind_proxy.md) of the model log's replicas |
-| An audit | A backlog that leaves with a move, and sometimes [a release just before one](bug-return_to_shard_postdates_backlog.md), has no `delivered_at` |
+| Reading | 21 microseconds for each distinct [nested or JSON unit](bugs/json_unit_splits_by_letter_case.md) of a batch, with two members, and 5 for [each Parquet file](bugs/geometry_or_union_unit_splits_between_formats.md). Up to two `stat` calls for each ancestor of [a list from another directory](bugs/input_list_through_link_to_other_volume.md) |
+| A manual release | [A synced write](bugs/pending_manual_release_is_not_recorded.md) before the request, and [one after the reply](bugs/refill_discards_manual_record.md). `releaser serve` makes one request for each recorded run, up to 8 a day |
+| Units | Beside a text file, [geometries, unions](bugs/geometry_or_union_unit_splits_between_formats.md) and [tuples](bugs/tuple_unit_splits_beside_json_lines.md) are refused or skipped. [A VARIANT](bugs/variant_unit_depends_on_shredding.md) is always refused |
+| A mounted `key_file` | As in 0.3.0, after a revocation of the owner's certificate, even `policy pause` [exits with 2](bugs/mounted_key_alone_blocks_revocation.md) until the new key is copied |
+| `releaser serve` | A second request for each [window before a successor](bugs/successor_hides_delivered_days.md) |
+| A releaser of 0.3.0 during a pause | [One Raft record](bugs/old_release_waits_through_stop.md) for each run. A record and a retry interval for [each later day](bugs/old_serve_sends_later_days_after_pause.md) of `releaser serve` |
+| `gate recover` | Up to three requests for [a lost pause](bugs/recovery_ignores_lost_pause.md), one for [a restored stop](bugs/restored_stop_outlives_resume.md), and two for [a reused sequence number](bugs/recovery_misses_pause_with_reused_sequence.md), with two more for each diverged command. Unless [the gate's last command is delivered and archived](bugs/long_log_times_out_recovery.md), a successor's start [reads the delivered log](bugs/diverged_gate_cancels_pending_year.md), and forfeits a year if a change to quarters is undelivered when the period ends. It reads that log again to find [conflicting commands](bugs/stale_archive_overrides_delivered_commands.md), after which the owner must resume |
+| An owner's command | [One more verification](bugs/newer_archive_format_exits_with_75.md) of the roster chain |
+| `fleet status` | Up to [one more replay](bugs/next_day_spend_hides_missing_window.md) of the log of a site without lookback, for a window without a release |
+| Raft | On equally slow, long links, [the probe](bugs/long_round_trips_keep_slow_leader.md) takes 1.8 to 4.8 s instead of about 1 s, and more timeouts are not ruled out. [One round trip](bugs/old_backups_stop_intact_replica.md) before an election among rebooted members |
+| A new leader | It may [read the mirror's pages](bugs/refill_of_commands_drops_receipt.md) if a release and a later command lack a committed receipt |
+| HTTP | A body is [parsed in parts](bugs/headers_in_one_read_exceed_limit.md) of at most 64 KiB |
+| A shard | [One file](bugs/quota_keeps_revoked_key.md) of up to 2 MiB for each refused site with a new roster, which is never deleted |
+| A merge | One request in [a repeated merge](bugs/repeated_merge_reports_no_serials.md), if a replica was ever replaced. As in 0.3.0, a predecessor's unmerged releases [stay unused](bugs/lost_successor_defers_site_permanently.md) if a successor that a version has read is lost |
+| `set-witnesses` | [One read of the log](bugs/stale_archive_skips_witness_check.md), which adds up to 5 s to `--timeout` if the log does not answer |
+| `vendor add-shard` | With a proxy, [a restart](bugs/added_shard_keeps_rotated_key_behind_proxy.md) of the model log's replicas |
+| An audit | A backlog that leaves with a move, and sometimes [a release just before one](bugs/return_to_shard_postdates_backlog.md), has no `delivered_at` |
 
-**Not measured again.** Every other benchmark. Each `bug-NAME.md` has its own cost, and the
+**Not measured again.** Every other benchmark. Each `bugs/NAME.md` has its own cost, and the
 [changelog](../CHANGELOG.md#what-the-fixes-cost) lists the largest.

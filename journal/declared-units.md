@@ -1,10 +1,10 @@
 # A unit has one text
 
 **Problem.** A typed unit such as a duration was skipped only if its day also had a text file. So one unit, by causing that file, decided whether all others counted.
-And each spelling that an exporter could give a unit needed another guess, several of which [merged distinct units](bug-time_range_units_are_merged.md).
+And each spelling that an exporter could give a unit needed another guess, several of which [merged distinct units](bugs/time_range_units_are_merged.md).
 
 **Rule.** A row is judged by its own value and file. The site may declare `unit_type` and `unit_pattern`, and whatever does not fit skips its own row.
-[Three rules were possible](bug-one_typed_row_holds_day_back.md) for a value whose text varies, and each kind of value now has the one that costs least.
+[Three rules were possible](bugs/one_typed_row_holds_day_back.md) for a value whose text varies, and each kind of value now has the one that costs least.
 
 | Value | Rule | Why |
 | --- | --- | --- |

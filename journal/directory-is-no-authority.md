@@ -47,7 +47,7 @@ Each time, the gate then released while another replica was down, and the audit 
 | A witness | `minimum_serial`, which its peers hold as a token that only its key can produce |
 
 Shards and witnesses have no log that could allocate a serial, and a gate's log may be down. One above the directory's would equal the serial of a move that a restore
-has lost. So the serial is at least the time in milliseconds. That is the order of two moves which [the earlier attempt](bug-restored_move_fences_wrong_copy.md) lacked.
+has lost. So the serial is at least the time in milliseconds. That is the order of two moves which [the earlier attempt](bugs/restored_move_fences_wrong_copy.md) lacked.
 It needs a right clock only if the directory is restored too. Every move of a witness raises its serial, or the token of an undone move would stop its only copy.
 [A copy that reaches no peer](undecidable-returning-witness.md) cannot be stopped.
 
@@ -57,7 +57,7 @@ A releaser without the file exits with 2 before any request. It never creates th
 `roster write-serials` and, for a local cluster of an earlier release, `cluster up`. A client no longer claims a file that names no log.
 
 A file that is present but stale, as on a second or restored releaser, still admits a majority of replaced replicas. That stays a known issue, because
-[a round of the witnesses before each release](bug-k08_second_releaser_leaks_totals.md) could expose those that run unaltered.
+[a round of the witnesses before each release](bugs/k08_second_releaser_leaks_totals.md) could expose those that run unaltered.
 
 ## What was removed
 

@@ -58,7 +58,7 @@ Audits showed the three releases as delivered, and a merge used them. 18 s after
 An audit with a new state directory reported `usage-lost`. The version's weights survive, but it cannot be listed or recomputed.
 
 This repeated in four of four trials without load, in which only one shard replica had stored a delivery, and was down during `gate recover`. In two controls that replica returned first, and nothing was lost.
-With 0.3.0, the version stays unreadable too. There are two defects, both open at `4af9918` ([their later fix](bug-late_predecessor_entries_have_one_copy.md)):
+With 0.3.0, the version stays unreadable too. There are two defects, both open at `4af9918` ([their later fix](bugs/late_predecessor_entries_have_one_copy.md)):
 
 1. The gate never copies such late entries, not even in another `gate recover`. The shard holds their only copy from then on, although the recovery has succeeded.
 2. The gate's leader takes the longer mirror for another history, and abandons that generation (`gate/delivery.py`). It then refills an emptied shard with none of the predecessor log, not even the entries that it holds.
@@ -95,7 +95,7 @@ The checker counted 25 failures, and 3 after the tester had corrected it. It det
 
 | Profile | Count | Failure | Assessment |
 | --- | --- | --- | --- |
-| Majority | 1 | `policy withdraw` exited with 2, because a command that had timed out took its sequence number | A bug, also in 0.3.0, now [fixed](bug-timed_out_command_fails_next_withdrawal.md). Its script passes at `4af9918` |
+| Majority | 1 | `policy withdraw` exited with 2, because a command that had timed out took its sequence number | A bug, also in 0.3.0, now [fixed](bugs/timed_out_command_fails_next_withdrawal.md). Its script passes at `4af9918` |
 | Latency | 2 | Two concurrent releases took 5.6 and 5.8 s; the limit is 5 s | **Not diagnosed.** Two of five replicas, a witness and a replica of each shard were faulty, the clock jumped, and the machine was overloaded twofold. In 32 separate trials with three replicas, releases took at most 2.9 s |
 | Minority | 18 | `delivered_at` of nine releases became earlier | One shard replica's clock was 8 days fast, and a later receipt had an earlier time. The earliest receipt counts, as the checker now expects |
 | Recoveries | 2 | A release reported its own entries as `duplicate` | The gate lost every disk and was refilled during the call. Bytes and charge were right. Now excused during a restore |
@@ -104,14 +104,14 @@ The checker counted 25 failures, and 3 after the tester had corrected it. It det
 
 Seventeen shorter or harsher runs, with earlier states of the driver and the checker, counted these:
 
-- 27 failures from delivered releases that were lost when gates and shards were restored together, beyond the loss bound. Audits flagged the loss. Commands then [waited for a refill](bug-lost_entries_wait_for_refill.md), which is fixed
+- 27 failures from delivered releases that were lost when gates and shards were restored together, beyond the loss bound. Audits flagged the loss. Commands then [waited for a refill](bugs/lost_entries_wait_for_refill.md), which is fixed
 - 2 releases and an audit of 5.6 to 6.3 s, with round trips of 120 ms. Each overlapped two faults of one group
 - 1 release that a restored, stopped gate `refused` after it had been logged. Its entry was lost with the predecessor log, and never left
 - 2 roster changes that exited with 2 during a restore, one of them without advice
 - A late `is_deferred` from 0.3.0, documented refusals that the checker lacked, and bad arguments of the driver
 
 The check of the remaining promises first ran at `197bd09`: 67 held, 30 were partly checked, 1 was not checked, and 1 was broken.
-Files of a newer format gave a wrong exit code or message, which is [fixed](bug-newer_archive_format_exits_with_75.md).
+Files of a newer format gave a wrong exit code or message, which is [fixed](bugs/newer_archive_format_exits_with_75.md).
 
 ## Earlier checks
 
@@ -120,31 +120,31 @@ That load also had an S3 mock, and a proxy that corrupted and replayed messages.
 
 | `d969441` | `2c0c0a0` | Failure | Assessment |
 | --- | --- | --- | --- |
-| 1 | 0 | A paused and continued `release --json` exited with 0 without valid JSON | A bug, also in 0.3.0, now [fixed](bug-unbuffered_stdout_truncates_result.md) |
-| 57 | 10 | An audit with a new state directory gave a delivered release a null `delivered_at` | The documented result of [a refill after a move](bug-refill_after_move_misdates_deliveries.md). No date was too late |
-| 2 | 4 | `replace-replica` succeeded after 5.6 to 6.1 s; the checker's limit was 5 s | The key check waited 3 s for a member that was down, which 0.3.0 did not. Now [fixed](bug-key_check_waits_for_stopped_replica.md) |
+| 1 | 0 | A paused and continued `release --json` exited with 0 without valid JSON | A bug, also in 0.3.0, now [fixed](bugs/unbuffered_stdout_truncates_result.md) |
+| 57 | 10 | An audit with a new state directory gave a delivered release a null `delivered_at` | The documented result of [a refill after a move](bugs/refill_after_move_misdates_deliveries.md). No date was too late |
+| 2 | 4 | `replace-replica` succeeded after 5.6 to 6.1 s; the checker's limit was 5 s | The key check waited 3 s for a member that was down, which 0.3.0 did not. Now [fixed](bugs/key_check_waits_for_stopped_replica.md) |
 | 1 | 0 | `rotate-key replica` succeeded after 6.1 s | By its timing, that delay twice |
 | 2 | 0 | `pause` and `set-budget` succeeded after 5.2 and 5.7 s | Each waited for such a roster change. The pause stopped releases after 0.6 s |
 | 1 | 0 | `accept-proposal` succeeded after 6.0 s | Not traced. Its probes can wait 5 s for a paused shard replica |
 | 9 | 0 | Two commands during `site close` had their queries refused as `paused` | A gap in the checker: [`site close` begins with a stop](../docs/policy.md#stopping-releases) |
 
 Another independent tester (a model) went through the 80 promises that this checker omitted, at `6f3a71e` or later. 61 held, 16 were not tried, and 1 had been changed on purpose.
-Two were broken, and are fixed: [a repaired replica stayed unverified](bug-repaired_replica_stays_unverified.md), and [headers in one read passed the limit of 64 KiB](bug-headers_in_one_read_exceed_limit.md).
+Two were broken, and are fixed: [a repaired replica stayed unverified](bugs/repaired_replica_stays_unverified.md), and [headers in one read passed the limit of 64 KiB](bugs/headers_in_one_read_exceed_limit.md).
 
 **At `bd3dc84`,** an independent tester (a model) recorded 14 runs, with 8,935 commands and 3,197 faults. The checker counted:
 
-- 74 wrong delivery dates, from [lost receipts](bug-refill_drops_earlier_receipts.md) and [refills after a move](bug-refill_after_move_misdates_deliveries.md)
-- 2 wrong exit codes, of [a repeated release](bug-predecessor_receipt_fails_after_move.md) and [a dry run](bug-dry_run_denies_approved_plan.md)
+- 74 wrong delivery dates, from [lost receipts](bugs/refill_drops_earlier_receipts.md) and [refills after a move](bugs/refill_after_move_misdates_deliveries.md)
+- 2 wrong exit codes, of [a repeated release](bugs/predecessor_receipt_fails_after_move.md) and [a dry run](bugs/dry_run_denies_approved_plan.md)
 - 24 commands above 5 s, which were not diagnosed
 - 6 changed values of `delivered_at`
 - 10 answers around restores of a whole group
 - 716 errors of the harness
 
 **At `b1d057f`,** an independent tester (a model) recorded six runs of a smaller load, with 3,935 commands and 1,333 faults.
-One run mixed in programs of 0.3.0. The last also had the fixes to the [auditor](bug-model_log_key_rotation_stalls_audit.md) and the
-[peer links](bug-slow_leader_uplink_stalls_group.md). The checkers counted 11 failures:
+One run mixed in programs of 0.3.0. The last also had the fixes to the [auditor](bugs/model_log_key_rotation_stalls_audit.md) and the
+[peer links](bugs/slow_leader_uplink_stalls_group.md). The checkers counted 11 failures:
 
-- 3 bugs, now fixed: [an audit of 12 s](bug-model_log_key_rotation_stalls_audit.md), [a failed `model pull`](bug-model_log_key_rotation_fails_pull.md) and [a wrong `not-joined`](bug-shard_emptied_during_fleet_status.md)
+- 3 bugs, now fixed: [an audit of 12 s](bugs/model_log_key_rotation_stalls_audit.md), [a failed `model pull`](bugs/model_log_key_rotation_fails_pull.md) and [a wrong `not-joined`](bugs/shard_emptied_during_fleet_status.md)
 - 3 roster changes of 5.6 to 7.5 s, which were not traced
 - 3 expected differences of programs of 0.3.0: a report without `is_lower_bound`, and exit code 2 from `stats export` and `model merge --pin`
 - 1 correct refusal of `rotate-key` during a replacement, which a known issue had stalled: one of three replicas was down, and another rebooted

@@ -65,7 +65,7 @@ A second open connection would save them, and double the shard's connections in 
 
 **The audit** used to wait 0.5 s for the journal of a replica that it could not reach. It now stops waiting for a straggler whose repeat is lost too, and a connect
 counts as lost at once while an earlier one is unanswered. Reading the model log's head beside the witnesses took the fault-free audit from 1.22 s to 1.09 s,
-but was [undone](bug-model_log_key_rotation_stalls_audit.md).
+but was [undone](bugs/model_log_key_rotation_stalls_audit.md).
 
 **Two machines cut** did not improve: +0.62 s before and +0.64 s after. Its time is the election, and then the new leader's requests in series. One of those was needless: a waiting release
 asked for its own round of cosignatures, to learn the time, while the leader's first round was running. Using that round changed the medians of three alternating runs from

@@ -75,7 +75,7 @@ and once flat: those rows conflict, so a count has both.
 **Left as it is.**
 
 - A struct beside pandas' or DuckDB's CSV of it counts twice under `releaser serve`, with an alert; `release` refuses, and with `unit_pattern` it counts once. Each file alone
-  must count 1, since composite keys and labels in braces are both valid, and no file may change how another is read. Recognizing notations [was tried](bug-struct_unit_splits_beside_partition.md).
+  must count 1, since composite keys and labels in braces are both valid, and no file may change how another is read. Recognizing notations [was tried](bugs/struct_unit_splits_beside_partition.md).
 - The main table stores nested lists. Refusing them would let one unit's unread cell, such as two bounding boxes, fail a part. If a query has no other value, `release` refuses and names the remedy.
 - A misspelled `table_name` still spends that day's budget on noise: the day equals one without gradients, from an agent that also writes a table for a later plan.
 - Gradient rows without the `row_id_column` are refused by `release`. Under `releaser serve`, those of `write_rows` count with an alert, and a Parquet file holds its day back.

@@ -45,7 +45,7 @@ Logs in formats 1 and 2, and operators of 0.4.0, still write them. Each row is o
 
 So partial-frame heartbeats stay, with twice the election timeout between two TLS records. Notices and link probes served only speed, and are removed:
 145 lines net, three timing settings and three pieces of state. A notice from 0.4.0 is still decoded, and ignored.
-The cost is that in formats 1 and 2 a request other than a stop again [waits behind a slow leader's large release](bug-slow_leader_uplink_stalls_group.md).
+The cost is that in formats 1 and 2 a request other than a stop again [waits behind a slow leader's large release](bugs/slow_leader_uplink_stalls_group.md).
 
 The one election that was traced began with the first transfer, when both followers' probes went unanswered. Counting the bytes of bulk connections as an answer gave 6 suspicions
 in four runs instead of 14, and no election. [The complete rule](raft-failure-detection.md#a-files-transfer-displaced-the-heartbeats) came later.
@@ -94,7 +94,7 @@ A follower that holds an owner's stop now counts no partial frame as a heartbeat
 The election costs a transfer that the owner wants stopped anyway. The six removed tests covered only the probes' own measurement, and the weakened one is matched by
 `test_only_an_owners_stop_replaces_a_leader_whose_large_frame_is_slow`. Other requests still wait.
 
-**A starved leader** still held a large request after its proposal: in the simulator, the client got `logged` at the end of its wait, while a small request was delivered. That is [fixed](bug-starved_leader_holds_large_release.md).
+**A starved leader** still held a large request after its proposal: in the simulator, the client got `logged` at the end of its wait, while a small request was delivered. That is [fixed](bugs/starved_leader_holds_large_release.md).
 
 **Usage checked by the leader alone** is sound for crashes: it checks against version N's cursors, and commits under the append lock only as version N + 1.
 Followers no longer stop an altered leader, which is outside the fault bound, and each site's audit checks its own ranges.

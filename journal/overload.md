@@ -120,7 +120,7 @@ requests, or after a wait of 1.5 s, and not by the estimate: a night of 340 site
 precede these two changes.
 
 **Saturated witnesses.** With four witnesses on one core, 29% of the sites were unfinished after 60 s under an early version of the queue, and 50% under
-0.2.0 with clients that had no timeouts. Rechecks alone took most of that core. A [later run](bug-saturated_witnesses_never_drain.md) found a collapse, which is fixed.
+0.2.0 with clients that had no timeouts. Rechecks alone took most of that core. A [later run](bugs/saturated_witnesses_never_drain.md) found a collapse, which is fixed.
 
 ## Return times after a wrong estimate
 

@@ -1,6 +1,6 @@
 # A rebooted shard replica counts for deliveries
 
-This choice was [reversed](bug-k01_two_branches_get_receipts.md) in version 0.4.0.
+This choice was [reversed](bugs/k01_two_branches_get_receipts.md) in version 0.4.0.
 
 **Problem.** A replica cannot tell a reboot from a restored disk, so it counted only after it had caught up from all its peers. With one
 replica down, a reboot of a second stopped every site of the shard, although a mirror can be refilled from its gate.

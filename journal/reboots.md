@@ -2,7 +2,7 @@
 
 **Problem.** Two rows of the [fault matrix](fault-matrix.md) missed by seconds: every vendor machine reboots, and one reboots while another is down.
 We logged every outbound request of real processes, with 25 to 30 sites on `benchmarks/emulated_hosts`, 80 ms from the vendor. All hosts shared four cores.
-The figures precede [the rule that a receipt needs a verified majority](bug-k01_two_branches_get_receipts.md), under which the second fault delays deliveries until it ends.
+The figures precede [the rule that a receipt needs a verified majority](bugs/k01_two_branches_get_receipts.md), under which the second fault delays deliveries until it ends.
 
 ## The slowest site's timeline
 

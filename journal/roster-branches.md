@@ -41,7 +41,7 @@ for former ones, which both failed if a branch had moved the site. A shard that 
 
 ## Withdrawals
 
-A merge ignored a registered withdrawal whose chain contradicted the mirror's, [because a rotated owner key can sign one](bug-rotated_owner_key_defers_site_permanently.md). An honest restore gives the same two chains.
+A merge ignored a registered withdrawal whose chain contradicted the mirror's, [because a rotated owner key can sign one](bugs/rotated_owner_key_defers_site_permanently.md). An honest restore gives the same two chains.
 The recorded fact that separates them is the order of arrival: a rotation succeeds only once the model log stores it. So the model log refuses a withdrawal that contradicts its stored rosters,
 and every registered one binds. The site is deferred until its owner repeats it. The cost is that a thief's withdrawal from before the rotation binds too, as it does in the site's own log.
 

@@ -1,8 +1,8 @@
 # Rosters travel in their own request
 
 **Problem.** A roster reached the vendor only as an entry of the log, and every request carried the whole chain. So a revocation waited behind
-[refused releases](bug-quota_keeps_revoked_key.md), the model log [learnt of it only from the shard](bug-rotated_key_reads_model_log.md), and the chain
-[outgrew a proxy's limit](bug-long_chain_exceeds_body_limit.md) and then [its own](bug-k26_revocations_exhaust_roster_chain.md).
+[refused releases](bugs/quota_keeps_revoked_key.md), the model log [learnt of it only from the shard](bugs/rotated_key_reads_model_log.md), and the chain
+[outgrew a proxy's limit](bugs/long_chain_exceeds_body_limit.md) and then [its own](bugs/k26_revocations_exhaust_roster_chain.md).
 
 **Rule.** A request names one link by epoch and digest, and carries at most 32 links after it. A server that lacks the named link says how many it has, and gets
 the rest through `/v1/add-roster`. The owner's command sends a revocation to the shard and the model log itself, and the gate sends every witnessed roster to its

@@ -3,7 +3,7 @@
 ## The problem
 
 Replaced replicas can pose as a majority to a second or restored releaser whose `replica-serials.json` is stale. Only the witnesses have recorded the replacement,
-and a releaser does not reach them. [Earlier attempts](bug-k08_second_releaser_leaks_totals.md) let the leader ask them, which binds no altered program.
+and a releaser does not reach them. [Earlier attempts](bugs/k08_second_releaser_leaks_totals.md) let the leader ask them, which binds no altered program.
 
 ## Options
 

@@ -86,4 +86,4 @@ at either end. It now also counts a restore during the request.
 
 In `paths` seed 6037041, all witnesses and one shard replica refuse the leader of five replicas, and another shard replica is dead. The leader is cut off from two
 followers, and a third has a slow disk. The release takes 12.0 s, against a bound of 10.5 s. The relay was not the cause:
-[each commit waited for that disk](bug-slow_follower_delays_partitioned_leader.md).
+[each commit waited for that disk](bugs/slow_follower_delays_partitioned_leader.md).

@@ -6,9 +6,9 @@
 One field had two jobs, so every fix for one broke the other:
 
 - A `--period week` before the first period opened granted new budget inside a spent quarter, and the audit said proven.
-- A pending shorter period needed [a second step](bug-interrupted_recovery_drops_pending_budget.md), and a longer one was [forfeited needlessly](bug-successor_forfeits_pending_period.md).
-- Replay needs an order, but the gate and the archive can each be the restored one. Detecting that [missed conflicts](bug-shared_last_command_hides_stale_archive.md) and
-  [invented them](bug-two_timed_out_commands_cause_false_conflict.md).
+- A pending shorter period needed [a second step](bugs/interrupted_recovery_drops_pending_budget.md), and a longer one was [forfeited needlessly](bugs/successor_forfeits_pending_period.md).
+- Replay needs an order, but the gate and the archive can each be the restored one. Detecting that [missed conflicts](bugs/shared_last_command_hides_stale_archive.md) and
+  [invented them](bugs/two_timed_out_commands_cause_false_conflict.md).
 
 ## The decision
 

@@ -14,5 +14,5 @@ The README's "Limits" states the assumption that applies without it.
 | `b.csv` was written 200 s before a manual release that left no record here, on a host whose clock is 250 s ahead | It was written 50 s after it, on a host with the right time | A manifest that lacks `b.csv`. If the day has none, or was sealed again, nothing does: the gate must not learn file names |
 | `unit=a/b/part.0.parquet` is fastparquet's partition for the unit `a/b` | It is the file of worker `b` for the unit `a` | Nothing in the path. The producer percent-encodes the value, or keeps the column in the file, which takes precedence |
 
-Reading fastparquet's footer to settle the last pair [split units on ordinary days](bug-fastparquet_value_includes_directory_name.md). The values `a/_b` and `a/../b`
+Reading fastparquet's footer to settle the last pair [split units on ordinary days](bugs/fastparquet_value_includes_directory_name.md). The values `a/_b` and `a/../b`
 no longer hold back a day that is sealed with `--files-from` and has the column in its files.

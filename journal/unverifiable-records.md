@@ -1,7 +1,7 @@
 # Journal records that cannot be decided
 
 **Problem.** A restore can lose a checkpoint or a roster that a replica has already sent. If the journal lacks its signatures, as in
-[records of 0.3.0](bug-intact_journals_after_restore_are_violation.md) or after damage, that request looks like an [invented one](bug-old_gap_excuses_invented_checkpoint.md).
+[records of 0.3.0](bugs/intact_journals_after_restore_are_violation.md) or after damage, that request looks like an [invented one](bugs/old_gap_excuses_invented_checkpoint.md).
 The auditor had only two answers. It guessed from gaps in any replica's journal, and so both accused honest gates and proved dishonest ones.
 
 | Option | Result |
@@ -15,9 +15,9 @@ One question decides: may this journal lack the signatures, at this record? That
 It is also so under a roster whose previous link is lost too, which was a false violation for current journals as well.
 Other journals no longer matter, so a stopped replica no longer postpones a violation.
 
-**Stored violations stay.** The recheck of those that 0.3.0 stored [cleared true ones](bug-recheck_clears_true_violation.md), and is removed. An audit with a new state directory judges the records again.
+**Stored violations stay.** The recheck of those that 0.3.0 stored [cleared true ones](bugs/recheck_clears_true_violation.md), and is removed. An audit with a new state directory judges the records again.
 
-**`not-sent` is removed.** It took three fixes, and a [snapshot with process memory](bug-not_sent_after_unstored_delivery.md) still falsified it. Only a replica records an attempt,
+**`not-sent` is removed.** It took three fixes, and a [snapshot with process memory](bugs/not_sent_after_unstored_delivery.md) still falsified it. Only a replica records an attempt,
 and a snapshot erases that record without a trace. Detecting a clock step was not built, because a restored machine need not have one. Such a release is `no-receipt`, and
 `--inherited` now counts it for supplied weights.
 

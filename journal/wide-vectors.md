@@ -34,7 +34,7 @@ Under `row_id_column`, a wide cell is hashed only if its unit and ID occur twice
 | Decode only the pages or buffers of its cells | Chosen for deferred units. A Parquet page is given to pyarrow as a file of its own |
 | Locate cells from the levels of pages, or from a batch's offsets | Chosen for local files. An irregular column is left to pyarrow |
 | Keep LZ4's window of 64 KiB for each deferred cell | Not built: 40,000 cells would need 2.6 GB |
-| Map tensor parts into memory | It would save a copy, but a truncated file would [kill the process](bug-k16_truncated_arrow_file_sigbus.md) |
+| Map tensor parts into memory | It would save a copy, but a truncated file would [kill the process](bugs/k16_truncated_arrow_file_sigbus.md) |
 
 ## Speed
 

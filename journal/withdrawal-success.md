@@ -1,8 +1,8 @@
 # A withdrawal succeeds once two services hold it
 
 **Problem.** `policy withdraw` exited with 0 once the shard had the command, and only noted a failed registration with the model log. Three expected failures then showed a merge
-that used a withdrawn release: [after a shard restore](bug-k04_withdrawn_release_merged.md), [after an override and a move](bug-unaccepted_move_defers_checked_site.md), and
-[after a move that the operator's files lack](bug-former_shard_hides_withdrawal.md). In each, every node that the merge could reach held the same bytes as without the withdrawal.
+that used a withdrawn release: [after a shard restore](bugs/k04_withdrawn_release_merged.md), [after an override and a move](bugs/unaccepted_move_defers_checked_site.md), and
+[after a move that the operator's files lack](bugs/former_shard_hides_withdrawal.md). In each, every node that the merge could reach held the same bytes as without the withdrawal.
 
 **Options.** Deferring every site that might have withdrawn had been tried, and deferred healthy sites. Registration by the gate would finish without the owner, but adds a
 destination to the gate's closed set of requests, and no roster names the model log.

@@ -152,7 +152,7 @@ def test_device_fault_that_ends_before_the_samples_are_read_gives_no_zeros(disk,
         pytest.param(
             False,
             marks=pytest.mark.xfail(
-                strict=True, raises=OSError, reason="journal/bug-transient_read_error_discards_data.md"
+                strict=True, raises=OSError, reason="journal/bugs/transient_read_error_discards_data.md"
             ),
         ),
     ],

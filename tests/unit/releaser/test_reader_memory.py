@@ -179,14 +179,14 @@ def test_parquet_cell_that_exceeds_the_memory_limit_skips_only_its_row(
     assert compute_totals(LABEL_PLAN, path, is_unattended=True).diagnostics.queries["q"].used_row_count == 1
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-many_files_exceed_memory_limit.md")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/many_files_exceed_memory_limit.md")
 def test_listing_of_300_000_files_and_the_sums_fit_the_limit() -> None:
     overhead_bytes = estimate_overhead(300_000, [], page_memory_bytes=0, thread_count=1)
     assert BASE_SIZE_BYTES + overhead_bytes + divide_memory(512, 1, overhead_bytes).sums_bytes <= 512 * 2**20
 
 
 @pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-large_parquet_pages_exceed_memory.md"
+    strict=True, raises=AssertionError, reason="journal/bugs/large_parquet_pages_exceed_memory.md"
 )
 def test_pages_of_800_mib_and_the_sums_fit_the_limit() -> None:
     overhead_bytes = estimate_overhead(1, [], page_memory_bytes=800 * 2**20, thread_count=1)
@@ -309,7 +309,7 @@ def test_repeated_long_unit_is_bounded_beside_a_label_in_a_delta_encoding(
 
 
 @pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-repeated_long_unit_exceeds_memory.md"
+    strict=True, raises=AssertionError, reason="journal/bugs/repeated_long_unit_exceeds_memory.md"
 )
 def test_rows_that_repeat_a_long_prefix_in_a_delta_encoding_have_bounded_batches(tmp_path: Path) -> None:
     table = pa.table({"unit": build_repeated_cells("text").dictionary_decode()})
@@ -331,7 +331,7 @@ def test_single_row_that_repeats_a_long_text_is_not_expanded(tmp_path: Path) -> 
         compute_totals(plan, write_table(tmp_path / "b.parquet", columns))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-arrow_dictionary_adds_passes.md")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/arrow_dictionary_adds_passes.md")
 def test_dictionary_labels_of_one_unit_add_at_most_one_pass(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
@@ -415,7 +415,7 @@ def test_segment_states_the_memory_of_a_huge_cell_outside_the_first_data_page(
 
 
 @pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-k15_parquet_cell_exceeds_memory_limit.md"
+    strict=True, raises=AssertionError, reason="journal/bugs/k15_parquet_cell_exceeds_memory_limit.md"
 )
 def test_remote_segment_states_the_memory_of_a_huge_vector_beside_short_vectors(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch

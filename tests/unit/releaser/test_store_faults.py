@@ -480,7 +480,7 @@ def test_partition_value_that_xml_cannot_hold_is_read(root: Path, values: list[s
 
 
 @pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-noncharacter_in_partition_holds_day.md"
+    strict=True, raises=AssertionError, reason="journal/bugs/noncharacter_in_partition_holds_day.md"
 )
 def test_listing_request_count_does_not_grow_with_each_noncharacter(root: Path) -> None:
     character_count = 20
@@ -541,7 +541,7 @@ def test_rejected_key_is_not_quoted(root: Path) -> None:
 
 
 @pytest.mark.xfail(
-    strict=True, raises=InputError, reason="journal/bug-control_character_in_partition_holds_day.md"
+    strict=True, raises=InputError, reason="journal/bugs/control_character_in_partition_holds_day.md"
 )
 def test_partition_value_with_a_control_character_is_read(root: Path) -> None:
     (directory := root / "bucket/day/x=a\tb").mkdir()
@@ -550,7 +550,7 @@ def test_partition_value_with_a_control_character_is_read(root: Path) -> None:
 
 
 @pytest.mark.xfail(
-    strict=True, raises=InputError, reason="journal/bug-control_character_in_partition_holds_day.md"
+    strict=True, raises=InputError, reason="journal/bugs/control_character_in_partition_holds_day.md"
 )
 def test_partition_value_with_two_slashes_is_read(root: Path) -> None:
     objects = {"day/a.csv": DATA, "day/x=a//b/b.csv": DATA + b"c\n"}

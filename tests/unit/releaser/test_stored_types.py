@@ -211,7 +211,7 @@ def test_formatting_of_a_nested_unit_stops_at_the_size_limit(convert: Callable[[
     assert format_cell.call_count < 1100
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-json_text_unit_slows_reading.md")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/json_text_unit_slows_reading.md")
 def test_text_unit_that_is_a_json_array_needs_no_python_call_per_element() -> None:
     with mock.patch.object(cell_text, "format_cell", wraps=cell_text.format_cell) as format_cell:
         json_cells.normalize_unit(json.dumps([1] * 16_000))

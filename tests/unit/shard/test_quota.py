@@ -114,7 +114,7 @@ async def test_one_site_cannot_fill_the_only_small_disk_of_a_shard(vendor: Simul
     assert len({host.program.collect_metrics()["shard_leaves_total"] for host in vendor.shards[0]}) == 1
 
 
-@pytest.mark.xfail(strict=True, raises=UnavailableError, reason="journal/bug-one_site_fills_shard_disk.md")
+@pytest.mark.xfail(strict=True, raises=UnavailableError, reason="journal/bugs/one_site_fills_shard_disk.md")
 @simulate_vendor(site_count=7)
 async def test_several_sites_leave_disk_space_for_another(vendor: SimulatedVendor) -> None:
     *large_sites, small_site = vendor.sites

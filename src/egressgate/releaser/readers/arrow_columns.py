@@ -1,7 +1,7 @@
 """Reads consecutive rows of an Arrow record batch, with memory for those rows only.
 
 pyarrow reads and decompresses a batch whole. A memory map avoids the first, but then a file that is truncated
-kills the process (journal/bug-k16_truncated_arrow_file_sigbus.md).
+kills the process (journal/bugs/k16_truncated_arrow_file_sigbus.md).
 """
 
 from collections.abc import Callable, Iterator, Sequence
