@@ -51,7 +51,7 @@ manifests on a cluster, or `OutcomeWriter` on real NFS. The leads on overload an
 - The final bundle of `site close`, and probably a change of witnesses, wait for a receipt, and so for a file that the quota refuses. A shard's full disk was tried only in the simulator.
 - A shard replica without space for a file does not answer that it lacks it, so no loss is logged until it has space. The files of a dropped branch are never deleted.
 - A merge of files was not timed beside one of inline payloads on a quiet machine. It also downloads the files of sites that `--max-input-bytes` then defers.
-- `promtool` has not run the test of `EgressgatePayloadFilesMissing`. The independent checker does not verify a bundle's seal.
+- The independent checker does not verify a bundle's seal.
 
 ## What adapters still lack
 
@@ -68,16 +68,17 @@ manifests on a cluster, or `OutcomeWriter` on real NFS. The leads on overload an
 - `Owner.recover_gate` does not ask the model log for a lost owner rotation; only the command does. That request, and a recovery with another branch's keys, have run only in the simulator.
 - Supersessions are untried with standard witnesses, payload files and a rolling upgrade. A former shard keeps a superseded branch, so it gets no later revocation.
 - On 0.4.0, the simulator rediscovered four of the eight scripted bugs. In about one seed in four, a log may have forked, and [its oracle checks less](admin-simulation.md).
-- The [roster's proof](roster-proof.md) adds a round trip to `submit_totals`, and to a `release` whose reading is very short or takes over 2 s. The vendor's operator has no such proof of the model log's replicas.
-- No history was recorded under the independent mixed load after these redesigns, and the small night was not timed.
+- The [roster's proof](roster-proof.md) adds a round trip to `release` and `submit_totals`, so they are slower than in 0.4.0. A run inside a witness outage commits nothing, and an upgraded releaser needs an upgraded gate. The vendor's operator has no such proof of the model log's replicas.
+- Only [the load with files](payload-files-check.md) was checked independently after these redesigns. It has one site, and no move, successor or erasure. The small night was not timed.
 - Deduplication in an object store can take a second pass at the default memory limit, and was not timed there. Large Parquet objects are downloaded again for their digest.
-- A successor log does not check the shard's version, and `policy activate-format` skips a replica that is down. Releases then stay `logged` until every shard replica is upgraded.
+- A successor log does not check the shard's version, and `policy activate-format` skips a replica that is down. Releases then stay `logged` until every shard replica is upgraded, and an audit probably waits its whole timeout for a statement of erasure.
 - `gate recover --skip-lost-witnesses` waits for its whole timeout. Discarding a stale tail replays its generation on the event loop.
 - Replies still carry the whole roster chain: after 1,100 revocations, an audit took 14 s.
 - Only the vendor's merge reports a withdrawal that a restored log has lost. The loss of service proposals is not detected if the model log and the first shard lose them together.
-- `recovery_widens_withdrawal` cannot set up.
+- `recovery_widens_withdrawal` cannot set up. `many_files_exceed_memory_limit` last reached its timeout while deleting its files, on a loaded machine.
+- These simulator checks are lenient: stale merges skip a site that is deferred for a missing file, a destroyed file stays excused after a backup returns it, and an erasure excuses `model verify` for a logged loss.
 - Sites on 0.5.0 could sign a proposal's acceptance, so that `fleet proposals` says `unknown` less often.
-- The docs are about 20,000 words over their aim of 40,000.
+- The docs are about 26,000 words over their aim of 40,000.
 - Earlier reproductions that expect replaced behaviour now fail or cannot set up:
 
   | Scripts | Changed behaviour |
@@ -92,7 +93,7 @@ manifests on a cluster, or `OutcomeWriter` on real NFS. The leads on overload an
 
   The scenario `slow_dns_restart` enrols before the services run, which now exits with 75. The mixed load generator needs `--resume`, `roster_base` and `stop` entries. Neither was run.
 
-## The vendor's credentials
+## The vendor's credentials, erasure and offboarding
 
 - `vendor add-shard`, `add-witness-group`, `replace-witness` and a plain `renew-certificates` do not detect a backup from before a new key or authority.
 - Nothing confirms that a witness has `revocations.json`, or that a site's auditor and own witness have a new authority.
@@ -100,6 +101,7 @@ manifests on a cluster, or `OutcomeWriter` on real NFS. The leads on overload an
 - "A key leaked" has no row for the directory of a shard, a witness or a model-log replica.
 - Audits call a release past retention `not-merged` until a version excludes it. An auditor that never saw a retracted statement says `stored` of a payload that a refill lacked.
 - The vendor cannot sign that it destroyed a retired shard's disks, so `erasure-overdue` stays. At most 896 [removals](site-removal.md) fit, and one command removes one site.
+- The evidence for usage records, the heartbeats during a transfer, and the audit without gates have had no independent tester. A version's exclusions are not checked at submission.
 - `vendor remove-site` does not check that every model-log replica is upgraded. It is untried with an offline owner key and with many removed sites. `fleet proposals` and `vendor propose` still include a removed site.
 - A releaser learns of its site's removal only in format 3, and `releaser serve` a night late, which no test covers. An audit without gates needs its earlier state directory.
 - The history checker does not accept a gate's log without small payloads, as after a refill from a shard that erased them, or payloads that the vendor expired.
@@ -108,5 +110,6 @@ manifests on a cluster, or `OutcomeWriter` on real NFS. The leads on overload an
 
 ## The adapter night
 
+- With 20 sites on a loaded machine, a night took 5.1 to 6.7 s, against 4.0 to 4.7 s at the baseline.
 - `benchmarks.adapter_night` never ran with over 20 sites, or on a quiet machine. Its links were not shown to carry 1 Gbit/s in all. [Its gaps](adapter-night.md#gaps-the-largest-first) are open.
 - It lacks the steps for separate machines, a shard's power loss, a lost zone, Parquet, Arrow and bfloat16 inputs, a check of the shard's copies, and the comparison with Flower.

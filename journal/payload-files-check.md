@@ -59,3 +59,7 @@ With these changes, 190 seeds of `files`, 150 of `admin-files`, 60 of `restore-f
 - A file that is deleted under a running replica after its peers have copied it stays missing until a read, a scrub or a restart. Up to 30 were missing on that replica at the end of a run.
 - With two small shard disks, `fleet status` once showed `partial` without a reason. The releaser's report had it.
 - A gate that is refilled after an erasure logs the erased files as lost. Their `delivery` is then `lost`, and their `vendor_copy` is `erased`.
+
+## Repetition
+
+Another tester (a model) repeated the load at `113722e0`, with 3, 3 and 5 replicas. The three runs had 186 faults and heals, 315 files and no violation. None of 27 unlogged files reached a shard.
