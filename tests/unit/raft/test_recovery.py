@@ -94,7 +94,9 @@ async def test_rebooted_follower_does_not_count_toward_a_commit_while_another_is
     assert list(group.history.values()) == RECORDS
 
 
-@pytest.mark.xfail(raises=TimeoutError, strict=True, reason="journal/bugs/k25_reboot_with_one_replica_down.md")
+@pytest.mark.xfail(
+    raises=TimeoutError, strict=True, reason="journal/bugs/k25_reboot_with_one_replica_down.md"
+)
 async def test_rebooted_member_and_a_verified_one_commit_while_the_third_is_down():
     group = await create_filled_group()
     group.hosts[0].kill_process()

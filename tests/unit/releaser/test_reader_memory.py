@@ -179,7 +179,9 @@ def test_parquet_cell_that_exceeds_the_memory_limit_skips_only_its_row(
     assert compute_totals(LABEL_PLAN, path, is_unattended=True).diagnostics.queries["q"].used_row_count == 1
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/many_files_exceed_memory_limit.md")
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/many_files_exceed_memory_limit.md"
+)
 def test_listing_of_300_000_files_and_the_sums_fit_the_limit() -> None:
     overhead_bytes = estimate_overhead(300_000, [], page_memory_bytes=0, thread_count=1)
     assert BASE_SIZE_BYTES + overhead_bytes + divide_memory(512, 1, overhead_bytes).sums_bytes <= 512 * 2**20
