@@ -12,7 +12,7 @@ import pytest
 
 from egressgate.errors import InputError
 from egressgate.privacy.plan import Query
-from egressgate.releaser.sums.part_hashing import PartReader
+from egressgate.releaser.sums.part_hashing import HashingReader
 from egressgate.releaser.totals import compute_totals
 from egressgate.releaser.writer import OutcomeWriter
 from tests.unit.releaser.outcomes import build_plan
@@ -83,7 +83,9 @@ def test_irregular_rows_give_the_totals_of_separate_hashing(tmp_path: Path, seed
     for size_bytes in (2**20, 2**24):
         with (
             mock.patch("egressgate.releaser.sums.unit_sums.ROW_BUFFER_SIZE_BYTES", size_bytes),
-            mock.patch("egressgate.releaser.sums.unit_sums.PartReader", wraps=PartReader) as reader_class,
+            mock.patch(
+                "egressgate.releaser.sums.unit_sums.HashingReader", wraps=HashingReader
+            ) as reader_class,
         ):
             assert compute_totals(plan, day, **options) == expected
         assert reader_class.call_count == 3
@@ -102,13 +104,13 @@ def test_damage_is_detected_in_summed_and_skipped_rows(tmp_path: Path, row_index
 
 
 def test_part_that_is_truncated_during_its_read_is_refused(tmp_path: Path) -> None:
-    def create_reader(*arguments: Any) -> PartReader:
+    def create_reader(*arguments: Any) -> HashingReader:
         os.truncate(arguments[0].path, 6 * LENGTH)
-        return PartReader(*arguments)
+        return HashingReader(*arguments)
 
     day = write_day(tmp_path, generate_rows(1))
     with (
-        mock.patch("egressgate.releaser.sums.unit_sums.PartReader", create_reader),
+        mock.patch("egressgate.releaser.sums.unit_sums.HashingReader", create_reader),
         pytest.raises(InputError, match="changed"),
     ):
         compute_totals(PLAN, day)
@@ -120,6 +122,6 @@ def test_separate_threads_hash_parts_that_one_thread_would_clip(tmp_path: Path, 
     day = write_day(tmp_path, rows[:row_count])
     with (
         mock.patch("egressgate.releaser.sums.part_hashing.count_hashing_threads", return_value=2),
-        mock.patch("egressgate.releaser.sums.unit_sums.PartReader", side_effect=AssertionError),
+        mock.patch("egressgate.releaser.sums.unit_sums.HashingReader", side_effect=AssertionError),
     ):
         assert compute_totals(PLAN, day).diagnostics.queries["q"].used_row_count == row_count

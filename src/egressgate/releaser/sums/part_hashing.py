@@ -51,7 +51,7 @@ def attach_part_digests(checksums: Sequence[Checksum], digests: PartDigests) -> 
     ]
 
 
-class PartReader:
+class HashingReader:
     """Reads one open part in order, and adds each byte to `digest`. `check_stop` raises to cancel it."""
 
     def __init__(

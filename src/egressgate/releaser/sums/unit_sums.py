@@ -18,7 +18,7 @@ from egressgate.releaser.sources.concurrency import check_cancellation
 from egressgate.releaser.sources.local_store import open_listed_file
 from egressgate.releaser.sources.outcome_file import OutcomeFile
 from egressgate.releaser.sources.store import convert_file_errors
-from egressgate.releaser.sums.part_hashing import ROW_BUFFER_SIZE_BYTES, PartDigests, PartReader
+from egressgate.releaser.sums.part_hashing import ROW_BUFFER_SIZE_BYTES, HashingReader, PartDigests
 from egressgate.releaser.sums.vectors import (
     ELEMENT_SIZES,
     EncodedVector,
@@ -269,7 +269,7 @@ class UnitClipper:
                 return
             with _open_file(hashed_part) as descriptor:
                 digest, units = self._part_digests[hashed_part.path], list[UnitSum]()
-                reader = PartReader(hashed_part, descriptor, digest, row_buffer, self._check_stop)
+                reader = HashingReader(hashed_part, descriptor, digest, row_buffer, self._check_stop)
                 for unit in task:
                     unit.vectors = list(map(reader.load_row, unit.vectors))
                     units.append(unit)
