@@ -37,7 +37,7 @@ from benchmarks.adapter_night.inputs import (
 )
 from benchmarks.adapter_night.nodes import provision_nodes, start_nodes
 from benchmarks.adapter_night.phases import enable_probes
-from benchmarks.adapter_night.report import AdapterNightRecord, print_median_nights, print_night
+from benchmarks.adapter_night.report import AdapterNightRecord, format_summary, print_night
 from benchmarks.adapter_night.roofline import compute_roofline, measure_rates
 from benchmarks.fleet_night import FleetClients, record_history
 from egressgate.cluster.control import Cluster
@@ -84,12 +84,14 @@ def run_night(
     cluster: Cluster,
     clients: FleetClients,
     sites: Sequence[AdapterSite],
+    link_pids: Sequence[int],
     night_index: int,
     kind: str,
     arguments: argparse.Namespace,
 ) -> AdapterNightRecord:
     nodes, site_links = cluster.get_status(), [site.link for site in sites]
     labels = measure.label_processes(nodes) | clients.label_processes()
+    labels |= dict.fromkeys(link_pids, "links")
     faults = PeakFaults(sites, nodes, arguments.seed + night_index + 1) if kind == "faults" else None
     survivors = [node for node in nodes if not faults or node not in faults.victims]
     election_count = measure.sum_metric(survivors, "raft_elections_total")
@@ -152,7 +154,7 @@ def run_benchmark(arguments: argparse.Namespace, stack: contextlib.ExitStack) ->
     }
     print(json.dumps(header), flush=True)
 
-    links.create_links([site.link for site in sites], directory, stack)
+    link_pids = links.create_links([site.link for site in sites], directory, stack)
     hosts_by_site = {site.directory.name: site.link.host for site in sites}
     plan = sites[0].build_plan()
     cluster = provision_nodes(directory, hosts_by_site, plan, arguments.epsilon, arguments.shards)
@@ -165,13 +167,13 @@ def run_benchmark(arguments: argparse.Namespace, stack: contextlib.ExitStack) ->
 
     records = []
     for index, kind in enumerate(arguments.forms * arguments.nights + ["faults"] * arguments.fault_nights):
-        records.append(run_night(cluster, clients, sites, index, kind, arguments))
+        records.append(run_night(cluster, clients, sites, link_pids, index, kind, arguments))
         print_night(records[-1], roofline)
     results = [result for record in records for result in record.results]
     record_history(history_file := directory / "history.jsonl", sites, results, clients)
     report = check_history([history_file])
     print(report.format_summary())
-    print_median_nights(records, roofline)
+    print(format_summary(records, roofline))
     if arguments.output:
         for result in results:
             result.calls.clear()

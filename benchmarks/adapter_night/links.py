@@ -44,21 +44,24 @@ def choose_links(site_count: int, seed: int) -> list[Link]:
     return links
 
 
-def create_links(links: Sequence[Link], directory: Path, stack: contextlib.ExitStack) -> None:
-    """Rates are limited at the routers, so a sender gets no backpressure from a local queue."""
+def create_links(links: Sequence[Link], directory: Path, stack: contextlib.ExitStack) -> list[int]:
+    """Return the delay processes' IDs. The routers limit the rates, so senders get no local backpressure."""
     program = directory / "delay_link"
     subprocess.run(["cc", "-O2", "-o", program, EMULATED_HOSTS_DIRECTORY / "delay_link.c"], check=True)
-    for index, round_trip_ms in enumerate(ROUND_TRIPS_MS):
+    pids = [
         _create_delay(program, round_trip_ms, f"198.18.{16 * index}.0/20", stack)
+        for index, round_trip_ms in enumerate(ROUND_TRIPS_MS)
+    ]
     for index, link in enumerate(links, 1):
         _create_host(link.host, f"access{index}")
         _limit_rate("site-router", f"up{link.round_trip_ms}", "src", link, index)
         _limit_rate("vendor-router", f"down{link.round_trip_ms}", "dst", link, index)
     bucket = f"rate {VENDOR_RATE_MBIT}mbit burst {_compute_burst_bytes(VENDOR_RATE_MBIT)} latency 50ms"
     _run_batch("tc", "vendor-router", f"qdisc add dev lan root tbf {bucket}")
+    return pids
 
 
-def _create_delay(program: Path, round_trip_ms: int, prefix: str, stack: contextlib.ExitStack) -> None:
+def _create_delay(program: Path, round_trip_ms: int, prefix: str, stack: contextlib.ExitStack) -> int:
     uplink, downlink, table = f"up{round_trip_ms}", f"down{round_trip_ms}", 1000 + round_trip_ms
     command = ["nice", "-n", "-15", program, uplink, downlink, str(500 * round_trip_ms)]
     process = stack.enter_context(subprocess.Popen(command, start_new_session=True))
@@ -83,6 +86,7 @@ def _create_delay(program: Path, round_trip_ms: int, prefix: str, stack: context
     )
     for router, device in (("site-router", uplink), ("vendor-router", downlink)):
         _run_batch("tc", router, f"qdisc add dev {device} root handle 1: htb")
+    return process.pid
 
 
 def _create_host(host: str, device: str) -> None:

@@ -10,9 +10,20 @@ from benchmarks.adapter_night.clients import AdapterResult
 from benchmarks.adapter_night.phases import PHASES
 from benchmarks.adapter_night.roofline import Roofline
 from benchmarks.fleet_clients import Poll
-from benchmarks.fleet_night import HEADLINE_KEYS, summarize_night
+from benchmarks.fleet_measurements import compute_percentile
+from benchmarks.fleet_night import summarize_night
 
 _SLOWEST_SITE_COUNT = 4  # Of 340 sites, the fourth slowest is the p99.
+_SHORT_LABELS = {
+    "aggregator": "shard",
+    "gate": "follower",
+    "gate-leader": "leader",
+    "roster_proof": "roster",
+    "totals_upload": "totals",
+    "replication": "raft",
+    "cosigning": "cosign",
+    "reading": "read",
+}
 
 
 @dataclass(frozen=True)
@@ -61,9 +72,36 @@ def print_night(record: AdapterNightRecord, roofline: Roofline) -> None:
         print(*map(str.rjust, row, widths), flush=True)
 
 
-def print_median_nights(records: Sequence[AdapterNightRecord], roofline: Roofline) -> None:
+def format_summary(records: Sequence[AdapterNightRecord], roofline: Roofline) -> str:
+    """Return about 450 characters for each kind: every night's p99, and the details of the median night."""
+    lines = []
     for kind in dict.fromkeys(record.kind for record in records):
-        summaries = [summarize_record(record, roofline) for record in records if record.kind == kind]
-        median = sorted(summaries, key=lambda summary: summary["p99_seconds"])[len(summaries) // 2]
-        keys = (*HEADLINE_KEYS, "roofline_seconds", "p99_over_roofline")
-        print(f"median {kind} night:", *(f"{key}={median[key]:g}" for key in keys))
+        nights = [(summarize_record(record, roofline), record) for record in records if record.kind == kind]
+        summaries = [summary for summary, _ in nights]
+        median, record = sorted(nights, key=lambda night: night[0]["p99_seconds"])[len(nights) // 2]
+        lines += [
+            f"median {kind} night: p50={median['p50_seconds']:.2f} p99_seconds={median['p99_seconds']:.2f} "
+            f"max={median['max_seconds']:.2f} roofline={median['roofline_seconds']} "
+            f"ratio={median['p99_over_roofline']} copies={median['uplink_copies']}",
+            " p99/max "
+            + " ".join(f"{each['p99_seconds']:.1f}/{each['max_seconds']:.1f}" for each in summaries)
+            + f" delivered={min(each['completed_fraction'] for each in summaries):g}"
+            + f" elections={','.join(str(each['election_count']) for each in summaries)}",
+            f" cpu {_format_seconds(median['cpu_seconds'])}",
+        ]
+        results = sorted(record.results, key=lambda result: result.seconds)
+        for percent in (50, 99):
+            result = results[compute_percentile(range(len(results)), percent / 100)]
+            lines.append(
+                f" p{percent} n={result.contract_count} {result.link.rate_mbit}Mbit "
+                f"{result.link.round_trip_ms}ms {_format_seconds(result.phase_seconds)}"
+            )
+    return "\n".join(lines)
+
+
+def _format_seconds(seconds_by_label: dict[str, float]) -> str:
+    return " ".join(
+        f"{_SHORT_LABELS.get(label, label)}={seconds:.{int(seconds < 10)}f}"
+        for label, seconds in seconds_by_label.items()
+        if seconds >= 0.05
+    )
