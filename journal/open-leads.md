@@ -64,13 +64,16 @@ manifests on a cluster, or `OutcomeWriter` on real NFS. The leads on overload an
 
 ## What remains of inputs, reports and recovery
 
-- No run of 20,000 new `admin` seeds has passed. At `1ce144d7`, 3 of 2,114 failed, and two of those still do. Seed 3061860 is neither shrunk nor traced. Random pairs of roster branches with moves and rotations fail more often than the generator's seeds, which rarely draw them.
+- No run of 20,000 new `admin` seeds has passed. 4,000 passed at `f8111ef9`. At `1ce144d7`, 3 of 2,114 failed, and two of those still do. Seed 3061860 is neither shrunk nor traced. Random pairs of roster branches with moves and rotations fail more often than the generator's seeds, which rarely draw them.
 - The `admin` oracle reports `spend-omitted` if a restore loses a move directly after a rotation, and not with `wait 1` between them. A reply in flight makes that shard a holder again, although only the model log names it.
 - `Owner.recover_gate` does not ask the model log for a lost owner rotation; only the command does. That request, and a recovery with another branch's keys, have run only in the simulator.
 - Supersessions are untried with standard witnesses, payload files and a rolling upgrade. A former shard keeps a superseded branch, so it gets no later revocation.
 - On 0.4.0, the simulator rediscovered four of the eight scripted bugs. In about one seed in four, a log may have forked, and [its oracle checks less](admin-simulation.md).
 - The [roster's proof](roster-proof.md) adds a round trip to `release` and `submit_totals`, so they are slower than in 0.4.0. A run inside a witness outage commits nothing, and an upgraded releaser needs an upgraded gate. The vendor's operator has no such proof of the model log's replicas.
-- Only [the load with files](payload-files-check.md) was checked independently after these redesigns. It has one site, and no move, successor or erasure. The small night was not timed.
+- Only [the load with files](payload-files-check.md) was checked independently after these redesigns. It has one site, and no move, successor or erasure.
+- At `f8111ef9`, the small night of 40 sites had a p99 of 0.224 s (0.219 to 0.248), against 0.204 s (0.197 to 0.216) with 0.4.0.
+- Single-pass hashing and the spend of abandoned branches have had no independent tester, and the parametrisation of `test_stop.py` by log format no independent review.
+- `.ci/run` takes 1,415 s, close to its aim of 25 minutes.
 - Deduplication in an object store can take a second pass at the default memory limit, and was not timed there. Large Parquet objects are downloaded again for their digest.
 - A successor log does not check the shard's version, and `policy activate-format` skips a replica that is down. Releases then stay `logged` until every shard replica is upgraded, and an audit probably waits its whole timeout for a statement of erasure.
 - `gate recover --skip-lost-witnesses` waits for its whole timeout. Discarding a stale tail replays its generation on the event loop.
@@ -87,7 +90,6 @@ manifests on a cluster, or `OutcomeWriter` on real NFS. The leads on overload an
   | `k09_day_exported_twice`, `identical_export_in_partition_is_summed` | `releaser serve` only alerts on a copy. Adapted copies pass |
   | `k11_serve_releases_refused_totals` | [Undecidable](undecidable-rows.md) |
   | `k29b_two_receipt_times` | Replicas still sign their own times. A copy that compares audits passes |
-  | `merge_fails_near_model_limit` | A model that does not fit is an error |
   | `k19_mixed_versions_do_not_relay` | It needs a releaser of 0.2.0 |
   | `successor_drops_newest_budget`, `bundle_hides_successor_releases`, `second_successor_names_size_zero` | A successor is paused. They pass with `policy resume` |
   | `delivery_stalls_shard`, `small_checkpoints_stall_witness` | A new log has one more command, and `MAX_EPOCH_COUNT` is `MAX_FORMAT_2_LINK_COUNT`. They pass with that change |
