@@ -13,6 +13,8 @@ from types import SimpleNamespace
 
 import msgspec
 
+from benchmarks.adapter_night.inputs import ADAPTER_QUERY_NAME
+from benchmarks.scripted_adapters import build_adapter_plan_toml, create_payload
 from benchmarks.workload import build_plan_toml
 from egressgate.aggregator.config import OperatorConfig
 from egressgate.api import shard
@@ -21,6 +23,8 @@ from egressgate.audit.sources.peers import Peers
 from egressgate.audit.sources.witness_reader import read_witnesses
 from egressgate.errors import UnavailableError
 from egressgate.ledger.commands import Receipt
+from egressgate.ledger.entries import ReleaseEntry
+from egressgate.ledger.payload_file import PayloadFile, describe_payload
 from egressgate.ledger.period import SECONDS_PER_DAY
 from egressgate.ledger.statement import parse_statement
 from egressgate.node.backoff import Backoff
@@ -33,9 +37,10 @@ from egressgate.signedlog.records import StoreCheckpoint
 from egressgate.signedlog.witness_signing import WitnessClient
 from egressgate.tlog.merkle import read_frontier
 from egressgate.tlog.note import Note, parse_note, verify_signatures
+from egressgate.transport.chunk_transfer import upload_chunks
 from egressgate.transport.config import load_config, load_signing_key
 from egressgate.transport.http_client import PooledHttpClient
-from egressgate.transport.timing import draw_recheck_seconds
+from egressgate.transport.timing import MAX_CALL_SECONDS, draw_recheck_seconds
 from egressgate.transport.tls import ReloadableContext, create_outbound_context
 from egressgate.witness.config import WitnessConfig
 from tests.support.site_log import START_DATE, SiteLogBuilder
@@ -65,14 +70,18 @@ class Vendor:
         self.outbound = configs[0][0].outbound
         self.context = ReloadableContext(functools.partial(create_outbound_context, self.outbound))
 
-    def enrol_site(self, name: str, slot: int, *, has_own_plan: bool) -> SiteLogBuilder:
+    def enrol_site(self, name: str, slot: int, *, has_own_plan: bool, rank: int = 0) -> SiteLogBuilder:
+        """With a `rank`, the plan is that of `adapter_night`."""
         shards, group_index = self.shards, slot % len(self.witness_groups)
         log = change_enrolment(SiteLogBuilder(name, slot), self.key, mirror=shards[slot % len(shards)])
         roster = msgspec.structs.replace(log.ledger.chain.roster, witnesses=self.witness_groups[group_index])
         log.witness_keys = self.witness_keys[group_index]
         log.start_log((roster.sign_note(log.owner_key),))
         variant = slot if has_own_plan else 0
-        plan_toml = _build_reference_plan().replace(b"100.0", b"%d.0" % (100 + variant))  # A clip norm.
+        if rank:
+            log.activate_format()
+        plan_toml = build_adapter_plan_toml(rank) if rank else _build_reference_plan()
+        plan_toml = plan_toml.replace(b"100.0", b"%d.0" % (100 + variant))  # A clip norm.
         return log.enable_releases(epsilon=f"{8 + variant / 1000:g}", plan_toml=plan_toml)
 
 
@@ -83,7 +92,8 @@ class ScriptedSite:
     def __init__(self, vendor: Vendor, log: SiteLogBuilder) -> None:
         self._log, self._chain = log, log.ledger.chain
         self._random = random.Random()
-        self._queries = list(log.ledger.get_schedule().charges)
+        self._queries = [name for name in log.ledger.get_schedule().charges if name != ADAPTER_QUERY_NAME]
+        self._files: dict[int, tuple[PayloadFile, memoryview]] = {}  # By leaf index.
         self._release_count = self._prepared_size = 0
         self._tasks: set[asyncio.Task[None]] = set()
         self._receipts: list[tuple[int, str]] = []  # With the size that each must cover.
@@ -118,7 +128,9 @@ class ScriptedSite:
         self._spawn_task(self._recheck_forever())
         return self._spawn_task(self._cross_check_forever())
 
-    def prepare_night(self) -> Round:
+    def prepare_night(self, *, has_adapter: bool = False) -> Round:
+        if has_adapter:
+            self._append_adapter()
         start, note = self._append_releases(len(self._queries), witness_count=0)
         state = self._log.ledger.copy_state()
 
@@ -131,7 +143,8 @@ class ScriptedSite:
                 checkpoint = StoreCheckpoint(0, state.size, 0, cosigned.encode())
                 self._head.checkpoint, self._head.witnessed_size = checkpoint, state.size
                 self._recheck = recheck_vendor
-            self._receipts.append((state.size, (await self._deliver_leaves(start, checkpoint)).receipt))
+            head = await self._deliver_files(await self._deliver_leaves(start, checkpoint))
+            self._receipts.append((state.size, head.receipt))
 
         return run_night
 
@@ -155,6 +168,47 @@ class ScriptedSite:
             expected = (self._chain.roster.origin, size, self._log.tree.compute_root(size).hex())
             if (receipt.origin, receipt.size, receipt.root) != expected:
                 raise RuntimeError(f"the receipt is of another tree: {receipt}")
+
+    def list_files(self) -> list[tuple[str, str]]:
+        """Return the shard and the SHA-256 of each adapter."""
+        return [(self._chain.enrolment.mirror.shard, file.sha256) for file, _ in self._files.values()]
+
+    def _append_adapter(self) -> None:
+        log = self._log
+        charge = (schedule := log.ledger.get_schedule()).charges[ADAPTER_QUERY_NAME]
+        entry = ReleaseEntry(
+            time=log.time_seconds,
+            window=START_DATE - datetime.timedelta(days=self._release_count // len(self._queries)),
+            query=ADAPTER_QUERY_NAME,
+            plan_sha256=schedule.plan_sha256,
+            rho=charge.rho,
+            grid_sigma=charge.grid_sigma,
+            base_version=None,
+        )
+        file = describe_payload(payload := create_payload(charge.payload_size_bytes))
+        self._files[log.ledger.size] = file, payload
+        log.append_leaf(entry.build_file_leaf(file))
+
+    async def _deliver_files(self, head: shard.MirrorHead) -> shard.MirrorHead:
+        """Retry like `FileDeliverer`, which asks for the missing chunks after a failure."""
+        backoff, missing = Backoff(self._random), None
+        while head.receipted_size is not None:
+            with contextlib.suppress(UnavailableError):
+                for index in head.missing_indexes:
+                    send = functools.partial(self._send_range, index)
+                    await upload_chunks(
+                        self._files[index][0], send, MAX_CALL_SECONDS, missing, fails_fast=True
+                    )
+                head = await self._outbound.fetch_mirror_head(0, self._chain)
+            if head.receipted_size is not None:
+                missing = ()
+                await backoff.wait_after_failure()
+        return head
+
+    async def _send_range(self, index: int, chunks: range) -> list[int]:
+        file, payload = self._files[index]
+        data = bytes(payload[file.locate_chunks(chunks)])
+        return await self._outbound.send_chunks(self._chain.enrolment.mirror, 0, index, 0, chunks.start, data)
 
     def _append_releases(self, release_count: int, witness_count: int) -> tuple[int, Note]:
         """Return the size of the log at the previous call, and its new checkpoint."""

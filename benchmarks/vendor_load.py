@@ -1,7 +1,8 @@
 """The vendor's capacity: real shards and witnesses under scripted sites, with TLS, signatures and syncs.
 
 provision   once; copy --dir to every machine, and there run `egressgate cluster up --dir DIR --host HOST`
-night       every site has 40 releases cosigned by its witnesses, and then delivers them
+night       every site has 40 releases cosigned by its witnesses, and then delivers them. With --rank 8,
+            one is an adapter of 1 MB, and a local cluster's real site makes small releases meanwhile
 deliveries  every site delivers --releases at a time, with checkpoints that were signed in advance
 idle        no site releases, for --gap-seconds
 observe     on a vendor machine, with --host and the clients' --start-time: its nodes' costs in each round
@@ -32,7 +33,8 @@ from pathlib import Path
 
 import uvloop
 
-from benchmarks.fleet_measurements import compute_percentile, read_cpu_seconds, read_memory_bytes, sum_metric
+from benchmarks import scripted_adapters
+from benchmarks.fleet_measurements import compute_percentile, read_cpu_seconds, sum_metric
 from benchmarks.scripted_site import Round, ScriptedSite, Vendor, disable_timers
 from egressgate.cluster.control import Cluster, NodeStatus
 from egressgate.cluster.local import ClusterOptions, start_cluster
@@ -50,7 +52,9 @@ _HTTP_COUNTERS = ("requests", "overload_rejections", "connections")
 
 async def _run_sites(arguments: argparse.Namespace, slots: Sequence[int], pipe) -> None:
     vendor, semaphore = Vendor(arguments.dir / "vendor"), asyncio.Semaphore(MAX_CONCURRENT_SETUP_COUNT)
-    enrol_site = functools.partial(vendor.enrol_site, has_own_plan=not arguments.one_plan)
+    enrol_site = functools.partial(
+        vendor.enrol_site, has_own_plan=not arguments.one_plan, rank=arguments.rank
+    )
     sites = [ScriptedSite(vendor, enrol_site(f"{arguments.run_id}-{slot}", slot)) for slot in slots]
 
     async def open_connections(site: ScriptedSite) -> None:
@@ -64,7 +68,7 @@ async def _run_sites(arguments: argparse.Namespace, slots: Sequence[int], pipe) 
         if arguments.step == "idle":
             return functools.partial(asyncio.sleep, arguments.gap_seconds - SETTLING_SECONDS)
         if arguments.step == "night":
-            return site.prepare_night()
+            return site.prepare_night(has_adapter=bool(arguments.rank))
         return site.prepare_deliveries(arguments.deliveries, arguments.releases)
 
     async def time_round(run_round: Round) -> float:
@@ -86,7 +90,7 @@ async def _run_sites(arguments: argparse.Namespace, slots: Sequence[int], pipe) 
         await asyncio.to_thread(pipe.recv)
         for site in sites:
             site.verify_receipts()
-        pipe.send(None)
+        pipe.send([file for site in sites for file in site.list_files()])
     await asyncio.Event().wait()  # Closing the connections would add to the vendor's costs.
 
 
@@ -115,14 +119,18 @@ def read_counters(nodes: Sequence[NodeStatus], *, is_start: bool = True) -> dict
 def summarize_costs(
     nodes: Sequence[NodeStatus], before: dict[tuple[str, str], float], site_count: int
 ) -> dict[str, dict[str, float]]:
-    """Return each counter's growth for one site, summed over a role's nodes, and their largest memory."""
+    """Return each counter's growth for one site, summed over a role's nodes, and their peak memory."""
     costs: dict[str, dict[str, float]] = collections.defaultdict(dict)
     for (label, name), value in read_counters(nodes).items():
         costs[label][name] = round((value - before[label, name]) / site_count, 2)
     for role, (label, _) in _ROLES.items():
-        if sizes_bytes := [read_memory_bytes([node.pid]) for node in nodes if node.role == role]:
+        if sizes_bytes := [_read_peak_memory_bytes(node.pid) for node in nodes if node.role == role]:
             costs[label]["max_memory_mib"] = max(sizes_bytes) >> 20
     return costs
+
+
+def _read_peak_memory_bytes(pid: int) -> int:
+    return 1024 * int(Path(f"/proc/{pid}/status").read_text().split("VmHWM:")[1].split()[0])
 
 
 def start_round(arguments: argparse.Namespace, nodes: Sequence[NodeStatus], index: int) -> None:
@@ -149,12 +157,15 @@ def run_clients(arguments: argparse.Namespace, nodes: Sequence[NodeStatus]) -> N
             pipe.send(message)
         return [pipe.recv() for pipe in pipes]
 
+    measure_releases = contextlib.nullcontext
+    if arguments.rank and any(node.role == "gate" for node in nodes):
+        measure_releases = scripted_adapters.SmallReleases(arguments.dir, nodes).measure_releases
     for index in range(arguments.rounds):
         for pipe in pipes:
             pipe.recv()
         start_round(arguments, nodes, index)
         counters = read_counters(nodes)
-        with throttle_replica(nodes, arguments.slow_replica_share):
+        with throttle_replica(nodes, arguments.slow_replica_share), measure_releases() as small_releases:
             seconds = [each for reply in call_clients(time.time()) for each in reply]
         summary = {"sites": arguments.sites, "finished": len(seconds)}
         if seconds and arguments.step != "idle":
@@ -163,11 +174,20 @@ def run_clients(arguments: argparse.Namespace, nodes: Sequence[NodeStatus]) -> N
             delivery_count = len(seconds) * (1 if arguments.step == "night" else arguments.deliveries)
             summary["deliveries_per_second"] = round(delivery_count / max(seconds))
         time.sleep(SETTLING_SECONDS)
+        if len(seconds) == arguments.sites:
+            scripted_adapters.wait_for_copies(nodes)
         summary |= summarize_costs(nodes, counters, arguments.sites)
-        call_clients(None)
+        if arguments.rank and "shard" in summary:
+            # Each of a shard's three replicas stores every byte. With --host, only one of them is measured.
+            size_bytes = scripted_adapters.count_night_bytes(arguments.rank) * (1 if arguments.host else 3)
+            summary["megabytes_per_core_second"] = round(size_bytes / summary["shard"]["cpu_microseconds"])
+        if small_releases:
+            summary["small_releases"] = small_releases
+        files = {file for reply in call_clients(None) for file in reply}
         print(json.dumps(summary), flush=True)
         if len(seconds) < arguments.sites:
             raise SystemExit(f"{arguments.sites - len(seconds)} sites exceeded --timeout-seconds")
+        scripted_adapters.verify_stored_files(nodes, files)
 
 
 def observe_nodes(arguments: argparse.Namespace, nodes: Sequence[NodeStatus]) -> None:
@@ -236,6 +256,7 @@ def parse_arguments() -> argparse.Namespace:
         "--processes", type=int, default=1, help="shards, and witness groups, on each machine"
     )
     parser.add_argument("--sites", type=int, default=340)
+    parser.add_argument("--rank", type=int, default=0, help="of each site's adapter in a night; 0 is none")
     parser.add_argument("--first-slot", type=int, default=0)
     parser.add_argument("--one-plan", action="store_true", help="all sites have the same budget and plan")
     parser.add_argument("--baseline", action="store_true", help="a round has no timeouts or hedges")
@@ -259,7 +280,9 @@ def main() -> None:
     with contextlib.ExitStack() as stack:
         if arguments.dir is None:
             arguments.dir = Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="vendor-load-")))
-            options = ClusterOptions(site_count=1, shard_count=arguments.processes)
+            options = ClusterOptions(
+                site_count=1, shard_count=arguments.processes, plan=scripted_adapters.SMALL_PLAN
+            )
             stack.callback((cluster := start_cluster(arguments.dir, options)).stop_nodes)
             nodes = cluster.get_status()
         else:
