@@ -9,8 +9,7 @@ If the gate, the shard and enough witnesses disagreed, no command worked again. 
 2. The successor's roster holds a `supersession` for each branch that a shard holds, or that witnesses in every quorum hold. It names the successor's roster and that branch's last link, whose owner key signs it.
    If only the continuing branch has rotated that key, its newest key signs, because the former one is deleted.
 3. A witness or a shard leaves a branch for a chain that supersedes it. That gives nobody a new power, because the same key could have extended the branch with any roster.
-4. The successor keeps the branch's revocations of owner keys, auditor keys, replica keys and certificates.
-   It adopts no key from a branch that only revoked owner keys authorize, because a thief could have placed that branch on a restored shard.
+4. The successor keeps the branch's revocations of certificates, and [repeats each of its rotations](#rotations) with a new key.
 
 | Option | Result |
 | --- | --- |
@@ -28,6 +27,22 @@ It now does so only if a quorum cosigned the checkpoint, and only that branch's 
 
 A request could also outlive the discard of its roster, directly or at a relay. The send journal then named the log's roster, and the audit reported `unjustified-send`.
 Each attempt now journals the request's own roster if the log lacks it by then, and syncs that record.
+
+## Rotations
+
+The successor first took a branch's new key if that branch had revoked its own. Two revocations were lost. If both branches had rotated a key, the earlier new key could stay.
+If a revoked owner key had signed the rotation, the new key could be a thief's, so the former key stayed. A rotation of the log key was never kept.
+
+| Option | Result |
+| --- | --- |
+| Ask the model log which rotation was later | Rejected on paper. It can be restored too, and its outage would block the recovery |
+| Take the key that the replica has | Rejected on paper. It has both until the owner deletes one, or only the earlier after a restore of its machine |
+| **Generate a key for each holder whose newest key on the branch is unknown to the continuing chain** | Chosen. It needs no order and no trust in the branch, and covers the log key. The owner copies key files, as in any rotation |
+
+The file's name has a digest of the branches, so a repeated command builds the same roster, and detached signatures stay valid. One key is still adopted: the owner's,
+if only the other branch rotated it, because it signs the supersession. The test of who had authorized a branch is deleted.
+
+The gate starts the successor only once each running replica has its new keys and a certificate that stays valid. A thief's serials therefore lock no replica out.
 
 ## Shards and keys
 
@@ -47,11 +62,8 @@ and every registered one binds. The site is deferred until its owner repeats it.
 
 ## What remains
 
-- A rotation of the log key on a superseded branch is not kept, because a successor without that key file could sign nothing. Repeat it.
 - If the shard's branch has a later generation than a conflicting one for which the gate has receipts, `gate recover` exits with 1.
-- If both branches rotated a replica's key, the continuing one keeps its own. Only the model log saw which rotation was later.
-- If the continuing branch revoked the owner key that rotated a replica on the other one, the replica's former key stays valid, and the command warns.
-  A replica's possession of the new key would separate that from a theft, but the gate does not report it.
+- If both branches rotated an owner key that is offline or in a token, the command cannot generate one. It needs both keys' signatures, and says which it keeps.
 - A shard on another branch cannot be read once that branch's replica keys are deleted. It would need a supersession before the successor's policy is known.
 - A witness or a shard of 0.4.0 rejects a roster with a supersession.
 

@@ -11,8 +11,9 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
-from egressgate.admin.roster_changes import KeyKind, RosterEditor
+from egressgate.admin.roster_changes import RosterEditor
 from egressgate.errors import UnavailableError
+from egressgate.owner.supersession import KeyKind
 from tests.history.events import VENDOR, ClientFailure, Stop, Withdrawal
 from tests.history.recorder import Recorder
 

@@ -173,13 +173,17 @@ def test_site_recovers_if_witnesses_have_a_checkpoint_and_a_rotation_of_differen
     assert run_steps(31791, parse_steps(steps)).counts["successors"] == 1
 
 
-@pytest.mark.xfail(strict=True, raises=ViolationError, reason="neither roster branch revokes the other's key")
 def test_replica_rotation_revokes_the_key_of_an_earlier_branch():
     steps = format_fork_steps("rotate-replicas 0", "rotate-replicas 0; restore b gate")
     assert run_steps(55, parse_steps(f"deploy delete-retired-keys; {steps}")).counts["successors"] == 1
 
 
-@pytest.mark.xfail(strict=True, raises=ViolationError, reason="a revoked owner key authorizes no replica key")
+def test_successor_does_not_start_while_it_would_revoke_a_running_replica():
+    steps = format_fork_steps("replace 1; wait 2; replace 1; wait 2", "wait 2; replace 1; restore b shard-0")
+    with pytest.raises(ViolationError, match="revoked the certificate of member 1"):
+        run_steps(1, parse_steps(steps))
+
+
 def test_replica_rotation_survives_an_owner_rotation_on_another_branch():
     steps = format_fork_steps("rotate-replicas 0", "rotate-owner; restore b shard-0")
     assert run_steps(1, parse_steps(steps)).counts["successors"] == 1

@@ -12,11 +12,11 @@ import logging
 import time
 from collections.abc import Callable, Sequence
 from pathlib import Path
-from typing import Literal
 
 import msgspec
 from msgspec.structs import replace
 
+from egressgate.admin.key_files import install_auditor_key, replace_key
 from egressgate.admin.owner_audit import load_auditor_config
 from egressgate.admin.pending_change import (
     ChangeRequest,
@@ -62,11 +62,12 @@ from egressgate.owner.files import read_json_file, write_json_file
 from egressgate.owner.recovery import build_next_roster
 from egressgate.owner.session import LogSession, fetch_policy
 from egressgate.owner.signer import SignatureNeededError, list_key_files
+from egressgate.owner.supersession import KeyKind
 from egressgate.owner.token_key import TokenKey, load_message_signer
 from egressgate.provision.enrolment import check_owner_key
 from egressgate.provision.layout import NodeLayout
-from egressgate.provision.organisation import Organisation, compute_witness_threshold, ensure_key_file
-from egressgate.provision.site import AUDITOR_KEY_PATH, load_site
+from egressgate.provision.organisation import Organisation, compute_witness_threshold
+from egressgate.provision.site import load_site
 from egressgate.provision.vendor import VENDOR_FILE_NAME, load_vendor_record
 from egressgate.storage.files import write_file
 from egressgate.tlog.checkpoint import parse_checkpoint
@@ -83,7 +84,6 @@ _MAX_REISSUE_COUNT = 1024
 _KEY_CHANGES = "revoke-certificate", "rotate-key"
 _RESUME_ADVICE = "To finish this change with the same keys, repeat the command with --resume"
 
-KeyKind = Literal["replica", "log", "auditor", "owner"]
 # Writes the new keys and returns the next roster, given the chain and the last witnessed checkpoint if known.
 _Prepare = Callable[[RosterChain, TreeHead | None], Roster]
 
@@ -460,31 +460,15 @@ class RosterEditor:
     def _prepare_rotation(
         self, chain: RosterChain, kind: KeyKind, member_id: int | None, new_owner_key: str | None
     ) -> Roster:
-        organisation, epoch = self.organisation, self.organisation.find_unused_key_label(len(chain.notes))
-        match kind:
-            case "replica":
-                node, replicas = self.get_member(member_id), list(chain.roster.replicas)
-                key = organisation.ensure_replica_key(node, epoch)
-                replicas[node.member_id] = replace(replicas[node.member_id], key=key)
-                return build_next_roster(chain, replicas=tuple(replicas))
-            case "log":
-                key = organisation.ensure_log_key(chain.roster.origin, epoch)
-                for node in organisation.layout.list_replicas():
-                    organisation.copy_log_keys(node)
-                return build_next_roster(chain, log_key=key)
-            case "auditor":
-                key_file = organisation.log_directory / f"auditor-{epoch}.key"
-                key = ensure_key_file(key_file, f"{organisation.layout.name}/auditor")
-                return build_next_roster(chain, auditor_keys=(key,))
-            case "owner":
-                current_key = organisation.signer.find_key(chain.roster.owner_key)
-                if new_owner_key is None and isinstance(current_key, TokenKey):
-                    raise InputError("the owner's key is in a token, so name its successor with --new-key")
-                owner_key = new_owner_key or organisation.ensure_owner_key(epoch)
-                roster = build_next_roster(chain, owner_key=owner_key)
-                if isinstance(new_key := organisation.signer.find_key(owner_key), TokenKey):
-                    new_key.check_signing(len(roster.encode_text()) + _ROSTER_GROWTH_BYTES)
-                return roster
+        signer, label = self.organisation.signer, self.organisation.find_unused_key_label(len(chain.notes))
+        if new_owner_key is not None:
+            roster = build_next_roster(chain, owner_key=new_owner_key)
+            if isinstance(new_key := signer.find_key(new_owner_key), TokenKey):
+                new_key.check_signing(len(roster.encode_text()) + _ROSTER_GROWTH_BYTES)
+            return roster
+        if kind == "owner" and isinstance(signer.find_key(chain.roster.owner_key), TokenKey):
+            raise InputError("the owner's key is in a token, so name its successor with --new-key")
+        return replace_key(self.organisation, build_next_roster(chain), kind, member_id or 0, label)
 
     def _delete_retired_keys(self, chain: RosterChain) -> None:
         organisation = self.organisation
@@ -508,11 +492,7 @@ class RosterEditor:
     def _install_keys(self, chain: RosterChain) -> None:
         """Put the auditor's new key in use, and write the files that derive from `chain`."""
         organisation = self.organisation
-        for key_file in organisation.log_directory.glob("auditor-*.key"):
-            if (key := load_signing_key(key_file).verifier.encode()) in chain.roster.auditor_keys:
-                write_file(organisation.directory / AUDITOR_KEY_PATH, key_file.read_bytes(), is_secret=True)
-            if any(key in roster.auditor_keys for roster in chain.rosters):
-                key_file.unlink()
+        install_auditor_key(organisation, chain)
         organisation.write_policy_file(chain)
         serial, removals = compute_minimum_serials(chain.notes).get("operator", 0), map_removals(chain.notes)
         if serial or removals:

@@ -2,10 +2,13 @@
 
 import asyncio
 import functools
+import logging
+from pathlib import Path
 from typing import Annotated
 
 import typer
 
+from egressgate.admin.key_files import install_auditor_key, replace_key
 from egressgate.cli.common import (
     ConfigOption,
     JsonOption,
@@ -14,13 +17,15 @@ from egressgate.cli.common import (
     format_example,
     print_result,
 )
+from egressgate.ledger.roster import Roster
 from egressgate.owner.client import Owner
 from egressgate.owner.recovery import Recovery
 from egressgate.owner.signer import SignatureNeededError
-from egressgate.provision.organisation import POLICY_FILE_NAME
-from egressgate.storage.files import write_file
+from egressgate.owner.supersession import KeyKind
+from egressgate.provision.site import AUDITOR_KEY_PATH, SITE_FILE_NAME, load_site
 from egressgate.transport.timing import DEFAULT_TIMEOUT_SECONDS
 
+logger = logging.getLogger(__name__)
 app = create_app("Run or recover a site's gate.")
 
 
@@ -60,7 +65,10 @@ def recover_gate(
     """
     owner = Owner(config, timeout_seconds)
     recover = functools.partial(
-        owner.recover_gate, skips_former_shard=skips_former_shard, skips_lost_witnesses=skips_lost_witnesses
+        owner.recover_gate,
+        skips_former_shard=skips_former_shard,
+        skips_lost_witnesses=skips_lost_witnesses,
+        replace_key=functools.partial(_write_successor_key, config),
     )
     try:
         recovery = recover()
@@ -70,8 +78,10 @@ def recover_gate(
         if not asyncio.run(restore_owner_rotation(config, owner.archive, owner.signer)):
             raise
         recovery = recover()
-    if (policy_file := config.parent / POLICY_FILE_NAME).exists():  # A successor has another origin.
-        write_file(policy_file, owner.archive.read_chain().roster.format_policy().encode())
+    if (config.parent / SITE_FILE_NAME).exists():  # The owner's files may be a copy outside the directory.
+        site, chain = load_site(config), owner.archive.read_chain()
+        install_auditor_key(site, chain)
+        site.write_policy_file(chain)  # A successor has another origin.
     stop_text = "\nReleases are stopped. `egressgate policy resume` ends the stop."
     print_result(
         recovery,
@@ -80,6 +90,22 @@ def recover_gate(
         + stop_text * (recovery.is_stopped and not recovery.successor),
         is_json,
     )
+
+
+def _write_successor_key(
+    config_file: Path, roster: Roster, kind: KeyKind, member_id: int, label: str
+) -> Roster:
+    roster = replace_key(load_site(config_file), roster, kind, member_id, label)
+    next_steps = {
+        "replica": f"copy gate-{member_id}/keys/ to its machine now",
+        "log": "copy every gate-N/keys/ to its machine now",
+        "auditor": f"after the recovery, copy {AUDITOR_KEY_PATH} to the auditor's machine",
+        "owner": "back up the owner's key_directory",
+    }
+    logger.warning(
+        "another roster branch rotated the %s key, so the successor has a new one: %s", kind, next_steps[kind]
+    )
+    return roster
 
 
 def _describe_omissions(recovery: Recovery) -> str:

@@ -9,7 +9,7 @@ import typer
 
 from egressgate.admin import site_proposals
 from egressgate.admin.replacement import describe_needed_certificate
-from egressgate.admin.roster_changes import KeyKind, RosterEditor, RosterResult
+from egressgate.admin.roster_changes import RosterEditor, RosterResult
 from egressgate.cli.common import (
     ConfigOption,
     JsonOption,
@@ -25,6 +25,7 @@ from egressgate.errors import NotFoundError, UnavailableError
 from egressgate.ledger.chain import RosterNotes
 from egressgate.ledger.revocation import ClientRole, compute_minimum_serials, list_auditor_keys
 from egressgate.ledger.roster import Roster, Witness
+from egressgate.owner.supersession import KeyKind
 from egressgate.transport.config import Config, load_config
 from egressgate.transport.timing import DEFAULT_TIMEOUT_SECONDS
 

@@ -48,6 +48,7 @@ from egressgate.owner.stop import (
     submit_resume,
     submit_stop,
 )
+from egressgate.owner.supersession import ReplaceKey, refuse_new_key
 from egressgate.owner.withdrawal import check_selection, submit_withdrawal
 from egressgate.privacy.plan import Plan
 from egressgate.transport.config import TlsConfig, load_config
@@ -194,14 +195,21 @@ class Owner(LogClient):
         return self.run_operation(_retry_after_conflict(submit_close), aborts_on_halt=True)
 
     def recover_gate(
-        self, *, skips_former_shard: bool = False, skips_lost_witnesses: bool = False
+        self,
+        *,
+        skips_former_shard: bool = False,
+        skips_lost_witnesses: bool = False,
+        replace_key: ReplaceKey = refuse_new_key,
     ) -> Recovery:
+        """`replace_key` writes a successor's new key, if it must repeat a rotation of another branch."""
+
         async def recover_stop_and_log(session: LogSession) -> Recovery:
             is_stopped = await restore_stop_before_refill(session)  # A recovered gate admits releases.
             recovery = await recover_log(
                 session,
                 skips_former_shard=skips_former_shard,
                 skips_lost_witnesses=skips_lost_witnesses,
+                replace_key=replace_key,
             )
             # The pending stop is read first, because the gate may log it at any time.
             is_stopped = is_stopped or (await session.call_endpoint(GET_STOP, Empty())).stop is not None

@@ -21,7 +21,7 @@ from egressgate.owner.policy import summarize_policy
 from egressgate.owner.session import LogSession, fetch_policy, submit_note
 from egressgate.owner.stop import restore_stop, submit_stop
 from egressgate.owner.successor import draft_successor
-from egressgate.owner.supersession import adopt_signing_keys, supersede_branches
+from egressgate.owner.supersession import ReplaceKey, adopt_signing_keys, refuse_new_key, supersede_branches
 from egressgate.tlog.checkpoint import parse_checkpoint
 from egressgate.tlog.keys import parse_verifier_key
 from egressgate.tlog.note import parse_note
@@ -72,17 +72,18 @@ async def recover_log(
     *,
     skips_former_shard: bool = False,
     skips_lost_witnesses: bool = False,
+    replace_key: ReplaceKey = refuse_new_key,
 ) -> Recovery:
     """Refill the log from its mirror, and start a successor log if that leaves it halted."""
     for _ in range(_MAX_RETRY_COUNT):
         # The leader, which alone knows why the log is halted, or its log can change between two requests.
         with contextlib.suppress(ConflictError, RefusedError):
-            return await _attempt_recovery(session, skips_former_shard, skips_lost_witnesses)
-    return await _attempt_recovery(session, skips_former_shard, skips_lost_witnesses)
+            return await _attempt_recovery(session, skips_former_shard, skips_lost_witnesses, replace_key)
+    return await _attempt_recovery(session, skips_former_shard, skips_lost_witnesses, replace_key)
 
 
 async def _attempt_recovery(
-    session: LogSession, skips_former_shard: bool, skips_lost_witnesses: bool
+    session: LogSession, skips_former_shard: bool, skips_lost_witnesses: bool, replace_key: ReplaceKey
 ) -> Recovery:
     refill = await _request_refill(session, skips_former_shard, skips_lost_witnesses)
     notes = _append_archived_keys(session, refill.roster_notes) if refill.lacks_keys else refill.roster_notes
@@ -105,7 +106,7 @@ async def _attempt_recovery(
         for roster_note in chain.notes[len(refill.roster_notes) :]:
             await session.submit_roster(roster_note)
     else:
-        started = await _start_successor(session, refill)
+        started = await _start_successor(session, refill, replace_key)
     await submit_deferred_budget(session)
     return Recovery(
         refilled_count=refill.refilled_count,
@@ -149,7 +150,9 @@ async def _find_lost_checkpoint(session: LogSession) -> bytes | None:
     return next((copy.acknowledgement.checkpoint for copy in lost_copies if copy.acknowledgement), None)
 
 
-async def _start_successor(session: LogSession, refill: gate.RecoveryReply) -> Successor:
+async def _start_successor(
+    session: LogSession, refill: gate.RecoveryReply, replace_key: ReplaceKey
+) -> Successor:
     halt_reason = (await fetch_policy(session)).halt_reason
     chain = session.archive.extend_chain(refill.roster_notes, witnessed_count=0)
     try:
@@ -159,7 +162,7 @@ async def _start_successor(session: LogSession, refill: gate.RecoveryReply) -> S
             "a successor log needs every replica to be upgraded, and the leader is older than 0.5.0"
         ) from error
     roster = _build_successor_roster(chain, refill.last_witnessed)
-    roster = supersede_branches(session.signer, chain, roster, predecessor.blocking_chains)
+    roster = supersede_branches(session.signer, chain, roster, predecessor.blocking_chains, replace_key)
     draft = draft_successor(session.archive, predecessor, roster.generation)
     bootstrap = sign_bootstrap(session.signer, session.archive, chain.notes, roster, draft.actions)
     # An interruption leaves either the halted log or the complete successor.

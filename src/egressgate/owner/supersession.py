@@ -1,11 +1,14 @@
 """Adds to a successor's roster the end of each other branch that the witnesses or a shard hold."""
 
 import logging
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
+from typing import Literal
 
 from msgspec.structs import replace
 
-from egressgate.ledger.abandoned_branches import find_fork_epoch, list_revoked_readers
+from egressgate.errors import InputError
+from egressgate.ledger.abandoned_branches import list_revoked_readers
+from egressgate.ledger.canonical import compute_digest
 from egressgate.ledger.chain import RosterChain, RosterNotes, verify_chain
 from egressgate.ledger.revocation import (
     compute_minimum_serials,
@@ -14,18 +17,34 @@ from egressgate.ledger.revocation import (
 )
 from egressgate.ledger.roster import Replica, Roster, Supersession
 from egressgate.owner.signer import Signer
-from egressgate.tlog.keys import parse_verifier_key
+from egressgate.tlog.keys import SigningKey, parse_verifier_key
 
 logger = logging.getLogger(__name__)
 
+KeyKind = Literal["replica", "log", "auditor", "owner"]
+# Returns the roster with a new key of that kind and member ID. Equal labels give the same key.
+ReplaceKey = Callable[[Roster, KeyKind, int, str], Roster]
+_KeyHolder = tuple[KeyKind, int]  # The member ID is 0 except for a replica.
+
+
+def refuse_new_key(_roster: Roster, kind: KeyKind, _member_id: int, _label: str) -> Roster:
+    raise InputError(
+        f"the successor log needs a new {kind} key; run `egressgate gate recover`, which writes it"
+    )
+
 
 def supersede_branches(
-    signer: Signer, chain: RosterChain, roster: Roster, branches: Sequence[RosterNotes]
+    signer: Signer,
+    chain: RosterChain,
+    roster: Roster,
+    branches: Sequence[RosterNotes],
+    replace_key: ReplaceKey,
 ) -> Roster:
     """Return `roster`, which follows `chain`, with a supersession and the revocations of each branch."""
     branch_chains = [verify_chain(notes).verify_anchor(chain.anchor) for notes in branches]
+    roster = _repeat_rotations(signer, chain, roster, branch_chains, replace_key)
     for branch in branch_chains:
-        roster = _keep_revocations(chain, roster, branch)
+        roster = _keep_serials(chain, roster, branch)
     successor_sha256 = roster.compute_successor_digest()
     for branch in branch_chains:
         owner_key = chain.select_superseding_key(branch, chain.roster.epoch)
@@ -55,37 +74,65 @@ def adopt_signing_keys(chain: RosterChain, roster: Roster, branch: RosterChain) 
     return replace(roster, replicas=replicas, log_key=roster.log_key if is_known else log_key.encode())
 
 
-def _is_authorized(chain: RosterChain, branch: RosterChain) -> bool:
-    """Return whether an owner key that `chain` has not revoked signs a link of `branch`, or must end it."""
-    if branch.roster.owner_key not in {each.owner_key for each in chain.rosters}:
-        return True
-    fork_epoch = find_fork_epoch(chain.notes, branch.notes)
-    signer_keys = [chain.anchor.owner_key, *(each.owner_key for each in branch.rosters[:-1])]
-    return fork_epoch is None or chain.roster.owner_key in signer_keys[fork_epoch:]
+def _map_public_keys(roster: Roster) -> dict[_KeyHolder, frozenset[bytes]]:
+    keys: dict[_KeyHolder, Sequence[str]] = {
+        ("owner", 0): [roster.owner_key],
+        ("log", 0): [roster.log_key],
+        ("auditor", 0): list_auditor_keys(roster),
+        **{("replica", member_id): [each.key] for member_id, each in enumerate(roster.replicas)},
+    }
+    return {
+        holder: frozenset(parse_verifier_key(key).public_key for key in holder_keys)
+        for holder, holder_keys in keys.items()
+    }
 
 
-def _keep_revocations(chain: RosterChain, roster: Roster, branch: RosterChain) -> Roster:
-    """Replace each owner's or reader's key that `branch` has revoked, and take the higher of each serial."""
-    if roster.owner_key in {each.owner_key for each in branch.rosters} - {branch.roster.owner_key}:
-        roster = replace(roster, owner_key=chain.select_superseding_key(branch, chain.roster.epoch))
-    revoked_keys = list_revoked_readers(branch)
+def _list_missed_rotations(chain: RosterChain, branch: RosterChain) -> set[_KeyHolder]:
+    """Return each holder whose newest key on `branch` is in no roster of `chain`."""
+    known_keys = {item for roster in chain.rosters for item in _map_public_keys(roster).items()}
+    return {holder for holder, _ in _map_public_keys(branch.roster).items() - known_keys}
+
+
+def _repeat_rotations(
+    signer: Signer,
+    chain: RosterChain,
+    roster: Roster,
+    branches: Sequence[RosterChain],
+    replace_key: ReplaceKey,
+) -> Roster:
+    """Replace each key that a branch has rotated by a new one (journal/roster-branches.md).
+
+    Nothing orders the rotations of two branches, and a stolen owner key may have signed one of them.
+    """
+    digest = compute_digest("".join(each.head_sha256 for each in (chain, *branches)).encode())
+    label = f"{roster.epoch}-{digest[:16]}"  # A repeated command must build the same roster.
+    for branch in branches:
+        for kind, member_id in sorted(_list_missed_rotations(chain, branch)):
+            if kind == "owner" and roster.owner_key in {each.owner_key for each in branch.rosters}:
+                # That key is the later one, and its supersession proves that the owner has it.
+                roster = replace(roster, owner_key=branch.roster.owner_key)
+            elif kind != "owner" or isinstance(signer.find_key(roster.owner_key), SigningKey):
+                roster = replace_key(roster, kind, member_id, label)
+            else:
+                logger.warning(
+                    "two roster branches rotated the owner's key, which is offline or in a token. The "
+                    "successor keeps %s and revokes %s; rotate it again if the latter was to replace it",
+                    roster.owner_key,
+                    branch.roster.owner_key,
+                )
+    return roster
+
+
+def _keep_serials(chain: RosterChain, roster: Roster, branch: RosterChain) -> Roster:
+    """Return `roster` with the higher minimum serial of each replica and client."""
     replicas = tuple(
-        Replica(other.key if own.key in revoked_keys else own.key, max(own.serial, other.serial))
+        replace(own, serial=max(own.serial, other.serial))
         for own, other in zip(roster.replicas, branch.roster.replicas, strict=True)
     )
-    revoked_auditor_keys = revoked_keys.intersection(list_auditor_keys(roster))
-    keys = [key for key in roster.auditor_keys if key not in revoked_auditor_keys]
-    if _is_authorized(chain, branch):
-        keys += list_auditor_keys(branch.roster) if revoked_auditor_keys else ()
-    elif revoked_auditor_keys or replicas != roster.replicas:
-        logger.warning(
-            "a revoked owner key signed another branch of the roster chain, so the successor omits that "
-            "branch's new replica and auditor keys; if they are yours, repeat that rotation"
-        )
-        replicas = roster.replicas
-    keys += (
+    revocations = (
         encode_revocation(role, serial)
         for role, serial in compute_minimum_serials(branch.notes).items()
         if serial > compute_minimum_serials(chain.notes).get(role, 0)
     )
-    return replace(roster, replicas=replicas, auditor_keys=tuple(dict.fromkeys(keys)))
+    keys = dict.fromkeys((*roster.auditor_keys, *revocations))
+    return replace(roster, replicas=replicas, auditor_keys=tuple(keys))

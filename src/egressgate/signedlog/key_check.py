@@ -7,12 +7,14 @@ from typing import Any
 
 import msgspec
 
-from egressgate.errors import UnavailableError
+from egressgate.errors import InputError, UnavailableError
 from egressgate.ledger.roster import Roster
 from egressgate.raft.node import RaftNode
 from egressgate.signedlog.keyring import Keyring
 from egressgate.signedlog.member_calls import CallDispatcher
 from egressgate.signedlog.store import LogStore
+from egressgate.tlog.keys import parse_verifier_key
+from egressgate.transport.interfaces import PeerNetwork
 from egressgate.transport.timing import PEER_TIMEOUT_SECONDS
 
 _CATCHING_UP = b"catching up"
@@ -30,13 +32,26 @@ class _KeysRequest(msgspec.Struct, frozen=True, array_like=True, tag="has-keys/1
     vkeys: tuple[str, ...]
 
 
+class _SerialRequest(msgspec.Struct, frozen=True, array_like=True, tag="caller-serial/1"):
+    """The reply is the serial of the caller's certificate, in decimal."""
+
+
 class KeyCheck:
-    def __init__(self, node: RaftNode, store: LogStore[Any], keyring: Keyring, calls: CallDispatcher) -> None:
+    def __init__(
+        self,
+        node: RaftNode,
+        peers: PeerNetwork,
+        store: LogStore[Any],
+        keyring: Keyring,
+        calls: CallDispatcher,
+    ) -> None:
         self._node = node
+        self._peers = peers
         self._store = store
         self._keyring = keyring
         calls.add_handler(_MissingKeyRequest, self._report_missing_key)
         calls.add_handler(_KeysRequest, self._report_keys)
+        calls.add_handler(_SerialRequest, self._report_serial)
 
     def find_missing_key(self) -> str | None:
         """Return a key that this replica would need as the leader, and that its `key_directory` lacks."""
@@ -75,16 +90,10 @@ class KeyCheck:
 
     async def lacks_keys(self, roster: Roster) -> bool:
         """Return whether the members cannot sign under `roster`, even if the silent ones have their keys."""
-        replies = []
-        for member_id, member in enumerate(roster.replicas):
-            request, reply = _KeysRequest((roster.log_key, member.key)), bytes([True, True])
-            if member_id == self._node.member_id:
-                reply = await self._report_keys(member_id, request)
-            elif self._node.has_link(member_id):
-                with suppress(UnavailableError):
-                    data = msgspec.msgpack.encode(request)
-                    reply = await self._node.call_member(member_id, data, PEER_TIMEOUT_SECONDS)
-            replies.append(reply)
+        replies = [
+            await self._fetch_keys(member_id, (roster.log_key, member.key))
+            for member_id, member in enumerate(roster.replicas)
+        ]
         log_key_count, replica_key_count = map(sum, zip(*replies, strict=True))
         return not log_key_count or replica_key_count < roster.replica_majority
 
@@ -123,6 +132,57 @@ class KeyCheck:
             raise UnavailableError(f"{prefix} each running member lacks the log key {roster.log_key}")
         missing_ids = [str(member_id) for member_id, task in enumerate(tasks) if not task.result()[1]]
         raise UnavailableError(f"{prefix} members {', '.join(missing_ids)} lacks their replica keys")
+
+    async def require_successor_credentials(self, previous: Roster, roster: Roster) -> None:
+        """Raise if a running member lacks a key or a certificate that `roster` adds to `previous`."""
+        own_id, known_keys = self._node.member_id, {key.public_key for key in previous.internal_keys}
+        follower_ids = [each for each in range(len(roster.replicas)) if each != own_id]
+        follower_ids = list(filter(self._node.has_link, follower_ids))
+        missing_ids = []
+        for member_id in sorted([own_id, *follower_ids]):
+            member = roster.replicas[member_id]
+            is_raised = member.serial > previous.replicas[member_id].serial
+            if is_raised and await self._fetch_serial(member_id, follower_ids) < member.serial:
+                raise InputError(
+                    f"another roster branch revoked the certificate of member {member_id}, whose serial is "
+                    f"below {member.serial}. If you replaced that replica, stop it, run `egressgate gate "
+                    "recover`, and replace it again. Otherwise a former owner key is stolen"
+                )
+            vkeys = (roster.log_key, member.key)
+            new_keys = tuple(key for key in vkeys if parse_verifier_key(key).public_key not in known_keys)
+            if new_keys and not all(await self._fetch_keys(member_id, new_keys)):
+                missing_ids.append(str(member_id))
+        if missing_ids:
+            raise UnavailableError(
+                f"key_directory of members {', '.join(missing_ids)} lacks the successor's new keys; copy "
+                "their gate-N/keys/ to their machines, and run `egressgate gate recover` again"
+            )
+
+    async def _fetch_serial(self, member_id: int, follower_ids: list[int]) -> int:
+        """Return the serial with which `member_id` is connected. Only a follower sees the leader's."""
+        if member_id != self._node.member_id:
+            serial = self._peers.get_link_serial(member_id)
+        else:
+            serial, data = None, msgspec.msgpack.encode(_SerialRequest())
+            for follower_id in follower_ids:
+                with suppress(UnavailableError):
+                    return int(await self._node.call_member(follower_id, data, PEER_TIMEOUT_SECONDS))
+        if serial is None:
+            raise UnavailableError(f"the certificate serial of member {member_id} is unknown")
+        return serial
+
+    async def _report_serial(self, leader_id: int, _request: _SerialRequest) -> bytes:
+        return b"%d" % await self._fetch_serial(leader_id, [])
+
+    async def _fetch_keys(self, member_id: int, vkeys: tuple[str, ...]) -> bytes:
+        """Return the member's reply to a `_KeysRequest`. A silent member is assumed to have every key."""
+        if member_id == self._node.member_id:
+            return await self._report_keys(member_id, _KeysRequest(vkeys))
+        if self._node.has_link(member_id):
+            with suppress(UnavailableError):
+                data = msgspec.msgpack.encode(_KeysRequest(vkeys))
+                return await self._node.call_member(member_id, data, PEER_TIMEOUT_SECONDS)
+        return bytes([True] * len(vkeys))
 
     async def _report_keys(self, _leader_id: int, request: _KeysRequest) -> bytes:
         return bytes(self._keyring.find_key(vkey) is not None for vkey in request.vkeys)

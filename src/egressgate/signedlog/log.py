@@ -324,6 +324,7 @@ class SignedLog(Generic[State]):
 
     async def start_generation(self, draft: Draft[State]) -> None:
         """Commit the first leaves of a successor log, and repeat the rollback check."""
+        await self._replica.key_check.require_successor_credentials(*draft.state.chain.rosters[-2:])
         await self.commit_draft(draft)
         self._get_publisher().start_round()
 

@@ -95,7 +95,7 @@ class LogReplica(Generic[State]):
         self.calls.add_handler(CosignRequest, self.signer.handle_cosign_request)
         self.calls.add_handler(PeerChunksRequest, self.peer_files.serve_chunks)
         self.prefetcher = FilePrefetcher(self.node, record_files, self.calls)
-        self.key_check = KeyCheck(self.node, self.store, keyring, self.calls)
+        self.key_check = KeyCheck(self.node, peers, self.store, keyring, self.calls)
         self.connection_check = ConnectionCheck(self.node, self.store, environment, self.outbound, self.calls)
         self.outbound.count_omitted_links = lambda: self.count_witnessed_links() * self.has_roster_digests()
         self.outbound.relays = RelayClient(self.node, self.calls, environment.random)

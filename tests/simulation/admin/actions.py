@@ -347,7 +347,10 @@ def recover_gate(simulation: Simulation, option: str = "") -> CommandResult:
     if option == "skip-lost-witnesses" and not all(host.is_running for host in witnesses):
         oracle.begin_override()
     recovery = oracle.add_fact("recovery")
-    result = simulation.run_as("owner", "gate", "recover", *([f"--{option}"] if option else []))
+    arguments = ("gate", "recover", *([f"--{option}"] if option else []))
+    if "lacks the successor's new keys" in str(result := simulation.run_as("owner", *arguments)):
+        simulation.cluster.copy_gate_keys()
+        result = simulation.run_as("owner", *arguments)
     if result.exit_code == 0:
         if not recovery.restored_holders:
             oracle.record_recovery("owner", *(() if option else SHARDS))

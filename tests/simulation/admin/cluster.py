@@ -46,7 +46,7 @@ def _list_addresses(group: str, count: int) -> tuple[Address, ...]:
 
 
 _SETTINGS = NodeSettings(recheck_interval_seconds=RECHECK_INTERVAL_SECONDS)
-_SITE = SiteLayout(
+SITE_LAYOUT = SiteLayout(
     name=SITE_NAME,
     replicas=_list_addresses("gate", 3),
     witness=Address("witness-site", 1),
@@ -62,11 +62,11 @@ _VENDOR = VendorLayout(
 NODES_BY_GROUP = {
     "witnesses-0": _VENDOR.list_witnesses(0),
     "witnesses-1": _VENDOR.list_witnesses(1),
-    "witnesses-site": [_SITE.get_witness()],
+    "witnesses-site": [SITE_LAYOUT.get_witness()],
     "shard-0": _VENDOR.list_shard_replicas(0),
     "shard-1": _VENDOR.list_shard_replicas(1),
     "model-log": _VENDOR.list_replicas(),
-    "gate": _SITE.list_replicas(),
+    "gate": SITE_LAYOUT.list_replicas(),
 }
 
 
@@ -74,7 +74,7 @@ NODES_BY_GROUP = {
 def provision_files(has_own_witness: bool, is_format_1: bool) -> Snapshot:
     """Return the files from which a run starts. Call it outside a simulation."""
     runner = CommandRunner(World(_PROVISIONING_SEED, START_TIME_SECONDS - 1))
-    layout = _SITE if has_own_witness else replace(_SITE, witness=None)
+    layout = SITE_LAYOUT if has_own_witness else replace(SITE_LAYOUT, witness=None)
 
     def sign_first_commands(signer, archive, roster_notes, roster, actions):
         """A site that joined under an earlier release has not activated the newest format."""
@@ -161,7 +161,7 @@ class Cluster:
         restore_snapshot(self.site_directory, snapshot | kept_keys, _CLIENT_DIRECTORY_NAMES)
 
     def _create_host(self, node: NodeLayout, members: list[NodeLayout]) -> Host:
-        parent = self.site_directory if node == _SITE.get_witness() else self.vendor_directory
+        parent = self.site_directory if node == SITE_LAYOUT.get_witness() else self.vendor_directory
         parent = self.directory if node.role == "gate" else parent
 
         def create_program(environment, peers):

@@ -1,17 +1,19 @@
 """Only a branch's newest owner key can end it, and the successor keeps its revocations."""
 
 import copy
+import functools
 from pathlib import Path
 
 import pytest
 from msgspec.structs import replace
 
+from egressgate.admin.key_files import install_auditor_key, replace_key
 from egressgate.api import shard
 from egressgate.errors import AuthorizationError, VerificationError
 from egressgate.ledger.chain import RosterChain, verify_chain
 from egressgate.ledger.revocation import encode_revocation
 from egressgate.ledger.roster import Replica, Roster, Supersession, TreeHead
-from egressgate.owner.recovery import build_next_roster
+from egressgate.owner.recovery import _build_successor_roster, build_next_roster
 from egressgate.owner.signer import (
     SignatureNeededError,
     Signer,
@@ -19,8 +21,11 @@ from egressgate.owner.signer import (
     write_detached_signature,
     write_key_file,
 )
-from egressgate.owner.supersession import supersede_branches
+from egressgate.owner.supersession import ReplaceKey, supersede_branches
+from egressgate.provision.organisation import Organisation
 from egressgate.tlog.keys import KeyType, SigningKey
+from egressgate.transport.config import load_signing_key
+from tests.simulation.admin.cluster import SITE_LAYOUT
 from tests.simulation.runtime.loop import wait_until
 from tests.support.site_log import SiteLogBuilder, derive_key
 from tests.unit.aggregator.test_site_rosters import (
@@ -33,6 +38,15 @@ from tests.unit.aggregator.test_site_rosters import (
 from tests.unit.aggregator.vendor import SimulatedVendor, simulate_vendor
 
 NEXT_OWNER_KEY = derive_key("next-owner")
+
+
+def bind_key_files(directory: Path) -> ReplaceKey:
+    site = Organisation(directory, SITE_LAYOUT, owner_signer=Signer(directory, directory))
+    return functools.partial(replace_key, site)
+
+
+def list_keys(roster: Roster) -> list[str]:
+    return [roster.owner_key, roster.log_key, *roster.auditor_keys, *(each.key for each in roster.replicas)]
 
 
 def build_successor_roster(site: SiteLogBuilder) -> Roster:
@@ -79,7 +93,9 @@ def test_revoked_owner_key_cannot_copy_a_supersession_into_another_successor(tmp
     branch = sign_rotation(site := SiteLogBuilder())
     write_key_file(tmp_path / "owner.key", NEXT_OWNER_KEY)
     chain, signer = site.ledger.chain, Signer(tmp_path, tmp_path)
-    roster = supersede_branches(signer, chain, build_successor_roster(site), [branch.notes])
+    roster = supersede_branches(
+        signer, chain, build_successor_roster(site), [branch.notes], bind_key_files(tmp_path)
+    )
     assert verify_chain((*chain.notes, roster.sign_note(site.owner_key))).supersedes_branch(branch)
     other_roster = replace(roster, owner_key=derive_key("other-owner").verifier.encode())
     with pytest.raises(VerificationError, match="supersession for another link"):
@@ -93,17 +109,46 @@ def test_successor_keeps_the_revocations_of_a_branch_that_an_offline_key_ends(tm
     replicas = (replica, *chain.roster.replicas[1:])
     branches = [(*chain.notes, site.sign_roster(auditor_keys=auditor_keys, replicas=replicas))]
     with pytest.raises(SignatureNeededError) as error:
-        supersede_branches(signer, chain, build_next_roster(chain), branches)
+        supersede_branches(signer, chain, build_next_roster(chain), branches, bind_key_files(tmp_path))
     (file,) = error.value.statement_files
     write_detached_signature(read_unsigned_statement(file), file, site.owner_key)
-    roster = supersede_branches(signer, chain, build_next_roster(chain), branches)
-    assert (roster.auditor_keys, roster.replicas) == (auditor_keys, replicas)
+    roster = supersede_branches(signer, chain, build_next_roster(chain), branches, bind_key_files(tmp_path))
+    assert (roster.auditor_keys[1:], roster.replicas[1:]) == (auditor_keys[1:], replicas[1:])
+    assert roster.replicas[0].serial == 1
+    assert {*chain.roster.auditor_keys, chain.roster.replicas[0].key}.isdisjoint(list_keys(roster))
+
+
+def test_successor_replaces_each_key_that_both_branches_rotated(tmp_path: Path) -> None:
+    site, chains = SiteLogBuilder(), []
+    first_chain = site.ledger.chain
+    for name in ("own", "other"):
+        write_key_file(tmp_path / f"{name}.key", owner_key := derive_key(f"{name}-owner"))
+        replica = Replica(derive_key(f"{name}-replica", KeyType.COSIGNATURE).verifier.encode())
+        link = build_next_roster(
+            first_chain,
+            owner_key=owner_key.verifier.encode(),
+            log_key=derive_key(f"{name}-log").rename_key(first_chain.roster.origin).verifier.encode(),
+            auditor_keys=(derive_key(f"{name}-auditor").verifier.encode(),),
+            replicas=(replica, *first_chain.roster.replicas[1:]),
+        )
+        chains.append(verify_chain((*first_chain.notes, link.sign_note(site.owner_key))))
+    (chain, branch), signer = chains, Signer(tmp_path, tmp_path)
+    roster = _build_successor_roster(chain, TreeHead(site.tree.size, site.tree.compute_root().hex()))
+    former_keys = [*list_keys(roster), *list_keys(branch.roster)]
+    roster = supersede_branches(signer, chain, roster, [branch.notes], bind_key_files(tmp_path))
+    new_keys = set(list_keys(roster)).difference(former_keys)
+    assert len(new_keys) == 4 and roster.replicas[1:] == chain.roster.replicas[1:]
+    assert new_keys == {load_signing_key(path).verifier.encode() for path in tmp_path.rglob("*-2-*.key")}
+    successor = verify_chain((*chain.notes, *signer.sign_statements([roster], chain.roster.owner_key)))
+    install_auditor_key(Organisation(tmp_path, SITE_LAYOUT), successor)
+    assert (load_signing_key(tmp_path / "auditor/auditor.key").verifier.encode(),) == roster.auditor_keys
+    assert successor.supersedes_branch(branch)
 
 
 @pytest.mark.parametrize("is_delegated", [False, True], ids=["direct", "delegated"])
 @pytest.mark.parametrize("names_current_key", [False, True], ids=["ends-with-former", "ends-with-current"])
 def test_successor_adopts_no_key_that_only_a_revoked_owner_key_authorized(
-    tmp_path: Path, caplog: pytest.LogCaptureFixture, is_delegated: bool, names_current_key: bool
+    tmp_path: Path, is_delegated: bool, names_current_key: bool
 ) -> None:
     chain = sign_rotation(site := SiteLogBuilder())
     write_key_file(tmp_path / "owner.key", NEXT_OWNER_KEY)
@@ -121,9 +166,11 @@ def test_successor_adopts_no_key_that_only_a_revoked_owner_key_authorized(
         auditor_keys=(auditor_key,),
     )
     branches = [(*branch.notes, link.sign_note(signing_key))]
-    roster = supersede_branches(Signer(tmp_path, tmp_path), chain, build_next_roster(chain), branches)
-    assert roster.replicas == chain.roster.replicas and auditor_key not in roster.auditor_keys
-    assert "repeat that rotation" in caplog.text
+    roster = supersede_branches(
+        Signer(tmp_path, tmp_path), chain, build_next_roster(chain), branches, bind_key_files(tmp_path)
+    )
+    assert {replica.key, auditor_key}.isdisjoint(list_keys(roster))
+    assert roster.owner_key == chain.roster.owner_key
 
 
 @simulate_vendor()
