@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import datetime
 import os
 from collections.abc import Sequence
 from dataclasses import dataclass
@@ -14,14 +13,14 @@ import msgspec
 from benchmarks import workload
 from benchmarks.adapter_night import phases
 from benchmarks.adapter_night.checks import check_adapter, check_totals
-from benchmarks.adapter_night.inputs import AdapterSite, Reference, write_day
+from benchmarks.adapter_night.inputs import AdapterSite, Reference, prepare_day, rename_day
 from benchmarks.adapter_night.links import Link, enter_host
 from benchmarks.fleet_clients import Night, SiteResult, run_api_clients, serve_auditors
 from benchmarks.fleet_commands import Call, run_release_command, run_scheduler
 from egressgate.api.gate import ReleaseRequest
 from egressgate.releaser.client import ReleaseClient
 from egressgate.releaser.config import ScheduleConfig
-from tests.history.log_reader import read_payload_file
+from tests.history.log_reader import read_payload_copies
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -53,11 +52,11 @@ async def serve_site_releaser(connection: Connection, sites: Sequence[AdapterSit
     _enter_site(site)
     phases.install_probes(phases.RELEASER_PROBES, site.directory)
     totals = _capture_totals()
-    reference = write_day(site, window := datetime.date(2000, 1, 1))
+    reference = prepare_day(site)
     connection.send(None)
     while True:
         night: AdapterNight = connection.recv()
-        (site.outcome_file / str(window)).rename(site.outcome_file / str(window := night.window))
+        rename_day(site, night.window)
         async with contextlib.AsyncExitStack() as stack:
             call = await _release_day(site, night, stack)
             connection.send(None)
@@ -102,7 +101,9 @@ def _check_call(site: AdapterSite, reference: Reference, call: Call) -> AdapterR
         if release.duplicate:
             raise ValueError(f"{report.site} already had {query.name} for {report.window}")
         if query.tensors:
-            payload = read_payload_file(site.directory / "auditor.toml", release.index)
+            payload, shard_payload = read_payload_copies(site.directory / "auditor.toml", release.index)
+            if payload != shard_payload:
+                raise ValueError(f"the shard's copy of {report.site}'s adapter differs from the gate's")
             sigma_ratio = check_adapter(payload, expected, query.clip_norm, release.sigma)
         else:
             workload.check_values(query, release.values, expected, site.contract_count, release.sigma)

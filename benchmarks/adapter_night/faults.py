@@ -1,86 +1,101 @@
-"""The faults at a night's peak. The bytes that sites have sent trigger them, not the time."""
+"""One machine's share of the faults at a night's peak. The uploaded bytes trigger them, not the time."""
 
 import contextlib
 import os
 import random
 import signal
-import subprocess
 import time
 from collections import Counter
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Sequence
 from functools import partial
 from typing import NamedTuple
 
-from benchmarks.adapter_night.inputs import AdapterSite, count_payload_bytes
-from benchmarks.adapter_night.links import VENDOR_PREFIX, Link, read_sent_bytes, use_host
-from benchmarks.fault_matrix.injection import reset_connections
-from egressgate.cluster.control import NodeStatus
+from benchmarks.adapter_night.inputs import count_payload_bytes
+from benchmarks.adapter_night.links import Link, use_host
+from benchmarks.adapter_night.machine import Machine
+from benchmarks.adapter_night.power_loss import cut_power, move_to_own_disk
+from benchmarks.fault_matrix.injection import install_rules, reset_connections
+from egressgate.cluster.topology import Node
 
-_POLL_INTERVAL_SECONDS = 0.005
-_LOSS_RULES = """table ip adapter_night {
-    chain forward { type filter hook forward priority 0; numgen random mod 1000 < 5 drop; }
-}"""
+_LOSS_RULE = "numgen random mod 1000 < 5 drop"
+_POWER_LOSS_NODE_NAME = "shard-0-1"  # Its host is also the zone that is lost.
 
 
 class _Trigger(NamedTuple):
     name: str
-    site_indexes: Sequence[int]  # It fires once these sites together have sent half of their payloads.
+    counters: slice  # Of `Machine.read_uploaded_bytes`.
+    threshold_bytes: float  # For their sum.
     apply_fault: Callable[[], None]
 
 
 class PeakFaults:
-    """Kills or pauses 10% of gate leaders, resets another 10% of sites, and kills one shard replica."""
+    """Closing `stack` ends the faults, after which the killed nodes may start.
 
-    def __init__(self, sites: Sequence[AdapterSite], nodes: Sequence[NodeStatus], seed: int) -> None:
-        generator, count = random.Random(seed), -(-len(sites) // 10)
-        indexes = generator.sample(range(len(sites)), len(sites))
-        leaders = {node.site: node for node in nodes if node.role == "gate" and node.is_leader}
-        self.victims: list[NodeStatus] = []
-        self._links = [site.link for site in sites]
-        self._threshold_bytes = count_payload_bytes(sites[0].build_plan()) / 2
-        self._triggers = [
-            _Trigger("reset", [index], partial(reset_vendor_connections, sites[index].link))
-            for index in indexes[count : 2 * count]
-        ]
-        for position, index in enumerate(indexes[:count]):
-            signal_number = signal.SIGSTOP if position % 2 else signal.SIGKILL
-            self._add_signal(leaders[sites[index].directory.name], signal_number, [index])
-        shard_replica = generator.choice([node for node in nodes if node.role == "aggregator"])
-        self._add_signal(shard_replica, signal.SIGKILL, indexes)
+    "faults" kills or pauses 10% of gate leaders, resets another 10% of sites, drops 0.5% of the sites'
+    packets each way, and cuts a shard replica's power. "zone" cuts a vendor host's. Other kinds have none.
+    """
 
-    def _add_signal(self, node: NodeStatus, signal_number: signal.Signals, indexes: Sequence[int]) -> None:
-        self.victims.append(node)
-        name = f"{node.role}-{signal_number.name}"
-        self._triggers.append(_Trigger(name, indexes, partial(os.kill, node.pid, signal_number)))
+    def __init__(self, machine: Machine, kind: str, seed: int, stack: contextlib.ExitStack) -> None:
+        self._machine, self._stack = machine, stack
+        self._half_payload_bytes = count_payload_bytes(machine.fleet[0].build_plan()) / 2
+        self._triggers: list[_Trigger] = []
+        self._counts = Counter[str]()
+        self.victim_names: set[str] = set()
+        self.power_loss_time: float | None = None
+        cluster = machine.cluster
+        [replica] = cluster.topology.select_by_name([_POWER_LOSS_NODE_NAME])
+        if kind == "zone" and replica in cluster.nodes:
+            self._add_power_loss("zone", cluster.topology.select_by_host(replica.host))
+        if kind == "faults" and replica in cluster.nodes:
+            move_to_own_disk(cluster, replica)
+            self._add_power_loss("power", [replica])
+        if kind == "faults" and machine.sites:
+            self._add_site_faults(random.Random(seed))
+            install_rules("adapter_night_loss", {"forward": [_LOSS_RULE]}, stack)
 
-    def inject_faults(self, is_finished: Callable[[], bool]) -> Counter[str]:
-        """Run from the night's start until `is_finished`. Return the count of each fault, and of "missed"."""
-        initial_bytes, counts = read_sent_bytes(self._links), Counter[str]()
-        with _drop_packets():
-            while not is_finished():
-                time.sleep(_POLL_INTERVAL_SECONDS)
-                current_bytes = read_sent_bytes(self._links)
-                for trigger in list(self._triggers):
-                    sizes = [current_bytes[index] - initial_bytes[index] for index in trigger.site_indexes]
-                    if sum(sizes) >= len(sizes) * self._threshold_bytes:
-                        trigger.apply_fault()
-                        counts[trigger.name] += 1
-                        self._triggers.remove(trigger)
-        counts["missed"] = len(self._triggers)
-        return counts
+    def _add_power_loss(self, name: str, nodes: Sequence[Node]) -> None:
+        cluster, names = self._machine.cluster, {node.name for node in nodes}
+        statuses = [node for node in cluster.get_status() if node.name in names]
+        self.victim_names |= names
+
+        def apply_fault() -> None:
+            self.power_loss_time = time.time()
+            cut_power(cluster, statuses, self._stack)
+
+        threshold_bytes = len(self._machine.fleet) * self._half_payload_bytes
+        self._triggers.append(_Trigger(name, slice(None), threshold_bytes, apply_fault))
+
+    def _add_site_faults(self, generator: random.Random) -> None:
+        machine, count = self._machine, -(-len(self._machine.fleet) // 10)
+        leaders = {node.site: node for node in machine.cluster.get_status() if node.is_leader}
+        for position, site in enumerate(generator.sample(machine.fleet, len(machine.fleet))[: 2 * count]):
+            if site not in machine.sites:
+                continue
+            name, apply_fault = "reset", partial(reset_vendor_connections, site.link)
+            if position < count:
+                leader = leaders[site.directory.name]
+                name, signal_number = ("pause", signal.SIGSTOP) if position % 2 else ("kill", signal.SIGKILL)
+                apply_fault = partial(os.kill, leader.pid, signal_number)
+                self.victim_names.add(leader.name)
+                self._stack.callback(machine.cluster.signal_node, leader.name, signal.SIGCONT)
+            index = machine.sites.index(site)
+            self._triggers.append(
+                _Trigger(name, slice(index, index + 1), self._half_payload_bytes, apply_fault)
+            )
+
+    def apply_due_faults(self, initial_bytes: Sequence[int]) -> None:
+        current_bytes = self._machine.read_uploaded_bytes() if self._triggers else []
+        for trigger in list(self._triggers):
+            size_bytes = sum(current_bytes[trigger.counters]) - sum(initial_bytes[trigger.counters])
+            if size_bytes >= trigger.threshold_bytes:
+                trigger.apply_fault()
+                self._counts[trigger.name] += 1
+                self._triggers.remove(trigger)
+
+    def count_faults(self) -> Counter[str]:
+        return self._counts + Counter(missed=len(self._triggers))
 
 
 def reset_vendor_connections(link: Link) -> None:
     with use_host(link.host):
-        reset_connections(f"dst {VENDOR_PREFIX}")
-
-
-@contextlib.contextmanager
-def _drop_packets() -> Iterator[None]:
-    """Drop 0.5% of the packets between the sites and the vendor, in each direction."""
-    command = ["ip", "netns", "exec", "vendor-router", "nft"]
-    subprocess.run([*command, "-f", "-"], input=_LOSS_RULES, text=True, check=True)
-    try:
-        yield
-    finally:
-        subprocess.run([*command, "delete table ip adapter_night"], check=True)
+        reset_connections(f"not dst {link.host}")

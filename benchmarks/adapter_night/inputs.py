@@ -1,12 +1,13 @@
 """The sites, their plan, and their outcome files with reference totals."""
 
 import datetime
-from collections.abc import Iterator, Sequence
+from collections.abc import Sequence
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
 import numpy as np
+import pyarrow as pa
 from numpy.typing import NDArray
 
 from benchmarks import workload
@@ -14,9 +15,11 @@ from benchmarks.adapter_night.links import Link, choose_links
 from benchmarks.fleet_clients import Site
 from egressgate.privacy.plan import Plan, Query
 from egressgate.releaser import OutcomeWriter
+from egressgate.releaser.parts.tensor_cells import TensorValues
 
 ADAPTER_QUERY_NAME = "adapter"
 STATISTIC_COUNT = 39
+FIRST_WINDOW = datetime.date(2000, 1, 1)
 _CLIP_NORM = 1.0
 # The attention projections of Qwen2.5-0.5B. Their LoRA has 192 tensors, and 135,168 values for each rank.
 _LAYER_COUNT, _HIDDEN_SIZE = 24, 896
@@ -32,6 +35,7 @@ class AdapterSite(Site):
     contract_count: int
     rank: int
     dtype: str
+    input_format: str
     link: Link
 
     def build_plan(self) -> Plan:
@@ -66,7 +70,11 @@ def count_payload_bytes(plan: Plan) -> int:
 
 def count_gradient_bytes(sites: Sequence[AdapterSite]) -> int:
     value_count = sites[0].build_plan().get_query(ADAPTER_QUERY_NAME).size
-    return sum(site.contract_count * value_count * np.dtype(site.dtype).itemsize for site in sites)
+    is_narrow = sites[0].dtype == "float16" or (sites[0].dtype, sites[0].input_format) == (
+        "bfloat16",
+        "parts",
+    )
+    return (2 if is_narrow else 4) * value_count * sum(site.contract_count for site in sites)
 
 
 def list_adapter_sites(
@@ -78,6 +86,7 @@ def list_adapter_sites(
     rank: int,
     dtype: str,
     seed: int,
+    input_format: str = "parts",
 ) -> list[AdapterSite]:
     """Return the sites, the largest first. The k-th has `max_contract_count` / k contracts."""
     contract_counts = [max(1, round(max_contract_count / (index + 1))) for index in range(site_count)]
@@ -90,6 +99,7 @@ def list_adapter_sites(
             contract_count=contract_counts[index],
             rank=rank,
             dtype=dtype,
+            input_format=input_format,
             link=link,
         )
         for index, link in enumerate(choose_links(site_count, seed))
@@ -105,23 +115,69 @@ def write_day(site: AdapterSite, window: datetime.date) -> Reference:
     pool = generator.standard_normal(2 * query.size, np.float32)
     clipped_sum = np.zeros(query.size)
 
-    def generate_rows(contract_ids: list[str]) -> Iterator[dict[str, Any]]:
-        for contract_id in contract_ids:
-            offset, scale = generator.integers(query.size), generator.lognormal(0, 0.5)
-            gradient = direction + pool[offset : offset + query.size]
-            gradient = (gradient * (scale * (2 * query.size) ** -0.5)).astype(site.dtype, copy=False)
-            values = gradient.astype(np.float64)
-            values *= _CLIP_NORM / max(_CLIP_NORM, np.linalg.norm(values))
-            np.add(clipped_sum, values, out=clipped_sum)
-            tensors = {
-                name: gradient[start:end].reshape(shape) for name, shape, start, end in query.tensor_ranges
-            }
-            yield {"contract_id": contract_id, "gradient": tensors}
+    def generate_gradient() -> dict[str, NDArray[Any]]:
+        offset, scale = generator.integers(query.size), generator.lognormal(0, 0.5)
+        gradient = (direction + pool[offset : offset + query.size]) * (scale * (2 * query.size) ** -0.5)
+        if site.dtype == "bfloat16":  # NumPy, Parquet and Arrow hold it as float32.
+            gradient = (gradient.view(np.uint32) & 0xFFFF0000).view(np.float32)
+        else:
+            gradient = gradient.astype(site.dtype, copy=False)
+        values = gradient.astype(np.float64)
+        values *= _CLIP_NORM / max(_CLIP_NORM, np.linalg.norm(values))
+        np.add(clipped_sum, values, out=clipped_sum)
+        return {name: gradient[start:end].reshape(shape) for name, shape, start, end in query.tensor_ranges}
 
     writer, contract_ids = OutcomeWriter(site.outcome_file, window), table["contract_id"].unique().to_pylist()
-    writer.write_table(table)
+    if site.input_format == "parts":
+        writer.write_table(table)
+    else:
+        (table_directory := writer.directory / "tables" / query.table).mkdir(parents=True)
+        workload.write_outcomes(table, writer.directory / f"outcomes.{site.input_format}")
     for start in range(0, len(contract_ids), workload.PART_ROW_COUNT):
-        rows = generate_rows(contract_ids[start : start + workload.PART_ROW_COUNT])
-        writer.write_rows(rows, table_name=query.table)
+        part_ids = contract_ids[start : start + workload.PART_ROW_COUNT]
+        rows = ({"contract_id": each, "gradient": generate_gradient()} for each in part_ids)
+        if site.input_format == "parts":
+            rows = map(_convert_to_bfloat16, rows) if site.dtype == "bfloat16" else rows
+            writer.write_rows(rows, table_name=query.table)
+        else:
+            workload.write_outcomes(
+                _build_table(list(rows)), table_directory / f"{start}.{site.input_format}"
+            )
     writer.mark_complete()
     return workload.compute_reference(_build_statistics_plan(), table) | {query.name: clipped_sum}
+
+
+def _convert_to_bfloat16(row: dict[str, Any]) -> dict[str, Any]:
+    """Return what the writer makes of PyTorch's bfloat16 tensors."""
+    tensors = {
+        name: TensorValues((tensor.view(np.uint32) >> 16).astype(np.uint16), "bfloat16", tensor.shape)
+        for name, tensor in row["gradient"].items()
+    }
+    return row | {"gradient": tensors}
+
+
+def _build_table(rows: Sequence[dict[str, Any]]) -> pa.Table:
+    """The gradients are a struct with one flat list for each tensor."""
+    columns = {
+        name: pa.FixedSizeListArray.from_arrays(
+            np.concatenate([row["gradient"][name].ravel() for row in rows]), tensor.size
+        )
+        for name, tensor in rows[0]["gradient"].items()
+    }
+    gradients = pa.StructArray.from_arrays(list(columns.values()), list(columns))
+    return pa.table({"contract_id": [row["contract_id"] for row in rows], "gradient": gradients})
+
+
+def save_day(site: AdapterSite) -> None:
+    """Write the day, and store its reference for the `prepare_day` of other processes."""
+    np.savez(site.outcome_file.with_suffix(".npz"), **write_day(site, FIRST_WINDOW))
+
+
+def prepare_day(site: AdapterSite) -> Reference:
+    reference_file = site.outcome_file.with_suffix(".npz")
+    return dict(np.load(reference_file)) if reference_file.exists() else write_day(site, FIRST_WINDOW)
+
+
+def rename_day(site: AdapterSite, window: datetime.date) -> None:
+    [day_directory] = site.outcome_file.glob("????-??-??")
+    day_directory.rename(site.outcome_file / str(window))

@@ -1,4 +1,4 @@
-"""Adds a network namespace and a shaped link for each site to the network of `emulated_hosts/run`."""
+"""Gives each site a network namespace and a shaped link, between a site router and a vendor router."""
 
 import contextlib
 import ctypes
@@ -6,19 +6,21 @@ import os
 import random
 import socket
 import subprocess
+import sys
 import time
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 
 EMULATED_HOSTS_DIRECTORY = Path(__file__).parents[1] / "emulated_hosts"
+NAMESPACE_DIRECTORY = Path("/run/netns")
 RATES_MBIT = (4, 10, 30, 100, 300, 1000)
 ROUND_TRIPS_MS = (20, 40, 80, 150, 250)
 WORST_LINK_COUNT = 10
 VENDOR_RATE_MBIT = 1000
 BYTES_PER_MBIT = 125_000
 _ROUTER_ADDRESS = "192.0.2.254"
-VENDOR_PREFIX = "198.51.100.0/24"
+SITE_PREFIX = "198.18.0.0/16"
 # Neighbour entries are permanent, because all namespaces share a limit of 1,024 dynamic ones.
 _ROUTER_MAC, _SITE_MAC = "02:00:00:00:00:01", "02:00:00:00:00:02"
 
@@ -44,47 +46,82 @@ def choose_links(site_count: int, seed: int) -> list[Link]:
     return links
 
 
-def create_links(links: Sequence[Link], directory: Path, stack: contextlib.ExitStack) -> list[int]:
+def enter_emulated_network(module_name: str) -> None:
+    """Run the module again under `emulated_hosts/run`, unless this process is already there."""
+    if subprocess.check_output(["ip", "netns", "identify"], text=True).strip() != "site-router":
+        # The link of `run` gets no delay, and carries only this process's own requests.
+        script = EMULATED_HOSTS_DIRECTORY / "run"
+        os.execv(script, [script, "0", sys.executable, "-m", module_name, *sys.argv[1:]])
+
+
+def create_links(links: Sequence[Link], directory: Path, site_router: str, vendor_router: str) -> list[int]:
     """Return the delay processes' IDs. The routers limit the rates, so senders get no local backpressure."""
     program = directory / "delay_link"
     subprocess.run(["cc", "-O2", "-o", program, EMULATED_HOSTS_DIRECTORY / "delay_link.c"], check=True)
-    pids = [
-        _create_delay(program, round_trip_ms, f"198.18.{16 * index}.0/20", stack)
-        for index, round_trip_ms in enumerate(ROUND_TRIPS_MS)
-    ]
-    for index, link in enumerate(links, 1):
-        _create_host(link.host, f"access{index}")
-        _limit_rate("site-router", f"up{link.round_trip_ms}", "src", link, index)
-        _limit_rate("vendor-router", f"down{link.round_trip_ms}", "dst", link, index)
-    bucket = f"rate {VENDOR_RATE_MBIT}mbit burst {_compute_burst_bytes(VENDOR_RATE_MBIT)} latency 50ms"
-    _run_batch("tc", "vendor-router", f"qdisc add dev lan root tbf {bucket}")
+    with use_host(site_router):
+        pids = [_create_delay(program, round_trip_ms, vendor_router) for round_trip_ms in ROUND_TRIPS_MS]
+        for index, link in enumerate(links, 1):
+            _create_host(link.host, f"access{index}")
+            _limit_rate(site_router, f"up{link.round_trip_ms}", "src", link, index)
+            _limit_rate(vendor_router, f"down{link.round_trip_ms}", "dst", link, index)
     return pids
 
 
-def _create_delay(program: Path, round_trip_ms: int, prefix: str, stack: contextlib.ExitStack) -> int:
+def limit_vendor_rate(vendor_router: str) -> None:
+    bucket = f"rate {VENDOR_RATE_MBIT}mbit burst {_compute_burst_bytes(VENDOR_RATE_MBIT)} latency 50ms"
+    _run_batch("tc", vendor_router, f"qdisc add dev lan root tbf {bucket}")
+
+
+def create_site_router(site_router: str) -> None:
+    """Make the caller's namespace the vendor router. The sites' packets leave it with its own address."""
+    # This link is unshaped, and carries only the requests of processes on the router itself.
+    _run_batch(
+        "ip",
+        None,
+        f"netns add {site_router}",
+        f"link add sites up type veth peer eth0 netns {site_router}",
+        "address add 198.18.255.1/30 dev sites",
+    )
+    _run_batch(
+        "ip",
+        site_router,
+        "link set lo up",
+        "link set eth0 up",
+        "address add 198.18.255.2/30 dev eth0",
+        "route add default via 198.18.255.1",
+    )
+    forwarding_file = Path("/proc/sys/net/ipv4/ip_forward")
+    forwarding_file.write_text("1")
+    with use_host(site_router):
+        forwarding_file.write_text("1")
+    rules = f"""table ip adapter_night_nat {{ chain postrouting {{
+        type nat hook postrouting priority srcnat
+        ip saddr {SITE_PREFIX} ip protocol tcp masquerade to :32768-60999
+    }}; }}"""
+    subprocess.run(["nft", "-f", "-"], input=rules, text=True, check=True)
+
+
+def _create_delay(program: Path, round_trip_ms: int, vendor_router: str) -> int:
     uplink, downlink, table = f"up{round_trip_ms}", f"down{round_trip_ms}", 1000 + round_trip_ms
+    prefix = f"198.18.{16 * ROUND_TRIPS_MS.index(round_trip_ms)}.0/20"
     command = ["nice", "-n", "-15", program, uplink, downlink, str(500 * round_trip_ms)]
-    process = stack.enter_context(subprocess.Popen(command, start_new_session=True))
-    stack.callback(process.terminate)
+    process = subprocess.Popen(command, start_new_session=True)
     # Linux weighs sessions first. A late link process adds jitter, which ends TCP's slow start early.
     Path(f"/proc/{process.pid}/autogroup").write_text("-15")
     while downlink not in dict(socket.if_nameindex()).values() and process.poll() is None:
         time.sleep(0.01)
     _run_batch(
         "ip",
-        "site-router",
-        f"link set {downlink} netns vendor-router",
+        None,
+        f"link set {downlink} netns {vendor_router}",
         f"link set {uplink} up txqueuelen 20000",
         f"route add default dev {uplink} table {table}",
-        f"rule add from {prefix} to {VENDOR_PREFIX} table {table}",
+        f"rule add from {prefix} table {table}",
     )
     _run_batch(
-        "ip",
-        "vendor-router",
-        f"link set {downlink} up txqueuelen 20000",
-        f"route add {prefix} dev {downlink}",
+        "ip", vendor_router, f"link set {downlink} up txqueuelen 20000", f"route add {prefix} dev {downlink}"
     )
-    for router, device in (("site-router", uplink), ("vendor-router", downlink)):
+    for router, device in ((None, uplink), (vendor_router, downlink)):
         _run_batch("tc", router, f"qdisc add dev {device} root handle 1: htb")
     return process.pid
 
@@ -136,22 +173,32 @@ def _run_batch(program: str, host: str | None, *commands: str) -> None:
 
 def enter_host(host: str) -> None:
     """Move the calling thread, and the threads and processes that it then starts, to `host`'s namespace."""
-    with Path("/run/netns", host).open("rb") as file:
-        if ctypes.CDLL(None, use_errno=True).setns(file.fileno(), 0):
-            raise OSError(ctypes.get_errno(), os.strerror(ctypes.get_errno()), file.name)
+    with (NAMESPACE_DIRECTORY / host).open("rb") as file:
+        _enter_namespace(file.fileno())
+
+
+def _enter_namespace(descriptor: int) -> None:
+    if ctypes.CDLL(None, use_errno=True).setns(descriptor, 0):
+        raise OSError(ctypes.get_errno(), os.strerror(ctypes.get_errno()))
 
 
 @contextlib.contextmanager
 def use_host(host: str) -> Iterator[None]:
-    enter_host(host)
-    try:
-        yield
-    finally:
-        enter_host("site-router")
+    with Path("/proc/thread-self/ns/net").open("rb") as previous_namespace:
+        enter_host(host)
+        try:
+            yield
+        finally:
+            _enter_namespace(previous_namespace.fileno())
 
 
 def read_sent_bytes(links: Sequence[Link]) -> list[int]:
     """Return what each site of `create_links` has sent, with headers and packets that its link dropped."""
+    received_bytes = read_received_bytes()
+    return [received_bytes[f"access{index + 1}"] for index in range(len(links))]
+
+
+def read_received_bytes() -> dict[str, int]:
+    """Return the counter of each interface in the calling thread's namespace."""
     rows = (line.split() for line in Path("/proc/thread-self/net/dev").read_text().splitlines()[2:])
-    received_bytes = {row[0]: int(row[1]) for row in rows}
-    return [received_bytes[f"access{index + 1}:"] for index in range(len(links))]
+    return {row[0].removesuffix(":"): int(row[1]) for row in rows}

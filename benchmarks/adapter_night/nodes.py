@@ -1,5 +1,6 @@
 """Provisions the cluster, and starts each node in its host's namespace, with the probes in each gate."""
 
+import argparse
 import os
 import subprocess
 import sys
@@ -9,8 +10,9 @@ from typing import Any
 
 from msgspec.structs import replace
 
+from benchmarks.adapter_night.inputs import AdapterSite
 from benchmarks.adapter_night.links import enter_host
-from benchmarks.adapter_night.phases import GATE_PROBES, install_probes
+from benchmarks.adapter_night.phases import GATE_PROBES, enable_probes, install_probes
 from egressgate.cluster import launcher
 from egressgate.cluster.control import Cluster
 from egressgate.cluster.processes import LAUNCHED_MESSAGE, ProcessTable
@@ -18,7 +20,6 @@ from egressgate.cluster.provisioning import SiteDefinition, provision_cluster
 from egressgate.cluster.topology import TOPOLOGY_FILE_NAME, Node
 from egressgate.owner.files import write_json_file
 from egressgate.owner.policy import build_budget
-from egressgate.privacy.plan import Plan
 from egressgate.provision.layout import (
     PORTS_PER_NODE,
     Address,
@@ -28,29 +29,33 @@ from egressgate.provision.layout import (
     repeat_groups,
 )
 
-_SETTINGS = NodeSettings(metrics_host="0.0.0.0", runtime_root="/dev/shm/egressgate-fleet")
+_SETTINGS = NodeSettings(
+    listen_host="0.0.0.0", metrics_host="0.0.0.0", runtime_root="/dev/shm/egressgate-fleet"
+)
 
 
 def provision_nodes(
-    directory: Path, hosts_by_site: dict[str, str], plan: Plan, epsilon: str | None, shard_count: int
-) -> Cluster:
-    """A site's three replicas share its host. The vendor's groups are spread over vendor0 to vendor3."""
+    directory: Path, sites: Sequence[AdapterSite], vendor_hosts: Sequence[str], arguments: argparse.Namespace
+) -> None:
+    """A site's three replicas share its host. Each of the three `vendor_hosts` is a zone."""
 
     def list_vendor_addresses(count: int, port: int) -> tuple[Address, ...]:
-        return tuple(Address(f"vendor{index}", port) for index in range(count))
+        return tuple(
+            Address(vendor_hosts[index % 3], port + index // 3 * PORTS_PER_NODE) for index in range(count)
+        )
 
     vendor = VendorLayout(
         name="vendor.example",
-        witness_groups=(list_vendor_addresses(4, 10000),),
+        witness_groups=(list_vendor_addresses(arguments.witnesses, 10000),),
         model_log=list_vendor_addresses(3, 11000),
-        shards=repeat_groups([list_vendor_addresses(3, 12000)], shard_count),
+        shards=repeat_groups([list_vendor_addresses(3, 12000)], arguments.shards),
         settings=_SETTINGS,
     )
-    definitions = []
-    for name, host in hosts_by_site.items():
-        replicas = tuple(Address(host, 10000 + index * PORTS_PER_NODE) for index in range(3))
-        layout = SiteLayout(name=name, replicas=replicas, settings=_SETTINGS)
-        definitions.append(SiteDefinition(layout, build_budget(epsilon=epsilon), plan))
+    definitions, plan = [], sites[0].build_plan()
+    for site in sites:
+        replicas = tuple(Address(site.link.host, 10000 + index * PORTS_PER_NODE) for index in range(3))
+        layout = SiteLayout(name=site.directory.name, replicas=replicas, settings=_SETTINGS)
+        definitions.append(SiteDefinition(layout, build_budget(epsilon=arguments.epsilon), plan))
     topology = provision_cluster(directory, vendor, definitions)
     nodes = tuple(
         replace(node, metrics_address=node.metrics_address.replace(_SETTINGS.metrics_host, node.host))
@@ -58,11 +63,14 @@ def provision_nodes(
     )
     write_json_file(directory / TOPOLOGY_FILE_NAME, replace(topology, nodes=nodes))
     (directory / "logs").mkdir()
-    return Cluster(directory)
+    for site in () if arguments.no_phases else sites:
+        enable_probes(site.directory)
 
 
-def start_nodes(cluster: Cluster, names: Sequence[str]) -> None:
-    """One launcher forks all of `names`, so that they share its memory, as in `cluster up`."""
+def start_nodes(cluster: Cluster) -> None:
+    """One launcher forks all stopped nodes, so that they share its memory, as in `cluster up`."""
+    processes = ProcessTable(cluster.directory)
+    names = [node.name for node in cluster.nodes if not processes.find_process(node.name)]
     command = [sys.executable, "-m", __name__, cluster.directory, *names]
     with subprocess.Popen(command, stdout=subprocess.PIPE).stdout as output:
         if output.read() != LAUNCHED_MESSAGE:

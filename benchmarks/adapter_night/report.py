@@ -28,7 +28,7 @@ _SHORT_LABELS = {
 
 @dataclass(frozen=True)
 class AdapterNightRecord:
-    kind: str  # A form, or "faults".
+    kind: str  # A form, "faults" or "zone".
     start_time: float
     results: list[AdapterResult]
     polls: list[Poll]
@@ -89,6 +89,8 @@ def format_summary(records: Sequence[AdapterNightRecord], roofline: Roofline) ->
             + f" elections={','.join(str(each['election_count']) for each in summaries)}",
             f" cpu {_format_seconds(median['cpu_seconds'])}",
         ]
+        if faults := median.get("faults"):
+            lines.append(" " + " ".join(f"{name}={count}" for name, count in faults.items()))
         results = sorted(record.results, key=lambda result: result.seconds)
         for percent in (50, 99):
             result = results[compute_percentile(range(len(results)), percent / 100)]

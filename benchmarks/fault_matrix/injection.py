@@ -52,7 +52,7 @@ class FaultInjector:
                 rules.append(f"tcp dport {{ {ports} }} {action}")
         if rules:
             # Both ends drop what they receive. A drop on output would return an error to the sender.
-            _install_rules("fault_matrix", {"input": rules}, self._cleanup)
+            install_rules("fault_matrix", {"input": rules}, self._cleanup)
         if fault.capped_host == self._host:
             self._cap_link()
         processes = ProcessTable(self._cluster.directory)
@@ -95,7 +95,7 @@ class FaultInjector:
         rules = [f"tcp {field} {self._node_ports} drop" for field in ("sport", "dport")]
         first_port, last_port = self._node_ports.split("-")
         with contextlib.ExitStack() as stack:
-            _install_rules("fault_matrix_reboot", {"input": rules, "output": rules}, stack)
+            install_rules("fault_matrix_reboot", {"input": rules, "output": rules}, stack)
             names = [node.name for node in self._cluster.nodes]
             ProcessTable(self._cluster.directory).stop_processes(names, signal.SIGKILL)
             for field in ("sport", "dport"):
@@ -145,7 +145,7 @@ def reset_connections(socket_filter: str) -> None:
     subprocess.run(command, stdout=subprocess.DEVNULL, check=True)
 
 
-def _install_rules(table: str, rules_by_hook: dict[str, list[str]], cleanup: contextlib.ExitStack) -> None:
+def install_rules(table: str, rules_by_hook: dict[str, list[str]], cleanup: contextlib.ExitStack) -> None:
     lines = [f"table inet {table} {{"]
     for hook, rules in rules_by_hook.items():
         lines += [f"chain {hook} {{ type filter hook {hook} priority 0;", *rules, "}"]

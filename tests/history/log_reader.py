@@ -73,10 +73,11 @@ def read_journals(auditor_file: Path, timeout_seconds: float = 60) -> list[Any]:
     return _LogReader(auditor_file, timeout_seconds).read_journals()
 
 
-def read_payload_file(auditor_file: Path, index: int, timeout_seconds: float = 60) -> bytes:
-    """Return the gate's payload file of entry `index` in generation 0."""
+def read_payload_copies(auditor_file: Path, index: int, timeout_seconds: float = 60) -> tuple[bytes, bytes]:
+    """Return the gate's and the shard's payload file of entry `index` in generation 0."""
     reader, skipped = _LogReader(auditor_file, timeout_seconds), {(0, each) for each in range(index)}
-    return decode_body(reader.read_gate_files(0, reader.read_gate_leaves(0, index + 1), skipped)[index])
+    payload = decode_body(reader.read_gate_files(0, reader.read_gate_leaves(0, index + 1), skipped)[index])
+    return payload, reader.read_mirror_file(0, index, len(payload))
 
 
 class _LogReader:
@@ -153,6 +154,19 @@ class _LogReader:
                 return checkpoint, leaves
             else:
                 time.sleep(RETRY_INTERVAL_SECONDS)
+
+    def read_mirror_file(self, generation: int, index: int, size_bytes: int) -> bytes:
+        roster_notes = self._call_gate("/v1/policy", {})["ledger"]["roster_notes"]
+        roster = parse_statement(roster_notes[-1], "roster", Roster, None)
+        mirror = parse_statement(roster.enrolment, "enrolment", Enrolment, None).mirror
+        assert mirror is not None
+        request = {"roster_notes": roster_notes, "generation": generation, "index": index, "file_index": 0}
+        chunk_count = -(-size_bytes // CHUNK_SIZE_BYTES)
+        ranges = ({"start": start, "end": min(start + 4, chunk_count)} for start in range(0, chunk_count, 4))
+        return b"".join(
+            self._call_group(mirror.urls, "/v1/mirror-chunks", request | each, mirror.shard)["data"]
+            for each in ranges
+        )
 
     def read_other_checkpoints(self, roster_notes: list[str]) -> dict[str, bytes]:
         """Return the checkpoint of each replica and witness that answers, by URL."""

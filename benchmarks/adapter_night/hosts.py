@@ -1,0 +1,247 @@
+"""The adapter night on separate machines, whose clocks must agree. The steps, in order:
+
+provision  once; then copy --dir to every machine
+start      on every machine: its inputs, links and nodes. Run again, it starts the nodes that have stopped
+night      on every machine, with the same options, as often as the budget allows
+collect    on every machine: checks its sites' history, and writes its results
+report     once, on the files that `collect` wrote
+compare    on every started machine: Flower or plain TCP, whose server on the first vendor host prints times
+
+`start` enables forwarding and adds namespaces and nftables rules, which stay, so use disposable machines.
+"""
+
+import argparse
+import contextlib
+import json
+import math
+import os
+import subprocess
+import sys
+from collections import Counter
+from collections.abc import Sequence
+from concurrent.futures import ProcessPoolExecutor
+from dataclasses import dataclass, replace
+from pathlib import Path
+
+import msgspec
+
+from benchmarks.adapter_night import comparison, links
+from benchmarks.adapter_night.arguments import add_fleet_arguments, add_night_arguments, list_fleet
+from benchmarks.adapter_night.inputs import save_day
+from benchmarks.adapter_night.machine import Machine, find_interface
+from benchmarks.adapter_night.nights import (
+    CPU_SAMPLE_INTERVAL_SECONDS,
+    NightInterval,
+    run_night,
+    start_clients,
+)
+from benchmarks.adapter_night.nodes import provision_nodes, start_nodes
+from benchmarks.adapter_night.report import AdapterNightRecord, format_summary, print_night
+from benchmarks.adapter_night.roofline import Rates, Roofline, compute_roofline, measure_rates
+from benchmarks.fleet_night import QUERY_COUNT, record_history
+from egressgate.cluster.control import Cluster
+from tests.history.checker import check_history
+
+_FLEET_FILE_NAME, _SETUP_FILE_NAME = "fleet.json", "setup.json"
+
+
+@dataclass(frozen=True)
+class SiteMachineSetup:
+    rates: Rates
+    link_pids: list[int]
+
+
+@dataclass(frozen=True)
+class MachineResults:
+    fleet_site_count: int
+    nights: list[AdapterNightRecord]
+    roofline: Roofline | None  # This machine's compute, and the fleet's network. None without sites.
+    violations: list[str]
+
+
+def provision_hosts(arguments: argparse.Namespace) -> None:
+    fleet = list_fleet(arguments.dir, arguments.input_directory, arguments)
+    provision_nodes(arguments.dir, fleet, arguments.vendor_hosts, arguments)
+    comparison.write_certificate(arguments.dir, arguments.vendor_hosts[0])
+    (arguments.dir / _FLEET_FILE_NAME).write_text(json.dumps(vars(arguments), default=str))
+
+
+def load_options(directory: Path) -> argparse.Namespace:
+    return argparse.Namespace(**json.loads((directory / _FLEET_FILE_NAME).read_text()))
+
+
+def load_machine(directory: Path, host: str) -> Machine:
+    options = load_options(directory)
+    fleet = list_fleet(directory, Path(options.input_directory), options)
+    if host in options.vendor_hosts:
+        return Machine(Cluster(directory, host), fleet, [], [], find_interface(options.site_hosts[0]))
+    cluster, sites = Cluster(directory), fleet[options.site_hosts.index(host) :: len(options.site_hosts)]
+    cluster.nodes = [node for site in sites for node in cluster.topology.select_by_host(site.link.host)]
+    return Machine(cluster, fleet, sites, [])
+
+
+def load_setup(directory: Path) -> SiteMachineSetup:
+    return msgspec.json.decode((directory / _SETUP_FILE_NAME).read_bytes(), type=SiteMachineSetup)
+
+
+def enter_machine(directory: Path, host: str) -> Machine:
+    """Return the started machine. If it has sites, also enter their router's namespace."""
+    machine = load_machine(directory, host)
+    if not machine.sites:
+        return machine
+    links.enter_host(f"{host}-router")
+    return replace(machine, link_pids=load_setup(directory).link_pids)
+
+
+def start_machine(arguments: argparse.Namespace) -> None:
+    directory, host = arguments.dir, arguments.host
+    sites = load_machine(directory, host).sites
+    if not (links.NAMESPACE_DIRECTORY / host).exists():
+        subprocess.run(["ip", "netns", "attach", host, str(os.getpid())], check=True)
+    if sites and not (directory / _SETUP_FILE_NAME).exists():
+        links.create_site_router(f"{host}-router")
+        link_pids = links.create_links([site.link for site in sites], directory, f"{host}-router", host)
+        setup = SiteMachineSetup(measure_rates(directory), link_pids)
+        with ProcessPoolExecutor(len(os.sched_getaffinity(0))) as executor:
+            list(executor.map(save_day, sites))
+        (directory / _SETUP_FILE_NAME).write_bytes(msgspec.json.encode(setup))
+    start_nodes(enter_machine(directory, host).cluster)
+    os.sync()
+
+
+def run_nights(arguments: argparse.Namespace) -> None:
+    machine = enter_machine(arguments.dir, arguments.host)
+    start_time = arguments.start_time
+    with contextlib.ExitStack() as stack:
+        clients = start_clients(machine.sites, arguments, stack)
+        for index, kind in enumerate(arguments.kinds, len(list(arguments.dir.glob("night-*.json")))):
+            (night_file := arguments.dir / f"night-{index:03}.json").touch()  # A failed night uses a window.
+            interval = NightInterval(start_time, start_time + arguments.duration_seconds)
+            lead_seconds = arguments.read_lead_seconds + 1 if kind == "serve" else 1
+            record = run_night(
+                machine, clients, index, kind, arguments, lead_seconds=lead_seconds, interval=interval
+            )
+            night_file.write_bytes(msgspec.json.encode(record))
+            seconds = max((result.seconds for result in record.results), default=0)
+            print(f"{kind} night: max_seconds={seconds:.2f}", dict(record.measurements["faults"]), flush=True)
+            start_time += arguments.interval_seconds
+
+
+def run_comparison(arguments: argparse.Namespace) -> None:
+    machine, system = enter_machine(arguments.dir, arguments.host), arguments.system
+    server_host = load_options(arguments.dir).vendor_hosts[0]
+    if machine.sites or arguments.host == server_host:
+        process = comparison.start_program(
+            system, arguments.dir, server_host, machine.fleet, machine.sites, arguments
+        )
+        for measurements in comparison.read_rounds(process):
+            comparison.print_measurements(system, measurements)
+
+
+def collect_results(arguments: argparse.Namespace) -> None:
+    machine, roofline, violations = enter_machine(arguments.dir, arguments.host), None, []
+    contents = (path.read_bytes() for path in sorted(arguments.dir.glob("night-*.json")))
+    nights = [msgspec.json.decode(content, type=AdapterNightRecord) for content in contents if content]
+    results = [result for night in nights for result in night.results]
+    if machine.sites:
+        (history_file := arguments.dir / "history.jsonl").unlink(missing_ok=True)
+        with contextlib.ExitStack() as stack:
+            record_history(
+                history_file, machine.sites, results, start_clients(machine.sites, arguments, stack)
+            )
+        violations = list(map(str, check_history([history_file]).violations))
+        rates, core_count = load_setup(arguments.dir).rates, len(os.sched_getaffinity(0))
+        local, fleet = (
+            compute_roofline(sites, rates, core_count) for sites in (machine.sites, machine.fleet)
+        )
+        roofline = replace(fleet, cpu_seconds=local.cpu_seconds, disk_seconds=local.disk_seconds)
+    for result in results:
+        result.calls.clear()
+    arguments.output.write_bytes(
+        msgspec.json.encode(MachineResults(len(machine.fleet), nights, roofline, violations))
+    )
+
+
+def merge_records(parts: Sequence[AdapterNightRecord]) -> AdapterNightRecord:
+    """Combine the machines' records of one night. CPU time counts until the fleet's last receipt."""
+    results = [result for part in parts for result in part.results]
+    sample_index = math.ceil(max(result.seconds for result in results) / CPU_SAMPLE_INTERVAL_SECONDS)
+    cpu_seconds, faults = Counter[str](), Counter[str]()
+    for part in parts:
+        samples = part.measurements["cpu_samples"]
+        cpu_seconds.update(samples[: sample_index + 1][-1])
+        faults.update(part.measurements["faults"])
+        if len(samples) < sample_index:  # --duration-seconds was too short.
+            faults["machines_that_ended_early"] += 1
+    measurements = {
+        "machine_count": len(parts),
+        "cpu_seconds": {label: round(seconds, 3) for label, seconds in sorted(cpu_seconds.items())},
+        "uplink_copies": round(sum(part.measurements["uplink_copies"] for part in parts), 3),
+        "election_count": sum(part.measurements["election_count"] for part in parts),
+        "faults": faults,
+    }
+    polls = [poll for part in parts for poll in part.polls]
+    return replace(parts[0], results=results, polls=polls, measurements=measurements)
+
+
+def report_results(arguments: argparse.Namespace) -> None:
+    machines = [msgspec.json.decode(path.read_bytes(), type=MachineResults) for path in arguments.files]
+    rooflines = [machine.roofline for machine in machines if machine.roofline]
+    roofline = max(rooflines, key=lambda each: each.compute_seconds("api"))
+    print(msgspec.json.encode({"roofline": roofline}).decode())
+    parts = [night for machine in machines for night in machine.nights]
+    records = [
+        merge_records([part for part in parts if part.start_time == start_time])
+        for start_time in sorted({part.start_time for part in parts if part.results})
+    ]
+    errors = [violation for machine in machines for violation in machine.violations]
+    violation_count, expected_count = len(errors), QUERY_COUNT * machines[0].fleet_site_count
+    for index, record in enumerate(records):
+        print_night(record, roofline)
+        if (count := sum(result.delivered_count for result in record.results)) != expected_count:
+            errors.append(f"night {index} has {count} delivered releases instead of {expected_count}")
+    print(f"{violation_count} violations\n{format_summary(records, roofline)}")
+    sys.exit("\n".join(errors) or 0)
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(
+        description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
+    )
+    functions = {
+        "provision": provision_hosts,
+        "start": start_machine,
+        "night": run_nights,
+        "collect": collect_results,
+        "report": report_results,
+        "compare": run_comparison,
+    }
+    steps = parser.add_subparsers(required=True, dest="step")
+    provision, start, night, collect, report, compare = map(steps.add_parser, functions)
+    for step in (provision, start, night, collect, compare):
+        step.add_argument("--dir", type=lambda text: Path(text).resolve(), required=True)
+    for step in (start, night, collect, compare):
+        step.add_argument("--host", required=True, help="this machine, as `provision` named it")
+    add_fleet_arguments(provision)
+    provision.add_argument("--vendor-hosts", nargs=3, required=True, help="the faults affect the second")
+    provision.add_argument("--site-hosts", nargs="+", required=True, help="sites are assigned round-robin")
+    provision.add_argument("--input-directory", type=Path, required=True, help="on each of --site-hosts")
+    add_night_arguments(night)
+    night.add_argument(
+        "--kinds", nargs="+", choices=("api", "serve", "command", "faults", "zone"), default=["api"]
+    )
+    night.add_argument("--start-time", type=float, required=True, help="of the first night, in POSIX seconds")
+    night.add_argument("--duration-seconds", type=float, default=35, help="faults then end, and checks start")
+    night.add_argument("--interval-seconds", type=float, default=75, help="between the nights' start times")
+    collect.add_argument("--output", type=Path, required=True)
+    collect.set_defaults(releaser_processes=None, no_auditors=False)
+    report.add_argument("files", type=Path, nargs="+")
+    comparison.add_comparison_arguments(compare)
+    compare.add_argument("--system", choices=comparison.SYSTEMS, required=True)
+    arguments = parser.parse_args()
+    os.environ["OPENBLAS_NUM_THREADS"] = "1"  # The launcher and the clients' server fork after importing it.
+    functions[arguments.step](arguments)
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,96 @@
+"""Runs and measures one machine's share of a night."""
+
+import argparse
+import contextlib
+import datetime
+import os
+import time
+from collections.abc import Sequence
+from typing import NamedTuple
+
+from benchmarks import fleet_measurements as measure
+from benchmarks.adapter_night.clients import AdapterNight, serve_site_auditor, serve_site_releaser
+from benchmarks.adapter_night.faults import PeakFaults, reset_vendor_connections
+from benchmarks.adapter_night.inputs import AdapterSite, count_payload_bytes
+from benchmarks.adapter_night.machine import Machine
+from benchmarks.adapter_night.nodes import start_nodes
+from benchmarks.adapter_night.report import AdapterNightRecord
+from benchmarks.fleet_night import FleetClients
+
+_POLL_INTERVAL_SECONDS = 0.005
+CPU_SAMPLE_INTERVAL_SECONDS = 0.25
+
+
+class NightInterval(NamedTuple):
+    """The POSIX times that separate machines agree on. Faults last, and checks wait, until `end_time`."""
+
+    start_time: float
+    end_time: float
+
+
+def start_clients(
+    sites: Sequence[AdapterSite], arguments: argparse.Namespace, stack: contextlib.ExitStack
+) -> FleetClients:
+    return FleetClients(sites, arguments, stack, serve_site_releaser, serve_site_auditor, 1)
+
+
+def run_night(
+    machine: Machine,
+    clients: FleetClients,
+    night_index: int,
+    kind: str,
+    arguments: argparse.Namespace,
+    *,
+    lead_seconds: float = 0,
+    interval: NightInterval | None = None,
+) -> AdapterNightRecord:
+    """Without `interval`, it starts `lead_seconds` after its preparation, and ends with its releases."""
+    with contextlib.ExitStack() as stack:
+        faults = PeakFaults(machine, kind, machine.fleet[0].seed + night_index, stack)
+        nodes = machine.cluster.get_status()
+        labels = measure.label_processes(nodes) | clients.label_processes()
+        labels |= dict.fromkeys(machine.link_pids, "links")
+        survivors = [node for node in nodes if node.name not in faults.victim_names]
+        election_count = measure.sum_metric(survivors, "raft_elections_total")
+        for site in machine.sites if arguments.close_connections else ():
+            reset_vendor_connections(site.link)
+        if interval and time.time() + lead_seconds > interval.start_time:
+            raise TimeoutError(f"night {night_index} was not prepared {lead_seconds} s before its start time")
+        start_time, end_time = interval or (time.time() + lead_seconds, 0)
+        night = AdapterNight(
+            window=datetime.datetime.now(datetime.UTC).date() - datetime.timedelta(days=night_index),
+            start_time=start_time,
+            is_single_query=False,
+            form=kind if kind in ("serve", "command") else "api",
+            read_lead_seconds=arguments.read_lead_seconds,
+        )
+        clients.schedule_night(night)
+
+        time.sleep(max(0, start_time - time.time() - 0.05))
+        cpu_seconds, initial_bytes = measure.read_cpu_seconds(labels), machine.read_uploaded_bytes()
+        cpu_samples = []  # A machine does not know when the other machines' releases end.
+        while time.time() < end_time or not clients.have_releases_ended():
+            time.sleep(_POLL_INTERVAL_SECONDS)
+            faults.apply_due_faults(initial_bytes)
+            if interval and time.time() > start_time + len(cpu_samples) * CPU_SAMPLE_INTERVAL_SECONDS:
+                cpu_samples.append(measure.sum_cpu_by_label(labels, cpu_seconds))
+        clients.wait_for_releases()
+        sent_bytes = sum(machine.read_uploaded_bytes()) - sum(initial_bytes) if machine.sites else 0
+        fleet_bytes = len(machine.fleet) * count_payload_bytes(machine.fleet[0].build_plan())
+        measurements = {
+            "cpu_seconds": measure.sum_cpu_by_label(labels, cpu_seconds),
+            "uplink_copies": round(sent_bytes / fleet_bytes, 4 if interval else 3),
+            "election_count": int(measure.sum_metric(survivors, "raft_elections_total") - election_count),
+            "load_average": round(os.getloadavg()[0]),
+            "faults": faults.count_faults(),
+        }
+        if faults.power_loss_time:
+            measurements["faults"]["at_seconds"] = round(faults.power_loss_time - start_time, 1)
+        if interval:
+            measurements["cpu_samples"] = cpu_samples
+    if faults.victim_names:
+        start_nodes(machine.cluster)
+    time.sleep(1)  # Polls that began during the burst must end.
+    return AdapterNightRecord(
+        kind, start_time, clients.collect_results(), clients.collect_polls(), measurements
+    )
