@@ -19,6 +19,7 @@ If the gate, the shard and enough witnesses disagreed, no command worked again. 
 | A shard stores a superseding chain from `/v1/add-roster` | Rejected on paper. Replicas compare stored rosters by length, and the new chain can be shorter. It arrives with the successor's first entry instead |
 
 A minority of witnesses still [follows the quorum](abandoned-branches.md) without a successor, which would cost a period's budget. The model log follows the shard, now also against the last merge.
+It asks the presented branch's shard, unless the known branch extends or supersedes that. Asking the longer branch's shard blocked revocations after a lost move, and stopped no thief, who can sign any length.
 
 **The owner's archive** refused any branch without its owner rotation, even one that it had only seen committed in a restored gate. It now records how many links it has not seen witnessed.
 

@@ -199,7 +199,6 @@ def test_recovery_reads_a_shard_whose_branch_has_deleted_replica_keys(move):
     )
 
 
-@pytest.mark.xfail(strict=True, raises=ViolationError, reason="the model log asks the shard of the lost move")
 def test_model_log_accepts_a_revocation_after_every_other_party_lost_a_move():
     steps = format_fork_steps("propose shard-1; accept; rotate-replicas 012; rotate-replicas 0", "wait 1")
     assert run_steps(651, parse_steps(steps)).counts["restores of owner"] == 1

@@ -54,8 +54,9 @@ class MirroredChains:
         """
         origin, asked_mirrors = presented.enrolment.origin, set[Mirror]()
         known = self._chains.get(origin, presented)
-        newest = presented if presented.supersedes_branch(known) else max(presented, known, key=_count_links)
-        mirrors = newest.list_mirrors()
+        # The lengths of two branches do not order them: a restore can have lost the longer one.
+        is_outdated = presented.notes[-1] in known.notes or known.supersedes_branch(presented)
+        mirrors = (known if is_outdated else presented).list_mirrors()
         chains = []
         while mirrors := [mirror for mirror in mirrors if mirror not in asked_mirrors]:
             asked_mirrors.add(mirrors[-1])
