@@ -31,7 +31,7 @@ from egressgate.privacy.block_encoding import decode_blocks
 from egressgate.privacy.encodings import INTEGER_SIZES_BYTES, Encoding
 from egressgate.privacy.plan import Plan, Query
 from egressgate.releaser.client import ReleaseClient
-from tests.history.log_reader import read_payload_file
+from tests.history.log_reader import read_payload_copies
 
 
 def build_plan(rank: int, encoding: Encoding) -> Plan:
@@ -72,7 +72,7 @@ async def time_releases(cluster: Cluster, plan: Plan, arguments: argparse.Namesp
             raise ValueError(f"not every query was newly delivered: {report}")
         if age_days == 0:
             release = report.releases[-1]
-            payload = read_payload_file(site_directory / "auditor.toml", release.index)
+            _, payload = read_payload_copies(site_directory / "auditor.toml", release.index)
             errors = (decode_blocks(payload, adapter.size, adapter.payload_encoding) - totals) / GRID_BOUND
             if abs((ratio := np.sqrt(np.mean(errors**2)) / release.sigma) - 1) > 0.015:
                 raise ValueError(f"the adapter's errors are {ratio:.4f} times its sigma")
