@@ -10,7 +10,7 @@
 5. An attempt is timely while it gets heartbeats, so a request waits in a server's queue without a copy.
 6. A second slow server shows an overload. The delay is then long, because a copy only adds to the load.
 7. A transfer that keeps moving gets at most one copy. Copies share a link, and make each other slow or lost.
-8. An attempt with chunks is neither slow nor lost for `chunk_seconds`, and then gets one copy at a time.
+8. An attempt with chunks is not slow for `chunk_seconds`, is lost later, and gets one copy at a time.
 
 Safety depends on none of this, because every request is idempotent.
 """
@@ -29,6 +29,7 @@ from egressgate.transport.timing import (
     HANDSHAKE_TIMEOUT_SECONDS,
     LIVE_SERVER_OVERDUE_SECONDS,
     MIN_BYTES_PER_SECOND,
+    MIN_CHUNK_OVERDUE_SECONDS,
     MIN_OVERDUE_SECONDS,
     MIN_REPEAT_SECONDS,
     MIN_SHARED_BYTES_PER_SECOND,
@@ -51,6 +52,7 @@ class ScheduledAttempt(Generic[Target]):
     needs_new_connection: bool  # Its path was silent, or another was, so its old connections may be dead.
     backoff_seconds: float = 0.0  # Extends the delay of a hedge.
     min_loss_time: float = -math.inf  # Spaces the hedges on a path that is known to be lost.
+    min_loss_delay_seconds: float = 0.0  # From the loss time that its connection reports.
     is_overdue: bool = False
     has_connected: bool = False
     progress: RequestProgress | None = None
@@ -60,7 +62,8 @@ class ScheduledAttempt(Generic[Target]):
         if self.progress is None:
             return math.inf
         # A long transfer outlasts a few retransmissions.
-        loss_time = self.progress.loss_time + min(self.progress.transfer_seconds, LIVE_SERVER_OVERDUE_SECONDS)
+        delay_seconds = max(self.progress.transfer_seconds, self.min_loss_delay_seconds)
+        loss_time = self.progress.loss_time + min(delay_seconds, LIVE_SERVER_OVERDUE_SECONDS)
         return max(loss_time, self.min_loss_time)
 
     def may_have_arrived(self) -> bool:
@@ -380,7 +383,12 @@ class CallSchedule(Generic[Target]):
                 max(loss_seconds, self._queue_seconds), LIVE_SERVER_OVERDUE_SECONDS
             )
         if self._chunk_seconds:
-            attempt.min_loss_time = now + self._chunk_seconds
+            attempt.min_loss_delay_seconds = min(self._chunk_seconds, MIN_CHUNK_OVERDUE_SECONDS)
+            # A relay reports a loss without its time.
+            is_direct = candidate.via is None
+            attempt.min_loss_time = now + (
+                attempt.min_loss_delay_seconds if is_direct else self._chunk_seconds
+            )
         self.running.append(attempt)
         return attempt
 

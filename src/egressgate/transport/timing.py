@@ -12,6 +12,7 @@ LIVE_SERVER_OVERDUE_SECONDS = 3.0
 # the previous one's latency. A new connection takes eight round trips where a used one takes one.
 CHUNK_LATENCY_FACTOR = 10
 # That time is between these. The second is twice the time for which a transfer sizes its requests.
+# The first also postpones the loss of a silent connection, so that TCP's own retransmission comes first.
 MIN_CHUNK_OVERDUE_SECONDS = 1.0
 MAX_CHUNK_OVERDUE_SECONDS = 6.0
 # A transfer counts as progress at this rate. A slower one earns only its share of the time.

@@ -585,3 +585,20 @@ def test_heartbeats_that_wake_the_call_give_the_same_hedge_times(
         return answers.replies["b"] - start_time
 
     assert run_simulation(time_call()) == pytest.approx(expected_seconds, abs=0.02)
+
+
+@pytest.mark.parametrize(
+    ("behaviour", "expected_targets", "max_seconds"),
+    [
+        (Behaviour(NEVER, is_acknowledged=False), "ab", 1.5),
+        (Behaviour(1, is_acknowledged=False), "a", 1.1),
+        (Behaviour(5, is_acknowledged=True), "a", 5.1),
+    ],
+    ids=["silent host", "retransmission timeout", "proxy buffer"],
+)
+def test_chunks_are_repeated_early_only_after_a_lasting_silence(
+    behaviour: Behaviour, expected_targets: str, max_seconds: float
+) -> None:
+    network = Network(lambda candidate, _: behaviour if candidate.target == "a" else HEALTHY)
+    assert network.run_call(has_chunks=True) < max_seconds
+    assert "".join(candidate.target for candidate, _ in network.requests) == expected_targets
