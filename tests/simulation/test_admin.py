@@ -204,28 +204,21 @@ def test_model_log_accepts_a_revocation_after_every_other_party_lost_a_move():
     assert run_steps(651, parse_steps(steps)).counts["restores of owner"] == 1
 
 
+def test_successor_supersedes_a_lost_override_on_half_of_the_new_witnesses():
+    steps = (
+        "backup a; down witnesses 12; set-witnesses 1 override; restore a gate owner; up witnesses; "
+        "rotate-auditor; set-witnesses 1 override"
+    )
+    assert run_steps(1, parse_steps(steps)).counts["successors"] == 1
+
+
 @pytest.mark.xfail(strict=True, raises=ViolationError, reason="`gate recover` fails with roster-fork")
-@pytest.mark.parametrize(
-    ("seed", "steps"),
-    [
-        (
-            3061691,
-            "backup b0; down witnesses 01; release 1; set-witnesses 1 override; restart witnesses; "
-            "release 2; backup b1; restore b0 gate shard-0; recover; restore b1 gate",
-        ),
-        (
-            3061860,
-            "release 6; backup b0; release 0; backup b1; down witnesses; audit; up witnesses; wait 1; "
-            "down witnesses 0; set-witnesses 0; up witnesses; wait 1; restore b0 gate witnesses; clock "
-            "owner -2400 0; release 0; recover; down witnesses 12; set-witnesses 1 override; "
-            "set-witnesses 1; restore b1 gate shard-0 owner; up witnesses; wait 1; clock gate 2400; "
-            "release 6; recover; resume; set-witnesses 1 override",
-        ),
-    ],
-    ids=["successor-on-shard", "branch-on-new-witnesses"],
-)
-def test_site_recovers_from_a_roster_fork_at_a_lost_override(seed, steps):
-    assert run_steps(seed, parse_steps(steps)).counts["restores of gate"] == 2
+def test_successor_supersedes_a_later_generation_on_the_shard():
+    steps = (
+        "backup b0; down witnesses 01; release 1; set-witnesses 1 override; restart witnesses; "
+        "release 2; backup b1; restore b0 gate shard-0; recover; restore b1 gate"
+    )
+    assert run_steps(3061691, parse_steps(steps)).counts["successors"] == 2
 
 
 @pytest.mark.parametrize("mutation", MUTATIONS)

@@ -219,10 +219,10 @@ def drop_stale_reports(store: LogStore[Any], reports: list[Report]) -> list[Repo
     if not differing:
         return reports
     chain, witnessed = store.get_witnessed_chain(), store.head.checkpoint
-    # A lost override can name other witnesses.
+    # An override, whether lost or not yet witnessed, can name other witnesses.
     later_chains = [each.chain for each in differing if each.chain.notes[: len(chain.notes)] == chain.notes]
     keys = [report.witness_key for report in differing]
-    if any(intersects_every_quorum(each.roster, keys) for each in (chain, *later_chains)):
+    if any(intersects_every_quorum(each.roster, keys) for each in (chain, store.state.chain, *later_chains)):
         return reports
 
     def is_stale(report: Report) -> bool:
