@@ -4,7 +4,7 @@
 
 The senders are the product's transfer, hedges, HTTP and TLS. The three receivers only note the chunks, and
 there is no gate, so five cores can fill the vendor's link. "plain" is one request on one open connection.
-It needs root, cc, tc and nft. Copies include headers and dropped packets, so one copy is 1.04.
+It needs root, cc, tc and nft. Copies include headers and dropped packets, so one copy is about 1.03.
 """
 
 import argparse
@@ -14,10 +14,8 @@ import itertools
 import json
 import mmap
 import multiprocessing
-import os
 import random
 import subprocess
-import sys
 import tempfile
 import time
 from collections.abc import Iterator
@@ -28,9 +26,11 @@ import msgspec
 import uvloop
 
 from benchmarks.adapter_night import links
+from benchmarks.adapter_night.arguments import add_fleet_arguments, list_fleet
+from benchmarks.adapter_night.inputs import count_payload_bytes
 from benchmarks.adapter_night.nodes import provision_nodes
-from benchmarks.chunk_transfer import build_plan
 from egressgate.api.payloads import MissingChunks
+from egressgate.cluster.control import Cluster
 from egressgate.gate.config import GateConfig
 from egressgate.ledger.payload_file import PayloadFile, count_chunks, describe_payload
 from egressgate.shard.config import ShardConfig
@@ -125,11 +125,14 @@ def filter_packets(rules: str) -> Iterator[None]:
     subprocess.run([*command, "delete table ip faults"], check=True)
 
 
-def run_benchmark(arguments: argparse.Namespace, directory: Path, stack: contextlib.ExitStack) -> None:
-    site_links, file = links.choose_links(arguments.sites, 1), describe_payload(bytes(arguments.size_bytes))
+def run_benchmark(arguments: argparse.Namespace, directory: Path) -> None:
+    sites = list_fleet(directory, directory, arguments)
+    file = describe_payload(bytes(count_payload_bytes(sites[0].build_plan())))
+    links.create_links(site_links := [site.link for site in sites], directory, "site-router", "vendor-router")
     links.VENDOR_RATE_MBIT = arguments.vendor_mbit
-    links.create_links(site_links, directory, stack)
-    nodes = provision_nodes(directory, {"site": site_links[0].host}, build_plan(2**20), None, 1).nodes
+    links.limit_vendor_rate("vendor-router")
+    provision_nodes(directory, sites[:1], ("vendor0", "vendor1", "vendor2"), arguments)
+    nodes = Cluster(directory).nodes
     replicas = [node for node in nodes if node.group == "shard-0"]
     gate_config = load_config(directory / next(node for node in nodes if node.site).config_file, GateConfig)
     received_flags, pipes = mmap.mmap(-1, arguments.sites * file.chunk_count), []
@@ -176,18 +179,15 @@ def main() -> None:
     parser = argparse.ArgumentParser(
         description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
     )
-    parser.add_argument("--sites", type=int, default=340)
+    add_fleet_arguments(parser)
     parser.add_argument("--vendor-mbit", type=int, default=links.VENDOR_RATE_MBIT)
-    parser.add_argument("--size-bytes", type=int, default=1_085_568, help="default: the night's adapter")
     parser.add_argument("--modes", nargs="+", choices=("chunks", "plain"), default=["chunks", "plain"])
     parser.add_argument("--faults", nargs="+", choices=FAULTS, default=["none"])
     parser.add_argument("--repeats", type=int, default=3)
     arguments = parser.parse_args()
-    if subprocess.check_output(["ip", "netns", "identify"], text=True).strip() != "site-router":
-        script = links.EMULATED_HOSTS_DIRECTORY / "run"
-        os.execv(script, [script, "0", sys.executable, "-m", __spec__.name, *sys.argv[1:]])
-    with tempfile.TemporaryDirectory(prefix="shared-link-") as directory, contextlib.ExitStack() as stack:
-        run_benchmark(arguments, Path(directory), stack)
+    links.enter_emulated_network(__spec__.name)
+    with tempfile.TemporaryDirectory(prefix="shared-link-") as directory:
+        run_benchmark(arguments, Path(directory))
 
 
 if __name__ == "__main__":
