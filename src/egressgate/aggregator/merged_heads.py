@@ -4,9 +4,9 @@ import asyncio
 import logging
 from collections.abc import Collection, Mapping
 
-from egressgate.aggregator.mirror_heads import batch_by_shard
 from egressgate.aggregator.session import Session
 from egressgate.api.expiry import ADD_MERGED_HEADS, MergedHeads
+from egressgate.api.vendor import MAX_BATCH_SITE_COUNT
 from egressgate.errors import EgressGateError
 from egressgate.ledger.roster import Enrolment, Mirror, TreeHead
 from egressgate.lineage.version_payload import FleetUsage
@@ -21,25 +21,32 @@ async def report_merged_heads(
     deferred_sites: Collection[str],
     located_enrolments: Mapping[int, Enrolment],
 ) -> None:
-    """`usage` is that of a logged version. A failure only delays the expiry until the next merge."""
-    heads = {
-        site.origin: tuple(TreeHead(each.end, each.root) for each in site.ranges)
-        for site in usage.sites
-        if site.ranges and site.site not in deferred_sites  # Their shard may be unreachable.
-    }
-    enrolments = {**session.load_enrolments(), **located_enrolments}  # The registry may lack a move.
-    enrolments = {slot: each for slot, each in enrolments.items() if each.origin in heads}
+    """`usage` is that of a logged version. A failure only delays the expiry until the next merge.
 
-    async def report_to_shard(mirror: Mirror, batches: list[list[int]]) -> None:
+    Every shard gets every site's heads, because any may be a former one.
+    """
+    heads = [
+        (site.origin, tuple(TreeHead(each.end, each.root) for each in site.ranges))
+        for site in usage.sites
+        if site.ranges
+    ]
+    enrolments = {**session.load_enrolments(), **located_enrolments}.values()  # The registry may lack a move.
+    mirrors = {each.mirror.shard: each.mirror for each in enrolments if each.mirror}
+    # A shard whose sites are all deferred may be unreachable, and the merge has already waited for it.
+    skipped_shards = mirrors.keys() - {
+        each.mirror.shard for each in enrolments if each.mirror and each.site not in deferred_sites
+    }
+    mirrors |= {each.shard: each for each in (session.config.shards if session.config else ())}
+
+    async def report_to_shard(mirror: Mirror) -> None:
         try:
             group = ShardClient(session.http, session.get_shard_urls(mirror))
-            for slots in batches:
-                origins = [enrolments[slot].origin for slot in slots]
-                message = MergedHeads(heads_by_origin={origin: heads[origin] for origin in origins})
+            for start in range(0, len(heads), MAX_BATCH_SITE_COUNT):
+                message = MergedHeads(heads_by_origin=dict(heads[start : start + MAX_BATCH_SITE_COUNT]))
                 reply = await group.call(ADD_MERGED_HEADS, message, session.shard_timeout_seconds)
                 if reply.payload_retention_days is None:
                     break
         except EgressGateError as error:
             logger.info("%s expires no further payloads until the next merge: %s", mirror.shard, error)
 
-    await asyncio.gather(*(report_to_shard(*item) for item in batch_by_shard(enrolments).items()))
+    await asyncio.gather(*(report_to_shard(mirrors[name]) for name in mirrors if name not in skipped_shards))

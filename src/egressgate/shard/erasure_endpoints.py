@@ -84,12 +84,15 @@ class ErasureEndpoints:
         return ExpirySettings(payload_retention_days=days)
 
     async def _add_merged_sizes(self, key: str, heads: tuple[TreeHead, ...]) -> None:
-        """Ignore a head that is not of the mirror's tree. The next merge reports it again."""
+        """Ignore a head that contradicts the mirror's tree. The next merge reports it again."""
         sizes = [0] * len(heads)
         for mirror in (await self._replica.confirm_state(key)).list_site_mirrors():
             for head in heads[mirror.generation : mirror.generation + 1]:
-                is_stored = head.size <= mirror.ledger.size
-                if is_stored and head.root == self._store.segments.compute_root(mirror, head.size).hex():
+                if (
+                    head.size > mirror.ledger.size
+                ):  # As on a former shard. No later version reads these indexes.
+                    sizes[mirror.generation] = mirror.ledger.size
+                elif head.root == self._store.segments.compute_root(mirror, head.size).hex():
                     sizes[mirror.generation] = head.size
         if any(sizes):
             await self._replicate_facts(key, ErasureFacts(merged_sizes=tuple(sizes)))

@@ -108,11 +108,7 @@ async def test_shard_whose_erased_payloads_are_back_signs_an_empty_statement(ven
     assert await restore_and_read([EMPTY_BACKUP] * 3) is None  # The earlier statement is still true.
 
 
-@pytest.mark.parametrize(
-    "shard_index",
-    [1, pytest.param(0, marks=pytest.mark.xfail(strict=True, reason="merges do not tell a former shard"))],
-    ids=["present", "former"],
-)
+@pytest.mark.parametrize("shard_index", [1, 0], ids=["present", "former"])
 def test_payload_that_is_merged_after_a_move_expires(shard_index):
     @simulate_vendor(site_count=1, shard_count=2)
     async def run_scenario(vendor):
