@@ -77,6 +77,9 @@ class ReadEndpoints:
     async def _read_chunks(self, message: ReleaseChunksRequest, _: Request) -> Chunks:
         log, generation, index = self._log, message.generation, message.index
         log.check_serving()
+        if generation < log.store.generation and index >= log.store.get_head(generation).witnessed_size:
+            await log.confirm_leadership()  # A follower may lack the late entries of an ended generation.
+            raise NotFoundError(f"the gate has lost entry {index} of the ended generation {generation}")
         if generation > log.store.generation or index >= log.store.get_head(generation).witnessed_size:
             raise UnavailableError(f"this replica has no witnessed entry {index} of generation {generation}")
         if not (files := log.store.state.list_files(log.store.read_leaf(generation, index)[0])):

@@ -32,10 +32,15 @@ class PayloadReader:
         unfinished = Finding("unfinished", "not every payload file has been checked")
         self.assessment, self.checked_positions = Assessment(lags=[unfinished]), set()
         for generation, log in list(self._history.copies.items()):
+            lost_indexes = []
             for index in range(log.size):
                 try:
                     payload = await self.fetch_file(generation, index, timeout_seconds)
                 except EgressGateError as error:
+                    # A gate that has lost an entry of an ended generation cannot log the loss of its file.
+                    if isinstance(error, NotFoundError) and generation < self._history.position[0]:
+                        lost_indexes.append(index)
+                        continue
                     source = f"gate, in the payload of entry {index} of generation {generation}"
                     if isinstance(error, VerificationError) and error.check == "payload-digest":
                         self.assessment.violations.append(Finding.from_error(error, source))
@@ -48,4 +53,8 @@ class PayloadReader:
                     self.checked_positions.add((generation, index))
                     if handle_file is not None:
                         handle_file(generation, index, payload)
+            if lost_indexes:
+                entries = ", ".join(f"entry {index}" for index in lost_indexes)
+                detail = f"the gate has lost these of generation {generation}, so their files are unchecked"
+                self.assessment.warnings.append(Finding("payload-lost", f"{detail}: {entries}"))
         self.assessment.lags.remove(unfinished)
