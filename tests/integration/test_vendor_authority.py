@@ -27,9 +27,9 @@ from tests.support.release_load import LOAD_PLAN, run_audit_load, run_release_lo
 NEW_AUTHORITY = ("operator", "vendor", "renew-certificates", "--new-authority")
 
 
-def install_files(cluster: MachineCluster, site: str | None = None) -> None:
+def install_files(cluster: MachineCluster, site: str | None = None, skipped_role: str = "") -> None:
     """Copy the TLS files to each node of `site`, or of the vendor, and wait until it has loaded them."""
-    for node in (node for node in cluster.topology.nodes if node.site == site):
+    for node in (node for node in cluster.topology.nodes if node.site == site and node.role != skipped_role):
         target, status = (cluster.directory / node.config_file).parent, cluster.get_node(node.name)
         source = cluster.directory / (f"sites/{site}" if site else "vendor") / target.name
         shutil.copytree(source / "tls", target / "tls", dirs_exist_ok=True)
@@ -167,19 +167,30 @@ def test_load_balancer_serves_both_authorities(tmp_path, balancer_type):
             cluster.run_as("auditor", "audit")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/vendor-credential-tests.md")
-def test_end_of_the_overlap_names_a_site_whose_auditor_is_outdated(tmp_path):
+def test_end_of_the_overlap_cuts_off_neither_an_auditor_nor_an_own_witness(tmp_path):
     with provision_machines(tmp_path, [DEFAULT_PLAN]) as cluster:
         cluster.start_nodes([node.name for node in cluster.nodes])
         cluster.run_release()
+        cluster.run_as("operator", "model", "merge", "--label", "first")
         old_pem = (ca_file := tmp_path / "sites" / SITE / "auditor/outbound-ca.pem").read_bytes()
-        cluster.run_as(*NEW_AUTHORITY)
+        acceptance = (
+            "owner",
+            "roster",
+            "accept-proposal",
+            cluster.run_as(*NEW_AUTHORITY)["authority_sha256"],
+        )
         install_files(cluster)
-        cluster.run_as("operator", "vendor", "distrust-authority")
-        install_files(cluster)
-        accept_authority(cluster)
+        cluster.run_as(*acceptance, expected_exit_code=75)
+        install_files(cluster, SITE, skipped_role="witness")
+        (witness,) = [node for node in cluster.nodes if (node.site, node.role) == (SITE, "witness")]
+        message = cluster.run_as(*acceptance, expected_exit_code=75)["error"]["message"]
+        assert message.endswith(f"again: {witness.url} still trusts the former authority")
+        assert SITE in str(cluster.run_as("operator", "vendor", "end-overlap", expected_exit_code=3))
+
+        install_files(cluster, SITE)
+        cluster.run_as(*acceptance)
         ca_file.write_bytes(old_pem)  # The auditor runs on another machine.
-        result = cluster.run_as("operator", "vendor", "end-overlap", "--cut-off-sites")
+        assert cluster.run_as("operator", "vendor", "end-overlap")["cut_off_sites"] == []
         install_files(cluster)
-        report = cluster.run_as("auditor", "audit", "--timeout", 3, expected_exit_code=None)
-        assert report.get("ok") or result["cut_off_sites"] == [SITE]
+        cluster.run_as("auditor", "model", "pull", "--output", tmp_path / "model")
+        assert cluster.run_as("auditor", "audit")["verdict"] == "proven"

@@ -26,7 +26,10 @@ from egressgate.provision.enrolment import check_note_key
 from egressgate.provision.organisation import OUTBOUND_CA_FILE_NAME
 from egressgate.transport.authority_overlap import is_predecessor, replace_predecessors
 from egressgate.transport.certificates import load_certificates
+from egressgate.transport.config import TlsConfig
 from egressgate.transport.group_client import GroupClient
+from egressgate.transport.http_client import create_internal_client
+from egressgate.transport.interfaces import HttpClient
 
 
 def accept_vendor_key(editor: RosterEditor, key: str, published_key: str | None) -> RosterResult:
@@ -59,19 +62,23 @@ def accept_authority(
             f"authority; ask the vendor: {'; '.join(map(str, errors.values()))}"
         )
 
-    # 2. Every replica has loaded the edited file. Old and new files both work during the overlap.
+    # 2. Every node has loaded the edited file. Old and new files both work during the overlap.
     paths = sorted(editor.organisation.directory.glob(f"*/{OUTBOUND_CA_FILE_NAME}"))
     edit_pem_files([*paths, *filter(None, [config.outbound.ca_file])], edit_pem)
-    if failures := owner.run_operation(functools.partial(_check_replicas, authority, own_authorities)):
+    nodes = editor.organisation.layout.list_nodes()
+    roster_urls = {each.url for each in chain.roster.witnesses}
+    witness_urls = [node.address.url for node in nodes if node.url in roster_urls]
+    check_nodes = functools.partial(_check_nodes, authority, own_authorities, owner.config.tls, witness_urls)
+    if failures := owner.run_operation(check_nodes):
         raise UnavailableError(
             f"copy each {editor.organisation.directory}/*/{OUTBOUND_CA_FILE_NAME} to its machine, send "
-            f"SIGHUP to each node, restart `audit --watch`, and run this again: {'; '.join(failures)}"
+            f"SIGHUP to each node, and run this again: {'; '.join(failures)}"
         )
 
-    # 3. The roster tells the vendor that the site no longer needs the overlap.
-    annotations = encode_value("accepted-authority", bytes.fromhex(announcement.sha256))
+    # 3. The roster gives auditors the authority, and tells the vendor that the site needs no overlap.
+    annotations = encode_value("accepted-authority", announcement.certificate)
     result = editor.add_annotations(annotations, f"accept-proposal {announcement.sha256}")
-    return result, [path for path in paths if not path.parent.name.startswith(("gate-", "log"))]
+    return result, [path for path in paths if not path.parent.name.startswith(("gate-", "log", "witness"))]
 
 
 def _parse_authority(announcement: AuthorityAnnouncement, enrolment: Enrolment) -> x509.Certificate:
@@ -84,17 +91,23 @@ def _parse_authority(announcement: AuthorityAnnouncement, enrolment: Enrolment) 
     raise VerificationError("service-proposal", f"the proposed authority is not a certificate of {name}")
 
 
-async def _check_replicas(
-    authority: x509.Certificate, own_authorities: Collection[x509.Certificate], session: LogSession
+async def _check_nodes(
+    authority: x509.Certificate,
+    own_authorities: Collection[x509.Certificate],
+    tls: TlsConfig,
+    witness_urls: Collection[str],
+    session: LogSession,
 ) -> list[str]:
+    """Return the failure of each replica and own witness that has not loaded `authority` alone."""
+
     def is_former(der: bytes) -> bool:
         with contextlib.suppress(ValueError):
             certificate = x509.load_der_x509_certificate(der)
             return is_predecessor(certificate, authority) and certificate not in own_authorities
         return False
 
-    async def find_failure(url: str) -> str | None:
-        member = dataclasses.replace(session, client=GroupClient(session.client.http, [url]))
+    async def find_failure(http: HttpClient, url: str) -> str | None:
+        member = dataclasses.replace(session, client=GroupClient(http, [url]))
         try:
             reply = await member.call_endpoint(LIST_OUTBOUND_AUTHORITIES, Empty())
         except NotFoundError:
@@ -103,4 +116,9 @@ async def _check_replicas(
             return str(error)
         return f"{url} still trusts the former authority" if any(map(is_former, reply.certificates)) else None
 
-    return list(filter(None, await asyncio.gather(*map(find_failure, session.client.urls))))
+    async with create_internal_client(tls, ["witness"]) as witness_http:
+        failures = await asyncio.gather(
+            *(find_failure(session.client.http, url) for url in session.client.urls),
+            *(find_failure(witness_http, url) for url in witness_urls),
+        )
+    return list(filter(None, failures))

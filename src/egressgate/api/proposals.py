@@ -57,7 +57,7 @@ class OutboundAuthorities(Message, frozen=True, kw_only=True):
     certificates: list[bytes]  # DER.
 
 
-# A gate. Role owner. Each replica answers with the authorities that it has loaded.
+# A gate or a site's own witness. Role owner. Each node answers with the authorities that it has loaded.
 LIST_OUTBOUND_AUTHORITIES = Endpoint("/v1/outbound-authorities", Empty, OutboundAuthorities)
 # A gate. Role owner.
 PROBE_PROPOSAL = Endpoint("/v1/probe-proposal", ProbeRequest, ProbeFailures)

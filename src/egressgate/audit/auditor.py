@@ -43,6 +43,7 @@ from egressgate.audit.store import BUSY_TIMEOUT_SECONDS, AuditStore
 from egressgate.errors import NotFoundError, UnavailableError, UpgradeNeededError, VerificationError
 from egressgate.ledger.chain import Trust
 from egressgate.ledger.statement import Statement
+from egressgate.ledger.vendor_trust import find_accepted_authority
 from egressgate.lineage.manifest import Manifest
 from egressgate.lineage.model_metadata import find_layout
 from egressgate.privacy.plan import Plan, decode_plan
@@ -92,7 +93,9 @@ class Auditor:
         random_source: random.Random | None = None,
         max_cached_entry_count: int = DEFAULT_CACHED_ENTRY_COUNT,
         lock_timeout_seconds: float = BUSY_TIMEOUT_SECONDS,
+        trust_authority: Callable[[bytes], None] = lambda _: None,
     ) -> None:
+        self._trust_authority = trust_authority  # It adds a DER certificate to those of `outbound_http`.
         trust = load_config(config.trust_file, Trust)
         key = load_signing_key(config.key_file)
         self._interval_seconds = config.cross_check_interval_seconds
@@ -263,6 +266,7 @@ class Auditor:
             await self._site.poll_head(timeout_seconds)
             if not self._records.site.copies:
                 _raise_first_finding(self._site.assess_view(), is_lag_fatal=True)
+            self._trust_accepted_authority()
             # 2. The model log is witnessed, extends every earlier view, and agrees with its witnesses.
             await self._model.cross_check(timeout_seconds)
             self._status = None
@@ -306,6 +310,11 @@ class Auditor:
         """Return the manifest of each version that has been verified so far."""
         return {item.manifest.version: item.manifest for item in list_versions(self._model.history)}
 
+    def _trust_accepted_authority(self) -> None:
+        """The vendor cannot see this machine's files, and ends its overlap once the owner has accepted."""
+        if (chain := self._records.site.chain) and (certificate := find_accepted_authority(chain)):
+            self._trust_authority(certificate)
+
     def _load_stored(self) -> None:
         self._site.load_stored()
         self._erasures.load_stored()
@@ -327,6 +336,7 @@ class Auditor:
             self._cross_check_time = start_time
             return
         # 2. The views from outside.
+        self._trust_accepted_authority()
         reports, findings = await self._read_outside_views(timeout_seconds, is_periodic)
         if violations := self._site.assess_view().violations:
             # The mirror may have extended the copy far enough to turn the gate's view into evidence.
@@ -472,7 +482,15 @@ async def open_auditor(
         if tls_contexts is not None:
             tls_contexts += [gate_http.context, outbound_http.context]
         with closing(
-            Auditor(config, gate_http, outbound_http, None, max_cached_entry_count, lock_timeout_seconds)
+            Auditor(
+                config,
+                gate_http,
+                outbound_http,
+                None,
+                max_cached_entry_count,
+                lock_timeout_seconds,
+                outbound_http.context.set_added_authority,
+            )
         ) as auditor:
             yield auditor
 

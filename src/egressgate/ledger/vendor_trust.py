@@ -71,12 +71,17 @@ def find_pending_key(model_chain: RosterChain, site_chain: RosterChain) -> str |
     return key if list_vendor_keys(site_chain)[-1] in former_keys else None
 
 
+def find_accepted_authority(site_chain: RosterChain) -> bytes | None:
+    """Return the DER certificate of the vendor's authority that the owner accepted last."""
+    return next(reversed(_list_values(site_chain, "accepted-authority")), None)
+
+
 def find_pending_authority(model_chain: RosterChain, site_chain: RosterChain) -> AuthorityAnnouncement | None:
     """Return the vendor's newest authority if the site trusts an earlier one."""
     authorities = list_authorities(model_chain)
     if not authorities or (site_chain.enrolment.slot or 0) >= authorities[-1].first_slot:
         return None
-    accepted_digests = _list_values(site_chain, "accepted-authority")
-    if accepted_digests and all(each.sha256 != accepted_digests[-1].hex() for each in authorities[:-1]):
+    accepted = find_accepted_authority(site_chain)
+    if accepted and all(each.certificate != accepted for each in authorities[:-1]):
         return None
     return authorities[-1]

@@ -28,10 +28,23 @@ class ReloadableContext(ssl.SSLContext):
     def __init__(self, create_context: Callable[[], ssl.SSLContext]) -> None:
         self._create_context = create_context
         self._context = create_context()
+        self._added_authority: bytes | None = None
 
     def reload_files(self) -> None:
         """Raises `InputError`, and keeps the previous context, if a file is invalid."""
-        self._context = self._create_context()
+        self._load_context(self._added_authority)
+
+    def set_added_authority(self, certificate: bytes) -> None:
+        """Trust the DER `certificate` beside the files' authorities, in place of that of an earlier call."""
+        if certificate != self._added_authority:
+            self._load_context(certificate)
+
+    def _load_context(self, added_authority: bytes | None) -> None:
+        context = self._create_context()
+        if added_authority is not None:
+            with suppress(ssl.SSLError):  # A malformed certificate certifies no server.
+                context.load_verify_locations(cadata=added_authority)
+        self._context, self._added_authority = context, added_authority
 
     def list_authorities(self) -> list[bytes]:
         return self._context.get_ca_certs(binary_form=True)

@@ -10,6 +10,7 @@ from msgspec.structs import replace
 
 from egressgate.api import witness as messages
 from egressgate.api.log import Empty
+from egressgate.api.proposals import LIST_OUTBOUND_AUTHORITIES, OutboundAuthorities
 from egressgate.errors import AuthorizationError, FormatError, InputError, NotFoundError, VerificationError
 from egressgate.ledger.chain import RosterChain
 from egressgate.node.environment import Environment
@@ -48,6 +49,7 @@ class WitnessService:
         self._share = FairShare(environment.get_cpu_seconds)
         self._loaded = asyncio.Event()
         self._cosignature_count = 0
+        self._environment = environment
         self._router = router = Router()
         router.add_raw(
             "POST", messages.ADD_CHECKPOINT_PATH, self._add_checkpoint, None, MAX_ADD_CHECKPOINT_BYTES
@@ -57,6 +59,7 @@ class WitnessService:
         router.add_endpoint(messages.READ_KNOWN_CHECKPOINTS, self._read_known_checkpoints, None)
         router.add_endpoint(messages.READ_KNOWN_CHECKPOINTS_BATCH, self._read_known_batch, None)
         router.add_endpoint(messages.FIND_LONGER_LOGS, self._find_longer_logs, None)
+        router.add_endpoint(LIST_OUTBOUND_AUTHORITIES, self._list_authorities, frozenset({"owner"}))
         router.add_signed(messages.REPORT_LOG, self._report_log, key.verifier.name, key)
 
     async def run(self) -> None:
@@ -188,6 +191,9 @@ class WitnessService:
         if record.cosigned is None:
             raise NotFoundError("the witness has not cosigned this log")
         return Response(200, record.cosigned.encode(), _TEXT_HEADERS)
+
+    async def _list_authorities(self, _message: Empty, _: Request) -> OutboundAuthorities:
+        return OutboundAuthorities(certificates=self._environment.list_outbound_authorities())
 
     async def _add_roster(self, message: messages.AddRoster, request: Request) -> Empty:
         sites = self._logs.sites
