@@ -121,6 +121,13 @@ class MirrorFiles:
         later_rows = (row for each, row in self._missing.get(key, {}).items() if each > position)
         return self._charged_bytes.get(key, 0) - sum(row.size_bytes for row in later_rows)
 
+    def sum_charged_bytes(self) -> int:
+        """Return the size of every log's files, once all needed ones have arrived."""
+        return sum(self._charged_bytes.values())
+
+    def sum_missing_bytes(self) -> int:
+        return sum(row.size_bytes for rows in self._missing.values() for row in rows.values())
+
     def has_space(self, file: PayloadFile) -> bool:
         """For a file that no stored leaf names, and that therefore has no reservation."""
         free_bytes = self._environment.disk.get_free_bytes() - self.count_reserved_bytes()

@@ -1,4 +1,4 @@
-"""Bounds the bytes that one site stores on a shard.
+"""Bounds the bytes that one site, and all sites together, store on a shard.
 
 Leaves are judged by the site's leaves alone, so none waits for a payload file. A file is judged before its
 first chunk, with the site's leaves and earlier files, and must leave space for every site's leaves.
@@ -25,6 +25,16 @@ MAX_COPIED_TO_FREE_RATIO = 2 * MAX_STORED_TO_FREE_RATIO
 logger = logging.getLogger(__name__)
 
 
+def is_within_share(site_bytes: int, site_count: int, total_bytes: int, free_bytes: int) -> bool:
+    """Return whether a site may grow to `site_bytes` once the disk's last ninth is in use.
+
+    In the last 17th, each site takes at most 1 / (1 + `site_count`) of what is free. All sites together
+    therefore leave over a third of it to the model log, and to those that store less.
+    """
+    is_scarce = total_bytes > 2 * MAX_STORED_TO_FREE_RATIO * free_bytes
+    return site_count * site_bytes <= (free_bytes if is_scarce else total_bytes)
+
+
 class SiteQuota:
     def __init__(self, disk: Disk, quorum: Quorum, quota_mib: int) -> None:
         self._disk = disk
@@ -37,10 +47,12 @@ class SiteQuota:
     def check_delivery(self, snapshot: Snapshot, size_bytes: int) -> None:
         """Raise unless the site of `snapshot` may deliver leaves of `size_bytes`."""
         reason, stored_bytes = self._describe_excess(snapshot), snapshot.count_stored_bytes()
-        if not reason and stored_bytes > MAX_STORED_TO_FREE_RATIO * (
-            self._estimate_free_bytes() - size_bytes
-        ):
-            reason = _describe_full_disk(stored_bytes)
+        if not reason:
+            free_bytes = self._estimate_free_bytes() - size_bytes
+            if stored_bytes > MAX_STORED_TO_FREE_RATIO * free_bytes or not self._has_share(
+                snapshot.key, stored_bytes + size_bytes, self._quorum.log.size_bytes + size_bytes, free_bytes
+            ):
+                reason = _describe_full_disk(stored_bytes)
         if reason is not None:
             self._refuse_leaves(snapshot, reason)
 
@@ -79,11 +91,17 @@ class SiteQuota:
                 f"the payload file of entry {position[1]} would take the site past its "
                 f"{self._quota_mib:,} MiB; the vendor must raise site_quota_mib"
             )
-        if self._has_margin(
-            key, position, self._estimate_free_bytes() - size_bytes, MAX_STORED_TO_FREE_RATIO
-        ):
+        files, free_bytes = self._quorum.store.files, self._estimate_free_bytes() - size_bytes
+        if not self._has_margin(key, position, free_bytes, MAX_STORED_TO_FREE_RATIO):
+            return _describe_full_disk(site_bytes)
+        total_bytes = self._quorum.log.size_bytes + files.sum_charged_bytes()
+        # Reservations are part of `total_bytes`, so this bound spares a burst the sums below.
+        if not site_bytes or total_bytes <= MAX_STORED_TO_FREE_RATIO * (free_bytes - total_bytes):
             return None
-        return _describe_full_disk(site_bytes)
+        reserved_bytes = files.count_reserved_bytes()
+        total_bytes += reserved_bytes + size_bytes - files.sum_missing_bytes()
+        has_share = self._has_share(key, site_bytes, total_bytes, free_bytes - reserved_bytes)
+        return None if has_share else _describe_full_disk(site_bytes)
 
     def find_refusal(self, snapshot: Snapshot) -> str | None:
         """Return why the leaves after `snapshot` are refused, if they are. They may include a withdrawal."""
@@ -127,6 +145,12 @@ class SiteQuota:
         """The log counts twice, so that `check_delivery` and `check_copy` still admit every site's leaves."""
         used_bytes = self._count_site_bytes(key, position) + 2 * self._quorum.log.size_bytes
         return used_bytes <= ratio * (free_bytes - self._quorum.store.files.count_reserved_bytes())
+
+    def _has_share(self, key: str, site_bytes: int, total_bytes: int, free_bytes: int) -> bool:
+        if total_bytes <= MAX_STORED_TO_FREE_RATIO * free_bytes:
+            return True
+        keys = {each.key for each in self._quorum.store.list_changed_snapshots(0) if each.list_site_mirrors()}
+        return is_within_share(site_bytes, len(keys | {key}), total_bytes, free_bytes)
 
     def _estimate_free_bytes(self) -> int:
         """Return the space that each member of a majority has, once it has copied this replica's log.

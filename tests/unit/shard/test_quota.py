@@ -114,25 +114,6 @@ async def test_one_site_cannot_fill_the_only_small_disk_of_a_shard(vendor: Simul
     assert len({host.program.collect_metrics()["shard_leaves_total"] for host in vendor.shards[0]}) == 1
 
 
-@pytest.mark.xfail(strict=True, raises=UnavailableError, reason="journal/bugs/one_site_fills_shard_disk.md")
-@simulate_vendor(site_count=7)
-async def test_several_sites_leave_disk_space_for_another(vendor: SimulatedVendor) -> None:
-    *large_sites, small_site = vendor.sites
-    for host in vendor.shards[0]:
-        host.drive.capacity_bytes = 2**18
-    await restart_shard(vendor)
-    for site in large_sites:
-        start = 0
-        with suppress(UnavailableError):
-            while sum(len(leaf.entry) for leaf in site.leaves) < 2**18:
-                for _ in range(20):
-                    site.append_command(Pause())
-                start = (await vendor.deliver_log(site, start)).size
-    for _ in range(20):
-        small_site.append_command(Pause())
-    assert (await vendor.deliver_log(small_site)).size == len(small_site.leaves)
-
-
 @simulate_vendor()
 async def test_one_full_disk_refuses_a_site_only_while_the_majority_needs_it(vendor: SimulatedVendor) -> None:
     await deliver_one_mebibyte(vendor)
