@@ -43,6 +43,12 @@ def test_removed_site_is_not_merged_and_pulls_no_later_version(create_cluster, t
         cluster.run_as("operator", "model", "verify", version)
     assert cluster.run_as("operator", "vendor", "remove-site", SITE) == removal
     assert cluster.run_as("operator", "fleet", "status")["counts"] == {"removed": 1, "delivered": 1}
+    assert SITE not in str(cluster.run_as("operator", "vendor", "propose"))
+    refusal = cluster.run_as("operator", "vendor", "propose", "--site", SITE, expected_exit_code=3)
+    assert f"has removed {SITE}" in str(refusal)
+    assert [each["site"] for each in cluster.run_as("operator", "fleet", "proposals")["sites"]] == [
+        OTHER_SITE
+    ]
 
     assert "no model version after 1" in str(cluster.run_as(*pull, expected_exit_code=3))
     cluster.run_as(*pull, "--version", 1)

@@ -18,7 +18,12 @@ def erase_beside_old_site(fleet: Fleet) -> None:
         for age_days in (9, 2, 1):
             fleet.release("old", site, age_days)
         fleet.run_as("old", "auditor", site, "audit")
-    fleet.upgrade_nodes(*(node.name for node in fleet.cluster.nodes if node.group != "site-0001-gate"))
+    later_groups = ("site-0001-gate", "model-log")
+    fleet.upgrade_nodes(*(node.name for node in fleet.cluster.nodes if node.group not in later_groups))
+    for name in fleet.cluster.list_members("model-log"):
+        error = fleet.run_operator("new", "vendor", "remove-site", "site-0001", exit_code=2)
+        fleet.check("to be upgraded" in str(error), f"a removal before the upgrade of {name} gave {error}")
+        fleet.upgrade_nodes(name)
     commands = (
         ("policy", "set-retention", "--days", 5, "--yes"),
         ("policy", "erase", "--from", format_window(1), "--yes"),

@@ -11,8 +11,14 @@ from egressgate.admin.roster_changes import RosterEditor
 from egressgate.aggregator.registry import REBUILD_ADVICE
 from egressgate.aggregator.removed_sites import send_removals
 from egressgate.aggregator.session import Session, run_operation
-from egressgate.api.site_removal import READ_REMOVAL_STATUS, RemovalStatus, RemovalStatusRequest
-from egressgate.errors import NotFoundError, RefusedError, UnavailableError
+from egressgate.api.log import Empty
+from egressgate.api.site_removal import (
+    CHECK_REMOVAL_SUPPORT,
+    READ_REMOVAL_STATUS,
+    RemovalStatus,
+    RemovalStatusRequest,
+)
+from egressgate.errors import NotFoundError, RefusedError, UnavailableError, UpgradeNeededError
 from egressgate.ledger.chain import MAX_FORMAT_2_LINK_COUNT, RosterChain
 from egressgate.ledger.roster import Mirror
 from egressgate.ledger.site_removal import SiteRemoval, find_removal
@@ -67,6 +73,12 @@ async def _prepare_removal(
     origin = next((each.origin for each in session.load_enrolments().values() if each.site == site), None)
     if origin is None:
         raise NotFoundError(f"the registry has no site {site!r}; if it is enrolled, {REBUILD_ADVICE}")
+    try:
+        await session.model_log_client.call_leader(CHECK_REMOVAL_SUPPORT, Empty())
+    except NotFoundError as error:
+        raise UpgradeNeededError(
+            "a removal needs every replica of the model log to be upgraded, and one is older than 0.5.0"
+        ) from error
     version_count = len((await session.model_log_client.fetch_history()).versions)
     chain = await session.model_log_client.fetch_chain()
     logged = find_removal(chain, origin)

@@ -17,6 +17,7 @@ from egressgate.aggregator.proposals import (
     publish_service_proposals,
 )
 from egressgate.aggregator.registry_repair import rebuild_registry
+from egressgate.aggregator.removed_sites import select_removed_sites
 from egressgate.aggregator.session import Session, run_operation
 from egressgate.errors import InputError, NotFoundError, RefusedError
 from egressgate.ledger.canonical import compute_digest
@@ -47,7 +48,7 @@ def propose_services(
     witness_group: int | None,
     timeout_seconds: float,
 ) -> PublishedProposals:
-    """Sign and publish a proposal for each of `sites`, or for every site if it is empty.
+    """Sign and publish a proposal for each of `sites`, or if it is empty, for every site that is not removed.
 
     Without `shard` or `witness_group`, a site keeps the one of its previous proposal, or else of its roster.
     """
@@ -89,6 +90,14 @@ class _ServiceProposer:
         }
         if unknown_sites := set(sites).difference(each.site for each in enrolments.values()):
             raise NotFoundError(f"the registry has no site named {', '.join(sorted(unknown_sites))}")
+        removed_sites = select_removed_sites(
+            await session.model_log_client.fetch_chain(), enrolments.values()
+        )
+        if sites and removed_sites:
+            raise RefusedError(
+                f"nothing was proposed: the vendor has removed {', '.join(sorted(removed_sites))}"
+            )
+        enrolments = {slot: each for slot, each in enrolments.items() if each.site not in removed_sites}
         chains = await fetch_site_chains(session, enrolments)
         previous_records = await fetch_service_proposals(session, chains)
         result, records = PublishedProposals(), {}

@@ -28,6 +28,7 @@ from egressgate.ledger.canonical import compute_digest
 from egressgate.ledger.chain import RosterChain
 from egressgate.ledger.roster import Enrolment, Mirror
 from egressgate.ledger.service_proposal import ServiceProposal, describe_roster_changes
+from egressgate.ledger.site_removal import find_removal
 from egressgate.ledger.statement import select_signature
 from egressgate.ledger.vendor_trust import find_pending_authority, list_authorities, list_vendor_keys
 
@@ -144,7 +145,7 @@ async def fetch_acceptances(
     today: datetime.date,
     unchanged_model_log_urls: tuple[str, ...] | None = None,
 ) -> list[SiteAcceptance]:
-    """Compare each site's mirrored log with the plan proposal and with its service proposal."""
+    """Compare the mirrored log of each site that is not removed with the vendor's proposals."""
     enrolments = (await locate_sites(session)).enrolments
     statuses, chains, service_proposals, inventories, model_chain = await asyncio.gather(
         fetch_fleet_status(session, today),
@@ -155,7 +156,9 @@ async def fetch_acceptances(
     )
     plan_proposal = find_newest_proposal(inventories, ProposalArchive(session.config).read_plan())
     plan_sha256 = plan_proposal and compute_digest(plan_proposal.plan)
-    slots = {enrolment.site: slot for slot, enrolment in enrolments.items()}
+    slots = {
+        each.site: slot for slot, each in enrolments.items() if not find_removal(model_chain, each.origin)
+    }
     acceptances = []
     for status in statuses:
         plan: AcceptanceState = "accepted" if status.plan_sha256 == plan_sha256 else "pending"

@@ -1,6 +1,6 @@
-"""Lets the operator follow a shard's erasure of a removed site."""
+"""Lets the operator check that the model log enforces removals, and follow a shard's erasure of a site."""
 
-from egressgate.api.log import Message
+from egressgate.api.log import Empty, Message
 from egressgate.transport.rpc import Endpoint
 
 
@@ -13,5 +13,7 @@ class RemovalStatus(Message, frozen=True, kw_only=True):
     is_erased: bool  # No payload is on the disk of a majority, or of any other replica that answers.
 
 
-# The operator only. It waits for no removal.
+# The operator only, at the model log's leader. UpgradeNeededError unless every replica enforces removals.
+CHECK_REMOVAL_SUPPORT = Endpoint("/v1/removal-support", Empty, Empty)
+# The operator only, at a shard. It waits for no removal.
 READ_REMOVAL_STATUS = Endpoint("/v1/removal-status", RemovalStatusRequest, RemovalStatus)

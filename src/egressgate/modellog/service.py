@@ -20,6 +20,7 @@ from egressgate.api.payloads import Chunks
 from egressgate.api.proposals import CONFIRM_PROPOSALS, RAISE_PROPOSAL_SERIALS, UPDATE_PROPOSAL_PAGE
 from egressgate.api.rosters import ADD_ROSTER, ADD_VENDOR_ROSTER
 from egressgate.api.serial_reports import REPORT_SERIALS
+from egressgate.api.site_removal import CHECK_REMOVAL_SUPPORT
 from egressgate.api.witness import READ_KNOWN_CHECKPOINTS
 from egressgate.errors import NotFoundError, UnavailableError, UpgradeNeededError
 from egressgate.ledger.canonical import encode_canonical
@@ -57,6 +58,8 @@ _LINEAGE_PAGE_COUNT = 16
 _MAX_QUEUED_MODEL_READS = 4
 _MODEL_RETRY_RANGE_SECONDS = (0.5, 3.0)
 
+SITE_REMOVAL_FEATURE = "site-removal"  # A replica without it serves every model to a removed site.
+
 
 @dataclasses.dataclass(frozen=True, slots=True)
 class _Routes:
@@ -74,7 +77,7 @@ class ModelLogService:
             ModelLedger,
             environment,
             peers,
-            [WITHDRAWAL_FEATURE, SITE_ROSTERS_FEATURE, VERSION_FORMAT_FEATURE],
+            [WITHDRAWAL_FEATURE, SITE_ROSTERS_FEATURE, VERSION_FORMAT_FEATURE, SITE_REMOVAL_FEATURE],
         )
         self._access = ModelLogAccess(self.log)
         self._mirror = ModelMirror(self.log)
@@ -161,6 +164,7 @@ class ModelLogService:
         router.add_endpoint(vendor.READ_VERSION_CHUNKS, self._read_version_chunks, roles)
         router.add_endpoint(vendor.RESERVE_SLOT, lambda message, _: reserve_slot(self.log, message), roles)
         router.add_endpoint(vendor.RECORD_SLOTS, lambda message, _: record_slots(self.log, message), roles)
+        router.add_endpoint(CHECK_REMOVAL_SUPPORT, self._check_removal_support, roles)
         router.add_endpoint(vendor.RECOVER_MODEL_LOG, self._recover_log, roles)
         router.add_endpoint(
             CHANGE_ROSTER, lambda message, _: self._mirror.change_roster(message.roster), roles
@@ -182,6 +186,11 @@ class ModelLogService:
             router.add_signed(model_log.READ_MODEL_CHUNKS, self._read_model_chunks, *options)
             router.add_signed(model_log.READ_MODEL, self._read_model, *options)
         return _Routes(log_key if reply_key else None, router)
+
+    async def _check_removal_support(self, _message: Empty, _: Request) -> Empty:
+        self.log.require_leadership()
+        await self.log.features.require_feature(SITE_REMOVAL_FEATURE)
+        return Empty()
 
     async def _recover_log(self, request: vendor.RecoveryRequest, _: Request) -> vendor.RecoveryResult:
         return vendor.RecoveryResult(
