@@ -1,16 +1,14 @@
 """Times a night of a shard with and without the simultaneous erasure of one site's year.
 
-The history is that of `shard_refill`. Each run has one night alone, and one that starts with an erasure.
+Each run adds a site with a year of adapters. It times one night alone, and one during that site's erasure: in
+turn at its start, where the files are deleted, in the middle of the log's rewrite, and across its commit.
 """
 
 import argparse
 import asyncio
 import contextlib
-import functools
 import json
-import multiprocessing
 import random
-import signal
 import statistics
 import tempfile
 import time
@@ -18,24 +16,28 @@ from pathlib import Path
 
 import uvloop
 
+from benchmarks.fleet_measurements import sum_metric
 from benchmarks.scripted_site import ScriptedSite, Vendor
-from benchmarks.shard_refill import TIMEOUT_SECONDS, append_history, build_records
+from benchmarks.shard_history import TIMEOUT_SECONDS, add_history, list_replicas
 from egressgate.api.erasure import ADD_ERASURE, READ_ERASURE, ErasureNotice
 from egressgate.api.shard import MirrorRequest
+from egressgate.cluster.control import NodeStatus
 from egressgate.cluster.local import ClusterOptions, start_cluster
 from egressgate.ledger.commands import Erase
-from egressgate.shard.log_rewrite import ENTRY_FILE_NAME
+from egressgate.shard.log_rewrite import ENTRY_FILE_NAME, NEW_ENTRY_FILE_NAME
 from egressgate.tlog.keys import parse_verifier_key
 from egressgate.transport.group_client import GroupClient
 from egressgate.transport.http_client import PooledHttpClient
 from egressgate.transport.signed import Credentials
+from tests.support.site_log import SiteLogBuilder
 
 SETTLE_SECONDS = 5  # The replicas save their derived state within this time.
+PHASES = ("start", "middle", "commit")
+COMMIT_MARGIN_BYTES = 8 << 20  # During a night, the rewrite copies these in 0.4 s.
 
 
-async def time_erasure(vendor: Vendor, slot: int, night_count: int) -> float:
+async def time_erasure(vendor: Vendor, log: SiteLogBuilder, night_count: int) -> float:
     """Return the seconds until the shard's statement."""
-    log = vendor.enrol_site(f"old-{slot}", slot, has_own_plan=True).activate_format()
     log.time_seconds += night_count * 86_400
     log.append_command(Erase())
     mirror, notes = log.ledger.chain.enrolment.mirror, log.ledger.roster_notes
@@ -51,39 +53,50 @@ async def time_erasure(vendor: Vendor, slot: int, night_count: int) -> float:
     return time.monotonic() - start_time
 
 
-async def time_nights(vendor: Vendor, arguments: argparse.Namespace) -> None:
-    print(json.dumps({"idle_erasure_seconds": round(await time_erasure(vendor, 0, arguments.nights), 2)}))
-    results = []
-    for run_index in range(arguments.runs):
-        if run_index % 3 == 0:  # A site's windows are recent, so new sites follow after six nights.
-            logs = [
-                vendor.enrol_site(f"new-{run_index}-{slot}", slot, has_own_plan=True)
-                for slot in range(arguments.sites)
-            ]
-            sites = [ScriptedSite(vendor, log) for log in logs]
-            await asyncio.gather(*[site.prepare_night()() for site in sites])
-        result = {}
-        for name in ("night_seconds", "erasing_night_seconds")[:: 1 if run_index % 2 else -1]:
-            nights = [site.prepare_night() for site in sites]
-            await asyncio.sleep(SETTLE_SECONDS)
-            erasure = None
-            if name == "erasing_night_seconds":
-                erasure = asyncio.create_task(time_erasure(vendor, run_index + 1, arguments.nights))
-                await asyncio.sleep(0.2)
-            start_time = time.monotonic()
-            await asyncio.gather(*(run_night() for run_night in nights))
-            result[name] = round(time.monotonic() - start_time, 3)
-            if erasure is not None:
-                if erasure.done():
-                    raise RuntimeError("the erasure ended before the night; raise --old-sites")
-                result["erasure_seconds"] = round(await erasure, 2)
-        for site in sites:
-            site.verify_receipts()
-        print(json.dumps(result), flush=True)
-        results.append(result)
-    print(
-        json.dumps({"median": {name: statistics.median(each[name] for each in results) for name in result}})
+async def wait_for_phase(node: NodeStatus, phase: str) -> None:
+    size_bytes, new_file = (
+        (node.data_dir / ENTRY_FILE_NAME).stat().st_size,
+        node.data_dir / NEW_ENTRY_FILE_NAME,
     )
+    copied_bytes = {"start": 0, "middle": size_bytes // 2, "commit": size_bytes - COMMIT_MARGIN_BYTES}[phase]
+    async with asyncio.timeout(300):
+        while copied_bytes and not (new_file.exists() and new_file.stat().st_size >= copied_bytes):  # noqa: ASYNC110
+            await asyncio.sleep(0.002)
+
+
+async def time_run(
+    vendor: Vendor, nodes: list[NodeStatus], run_index: int, arguments: argparse.Namespace
+) -> dict[str, object]:
+    night_rank = arguments.rank if arguments.adapter_nights else 0
+    logs = [
+        vendor.enrol_site(f"new-{run_index}-{slot}", slot, has_own_plan=True, rank=night_rank)
+        for slot in range(arguments.sites)
+    ]
+    sites, result = [ScriptedSite(vendor, log) for log in logs], {"phase": PHASES[run_index % len(PHASES)]}
+    await asyncio.gather(*[site.prepare_night()() for site in sites])
+    slot = arguments.old_sites + run_index
+    erased_log = vendor.enrol_site(f"old-{slot}", slot, has_own_plan=True, rank=arguments.rank)
+    for name in ("night_seconds", "erasing_night_seconds")[:: 1 if run_index % 2 else -1]:
+        nights = [site.prepare_night(has_adapter=arguments.adapter_nights) for site in sites]
+        while await asyncio.to_thread(sum_metric, nodes, "shard_missing_files"):  # noqa: ASYNC110
+            await asyncio.sleep(0.5)
+        await asyncio.sleep(SETTLE_SECONDS)
+        erasure = None
+        if name == "erasing_night_seconds":
+            erasure = asyncio.create_task(time_erasure(vendor, erased_log, arguments.nights))
+            await wait_for_phase(nodes[0], result["phase"])
+        start_time = time.monotonic()
+        await asyncio.gather(*(run_night() for run_night in nights))
+        result[name] = round(time.monotonic() - start_time, 3)
+        if erasure is not None:
+            result["erasure_seconds"] = round(await erasure, 2)
+    for site in sites:
+        site.verify_receipts()
+    if arguments.adapter_nights:  # This frees the disk for the next run.
+        await asyncio.gather(*(time_erasure(vendor, log, 1) for log in logs))
+    if any(any(node.data_dir.glob("payloads-*/*")) for node in nodes):
+        raise RuntimeError("a replica has a payload file after the statement of its erasure")
+    return result | {"ratio": round(result["erasing_night_seconds"] / result["night_seconds"], 3)}
 
 
 def main() -> None:
@@ -91,21 +104,24 @@ def main() -> None:
     parser.add_argument("--sites", type=int, default=340)
     parser.add_argument("--old-sites", type=int, default=50, help="the sites in the history")
     parser.add_argument("--nights", type=int, default=365)
+    parser.add_argument("--rank", type=int, default=8, help="of the adapters")
+    parser.add_argument("--adapter-nights", action="store_true", help="the timed nights have adapters too")
     parser.add_argument("--runs", type=int, default=9)
     arguments = parser.parse_args()
     with contextlib.ExitStack() as stack:
         directory = Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="shard-erasure-")))
         stack.callback((cluster := start_cluster(directory, ClusterOptions(site_count=1))).stop_nodes)
-        with multiprocessing.Pool(4) as pool:
-            build_site = functools.partial(build_records, directory, arguments.nights)
-            records = pool.map(build_site, range(arguments.old_sites))
-        for node in [node for node in cluster.get_status() if node.role == "aggregator"]:
-            cluster.signal_node(node.name, signal.SIGTERM)
-            uvloop.run(append_history(node, records))
-        del records
-        cluster.restart_nodes(TIMEOUT_SECONDS)
-        print(json.dumps({"log_mib": (node.data_dir / ENTRY_FILE_NAME).stat().st_size >> 20}), flush=True)
-        uvloop.run(time_nights(Vendor(directory / "vendor"), arguments))
+        add_history(cluster, range(arguments.old_sites), arguments.nights, rank=0)
+        log_file, ratios = list_replicas(cluster)[0].data_dir / ENTRY_FILE_NAME, []
+        print(json.dumps({"log_mib": log_file.stat().st_size >> 20}), flush=True)
+        for index in range(arguments.runs):
+            add_history(cluster, [arguments.old_sites + index], arguments.nights, arguments.rank)
+            result = uvloop.run(
+                time_run(Vendor(directory / "vendor"), list_replicas(cluster), index, arguments)
+            )
+            print(json.dumps(result), flush=True)
+            ratios.append(result["ratio"])
+        print(json.dumps({"median_ratio": statistics.median(ratios), "max_ratio": max(ratios)}))
 
 
 if __name__ == "__main__":

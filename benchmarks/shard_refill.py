@@ -1,17 +1,15 @@
 """Refills an emptied shard replica from its peers, while nights continue, beside a copy of the same bytes.
 
-The history is appended to the stopped replicas' logs, as if each site had delivered 40 releases a night.
-The reference reads one replica's log, hashes it with SHA-256, and writes and syncs a copy on the same disk.
+The reference reads one replica's log and payload files, hashes them with SHA-256, and writes and syncs a copy
+of each on the same disk.
 """
 
 import argparse
 import asyncio
 import contextlib
-import datetime
-import functools
+import filecmp
 import hashlib
 import json
-import multiprocessing
 import os
 import shutil
 import signal
@@ -24,54 +22,42 @@ import uvloop
 
 from benchmarks.fleet_measurements import read_cpu_seconds, sum_metric
 from benchmarks.scripted_site import ScriptedSite, Vendor
+from benchmarks.shard_history import add_history, list_replicas
 from egressgate.cluster.control import Cluster, NodeStatus
 from egressgate.cluster.local import ClusterOptions, start_cluster
-from egressgate.node.disk import open_disk
-from egressgate.shard.log_rewrite import ENTRY_FILE_NAME, INDEX_FILE_NAME
-from egressgate.shard.records import MirrorLeaves, encode_record
-from egressgate.storage.entries import EntryKind, create_entry
-from egressgate.storage.log_file import LogFile
-from tests.support.site_log import START_DATE
+from egressgate.node.payload_store import PARTIAL_SUFFIX
+from egressgate.shard.log_rewrite import ENTRY_FILE_NAME
 
-TIMEOUT_SECONDS = 7200
 ACTIVE_SITE_COUNT = 20  # Each has a night every second.
 
 
-def build_records(directory: Path, night_count: int, slot: int) -> list[bytes]:
-    log = Vendor(directory / "vendor").enrol_site(f"old-{slot}", slot, has_own_plan=True)
-    records, start = [], 0
-    for index in range(night_count):
-        log.append_night(START_DATE + datetime.timedelta(days=index))
-        origin, time_seconds = log.ledger.chain.roster.origin, log.time_seconds
-        checkpoint = log.sign_checkpoint([time_seconds] * 2, [time_seconds] * 3)
-        records.append(
-            encode_record(MirrorLeaves(origin, start, time_seconds, checkpoint, log.leaves[start:]))
-        )
-        start, log.time_seconds = log.ledger.size, time_seconds + 86_400
-    return records
+def list_stored_files(node: NodeStatus) -> list[Path]:
+    """Return the log and the complete payload files, relative to the data directory."""
+    paths = [path for path in node.data_dir.glob("payloads-*/*") if path.suffix != PARTIAL_SUFFIX]
+    return [Path(ENTRY_FILE_NAME), *(path.relative_to(node.data_dir) for path in paths)]
 
 
-async def append_history(node: NodeStatus, records_by_site: list[list[bytes]]) -> None:
-    with open_disk(node.data_dir, node.runtime_dir) as disk:
-        log = LogFile(disk.open_file(ENTRY_FILE_NAME), disk.open_file(INDEX_FILE_NAME))
-        await log.open_log()
-        for night in zip(*records_by_site, strict=True):
-            entries = []
-            for record in night:
-                previous = entries[-1].position if entries else log.last
-                entries.append(create_entry(previous, previous.term, EntryKind.APPLICATION, record))
-            await log.append_entries(entries)
-
-
-def time_copy(source: Path, target: Path) -> float:
+def time_copy(sources: Sequence[Path], target_directory: Path) -> float:
+    target_directory.mkdir()
     start_time, hasher = time.monotonic(), hashlib.sha256()
-    with source.open("rb", buffering=0) as reader, target.open("wb") as writer:
-        while data := reader.read(2**20):
-            hasher.update(data)
-            writer.write(data)
-        writer.flush()
-        os.fdatasync(writer.fileno())
-    return time.monotonic() - start_time
+    for index, source in enumerate(sources):
+        with source.open("rb", buffering=0) as reader, (target_directory / str(index)).open("wb") as writer:
+            while data := reader.read(2**20):
+                hasher.update(data)
+                writer.write(data)
+            writer.flush()
+            os.fdatasync(writer.fileno())
+    seconds = time.monotonic() - start_time
+    shutil.rmtree(target_directory)
+    return seconds
+
+
+def is_refilled(node: NodeStatus) -> bool:
+    return bool(sum_metric([node], "shard_is_verified")) and not sum_metric([node], "shard_missing_files")
+
+
+def measure_cpu_seconds(initial_seconds: dict[int, float]) -> float:
+    return round(sum(read_cpu_seconds(initial_seconds).values()) - sum(initial_seconds.values()), 2)
 
 
 async def time_refill(cluster: Cluster, nodes: Sequence[NodeStatus], run_index: int) -> dict[str, object]:
@@ -97,13 +83,14 @@ async def time_refill(cluster: Cluster, nodes: Sequence[NodeStatus], run_index: 
         await asyncio.to_thread(cluster.start_nodes, [emptied.name])
         start_time, first_night = time.monotonic(), len(night_seconds)
         cpu_seconds = read_cpu_seconds(node.pid for node in nodes[1:])
-        while not await asyncio.to_thread(sum_metric, [emptied], "shard_is_verified"):  # noqa: ASYNC110
+        while not await asyncio.to_thread(is_refilled, emptied):  # noqa: ASYNC110
             await asyncio.sleep(0.1)
         result = {
             "refill_seconds": round(time.monotonic() - start_time, 2),
-            "peers_cpu_seconds": round(
-                sum(read_cpu_seconds(cpu_seconds).values()) - sum(cpu_seconds.values()), 2
+            "own_cpu_seconds": measure_cpu_seconds(
+                {(await asyncio.to_thread(list_replicas, cluster))[0].pid: 0}
             ),
+            "peers_cpu_seconds": measure_cpu_seconds(cpu_seconds),
             "max_night_seconds": round(max(night_seconds[first_night:], default=0), 2),
         }
         for task in tasks:
@@ -115,36 +102,25 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("--sites", type=int, default=340)
     parser.add_argument("--nights", type=int, default=365)
+    parser.add_argument("--rank", type=int, default=0, help="of each night's adapter; 0 for none")
     parser.add_argument("--runs", type=int, default=3)
     arguments = parser.parse_args()
     with contextlib.ExitStack() as stack:
         directory = Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="shard-refill-")))
         stack.callback((cluster := start_cluster(directory, ClusterOptions(site_count=1))).stop_nodes)
-
-        def list_replicas() -> list[NodeStatus]:
-            return [node for node in cluster.get_status() if node.role == "aggregator"]
-
-        with multiprocessing.Pool(min(8, len(os.sched_getaffinity(0)))) as pool:
-            records = pool.map(
-                functools.partial(build_records, directory, arguments.nights), range(arguments.sites)
-            )
-        for node in list_replicas():
-            cluster.signal_node(node.name, signal.SIGTERM)
-            uvloop.run(append_history(node, records))
-        del records
-        cluster.restart_nodes(TIMEOUT_SECONDS)
+        add_history(cluster, range(arguments.sites), arguments.nights, arguments.rank)
         for index in range(arguments.runs):
-            nodes = list_replicas()
-            log_file, leaf_count = (
-                nodes[1].data_dir / ENTRY_FILE_NAME,
-                sum_metric(nodes[1:2], "shard_leaves_total"),
-            )
-            result = {"log_mib": log_file.stat().st_size >> 20}
-            result["copy_seconds"] = round(time_copy(log_file, directory / "copy"), 2)
-            (directory / "copy").unlink()
+            emptied, source, *_ = nodes = list_replicas(cluster)
+            paths, leaf_count = list_stored_files(source), sum_metric([source], "shard_leaves_total")
+            sources = [source.data_dir / path for path in paths]
+            result = {"size_mib": sum(path.stat().st_size for path in sources) >> 20}
+            result["copy_seconds"] = round(time_copy(sources, directory / "copy"), 2)
             result |= uvloop.run(time_refill(cluster, nodes, index))
-            if sum_metric(nodes[:1], "shard_leaves_total") < leaf_count:
+            result["ratio"] = round(result["refill_seconds"] / result["copy_seconds"], 2)
+            if sum_metric([emptied], "shard_leaves_total") < leaf_count:
                 raise RuntimeError(f"the refilled replica has fewer than {leaf_count} leaves")
+            if any(filecmp.cmpfiles(source.data_dir, emptied.data_dir, paths[1:], shallow=False)[1:]):
+                raise RuntimeError("the refilled replica lacks a payload file, or has other bytes")
             print(json.dumps(result), flush=True)
 
 
