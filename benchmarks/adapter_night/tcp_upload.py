@@ -41,7 +41,8 @@ async def run_server(job: UploadJob) -> None:
         writer.write(f"{send_time}\n".encode())
         remaining_bytes = count_upload_bytes(job)
         while remaining_bytes:
-            size_bytes = len(await reader.readexactly(min(remaining_bytes, 2**16)))
+            if not (size_bytes := len(await reader.read(remaining_bytes))):
+                raise ConnectionError(f"a client closed its connection with {remaining_bytes} bytes unsent")
             bytes_by_decisecond[int(10 * time.time())] += size_bytes
             remaining_bytes -= size_bytes
         return time.time() - send_time
