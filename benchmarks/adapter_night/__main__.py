@@ -24,7 +24,7 @@ import msgspec
 
 from benchmarks.adapter_night import links
 from benchmarks.adapter_night.arguments import add_fleet_arguments, add_night_arguments, list_fleet
-from benchmarks.adapter_night.inputs import AdapterSite, count_gradient_bytes
+from benchmarks.adapter_night.inputs import AdapterSite, count_gradient_bytes, write_days
 from benchmarks.adapter_night.machine import Machine
 from benchmarks.adapter_night.nights import run_night, start_clients
 from benchmarks.adapter_night.nodes import provision_nodes, start_nodes
@@ -81,6 +81,7 @@ def run_benchmark(arguments: argparse.Namespace, stack: contextlib.ExitStack) ->
     link_pids = links.create_links([site.link for site in sites], directory, "site-router", "vendor-router")
     links.limit_vendor_rate("vendor-router")
     provision_nodes(directory, sites, ("vendor0", "vendor1", "vendor2"), arguments)
+    write_days(sites)
     machine = Machine(Cluster(directory), sites, sites, link_pids)
     stack.callback(unmount_disks, machine.cluster)
     stack.callback(machine.cluster.stop_nodes)

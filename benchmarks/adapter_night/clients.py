@@ -2,8 +2,11 @@
 
 import asyncio
 import contextlib
+import ctypes
+import fcntl
+import gc
 import os
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 from multiprocessing.connection import Connection
 from typing import Any
@@ -13,7 +16,7 @@ import msgspec
 from benchmarks import workload
 from benchmarks.adapter_night import phases
 from benchmarks.adapter_night.checks import check_adapter, check_totals
-from benchmarks.adapter_night.inputs import AdapterSite, Reference, prepare_day, rename_day
+from benchmarks.adapter_night.inputs import ADAPTER_QUERY_NAME, AdapterSite, load_reference, rename_day
 from benchmarks.adapter_night.links import Link, enter_host
 from benchmarks.fleet_clients import Night, SiteResult, run_api_clients, serve_auditors
 from benchmarks.fleet_commands import Call, run_release_command, run_scheduler
@@ -52,7 +55,6 @@ async def serve_site_releaser(connection: Connection, sites: Sequence[AdapterSit
     _enter_site(site)
     phases.install_probes(phases.RELEASER_PROBES, site.directory)
     totals = _capture_totals()
-    reference = prepare_day(site)
     connection.send(None)
     while True:
         night: AdapterNight = connection.recv()
@@ -61,10 +63,7 @@ async def serve_site_releaser(connection: Connection, sites: Sequence[AdapterSit
             call = await _release_day(site, night, stack)
             connection.send(None)
             await asyncio.to_thread(connection.recv)
-        if night.form != "command":
-            check_totals(site.build_plan(), totals, reference, site.contract_count)
-            totals.clear()
-        connection.send([_check_call(site, reference, call)])
+        connection.send([_check_call(site, None if night.form == "command" else totals, call)])
 
 
 def _capture_totals() -> dict[str, bytes]:
@@ -93,20 +92,41 @@ async def _release_day(site: AdapterSite, night: AdapterNight, stack: contextlib
     return call
 
 
-def _check_call(site: AdapterSite, reference: Reference, call: Call) -> AdapterResult:
+@contextlib.contextmanager
+def _limit_check_memory(site: AdapterSite) -> Iterator[None]:
+    """Admit at most one site for each core, and return the check's arrays to the kernel."""
+    lock_index = site.seed % len(os.sched_getaffinity(0))
+    with site.directory.with_name(f"check-{lock_index}.lock").open("w") as lock_file:
+        fcntl.flock(lock_file, fcntl.LOCK_EX)
+        yield
+        gc.collect()
+        ctypes.CDLL(None).malloc_trim(0)
+
+
+def _check_call(site: AdapterSite, totals: dict[str, bytes] | None, call: Call) -> AdapterResult:
     (start_time, end_time, report), plan, sigma_ratio = call, site.build_plan(), None
     delivered = [release for release in report.releases if release.status == "delivered"]
     for release in delivered:
-        query, expected = plan.get_query(release.query), reference[release.query]
         if release.duplicate:
-            raise ValueError(f"{report.site} already had {query.name} for {report.window}")
-        if query.tensors:
+            raise ValueError(f"{report.site} already had {release.query} for {report.window}")
+        if release.query == ADAPTER_QUERY_NAME:
             payload, shard_payload = read_payload_copies(site.directory / "auditor.toml", release.index)
             if payload != shard_payload:
                 raise ValueError(f"the shard's copy of {report.site}'s adapter differs from the gate's")
-            sigma_ratio = check_adapter(payload, expected, query.clip_norm, release.sigma)
-        else:
-            workload.check_values(query, release.values, expected, site.contract_count, release.sigma)
+    with _limit_check_memory(site):
+        reference = load_reference(site)
+        if totals is not None:
+            check_totals(plan, totals, reference, site.contract_count)
+            totals.clear()
+        for release in delivered:
+            query, sigma = plan.get_query(release.query), release.sigma
+            if query.tensors:
+                sigma_ratio = check_adapter(payload, reference[query.name], query.clip_norm, sigma)
+            else:
+                workload.check_values(
+                    query, release.values, reference[query.name], site.contract_count, sigma
+                )
+        del reference
     return AdapterResult(
         site=report.site,
         row_count=site.row_count,

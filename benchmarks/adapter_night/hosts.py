@@ -19,7 +19,6 @@ import subprocess
 import sys
 from collections import Counter
 from collections.abc import Sequence
-from concurrent.futures import ProcessPoolExecutor
 from dataclasses import dataclass, replace
 from pathlib import Path
 
@@ -27,7 +26,7 @@ import msgspec
 
 from benchmarks.adapter_night import comparison, links
 from benchmarks.adapter_night.arguments import add_fleet_arguments, add_night_arguments, list_fleet
-from benchmarks.adapter_night.inputs import save_day
+from benchmarks.adapter_night.inputs import write_days
 from benchmarks.adapter_night.machine import Machine, find_interface
 from benchmarks.adapter_night.nights import (
     CPU_SAMPLE_INTERVAL_SECONDS,
@@ -102,8 +101,7 @@ def start_machine(arguments: argparse.Namespace) -> None:
         links.create_site_router(f"{host}-router")
         link_pids = links.create_links([site.link for site in sites], directory, f"{host}-router", host)
         setup = SiteMachineSetup(measure_rates(directory), link_pids)
-        with ProcessPoolExecutor(len(os.sched_getaffinity(0))) as executor:
-            list(executor.map(save_day, sites))
+        write_days(sites)
         (directory / _SETUP_FILE_NAME).write_bytes(msgspec.json.encode(setup))
     start_nodes(enter_machine(directory, host).cluster)
     os.sync()
@@ -180,6 +178,8 @@ def merge_records(parts: Sequence[AdapterNightRecord]) -> AdapterNightRecord:
         "election_count": sum(part.measurements["election_count"] for part in parts),
         "faults": faults,
     }
+    for name in ("final_mib", "peak_mib"):
+        measurements[name] = sum((Counter(part.measurements[name]) for part in parts), Counter())
     polls = [poll for part in parts for poll in part.polls]
     return replace(parts[0], results=results, polls=polls, measurements=measurements)
 

@@ -1,7 +1,10 @@
 """The sites, their plan, and their outcome files with reference totals."""
 
 import datetime
+import multiprocessing
+import os
 from collections.abc import Sequence
+from concurrent.futures import ProcessPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
@@ -19,7 +22,7 @@ from egressgate.releaser.parts.tensor_cells import TensorValues
 
 ADAPTER_QUERY_NAME = "adapter"
 STATISTIC_COUNT = 39
-FIRST_WINDOW = datetime.date(2000, 1, 1)
+_REFERENCE_FILE_NAME = "reference.npz"
 _CLIP_NORM = 1.0
 # The attention projections of Qwen2.5-0.5B. Their LoRA has 192 tensors, and 135,168 values for each rank.
 _LAYER_COUNT, _HIDDEN_SIZE = 24, 896
@@ -131,7 +134,7 @@ def write_day(site: AdapterSite, window: datetime.date) -> Reference:
     if site.input_format == "parts":
         writer.write_table(table)
     else:
-        (table_directory := writer.directory / "tables" / query.table).mkdir(parents=True)
+        (table_directory := writer.directory / "_tables" / query.table).mkdir(parents=True)
         workload.write_outcomes(table, writer.directory / f"outcomes.{site.input_format}")
     for start in range(0, len(contract_ids), workload.PART_ROW_COUNT):
         part_ids = contract_ids[start : start + workload.PART_ROW_COUNT]
@@ -168,14 +171,19 @@ def _build_table(rows: Sequence[dict[str, Any]]) -> pa.Table:
     return pa.table({"contract_id": [row["contract_id"] for row in rows], "gradient": gradients})
 
 
-def save_day(site: AdapterSite) -> None:
-    """Write the day, and store its reference for the `prepare_day` of other processes."""
-    np.savez(site.outcome_file.with_suffix(".npz"), **write_day(site, FIRST_WINDOW))
+def write_days(sites: Sequence[AdapterSite]) -> None:
+    """Write each site's day, and store its reference, so that no releaser holds it during a night."""
+    with ProcessPoolExecutor(len(os.sched_getaffinity(0)), multiprocessing.get_context("spawn")) as executor:
+        list(executor.map(_write_day_and_reference, sites))
 
 
-def prepare_day(site: AdapterSite) -> Reference:
-    reference_file = site.outcome_file.with_suffix(".npz")
-    return dict(np.load(reference_file)) if reference_file.exists() else write_day(site, FIRST_WINDOW)
+def _write_day_and_reference(site: AdapterSite) -> None:
+    np.savez(site.directory / _REFERENCE_FILE_NAME, **write_day(site, datetime.date(2000, 1, 1)))
+
+
+def load_reference(site: AdapterSite) -> Reference:
+    with np.load(site.directory / _REFERENCE_FILE_NAME) as arrays:
+        return dict(arrays)
 
 
 def rename_day(site: AdapterSite, window: datetime.date) -> None:

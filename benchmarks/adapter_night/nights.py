@@ -13,6 +13,7 @@ from benchmarks.adapter_night.clients import AdapterNight, serve_site_auditor, s
 from benchmarks.adapter_night.faults import PeakFaults, reset_vendor_connections
 from benchmarks.adapter_night.inputs import AdapterSite, count_payload_bytes
 from benchmarks.adapter_night.machine import Machine
+from benchmarks.adapter_night.memory import reset_peak_memory, sum_memory_by_label
 from benchmarks.adapter_night.nodes import start_nodes
 from benchmarks.adapter_night.report import AdapterNightRecord
 from benchmarks.fleet_night import FleetClients
@@ -50,6 +51,7 @@ def run_night(
         nodes = machine.cluster.get_status()
         labels = measure.label_processes(nodes) | clients.label_processes()
         labels |= dict.fromkeys(machine.link_pids, "links")
+        reset_peak_memory(labels)
         survivors = [node for node in nodes if node.name not in faults.victim_names]
         election_count = measure.sum_metric(survivors, "raft_elections_total")
         for site in machine.sites if arguments.close_connections else ():
@@ -83,6 +85,7 @@ def run_night(
             "election_count": int(measure.sum_metric(survivors, "raft_elections_total") - election_count),
             "load_average": round(os.getloadavg()[0]),
             "faults": faults.count_faults(),
+            **sum_memory_by_label(labels),
         }
         if faults.power_loss_time:
             measurements["faults"]["at_seconds"] = round(faults.power_loss_time - start_time, 1)

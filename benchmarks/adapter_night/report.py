@@ -98,6 +98,16 @@ def format_summary(records: Sequence[AdapterNightRecord], roofline: Roofline) ->
                 f" p{percent} n={result.contract_count} {result.link.rate_mbit}Mbit "
                 f"{result.link.round_trip_ms}ms {_format_seconds(result.phase_seconds)}"
             )
+    if records:
+        memory = max(
+            (record.measurements for record in records), key=lambda each: sum(each["peak_mib"].values())
+        )
+        sizes = (
+            f"{_SHORT_LABELS.get(label, label)}={peak_mib}/{memory['final_mib'].get(label, 0)}"
+            for label, peak_mib in memory["peak_mib"].items()
+            if not label.startswith("model-log")
+        )
+        lines.append(f"total PSS MiB, peak/final: {' '.join(sizes)}")
     return "\n".join(lines)
 
 
