@@ -48,7 +48,6 @@ manifests on a cluster, or `OutcomeWriter` on real NFS. The leads on overload an
 
 ## Payload files on shards
 
-- At `f30ec362`, `tests.upgrade payload-files` failed: a file was delivered once two of three shard replicas were upgraded, and the check expects it to wait for the third. Earlier runs passed, and the cause of the difference is untraced.
 - The final bundle of `site close`, and probably a change of witnesses, wait for a receipt, and so for a file that the quota refuses. A shard's full disk was tried only in the simulator.
 - A shard replica without space for a file does not answer that it lacks it, so no loss is logged until it has space. The files of a dropped branch are never deleted.
 - A merge of files was not timed beside one of inline payloads on a quiet machine. It also downloads the files of sites that `--max-input-bytes` then defers.
@@ -99,13 +98,13 @@ manifests on a cluster, or `OutcomeWriter` on real NFS. The leads on overload an
 ## The vendor's credentials, erasure and offboarding
 
 - `vendor add-shard`, `add-witness-group`, `replace-witness` and a plain `renew-certificates` do not detect a backup from before a new key or authority.
-- Nothing confirms that a witness has `revocations.json`, or that a site's auditor and own witness have a new authority.
+- Nothing confirms that a witness has `revocations.json`.
 - Not tested: a new authority after the newest one's key is lost, a successor log after a new authority, and the cost to a large merge of the shard's extra majority read.
-- "A key leaked" has no row for the directory of a shard, a witness or a model-log replica.
+- The first shard's key cannot be replaced. Nobody has followed the rows of "A key leaked" for the vendor's nodes as whole procedures.
 - Audits call a release past retention `not-merged` until a version excludes it. An auditor that never saw a retracted statement says `stored` of a payload that a refill lacked.
 - The vendor cannot sign that it destroyed a retired shard's disks, so `erasure-overdue` stays. At most 896 [removals](site-removal.md) fit, and one command removes one site.
 - The evidence for usage records, the heartbeats during a transfer, and the audit without gates have had no independent tester. A version's exclusions are not checked at submission.
-- `vendor remove-site` does not check that every model-log replica is upgraded. It is untried with an offline owner key and with many removed sites. `fleet proposals` and `vendor propose` still include a removed site.
+- `vendor remove-site` is untried with an offline owner key and with many removed sites.
 - A releaser learns of its site's removal only in format 3, and `releaser serve` a night late, which no test covers. An audit without gates needs its earlier state directory.
 - The history checker does not accept a gate's log without small payloads, as after a refill from a shard that erased them, or payloads that the vendor expired.
 - A shard replica without the space for a second `mirrors.log` cannot remove small payloads, and each erasure rewrites the whole log. That was timed at 346 MiB only, and never with a year of files.

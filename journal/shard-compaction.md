@@ -18,7 +18,7 @@ The rewrite also strips records that no segment names, such as a dropped branch'
 
 **Files** are deleted under their write lock, and later writes to them are dropped, so an upload in progress cannot restore one after the statement.
 
-**Expiry** needs the versions' cursors, and only the first shard mirrors the model log. Each merge therefore sends all cursors to the shards, which check their roots.
+**Expiry** needs the versions' cursors, and only the first shard mirrors the model log. Each merge therefore sends all cursors to every shard, which checks their roots. A former shard's copy ends before the cursor, so it counts as merged without that check: no later version reads those indexes.
 
 **Measured** with `python -m benchmarks.shard_erasure`: nights of 340 sites, a log of 346 MiB, nine pairs, all processes on one disk, and a load average of 30 to 50 on 32 cores.
 

@@ -109,3 +109,9 @@ With a development version between 0.3.0 and 0.4.0, after the changes to calls, 
 | `mixed-gates` | 136 | All 47 releases were delivered during their fault. Two took over 5 s, namely 5.4 s and 10.4 s, both in the last row above |
 
 The checks run local processes, so they do not install the systemd units, Kubernetes manifests or alert rules of the changelog's step 2.
+
+## A file with two of three shard replicas upgraded
+
+`payload-files` once saw a receipt before the third upgrade. A shard replica enables a feature once a majority reports it and no peer has reported its absence. Just after its restart,
+the second replica had the first one's report but not yet the old one's, and the gate's retry arrived then. The receipt was right, because it promises a verified majority. Waiting for every peer would stop
+deliveries whenever one replica restarts while another is down. The check now sets up both states, and in the second also hashes the majority's files, and the third replica's after its upgrade.

@@ -38,9 +38,10 @@ A shard that fails between the read and the confirmation restarts the merge, whi
 
 False exclusions and release counts are not checked. They affect only their own version, whose audit or `model verify` fails. A false record that is already stored stays.
 
-## Seen, and left
+## An auditor or own witness without the new authority
 
-- `end-overlap` did not name a site whose auditor or own witness lacked the new authority, as the docs say. The audit was `incomplete`. Releases continued until the witness rebooted, and again once it had the file. Neither reports its trusted authorities to anyone, so a fix needs a new message.
+`end-overlap` cut them off without naming them. The acceptance now asks the own witness for its loaded authorities, as it asks the replicas.
+An auditor has no address, and any number of copies, so a report from one would prove nothing about the others. The acceptance therefore logs the whole certificate, and each auditor trusts it once it has verified that link.
 
 ## No failure
 

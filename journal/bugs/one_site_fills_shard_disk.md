@@ -25,6 +25,7 @@ Several sites together can still take most of a disk that is smaller than their 
 and fails at both without the quota. Only the larger size also fails without the ratio to the free space. [Unequal disks](one_site_fills_smaller_disks.md) needed another fix.
 Four sites left 0.2 MiB of three disks of 16 MiB: every replica kept running, a fifth site was refused, and the merge exited with 75.
 
-**Still open.** `test_several_sites_leave_disk_space_for_another` is expected to fail: after six sites deliver until they are refused, so is one that stores 0 bytes.
-A stricter ratio in the disk's last eighth was tried, of 1 and of 1/8 instead of 8. The test failed with both. Under any ratio, each further site takes a fraction of what is left.
-Reserving space for each site needs their number, and a shard does not know of a site before its first delivery. A `site_quota_mib` that the disk can give every site avoids it.
+**Several sites.** Each took eight ninths of what was free, so six left nothing for a seventh or for a merge. Fixed ratios of 1 and 1/8 in the disk's last eighth failed too, because the rest still shrinks geometrically.
+A ratio of 1/n for n sites does not: they leave (1 + 1/n)^-n of it, which is over 1/e. Applied to the whole last ninth, it would refuse ordinary sites as soon as one site is large.
+So the first half of that ninth admits every site below the average, and the second half has the ratio 1/n. The cost is that a fleet of equal sites stops between 89% and 94% of the disk.
+`tests/unit/shard/test_disk_shares.py` covers entries and files. Sites that join later are [undecidable](../undecidable-later-sites.md).
