@@ -42,13 +42,13 @@ Restored witnesses adopted the shard's checkpoint before the gate could ask them
 | A witness keeps a checkpoint that a quorum cosigned | Rejected on paper. It recognises a fork only between trees of equal size |
 | It keeps the trees that it replaces, and a recovery compares them with the log | Chosen. If a member of every quorum lists one that the log contradicts, a successor starts, and its forfeit covers that branch |
 
-Before format 3, a recovery asks for those trees only if a successor starts anyway, because an auditor of 0.4.0 cannot check that request.
+At first, only a log in format 3 asked for those trees, to spare auditors of 0.4.0 an upgrade. That omitted spend, so every recovery asks now, and fails without a quorum's lists.
 
 ## What remains
 
 - One forfeit covers one lost branch. If the witnesses have left one, and hold lost entries of another, the second is not added.
 - Witnesses that are standard, lost, or over 32 checkpoints ahead contradict nothing. A refill then has the same inputs whether or not their branch extends the shard's, and assumes that it does.
-- A successor that 0.4.0 started logs charges only after `policy activate-format`, and only for conflicting branches, because it lists no head.
+- A successor that 0.4.0 started logs charges only after `policy activate-format`, and only for conflicting branches, because it lists no head. Under a lifetime cap, `gate recover` refuses until then.
 
 The cost is one more request to each shard replica for each ended generation at a recheck, and one more round of witness reports in a recovery.
 

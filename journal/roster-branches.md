@@ -48,11 +48,13 @@ The gate starts the successor only once each running replica has its new keys an
 ## Shards and keys
 
 **Each shard is read under its own branch,** with whichever replica key it accepts. A request that names only epoch 0 reveals that branch. This replaces one search for the present shard and another
-for former ones, which both failed if a branch had moved the site. A shard that the final rosters have left is ignored only if a rotated owner key signed its branch, which a thief could have done.
+for former ones, which both failed if a branch had moved the site. A shard that the final rosters have left is not read if a rotated owner key signed its branch, which a thief could have done,
+unless the log's own witnesses cosigned entries of it that the log lacks. A former shard that refuses the gate always blocks the recovery: an earlier receipt says nothing about a restored disk.
 
 | A needed key is deleted | Rule | Rejected on paper |
 | --- | --- | --- |
 | The replicas have only the keys of the archive's abandoned branch | The owner adds them to the continuing branch in one link, before any shard is read | Shards that accept the keys of any owner-signed branch. Nothing revokes those of an abandoned one |
+| A shard's branch lists only deleted replica keys | The gate gets that branch from the open `/v1/known-checkpoints`. The owner adds a read grant to the continuing branch: a link with a supersession that permits only reads | Extending the shard's branch, whose owner key may be deleted too. Superseding it unread, which loses its withdrawals and limits |
 | Every source lacks the last rotation of the owner's key | The command fetches it from the model log, which stored it before the key was deleted | Keeping former owner keys, which defeats a rotation to an offline key |
 
 ## Withdrawals
@@ -65,7 +67,7 @@ and every registered one binds. The site is deferred until its owner repeats it.
 
 - If the shard's branch has a later generation than a conflicting one for which the gate has receipts, `gate recover` exits with 1.
 - If both branches rotated an owner key that is offline or in a token, the command cannot generate one. It needs both keys' signatures, and says which it keeps.
-- A shard on another branch cannot be read once that branch's replica keys are deleted. It would need a supersession before the successor's policy is known.
+- A former shard's branch is not read if both branches rotated the owner's key, or if it has a later generation. `gate recover` exits with 75 until the owner skips that shard.
 - A witness or a shard of 0.4.0 rejects a roster with a supersession.
 
 **Removed.** The advice to empty every replica after a conflict with the witnesses, and the refill's own ranking. The code grew nevertheless.

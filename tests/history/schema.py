@@ -387,6 +387,7 @@ REQUEST_TYPES: dict[tuple[str, str], type[Closed]] = {
     ("shard", "/v1/deliver-chunks"): DeliverChunksRequest,
     ("shard", "/v1/mirror-chunks"): MirrorChunksRequest,
     ("shard", "/v1/mirror-head"): GenerationRequest,
+    ("shard", "/v1/known-checkpoints"): ReportRequest,
     ("shard", "/v1/mirror"): MirrorRequest,
     ("shard", "/v1/proposal"): GenerationRequest,
 }

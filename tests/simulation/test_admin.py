@@ -117,7 +117,6 @@ def test_successor_names_the_checkpoint_of_the_quorum_among_two_of_equal_size():
     assert run_steps(3060811, parse_steps(steps)).counts["successors"] == 1
 
 
-@pytest.mark.xfail(strict=True, raises=ViolationError, reason="only format 3 asks for replaced trees")
 def test_lifetime_spend_of_format_1_counts_a_branch_that_only_restored_witnesses_hold():
     steps = format_fork_steps("release 3", "release 0; restore b witnesses")
     assert run_steps(2407072, parse_steps(f"deploy format-1; {steps}")).counts["successors"] == 1
@@ -189,10 +188,12 @@ def test_replica_rotation_survives_an_owner_rotation_on_another_branch():
     assert run_steps(1, parse_steps(steps)).counts["successors"] == 1
 
 
-@pytest.mark.xfail(strict=True, raises=ViolationError, reason="the shard accepts only deleted replica keys")
+@pytest.mark.parametrize("rotation", ["", "rotate-owner; "], ids=["same-owner-key", "deleted-owner-key"])
 @pytest.mark.parametrize("move", ["", "propose shard-1; accept; "], ids=["present-shard", "former-shard"])
-def test_recovery_reads_a_shard_whose_branch_has_deleted_replica_keys(move):
-    steps = format_fork_steps("release 4; rotate-log", f"{move}rotate-replicas 012; restore b shard-0")
+def test_recovery_reads_a_shard_whose_branch_has_deleted_replica_keys(move, rotation):
+    steps = format_fork_steps(
+        "release 4; rotate-log", f"{move}{rotation}rotate-replicas 012; restore b shard-0"
+    )
     assert (
         run_steps(139, parse_steps(f"deploy delete-retired-keys; {steps}; restart gate")).counts["successors"]
         == 1

@@ -197,6 +197,12 @@ class RecoveryReply(Message, frozen=True, kw_only=True, omit_defaults=True):
     withheld_releases: tuple[WithheldRelease, ...] = ()
     # The replicas have only the keys of the request's branch. The owner must add those, and ask again.
     lacks_keys: bool = False
+    # Shards hold these branches, whose keys the leader lacks. The owner must add a read grant, and ask again.
+    unreadable_chains: tuple[RosterNotes, ...] = ()
+
+    @property
+    def needs_link(self) -> bool:
+        return self.lacks_keys or bool(self.unreadable_chains)
 
 
 class ChainRecoveryRequest(Message, frozen=True, kw_only=True, omit_defaults=True):

@@ -11,6 +11,7 @@ from collections.abc import AsyncIterator, Iterable, Mapping, Sequence
 from typing import NamedTuple
 
 from egressgate.api.witness import CosignedTree
+from egressgate.errors import RefusedError
 from egressgate.gate.deliverable_entries import compare_witness_trees, is_extended_by_final_head
 from egressgate.gate.periods import GateLog
 from egressgate.ledger.abandoned_branches import map_final_heads
@@ -41,7 +42,7 @@ class WitnessedFork(NamedTuple):
 
 async def find_witnessed_fork(log: GateLog, chain: RosterChain, generation: int) -> WitnessedFork | None:
     """Return None if the forfeit must cover a continuation of the gate's own copy."""
-    reports = await log.refiller.fetch_tree_reports(chain, generation, waits_for_all=False)
+    reports = await log.refiller.fetch_tree_reports(chain, generation, requires_quorum=True)
     fork = _find_current_fork(log, chain, generation, {key: each.trees for key, each in reports.items()})
     if replaced := find_replaced_branch(log.store, chain.get_last_roster(generation), reports):
         return WitnessedFork(generation, min(replaced.shared_size, (fork or replaced).shared_size), None)
@@ -102,7 +103,8 @@ async def list_successor_charges(
 async def log_branch_spend(log: GateLog, branches: Sequence[Branch]) -> None:
     """Charge the uncounted releases of ended generations, in the gate's own copy and in `branches`."""
     ledger = log.store.state
-    if ledger.period is None or ledger.is_closed or not ledger.supports_feature(LogFeature.BRANCH_SPEND):
+    can_log_charges = ledger.supports_feature(LogFeature.BRANCH_SPEND)
+    if ledger.period is None or ledger.is_closed or not (can_log_charges or ledger.lifetime_cap):
         return
     charges = await _list_late_charges(log, ledger)
     ended_branches = (each for each in branches if each.generation < ledger.chain.roster.generation)
@@ -110,6 +112,11 @@ async def log_branch_spend(log: GateLog, branches: Sequence[Branch]) -> None:
     charges += (each for each in _list_branch_charges(ended_branches, counted) if each.rho)
     if not charges:
         return
+    if not can_log_charges:
+        raise RefusedError(
+            "a shard holds releases that the lifetime cap omits, and only log format 3 can charge them; "
+            "run `egressgate policy activate-format`, and then `egressgate gate recover`"
+        )
     async with log.open_draft(is_time_required=False) as draft:
         is_current = draft.state.branch_charges == ledger.branch_charges
         for charge in charges if is_current else ():

@@ -7,7 +7,7 @@ import msgspec
 from egressgate.api.gate import JournalReply
 from egressgate.api.log import JOURNAL_VERSION_HEADER
 from egressgate.api.rosters import ADD_ROSTER, MAX_SUFFIX_LINK_COUNT
-from egressgate.api.witness import LogQuery
+from egressgate.api.witness import READ_KNOWN_CHECKPOINTS, LogQuery
 from egressgate.errors import UpgradeNeededError
 from egressgate.ledger.formats import LogFeature
 from egressgate.ledger.site_ledger import SiteLedger
@@ -26,7 +26,8 @@ def require_known_records(ledger: SiteLedger, page: JournalReply, request: Reque
     # A request under this epoch or a later one can have a `roster_base`.
     min_epoch = 0 if ledger.supports_feature(LogFeature.ROSTER_DIGESTS) else MAX_SUFFIX_LINK_COUNT
     chain = ledger.chain
-    urls = {url.rstrip("/") + ADD_ROSTER.path for mirror in chain.list_mirrors() for url in mirror.urls}
+    shard_urls = {url.rstrip("/") for mirror in chain.list_mirrors() for url in mirror.urls}
+    urls = {url + endpoint.path for url in shard_urls for endpoint in (ADD_ROSTER, READ_KNOWN_CHECKPOINTS)}
     queries = {LogQuery(origin=roster.origin, lists_trees=True) for roster in chain.rosters}
     digests = {hashlib.sha256(msgspec.msgpack.encode(query)).digest() for query in queries}
     for record in page.records:

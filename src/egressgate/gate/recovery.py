@@ -1,9 +1,15 @@
 """Brings back a log that halted because most of its replicas lost acknowledged entries."""
 
-from collections.abc import Collection
+from collections.abc import Mapping
 
 from egressgate.api.gate import ChainRecoveryReply, ChainRecoveryRequest, RecoveryReply, WithheldRelease
-from egressgate.errors import AuthorizationError, ConflictError, RefusedError, UnavailableError
+from egressgate.errors import (
+    AuthorizationError,
+    ConflictError,
+    EgressGateError,
+    RefusedError,
+    UnavailableError,
+)
 from egressgate.gate.branch_spend import log_branch_spend
 from egressgate.gate.deliverable_entries import (
     commit_proven_sizes,
@@ -43,6 +49,7 @@ async def recover_from_chain(log: GateLog, request: ChainRecoveryRequest) -> Cha
     """Copy the missing leaves back from the shards, and report whether the log needs a successor."""
     await log.confirm_leadership()
     refiller, archived = log.refiller, _accept_archive(log, request.roster_notes)
+    refiller.skips_lost_witnesses = request.skips_lost_witnesses
     if request.acknowledged_checkpoint is not None:
         with refuse_invalid_entry():
             checkpoint = parse_checkpoint(parse_note(request.acknowledged_checkpoint).text)
@@ -66,8 +73,8 @@ async def recover_from_chain(log: GateLog, request: ChainRecoveryRequest) -> Cha
     if needed_shards and not request.skips_former_shard:
         raise UnavailableError(
             f"{needed_shards[0].shard}, a shard that the site left, may hold lost entries; retry when it "
-            "answers, or pass --skip-former-shard if the vendor has removed it: "
-            + refill.shard_errors[needed_shards[0].key]
+            "answers, or pass --skip-former-shard if the vendor has removed it. A lifetime cap then omits "
+            f"any forked branch that only it holds: {refill.shard_errors[needed_shards[0].key]}"
         )
     if request.skips_former_shard and log.store.state.supports_feature(LogFeature.PAYLOAD_FILES):
         epoch = refiller.select_chain(archived).roster.epoch
@@ -82,8 +89,7 @@ async def recover_from_chain(log: GateLog, request: ChainRecoveryRequest) -> Cha
         return ChainRecoveryReply(recovery=recovery, times_seconds=[int(log.environment.get_time_seconds())])
     reports, failure = await refiller.survey_witnesses(archived)  # The mirror may have shown a longer chain.
     await refiller.check_lost_rosters(archived)
-    # An auditor of 0.4.0 cannot check that request, and may still read a log of an earlier format.
-    if failure is None and log.store.state.supports_feature(LogFeature.BRANCH_SPEND):
+    if has_checked_trees := failure is None:
         await refiller.check_replaced_trees(refiller.select_chain(archived))
     # The log's own check also needs the witnesses that a lost roster has replaced.
     is_check_blocked = are_witnesses_lost or (request.skips_lost_witnesses and not log.is_checked)
@@ -92,6 +98,8 @@ async def recover_from_chain(log: GateLog, request: ChainRecoveryRequest) -> Cha
     if (rollback := await refiller.recheck_log()) is None:
         # That may have outlasted an outage, after which a witness returns that would halt the next leader.
         reports, failure = await refiller.survey_witnesses(archived)
+        if not has_checked_trees:
+            await refiller.check_replaced_trees(refiller.select_chain())
         rollback = await refiller.recheck_log() if log.halt_reason else None
     if rollback is not None and failure is not None and not request.skips_lost_witnesses:
         raise UnavailableError(
@@ -122,16 +130,22 @@ async def recover_from_chain(log: GateLog, request: ChainRecoveryRequest) -> Cha
 async def _report_missing_keys(
     log: GateLog, archived: RosterChain, request: ChainRecoveryRequest, refilled_count: int
 ) -> ChainRecoveryReply | None:
-    """Return a reply if the replicas can sign only on the branch of `request`, which does not continue."""
+    """Return a reply if the owner must add a link: one with the keys of its own branch, or a read grant."""
     chain = log.refiller.select_chain(archived)
-    if (
-        not find_fork_epoch(chain.notes, request.roster_notes)
-        or not await log.refiller.lacks_keys(chain.roster)
-        or await log.refiller.lacks_keys(verify_chain(request.roster_notes).roster)
-    ):
+    lacks_keys = bool(
+        find_fork_epoch(chain.notes, request.roster_notes)
+        and await log.refiller.lacks_keys(chain.roster)
+        and not await log.refiller.lacks_keys(verify_chain(request.roster_notes).roster)
+    )
+    unreadable_branches = [] if lacks_keys else log.refiller.list_unreadable_branches(archived)
+    if not (lacks_keys or unreadable_branches):
         return None
     recovery = RecoveryReply(
-        refilled_count=refilled_count, last_witnessed=None, roster_notes=chain.notes, lacks_keys=True
+        refilled_count=refilled_count,
+        last_witnessed=None,
+        roster_notes=chain.notes,
+        lacks_keys=lacks_keys,
+        unreadable_chains=tuple(dict.fromkeys(each.notes for each in unreadable_branches)),
     )
     return ChainRecoveryReply(recovery=recovery, times_seconds=[int(log.environment.get_time_seconds())])
 
@@ -151,8 +165,13 @@ def _can_override_follow(log: GateLog, archived: RosterChain) -> bool:
     )
 
 
-def _list_needed_shards(log: GateLog, chain: RosterChain, unread_keys: Collection[str]) -> list[Mirror]:
-    """Return the unread former shards that may hold an entry for which the log has no receipt."""
+def _list_needed_shards(
+    log: GateLog, chain: RosterChain, errors: Mapping[str, EgressGateError]
+) -> list[Mirror]:
+    """Return the unread former shards that may hold an entry for which the log has no receipt.
+
+    A shard that refuses the request may hold another branch, whatever receipts it has signed.
+    """
     store, mirrors = log.store, chain.list_mirrors()
 
     def is_delivered_through(epoch: int) -> bool:
@@ -163,8 +182,12 @@ def _list_needed_shards(log: GateLog, chain: RosterChain, unread_keys: Collectio
         has_receipt = index is not None and index < store.heads[generation].delivered_size
         return has_receipt and not list_incomplete_generations(log, verify_chain(chain.notes[:epoch]))
 
-    move_epochs = {mirror.key: epoch for epoch, mirror in enumerate(mirrors, 1) if mirror.key in unread_keys}
-    return [mirrors[epoch - 1] for epoch in move_epochs.values() if not is_delivered_through(epoch)]
+    move_epochs = {mirror.key: epoch for epoch, mirror in enumerate(mirrors, 1) if mirror.key in errors}
+    return [
+        mirrors[epoch - 1]
+        for key, epoch in move_epochs.items()
+        if not (isinstance(errors[key], UnavailableError) and is_delivered_through(epoch))
+    ]
 
 
 def _accept_archive(log: GateLog, roster_notes: RosterNotes) -> RosterChain:

@@ -90,13 +90,31 @@ class RosterChain:
 
         If that key also signed this chain's first other link, it has passed its authority on to this chain.
         """
-        for roster in self.rosters:
-            for note in roster.supersessions or ():
-                signed = parse_statement(note, Supersession)
-                if signed.body.superseded_sha256 == other.head_sha256:
-                    with contextlib.suppress(VerificationError):
-                        signed.verify_signer(self.select_superseding_key(other, roster.epoch - 1))
-                        return True
+        return any(
+            self._has_supersession(roster, other)
+            for roster in self.rosters
+            if roster.supersessions and self._starts_successor(roster)
+        )
+
+    @property
+    def ends_with_read_grant(self) -> bool:
+        """A read grant is a link with supersessions that starts no successor, and so ends no branch."""
+        return bool(self.roster.supersessions) and not self._starts_successor(self.roster)
+
+    def may_read_branch(self, other: "RosterChain") -> bool:
+        """Return whether the last link lets this chain's keys read a shard that holds `other`."""
+        return self.ends_with_read_grant and self._has_supersession(self.roster, other)
+
+    def _starts_successor(self, roster: Roster) -> bool:
+        return roster.generation > self.rosters[roster.epoch - 1].generation
+
+    def _has_supersession(self, roster: Roster, other: "RosterChain") -> bool:
+        for note in roster.supersessions or ():
+            signed = parse_statement(note, Supersession)
+            if signed.body.superseded_sha256 == other.head_sha256:
+                with contextlib.suppress(VerificationError):
+                    signed.verify_signer(self.select_superseding_key(other, roster.epoch - 1))
+                    return True
         return False
 
     def select_superseding_key(self, other: "RosterChain", epoch: int) -> str:
@@ -146,9 +164,8 @@ def _extend_chain(previous: RosterChain | None, notes: RosterNotes) -> RosterCha
     # 3. The quorums exclude a fork, and nothing permanent changed.
     roster.verify_structure()
     for note in roster.supersessions or ():
-        starts_successor = previous is not None and roster.generation > previous.roster.generation
         supersession = parse_statement(note, Supersession).body
-        if not starts_successor or supersession.successor_sha256 != roster.compute_successor_digest():
+        if previous is None or supersession.successor_sha256 != roster.compute_successor_digest():
             raise VerificationError("roster", f"epoch {roster.epoch} has a supersession for another link")
     if previous is not None:
         _verify_continuity(previous, roster, enrolment)

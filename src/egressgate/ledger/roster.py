@@ -72,7 +72,7 @@ class Roster(Statement, frozen=True, kw_only=True, dict=True):
     # The last witnessed checkpoint. It is named when this link takes effect without the previous link's
     # quorum: in an override, and in the first link of a successor log.
     last_witnessed: TreeHead | None = None
-    # Signed `Supersession` statements. Only the first link of a successor log has any.
+    # Signed `Supersession` statements. Outside a successor's first link, they grant only read access.
     supersessions: (
         Annotated[tuple[str, ...], msgspec.Meta(min_length=1, max_length=MAX_SUPERSESSION_COUNT)]
         | msgspec.UnsetType

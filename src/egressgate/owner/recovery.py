@@ -21,13 +21,20 @@ from egressgate.owner.policy import summarize_policy
 from egressgate.owner.session import LogSession, fetch_policy, submit_note
 from egressgate.owner.stop import restore_stop, submit_stop
 from egressgate.owner.successor import draft_successor
-from egressgate.owner.supersession import ReplaceKey, adopt_signing_keys, refuse_new_key, supersede_branches
+from egressgate.owner.supersession import (
+    ReplaceKey,
+    add_supersessions,
+    adopt_signing_keys,
+    refuse_new_key,
+    supersede_branches,
+)
 from egressgate.tlog.checkpoint import parse_checkpoint
 from egressgate.tlog.keys import parse_verifier_key
 from egressgate.tlog.note import parse_note
 from egressgate.transport.timing import POLL_INTERVAL_SECONDS
 
 _MAX_RETRY_COUNT = 3
+_MAX_REFILL_COUNT = 5  # Each further refill follows a change of the archive's chain.
 
 
 class Successor(msgspec.Struct, frozen=True, kw_only=True):
@@ -86,19 +93,22 @@ async def _attempt_recovery(
     session: LogSession, skips_former_shard: bool, skips_lost_witnesses: bool, replace_key: ReplaceKey
 ) -> Recovery:
     refill = await _request_refill(session, skips_former_shard, skips_lost_witnesses)
-    notes = _append_archived_keys(session, refill.roster_notes) if refill.lacks_keys else refill.roster_notes
-    abandoned_roster_count = session.archive.discard_abandoned_rosters(notes)
-    is_outgrown = refill.last_witnessed is not None and session.archive.discard_outgrown_successor(
-        (await session.call_endpoint(gate.GET_POLICY, Empty())).ledger
-    )
-    # Without witnesses, the gate leaves its log unchecked until the archive has its branch.
-    if is_outgrown or refill.lacks_keys or (abandoned_roster_count and skips_lost_witnesses):
+    abandoned_roster_count = 0
+    for _ in range(_MAX_REFILL_COUNT):
+        discarded_count = _archive_selected_chain(session, refill)
+        abandoned_roster_count += discarded_count
+        is_outgrown = refill.last_witnessed is not None and session.archive.discard_outgrown_successor(
+            (await session.call_endpoint(gate.GET_POLICY, Empty())).ledger
+        )
+        # Without witnesses, the gate leaves its log unchecked until the archive has its branch.
+        if not (is_outgrown or refill.needs_link or (discarded_count and skips_lost_witnesses)):
+            break
         repeated = await _request_refill(session, skips_former_shard, skips_lost_witnesses)
         refill = msgspec.structs.replace(
             repeated, refilled_count=refill.refilled_count + repeated.refilled_count
         )
-        if refill.lacks_keys:
-            raise ConflictError("the gate has selected another branch; run `egressgate gate recover` again")
+    else:
+        raise ConflictError("the gate has selected another branch; run `egressgate gate recover` again")
     started = None
     if refill.last_witnessed is None:
         # The gate can lose a roster that it committed before any witness saw it, and still be consistent.
@@ -116,10 +126,25 @@ async def _attempt_recovery(
     )
 
 
-def _append_archived_keys(session: LogSession, roster_notes: RosterNotes) -> RosterNotes:
-    """Return `roster_notes` with one more link, which has the signing keys of the archive's branch."""
-    chain = verify_chain(roster_notes).verify_anchor(session.archive.anchor)
-    roster = adopt_signing_keys(chain, build_next_roster(chain), session.archive.read_chain())
+def _archive_selected_chain(session: LogSession, refill: gate.RecoveryReply) -> int:
+    """Archive the branch that continues, with any link that it needs. Return how many rosters that drops."""
+    notes = _append_needed_link(session, refill) if refill.needs_link else refill.roster_notes
+    discarded_count = session.archive.discard_abandoned_rosters(notes)
+    if refill.needs_link:
+        session.archive.extend_chain(notes, witnessed_count=0)
+    return discarded_count
+
+
+def _append_needed_link(session: LogSession, refill: gate.RecoveryReply) -> RosterNotes:
+    """Return the gate's chain with a link that has the signing keys of the archive, or else a read grant."""
+    chain, *branches = (
+        verify_chain(notes).verify_anchor(session.archive.anchor)
+        for notes in (refill.roster_notes, *refill.unreadable_chains)
+    )
+    if refill.lacks_keys:
+        roster = adopt_signing_keys(chain, build_next_roster(chain), session.archive.read_chain())
+    else:
+        roster = add_supersessions(session.signer, chain, build_next_roster(chain), branches)
     return (*chain.notes, *session.signer.sign_statements([roster], chain.roster.owner_key))
 
 

@@ -45,8 +45,15 @@ def supersede_branches(
     roster = _repeat_rotations(signer, chain, roster, branch_chains, replace_key)
     for branch in branch_chains:
         roster = _keep_serials(chain, roster, branch)
+    return add_supersessions(signer, chain, roster, branch_chains)
+
+
+def add_supersessions(
+    signer: Signer, chain: RosterChain, roster: Roster, branches: Sequence[RosterChain]
+) -> Roster:
+    """Return `roster` with a supersession of each branch. Outside a successor, it is a read grant."""
     successor_sha256 = roster.compute_successor_digest()
-    for branch in branch_chains:
+    for branch in branches:
         owner_key = chain.select_superseding_key(branch, chain.roster.epoch)
         if owner_key != roster.owner_key and signer.find_key(owner_key) is None:
             logger.warning(

@@ -269,7 +269,7 @@ class SiteEndpoints:
         )
 
     async def _read_head(self, request: shard.MirrorRequest, signer: VerifierKey) -> shard.MirrorHead:
-        read = await self._read_mirror(request, signer)
+        read = await self._read_mirror(request, signer, accepts_read_grant=True)
         # A replica's log may be a prefix of its own generation's mirror, so no head shows a lost successor.
         known_generation = read.request_chain.roster.generation
         mirrored_generation = (read.snapshot.mirrored_chain or read.request_chain).roster.generation
@@ -279,7 +279,7 @@ class SiteEndpoints:
         return replace(head, later_roster_notes=read.later_roster_notes)
 
     async def _read_page(self, request: shard.MirrorReadRequest, signer: VerifierKey) -> shard.MirrorPage:
-        read = await self._read_mirror(request, signer, accepts_former_site=True)
+        read = await self._read_mirror(request, signer, accepts_former_site=True, accepts_read_grant=True)
         mirror = read.mirror
         sizes = await self._replica.file_quorum.confirm_sizes(read.snapshot)
         # A refilled log keeps one checkpoint of each page, so each may have to fit one delivery later.
@@ -356,11 +356,17 @@ class SiteEndpoints:
         return build_reply_batch(map(replies.get, batch.queries))
 
     async def _read_mirror(
-        self, request: shard.MirrorRequest, signer: VerifierKey, *, accepts_former_site: bool = False
+        self,
+        request: shard.MirrorRequest,
+        signer: VerifierKey,
+        *,
+        accepts_former_site: bool = False,
+        accepts_read_grant: bool = False,
     ) -> _AuthorizedRead:
         """Return the requested log as a majority holds it, if that state's roster admits `signer`."""
         request_chain = verify_chain(request.expand_notes(self._find_chain))
-        snapshot, chain = await self._confirm_site(request_chain.notes, None, accepts_former_site)
+        snapshot = await self._replica.confirm_state(request_chain.enrolment.origin)
+        chain = self._select_chain(request_chain.notes, snapshot, accepts_former_site, accepts_read_grant)
         if not (is_replica := signer in chain.roster.list_replica_keys()):
             self._select_chain(chain.notes, snapshot)  # Only a recovery needs a former shard's copy.
         authorize_reader(chain, signer)
@@ -385,18 +391,26 @@ class SiteEndpoints:
     def _authorize_site(self, roster_notes: RosterNotes, signer: VerifierKey) -> str:
         """Refuse an unlisted `signer` from local state, before it causes traffic between the replicas."""
         key = verify_chain(roster_notes).enrolment.origin
-        chain = self._select_chain(roster_notes, self._store.get_snapshot(key), accepts_former_site=True)
+        chain = self._select_chain(
+            roster_notes, self._store.get_snapshot(key), accepts_former_site=True, accepts_read_grant=True
+        )
         authorize_reader(chain, signer)
         return key
 
     def _select_chain(
-        self, roster_notes: RosterNotes, snapshot: Snapshot, accepts_former_site: bool = False
+        self,
+        roster_notes: RosterNotes,
+        snapshot: Snapshot,
+        accepts_former_site: bool = False,
+        accepts_read_grant: bool = False,
     ) -> RosterChain:
         settings = self._replica.settings
         chain = verify_chain(roster_notes)
         if not self._replica.environment.get_revocations().is_enrolled(chain.enrolment, settings.vendor_key):
             raise AuthorizationError(f"the vendor of {settings.shard} did not enrol {chain.enrolment.site}")
         if snapshot.chain is not None and not chain.supersedes_branch(snapshot.chain):
+            if accepts_read_grant and chain.may_read_branch(snapshot.chain):
+                return chain
             chain = chain.select_longer(snapshot.chain)
         # A site is served until this shard has stored its move, so that a later replica key can deliver it.
         mirrors = [chain.enrolment.mirror, (snapshot.chain or chain).enrolment.mirror]

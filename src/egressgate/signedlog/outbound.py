@@ -65,6 +65,7 @@ _OUTBOUND_PATHS = frozenset((witness.ADD_CHECKPOINT_PATH, ADD_ROSTER.path, witne
         shard.STAGE_MODEL_CHUNKS,
         CONFIRM_MODEL_USAGE,
         ADD_ERASURE,
+        witness.READ_KNOWN_CHECKPOINTS,
     )
 }
 
@@ -144,6 +145,7 @@ class Outbound:
         self.relays: Relays | None = None
         self.count_omitted_links: Callable[[], int] = lambda: 0  # Requests name these by their digest.
         self.can_relay_rosters: Callable[[], bool] = lambda: False  # A relay of 0.4.0 rejects `roster_note`.
+        self.recovery_chain: RosterChain | None = None  # It replaces each branch that it may read.
         self._next_chain: RosterChain | None = None
 
     @contextlib.contextmanager
@@ -326,12 +328,19 @@ class Outbound:
         return call.decode_reply(response), signed
 
     async def fetch_mirror_head(self, generation: int, chain: RosterChain) -> shard.MirrorHead:
-        message = shard.MirrorRequest(roster_notes=chain.notes, generation=generation)
-        with self._record_refused_key(chain, get_mirror(chain)):
-            return await self._call_mirror(shard.READ_MIRROR_HEAD, message)
+        message = shard.MirrorRequest(
+            roster_notes=self._select_read_chain(chain).notes, generation=generation
+        )
+        with self._record_refused_key(chain, mirror := get_mirror(chain)):
+            return await self._call_mirror(shard.READ_MIRROR_HEAD, message, mirror)
+
+    def _select_read_chain(self, branch: RosterChain) -> RosterChain:
+        chain = self.recovery_chain
+        return chain if chain is not None and chain.may_read_branch(branch) else branch
 
     @contextlib.contextmanager
     def _record_refused_key(self, chain: RosterChain, mirror: Mirror) -> Iterator[None]:
+        chain = self._select_read_chain(chain)
         signing_key = self._select_request_key(chain, mirror.shard)
         try:
             yield
@@ -343,8 +352,42 @@ class Outbound:
         self, chain: RosterChain, generation: int, start: int, mirror: Mirror | None = None
     ) -> shard.MirrorPage:
         """Read from `mirror`, by default that of `chain`, which may be newer than a restored log's own."""
-        message = shard.MirrorReadRequest(roster_notes=chain.notes, generation=generation, start=start)
-        return await self._call_mirror(shard.READ_MIRROR, message, mirror)
+        notes = self._select_read_chain(chain).notes
+        message = shard.MirrorReadRequest(roster_notes=notes, generation=generation, start=start)
+        return await self._call_mirror(shard.READ_MIRROR, message, mirror or get_mirror(chain))
+
+    async def fetch_known_checkpoints(
+        self, chain: RosterChain, generation: int, mirror: Mirror
+    ) -> list[witness.KnownCheckpoints]:
+        """Return the unverified replies of a majority of `mirror`. The request needs no key."""
+        query = witness.LogQuery(origin=chain.enrolment.format_origin(generation))
+
+        async def send_query(attempt: Attempt[str]) -> witness.KnownCheckpoints:
+            client = self._create_client(attempt.via, chain, generation=generation, epoch=chain.roster.epoch)
+            return await call_endpoint(
+                attempt.bind_client(client),
+                attempt.target,
+                witness.READ_KNOWN_CHECKPOINTS,
+                query,
+                attempt.timeout_seconds,
+            )
+
+        majority = len(mirror.urls) // 2 + 1
+        answers = await run_call(
+            self._history,
+            [Candidate(url, via) for via in (None, *self._list_relay_ids()) for url in mirror.urls],
+            send_query,
+            CALL_TIMEOUT_SECONDS,
+            needed_count=majority,
+            is_enough=lambda answers: len(answers.replies) >= majority,
+            fan_out="all",
+            operation=witness.READ_KNOWN_CHECKPOINTS.path,
+            fails_fast=True,
+            max_timeout_seconds=MAX_CALL_SECONDS,
+        )
+        if len(answers.replies) < majority:
+            raise UnavailableError(f"no majority of {mirror.shard} answered: {answers.describe_errors()}")
+        return list(answers.replies.values())
 
     async def fetch_mirror_chain(
         self, chain: RosterChain, mirror: Mirror, link_count: int | None = None

@@ -11,12 +11,17 @@ from egressgate.api.witness import CosignedTree, LogReport
 from egressgate.errors import (
     AuthorizationError,
     CorruptStateError,
+    EgressGateError,
     FormatError,
     NotLeaderError,
     UnavailableError,
     VerificationError,
 )
-from egressgate.ledger.abandoned_branches import find_fork_epoch, intersects_every_quorum
+from egressgate.ledger.abandoned_branches import (
+    find_fork_epoch,
+    has_quorum_cosignatures,
+    intersects_every_quorum,
+)
 from egressgate.ledger.canonical import MAX_COUNT
 from egressgate.ledger.chain import RosterChain, RosterNotes, verify_chain
 from egressgate.ledger.log_state import LogState
@@ -41,6 +46,7 @@ from egressgate.signedlog.rollback_check import (
     drop_stale_reports,
     has_current_signatures,
 )
+from egressgate.signedlog.shard_branches import fetch_shard_chain, fetch_unlogged_checkpoints
 from egressgate.tlog.checkpoint import Checkpoint
 from egressgate.tlog.keys import VerifierKey, parse_verifier_key
 from egressgate.tlog.note import Note, parse_note, sign_text
@@ -60,7 +66,7 @@ class Refill:
     )  # By generation, as in `CopyResult`.
     conflicting_branches: list[Branch] = dataclasses.field(default_factory=list)
     # By the key of each former shard that was not read to its end.
-    shard_errors: dict[str, str] = dataclasses.field(default_factory=dict)
+    shard_errors: dict[str, EgressGateError] = dataclasses.field(default_factory=dict)
 
 
 def list_shards(chain: RosterChain) -> list[Mirror]:
@@ -91,6 +97,7 @@ class Refiller:
         self.conflicting_branches: list[Branch] = []  # Of the last refill. A successor obeys them too.
         self._refill_publisher: Publisher[Any] | None = None  # Identifies the term of the last refill.
         self.archived_notes: RosterNotes = ()  # Of the last recovery. The owner logs the lost ones again.
+        self.skips_lost_witnesses = False  # Of the last recovery.
 
     def has_refilled(self) -> bool:
         """Return whether a refill has finished in this term of leadership."""
@@ -127,7 +134,7 @@ class Refiller:
 
     async def check_replaced_trees(self, chain: RosterChain) -> None:
         """Halt the log if the witnesses of `chain` have left another branch, whose releases it must count."""
-        reports = await self.fetch_tree_reports(chain, chain.roster.generation, waits_for_all=False)
+        reports = await self.fetch_tree_reports(chain, chain.roster.generation, requires_quorum=True)
         await self._replica.node.confirm_leadership()
         if branch := find_replaced_branch(self._replica.store, chain.roster, reports):
             checkpoint = Checkpoint(chain.roster.origin, branch.tree.size, branch.tree.root_prefix)
@@ -140,28 +147,37 @@ class Refiller:
         return {key: each.trees for key, each in (await self.fetch_tree_reports(chain, generation)).items()}
 
     async def fetch_tree_reports(
-        self, chain: RosterChain, generation: int, *, waits_for_all: bool = True
+        self, chain: RosterChain, generation: int, *, requires_quorum: bool = False
     ) -> dict[VerifierKey, LogReport]:
+        """With `requires_quorum`, return at a quorum, and raise without one unless the owner skips it."""
         outbound, reports = self._replica.outbound, {}
         roster = chain.get_last_roster(generation)
 
         async def request_trees(witness: Witness, attempt: WitnessAttempt) -> None:
             report = LogReport(roster_notes=(), checkpoint=None)
             if not witness.is_standard and witness in roster.witnesses:
-                report = await outbound.fetch_report(attempt, witness, roster, lists_trees=True, chain=chain)
+                with contextlib.suppress(FormatError):  # A witness of 0.4.0 stores no trees.
+                    report = await outbound.fetch_report(
+                        attempt, witness, roster, lists_trees=True, chain=chain
+                    )
             reports[parse_verifier_key(witness.key)] = report
 
-        await outbound.call_witnesses(
+        answers = await outbound.call_witnesses(
             [chain.roster],
             request_trees,
             lambda: (
                 len(reports) == len(chain.roster.witnesses)
-                or (not waits_for_all and chain.roster.has_witness_quorum(reports))
+                or (requires_quorum and chain.roster.has_witness_quorum(reports))
             ),
             None,
             operation="report",
             straggler_seconds=STRAGGLER_SECONDS,
         )
+        if requires_quorum and not (self.skips_lost_witnesses or chain.roster.has_witness_quorum(reports)):
+            raise UnavailableError(
+                "no witness quorum listed its trees, which can show more releases; retry when one answers, "
+                f"or pass --skip-lost-witnesses if it is lost permanently: {answers.describe_errors()}"
+            )
         return reports
 
     async def discard_abandoned_rosters(self, chain: RosterChain) -> None:
@@ -228,11 +244,16 @@ class Refiller:
         refill = Refill()
         self._replica.keyring.load_new_keys()
         async with self._lock:
+            if (chain := self.select_chain(archived)).ends_with_read_grant:
+                for mirror in list_shards(chain):  # A shard that accepts the grant reports no `roster-fork`.
+                    with _record_shard_error(chain, mirror, refill):
+                        await self._discover_shard_branch(chain, mirror)
             while True:  # Each pass has added a roster, which can name other witnesses or another shard.
                 await publisher.request_round(skips_backoff=True)
                 await self.discard_abandoned_rosters(self.select_chain(archived))
                 own_chain, branches = store.state.chain, self._map_shard_branches(archived)
                 chain = selected_chain = self.select_chain(archived)
+                self._replica.outbound.recovery_chain = chain
                 head_chain = self._find_head_chain(archived)
                 refusal = await self._find_refusal(head_chain) if head_chain else None
                 if not isinstance(refusal, VerificationError):
@@ -268,6 +289,17 @@ class Refiller:
                 branches[name] = report.chain
         return branches
 
+    def list_unreadable_branches(self, archived: RosterChain) -> list[RosterChain]:
+        """Return the branches that a new read grant must name, or none if the last one suffices."""
+        chain, replica = self.select_chain(archived), self._replica
+        branches = [
+            branch
+            for branch in self._map_shard_branches(archived).values()
+            if not chain.supersedes_branch(branch)
+            and not any(replica.keyring.find_key(member.key) for member in branch.roster.replicas)
+        ]
+        return [] if all(map(chain.may_read_branch, branches)) else branches
+
     def _find_head_chain(self, archived: RosterChain | None) -> RosterChain | None:
         """Return the chain under which the present shard shows its head, unless its branch has left it."""
         chain = self.select_chain(archived)
@@ -280,9 +312,7 @@ class Refiller:
         """Keep the branch for which `mirror` has refused `chain`, and return whether it was unknown."""
         replica = self._replica
         try:
-            branch = await replica.outbound.call_with_each_key(
-                chain, mirror, lambda: replica.outbound.fetch_mirror_chain(chain, mirror, link_count=1)
-            )
+            branch = await fetch_shard_chain(replica.outbound, chain, mirror)
         except FormatError:  # The shard may be of 0.4.0.
             return False
         # A shard that the final rosters have left may lack a rotation, and so accept a stolen owner key.
@@ -290,7 +320,11 @@ class Refiller:
         has_left = all(each.key != mirror.key for each in chain.list_mirrors()[final_chain.roster.epoch :])
         epoch = find_fork_epoch(final_chain.notes, branch.notes)
         if has_left and epoch and branch.rosters[epoch - 1].owner_key != chain.roster.owner_key:
-            return False
+            # That key alone cannot obtain the cosignatures of the log's own witnesses.
+            notes = await fetch_unlogged_checkpoints(replica, chain, mirror)
+            is_owner_known = any(each.owner_key == branch.roster.owner_key for each in chain.rosters)
+            if not (is_owner_known and any(has_quorum_cosignatures(chain, note) for note in notes)):
+                return False
         return await self._keep_shard_chain(mirror, branch)
 
     async def _find_accepted_chain(
@@ -367,7 +401,8 @@ class Refiller:
                     notes = request_chain.notes + page.later_roster_notes
                     await self._keep_shard_chain(mirror, verify_chain(notes))
                 elif not (replica.outbound.count_omitted_links() or chain.enrolment.is_model_log):
-                    with contextlib.suppress(FormatError, UnavailableError):  # The shard may be of 0.4.0.
+                    # The shard may be of 0.4.0, or accept only a read grant, which names its last link.
+                    with contextlib.suppress(AuthorizationError, FormatError, UnavailableError):
                         mirrored = await replica.outbound.fetch_mirror_chain(request_chain, mirror)
                         if len(mirrored.notes) > len(request_chain.notes):
                             await self._keep_shard_chain(mirror, mirrored)
@@ -450,4 +485,4 @@ def _record_shard_error(chain: RosterChain, mirror: Mirror, refill: Refill) -> I
     except (AuthorizationError, UnavailableError, VerificationError) as error:
         if mirror == chain.enrolment.mirror:
             raise
-        refill.shard_errors[mirror.key] = str(error)
+        refill.shard_errors[mirror.key] = error

@@ -192,3 +192,32 @@ async def test_shard_leaves_a_branch_only_for_its_newest_owner_key(vendor: Simul
     request = shard.MirrorRequest(roster_notes=site.ledger.roster_notes, generation=0)
     with pytest.raises(AuthorizationError, match="not a current key"):
         await vendor.call_shard(site, shard.READ_MIRROR_HEAD, request, NEW_KEY)
+
+
+def sign_read_grant(site: SiteLogBuilder, branch: RosterChain, key: SigningKey) -> RosterChain:
+    roster = build_next_roster(site.ledger.chain)
+    statement = Supersession(
+        superseded_sha256=branch.head_sha256, successor_sha256=roster.compute_successor_digest()
+    )
+    note = replace(roster, supersessions=(statement.sign_note(key),)).sign_note(site.owner_key)
+    return verify_chain((*site.ledger.roster_notes, note))
+
+
+@simulate_vendor()
+async def test_read_grant_needs_the_newest_owner_key_and_permits_only_reads(vendor: SimulatedVendor) -> None:
+    await vendor.deliver_log(site := vendor.sites[0])
+    branch = sign_rotation(site)
+    assert await send_chain(vendor, branch) == []
+
+    async def call_shard(endpoint, chain: RosterChain):
+        return await vendor.call_shard(
+            site, endpoint, shard.MirrorRequest(roster_notes=chain.notes, generation=0)
+        )
+
+    with pytest.raises(VerificationError, match="roster-fork"):
+        await call_shard(shard.READ_MIRROR_HEAD, sign_read_grant(site, branch, site.owner_key))
+    grant = sign_read_grant(site, branch, NEXT_OWNER_KEY)
+    assert (await call_shard(shard.READ_MIRROR_HEAD, grant)).size == site.tree.size
+    with pytest.raises(VerificationError, match="roster-fork"):
+        await call_shard(shard.READ_PROPOSAL, grant)
+    assert len(await send_chain(vendor, grant)) == 2

@@ -41,7 +41,12 @@ MAX_CHECKPOINT_REQUEST_BYTES = 16 * 2**10
 MAX_START_ENCODING_BYTES = 8  # The msgpack size of the largest index, beyond that of index 0.
 
 # `gate recover` sends these under the owner's archived chain, before the log has that chain again.
-_RECOVERY_PATHS = (witness.REPORT_LOG.path, shard.READ_MIRROR_HEAD.path, shard.READ_MIRROR.path)
+_RECOVERY_PATHS = (
+    witness.REPORT_LOG.path,
+    witness.READ_KNOWN_CHECKPOINTS.path,
+    shard.READ_MIRROR_HEAD.path,
+    shard.READ_MIRROR.path,
+)
 _OFFER_PATHS = (witness.ADD_CHECKPOINT_PATH, ADD_ROSTER.path)
 _WITNESS_PATHS = (witness.ADD_CHECKPOINT_PATH, ADD_ROSTER.path, witness.REPORT_LOG.path)
 _SHARD_ENDPOINTS = (
@@ -53,6 +58,7 @@ _SHARD_ENDPOINTS = (
     shard.DELIVER_CHUNKS,
     shard.READ_MIRROR_CHUNKS,
     ADD_ERASURE,
+    witness.READ_KNOWN_CHECKPOINTS,
 )
 _PROTOCOL_PATHS = (*_WITNESS_PATHS, *(endpoint.path for endpoint in _SHARD_ENDPOINTS))
 
@@ -524,6 +530,7 @@ def _iterate_fixed_requests(chain: RosterChain) -> Iterator[tuple[str, msgspec.S
     for roster in reversed(chain.rosters):
         yield witness.REPORT_LOG.path, witness.LogQuery(origin=roster.origin)
         yield witness.REPORT_LOG.path, witness.LogQuery(origin=roster.origin, lists_trees=True)
+        yield witness.READ_KNOWN_CHECKPOINTS.path, witness.LogQuery(origin=roster.origin)
     # Records without an epoch are of version 0.4.0 or earlier.
     for roster in reversed(chain.rosters[:MAX_FORMAT_2_LINK_COUNT]):
         notes = chain.notes[: roster.epoch + 1]
