@@ -119,7 +119,10 @@ class Sequencer:
             if submission in self._queue:
                 self._queue.remove(submission)
         if submission.error is not None and submission.is_finished:
-            raise submission.error
+            try:
+                raise submission.error
+            finally:
+                submission.error = None  # The reference cycle through its traceback would keep the totals.
         return submission.refusals if submission.is_finished else {}
 
     async def sequence_forever(self) -> None:

@@ -20,6 +20,7 @@ from egressgate.errors import InputError
 from egressgate.privacy._sampler import fill_gaussian
 from egressgate.privacy.accounting import MAX_GRID_TOTAL, compute_grid_sigma
 from egressgate.privacy.block_encoding import encode_blocks
+from egressgate.privacy.buffers import allocate_buffer
 from egressgate.privacy.encodings import Encoding
 from egressgate.privacy.plan import VALUE_SIZE_BYTES
 
@@ -51,7 +52,8 @@ class Sampler:
         arrays: dict[int, Noise] = {}
         slices: dict[int, Noise] = {}
         for sigma, indexes in indexes_by_sigma.items():
-            arrays[sigma] = remainder = np.empty(sum(shapes[index][0] for index in indexes), np.int64)
+            size_bytes = VALUE_SIZE_BYTES * sum(shapes[index][0] for index in indexes)
+            arrays[sigma] = remainder = np.frombuffer(allocate_buffer(size_bytes), np.int64)
             for index in indexes:
                 slices[index], remainder = remainder[: shapes[index][0]], remainder[shapes[index][0] :]
         self._fill_arrays(arrays)

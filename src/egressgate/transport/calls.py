@@ -207,8 +207,7 @@ class _RunningCall(Generic[Target, Answer]):
             limit_seconds = MAX_CALL_SECONDS if scheduled.needs_new_connection else math.inf
             timeout_seconds = min(deadline - now, limit_seconds) + self._max_transfer_seconds
             attempt = Attempt(scheduled, timeout_seconds, self._history.throttle)
-            attempt.monitor.wake_caller = partial(self._record_new_progress, scheduled, attempt.monitor)
-            task = self.loop.create_task(self._run_attempt(attempt))
+            task = self.loop.create_task(self._run_attempt(scheduled, attempt))
             task.add_done_callback(self._end_wait)
             self._attempts[task] = scheduled, attempt.monitor
 
@@ -355,11 +354,16 @@ class _RunningCall(Generic[Target, Answer]):
         if not self._wakeup.done():
             self._wakeup.set_result(None)
 
-    async def _run_attempt(self, attempt: Attempt[Target]) -> Answer | EgressGateError:
+    async def _run_attempt(
+        self, scheduled: ScheduledAttempt[Target], attempt: Attempt[Target]
+    ) -> Answer | EgressGateError:
+        attempt.monitor.wake_caller = partial(self._record_new_progress, scheduled, attempt.monitor)
         try:
             return await self._send(attempt)
         except EgressGateError as error:
             return error
+        finally:
+            attempt.monitor.wake_caller = lambda: None  # The reference cycle would keep the request's body.
 
 
 def _is_better_cause(

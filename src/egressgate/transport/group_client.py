@@ -4,7 +4,7 @@ import asyncio
 import random
 from collections.abc import Callable, Coroutine, Mapping, Sequence
 from dataclasses import dataclass
-from typing import Any
+from typing import Any, cast
 
 from egressgate.errors import (
     AuthorizationError,
@@ -207,10 +207,11 @@ async def _call_group(
         has_chunks=is_chunk_path(path),
         **options,
     )
-    for url, reply in answers.replies.items():
-        if isinstance(reply, _Refusal):
-            raise reply.error
-        return url, reply
+    for url in answers.replies:
+        if isinstance(answers.replies[url], _Refusal):
+            # A reference from this frame to the error would be a cycle that keeps the callers' variables.
+            raise cast("_Refusal", answers.replies.pop(url)).error
+        return url, cast("Reply", answers.replies[url])
     if (rejection := find_rejection(answers)) is not None:
         raise rejection
     outcome = "failed" if loop.time() < deadline else f"did not complete within {timeout_seconds:.3g} s"

@@ -58,7 +58,8 @@ class PooledHttpClient:
             )
             if request.check_server is not None and not connection.transport.is_closing():
                 connection.check_server(request.check_server)
-            connection.on_heartbeat = monitor.wake_caller
+            # `wake_caller` is read late, so that an idle connection does not keep its last request.
+            connection.on_heartbeat = lambda: monitor.wake_caller()
             if request.monitor is not None:
                 monitor.read_progress = connection.track_progress(has_proxy=route.proxy_url is not None)
             exchange = connection.send_message(head, request.body, deadline)
