@@ -160,14 +160,9 @@ def _convert_to_bfloat16(row: dict[str, Any]) -> dict[str, Any]:
 
 
 def _build_table(rows: Sequence[dict[str, Any]]) -> pa.Table:
-    """The gradients are a struct with one flat list for each tensor."""
-    columns = {
-        name: pa.FixedSizeListArray.from_arrays(
-            np.concatenate([row["gradient"][name].ravel() for row in rows]), tensor.size
-        )
-        for name, tensor in rows[0]["gradient"].items()
-    }
-    gradients = pa.StructArray.from_arrays(list(columns.values()), list(columns))
+    """In Parquet and Arrow files, a gradient must be one flat list."""
+    values = np.concatenate([tensor.ravel() for row in rows for tensor in row["gradient"].values()])
+    gradients = pa.FixedSizeListArray.from_arrays(values, len(values) // len(rows))
     return pa.table({"contract_id": [row["contract_id"] for row in rows], "gradient": gradients})
 
 
