@@ -45,6 +45,13 @@ spec:
             - topologyKey: kubernetes.io/hostname
               labelSelector:
                 matchLabels: {egressgate/group: "${GROUP}"}
+      # DoNotSchedule would exclude every machine that has no zone label.
+      topologySpreadConstraints:
+        - topologyKey: topology.kubernetes.io/zone
+          maxSkew: 1
+          whenUnsatisfiable: ScheduleAnyway
+          labelSelector:
+            matchLabels: {egressgate/group: "${GROUP}"}
       initContainers:
         # node.toml names its files relative to itself. Links, unlike subPath mounts, follow Secret updates.
         - name: link-configuration

@@ -47,7 +47,7 @@ class Party:
     variables: dict[str, str] = field(default_factory=dict)
 
     def run_command(self, line: str, *, check: bool = True) -> subprocess.CompletedProcess[str]:
-        ports = iter(allocate_ports(10))
+        ports = iter(allocate_ports(12))
         line = re.sub(r"\w+\.\w+\.example:\d+", lambda _: f"{self.host}:{next(ports)}", line)
         arguments = [*shlex.split(string.Template(line).substitute(self.variables)), "--json"]
         if "init" in arguments:
@@ -190,4 +190,4 @@ def test_site_joins_from_behind_an_outbound_only_inspecting_proxy(tmp_path, name
             lambda: proxy.start_process(proxy_arguments, proxy.directory),
         )
     targets = set((tmp_path / "proxy" / "output.log").read_text().splitlines())
-    assert sum(target.startswith(VENDOR_HOST) for target in targets) == 10
+    assert sum(target.startswith(VENDOR_HOST) for target in targets) == 12

@@ -104,6 +104,14 @@ def test_state_directory_of_the_releaser_is_a_writable_claim() -> None:
     assert len(render_manifests("PersistentVolumeClaim", "releaser.yaml")) == 1
 
 
+def test_members_of_a_group_are_spread_over_zones() -> None:
+    (stateful_set,) = render_manifests("StatefulSet", "node.yaml")
+    pod = stateful_set["template"]
+    (constraint,) = pod["spec"]["topologySpreadConstraints"]
+    assert (constraint["topologyKey"], constraint["maxSkew"]) == ("topology.kubernetes.io/zone", 1)
+    assert is_selected(constraint["labelSelector"], pod["metadata"]["labels"])
+
+
 def test_disruption_budget_is_an_integer_minimum() -> None:
     (budget,) = render_manifests("PodDisruptionBudget")
     assert budget["minAvailable"] == 2 and "maxUnavailable" not in budget

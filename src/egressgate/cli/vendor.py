@@ -58,7 +58,7 @@ ResumeOption = Annotated[
     "init",
     epilog=format_example(
         "egressgate vendor init --dir vendor --name vendor.example \\",
-        "  --witnesses w0:7400,w1:7400,w2:7400,w3:7400 \\",
+        "  --witnesses w0:7400,w1:7400,w2:7400,w3:7400,w4:7400,w5:7400 \\",
         "  --shard a0:7410,a1:7410,a2:7410 --model-log m0:7420,m1:7420,m2:7420",
     ),
 )
@@ -67,7 +67,10 @@ def initialize_vendor(
     directory: options.DirectoryOption,
     name: Annotated[str, typer.Option(help="The first part of every log's origin.")],
     witness_groups: Annotated[
-        list[str], typer.Option("--witnesses", metavar=_ADDRESSES, help="4 to 7; repeat for more groups.")
+        list[str],
+        typer.Option(
+            "--witnesses", metavar=_ADDRESSES, help="4 to 7: 6 in three zones. Repeat for more groups."
+        ),
     ],
     shards: Annotated[
         list[str], typer.Option("--shard", metavar=_ADDRESSES, help="3 or 5; repeat for more shards.")
