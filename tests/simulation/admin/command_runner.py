@@ -112,7 +112,11 @@ class CommandRunner:
             (random, "_urandom", self._random.randbytes),
             (socket, "create_connection", _refuse_connection),
             (http_client, "PooledHttpClient", functools.partial(_CommandHttpClient, self.world.network)),
-            (http_client, "ReloadableContext", lambda _: SimpleNamespace(reload_files=lambda: None)),
+            (
+                http_client,
+                "ReloadableContext",
+                lambda _: SimpleNamespace(reload_files=lambda: None, set_added_authority=lambda *_: None),
+            ),
             (Sampler, "draw_noise", lambda _, shapes: self._draw_noise(shapes)),
             (main, "import_frozen_module", importlib.import_module),
             (config, "parse_toml", _parse_cached_toml),
