@@ -1,18 +1,19 @@
-"""The weekly merge, to a witnessed manifest, beside the time to read and hash the same payloads.
+"""The weekly merge, to a witnessed manifest, and its `model verify`, through the command line.
 
-    python -m benchmarks.weekly_merge [--sites 340] [--shards 1] [--values 100000] [--encoding int8]
+    python -m benchmarks.weekly_merge --rank 8 [--encoding int16] [--recipe 'optimizer = "adam"']
+    python -m benchmarks.weekly_merge [--sites 340] [--shards 1] [--values 100000]
 
 Scripted sites deliver to real shards and witnesses. They have 4 to 28 nights each, and 7 on average. A night
-is the reference plan's 40 releases or, with --values, a count and two updates that share them. Two new
-processes are then timed, after their imports: one fetches the leaves and hashes each payload, and one merges.
-Every value of the model and the statistics is checked against a plain reference, and `model verify` passes.
+is the reference plan's 40 releases; with --rank, 39 of them and an adapter; or with --values, a count and two
+updates that share them. Every value of the model and the statistics is checked against a plain reference.
+The roofline sends each payload through TLS once, hashes it once, and visits each value twice, on all cores.
 """
 
 import argparse
 import asyncio
+import contextlib
 import datetime
 import functools
-import hashlib
 import json
 import multiprocessing
 import os
@@ -21,6 +22,7 @@ import subprocess
 import sys
 import tempfile
 import time
+import tomllib
 from collections import Counter, deque
 from collections.abc import Sequence
 from concurrent.futures import ProcessPoolExecutor
@@ -31,35 +33,34 @@ import tomli_w
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
+from benchmarks import fleet_measurements as measure
 from benchmarks import workload
+from benchmarks.adapter_night.inputs import STATISTIC_COUNT, build_shapes
+from benchmarks.adapter_night.roofline import measure_rates
 from benchmarks.scripted_site import Vendor
 from egressgate.aggregator import (
-    Session,
     describe_version,
     export_statistics,
     fetch_model,
     recompute_version,
     run_operation,
 )
-from egressgate.aggregator.mirror_heads import batch_by_shard
 from egressgate.aggregator.registry import get_enrolment_path
 from egressgate.api import shard, witness
-from egressgate.api.vendor import READ_RANGES, READ_SITE_CHUNKS, LeafRange, RangesRequest, SiteChunksRequest
+from egressgate.cluster.control import Cluster
 from egressgate.cluster.local import ClusterOptions, start_cluster
 from egressgate.ledger.chain import RosterNotes
 from egressgate.ledger.entries import ReleaseEntry
-from egressgate.ledger.log_state import Leaf
 from egressgate.ledger.payload_file import describe_payload
-from egressgate.ledger.roster import Mirror
-from egressgate.ledger.site_ledger import SiteLedger
 from egressgate.limits import MAX_INLINE_PAYLOAD_BYTES
 from egressgate.lineage.model_file import decode_model
+from egressgate.lineage.recipe import Recipe
 from egressgate.privacy.accounting import GRID_BOUND
 from egressgate.privacy.block_encoding import decode_blocks, encode_blocks
 from egressgate.privacy.plan import Query, parse_plan_toml
 from egressgate.tlog.keys import parse_verifier_key
 from egressgate.tlog.witness_protocol import AddCheckpoint
-from egressgate.transport.chunk_transfer import download_payload, upload_chunks
+from egressgate.transport.chunk_transfer import upload_chunks
 from egressgate.transport.group_client import GroupClient
 from egressgate.transport.http_client import create_outbound_client
 from egressgate.transport.interfaces import HttpClient, Request
@@ -73,25 +74,6 @@ FIRST_RELEASE_INDEX = 5  # After the genesis entry, the format, the budget, the 
 UNIT_COUNT = 1000  # In each release.
 EPSILON = "100"
 TIMEOUT_SECONDS = 900
-REQUESTS_PER_SHARD = 3  # As in a merge.
-
-# It uses only the API of 0.1.0, so that another checkout's Python can run it.
-MERGE_SCRIPT = f"""
-import json, os, pathlib, re, resource, sys, time
-from egressgate.aggregator.session import run_operation
-from egressgate.aggregator.versions import merge_releases
-start_seconds, start_cpu_seconds = time.perf_counter(), sum(os.times()[:4])
-merge = lambda session: merge_releases(session, "week", max_input_bytes=2**62)
-result = run_operation(pathlib.Path(sys.argv[1]), merge, {TIMEOUT_SECONDS})
-print(json.dumps(dict(
-    merge_seconds=time.perf_counter() - start_seconds,
-    merge_cpu_seconds=sum(os.times()[:4]) - start_cpu_seconds,
-    peak_mib=int(re.search(r"VmHWM:\\s*(\\d+)", pathlib.Path("/proc/self/status").read_text())[1]) >> 10,
-    child_peak_mib=resource.getrusage(resource.RUSAGE_CHILDREN).ru_maxrss >> 10,
-    unchecked_site_count=len(getattr(result, "unchecked_sites", ())),
-    release_count=result.release_count,
-)))
-"""
 
 Sums = dict[tuple[str, int], NDArray[np.int64]]  # In grid units, by query and by the sites' number of nights.
 
@@ -106,6 +88,14 @@ def build_wide_plan(value_count: int, encoding: str = "int64") -> bytes:
     ]
     count = {"name": "tasks", "kind": "count", "clip_norm": 1.0}
     return tomli_w.dumps({"privacy_unit": "contract_id", "query": [count, *updates]}).encode()
+
+
+def build_adapter_plan(rank: int, encoding: str) -> bytes:
+    plan = tomllib.loads(workload.build_plan_toml().decode())
+    adapter = {"name": "adapter", "kind": "vector_sum", "table": "gradients", "column": "gradient"}
+    adapter |= {"tensors": build_shapes(rank), "clip_norm": 1.0, "encoding": encoding}
+    plan["query"][STATISTIC_COUNT:] = [adapter | {"weight": STATISTIC_COUNT}]
+    return tomli_w.dumps(plan).encode()
 
 
 def get_night_count(slot: int) -> int:
@@ -133,16 +123,6 @@ async def upload_file(group: GroupClient, roster_notes: RosterNotes, index: int,
         return (await group.call(shard.DELIVER_CHUNKS, delivery, TIMEOUT_SECONDS)).indexes
 
     await upload_chunks(file, send_range, TIMEOUT_SECONDS)
-
-
-async def fetch_payload(group: GroupClient, origin: str, index: int, leaf: Leaf) -> bytes:
-    async def fetch_range(chunks: range) -> bytes:
-        request = SiteChunksRequest(
-            origin=origin, generation=0, index=index, start=chunks.start, end=chunks.stop
-        )
-        return (await group.call(READ_SITE_CHUNKS, request, TIMEOUT_SECONDS)).data
-
-    return await download_payload(SiteLedger.list_files(leaf)[0], fetch_range, TIMEOUT_SECONDS)
 
 
 async def deliver_site(vendor: Vendor, http: HttpClient, slot: int, plan_toml: bytes, sums: Sums) -> None:
@@ -224,41 +204,18 @@ def deliver_sites(directory: Path, plan_toml: bytes, slots: Sequence[int]) -> Su
     return sums
 
 
-async def read_and_hash(session: Session, query_count: int) -> int:
-    """The floor: fetch the releases from every shard at once, and hash each payload."""
-    enrolments = {slot: enrolment for slot, enrolment in session.load_enrolments().items() if slot}
-
-    async def read_batches(mirror: Mirror, queue: deque[list[int]]) -> int:
-        group, digest_count = GroupClient(session.http, mirror.urls), 0
-        while queue:
-            starts = dict.fromkeys(queue.popleft(), FIRST_RELEASE_INDEX)
-            ends = {slot: start + get_night_count(slot) * query_count for slot, start in starts.items()}
-            while starts := {slot: start for slot, start in starts.items() if start < ends[slot]}:
-                ranges = [
-                    LeafRange(origin=enrolments[slot].origin, generation=0, start=start, end=ends[slot])
-                    for slot, start in starts.items()
-                ]
-                page = await group.call(READ_RANGES, RangesRequest(ranges=ranges), TIMEOUT_SECONDS)
-                for slot, leaves in zip(starts, page.leaves, strict=False):
-                    digest_count += len([hashlib.sha256(leaf.payload).digest() for leaf in leaves])
-                    for index, leaf in enumerate(leaves, starts[slot]):
-                        if not leaf.payload:  # The download hashes a file.
-                            await fetch_payload(group, enrolments[slot].origin, index, leaf)
-                    starts[slot] += len(leaves)
-        return digest_count
-
-    queues = [(mirror, deque(batches)) for mirror, batches in batch_by_shard(enrolments).items()]
-    return sum(await asyncio.gather(*(read_batches(*queue) for queue in queues * REQUESTS_PER_SHARD)))
-
-
-def time_floor(config_file: Path, query_count: int) -> tuple[float, int]:
-    start_seconds = time.perf_counter()
-    release_count = run_operation(config_file, lambda session: read_and_hash(session, query_count))
-    return time.perf_counter() - start_seconds, release_count
+def deliver_fleet(directory: Path, plan_toml: bytes, slots: range) -> Sums:
+    """Like `deliver_sites`, in a process for each core."""
+    process_count, sums = len(os.sched_getaffinity(0)), Counter()
+    with ProcessPoolExecutor(process_count, multiprocessing.get_context("spawn")) as pool:
+        parts = [slots[index::process_count] for index in range(process_count)]
+        for part in pool.map(functools.partial(deliver_sites, directory, plan_toml), parts):
+            sums.update(part)
+    return sums
 
 
 def compute_reference_step(
-    query: Query, sums: Sums, site_counts: Counter[int], sigmas: dict[str, float], algorithm: int
+    query: Query, sums: Sums, site_counts: Counter[int], sigmas: dict[str, float], recipe: Recipe
 ) -> NDArray[np.float64]:
     """The formulas of docs/models.md, for sites that need no clipping. Equal sites share a row."""
     nights, multiplicities = np.array(list(site_counts), float), np.array(list(site_counts.values()))
@@ -270,25 +227,25 @@ def compute_reference_step(
             np.average(counts, weights=multiplicities / nights), counts - margins, counts + margins
         )
     signals, noises = 0.2 * sizes**2 + sizes, query.size * variances
-    if query.denominator and algorithm >= 4:
+    if query.denominator and recipe.algorithm >= 4:
         noises += nights * sigmas[query.denominator] ** 2
     prediction = (multiplicities * sizes * noises) @ (1 / (signals + noises))
     prediction /= (multiplicities * sizes**2) @ (1 / (signals + noises))
     weights = (signals + sizes * prediction) / (signals + noises)
-    if algorithm == 1:
+    if recipe.algorithm == 1:
         weights = counts / (variances + counts / query.size)
+    if is_plain := recipe.weighting == "plain":
+        weights = np.ones_like(counts)
     divisor = (multiplicities * weights) @ counts
     mean = weights @ np.array([sums[query.name, count] for count in site_counts]) / GRID_BOUND / divisor
     noise_energy = query.size * (multiplicities * weights**2) @ variances / divisor**2
-    return mean * query.clip_norm / (1 + noise_energy if query.denominator else 1)
+    return mean * query.clip_norm / (1 + noise_energy if query.denominator and not is_plain else 1)
 
 
-def check_version(config_file: Path, plan_toml: bytes, sums: Sums, slots: range) -> float:
-    """Return the time of the recomputation, in seconds."""
+def check_version(config_file: Path, plan_toml: bytes, sums: Sums, slots: range) -> None:
+    """Compare the first version with the reference."""
     plan, site_counts = parse_plan(plan_toml), Counter(map(get_night_count, slots))
-    start_seconds = time.perf_counter()
-    recomputation = run_operation(config_file, recompute_version, TIMEOUT_SECONDS)
-    verify_seconds = time.perf_counter() - start_seconds
+    recipe = run_operation(config_file, recompute_version, TIMEOUT_SECONDS).summary.recipe
     export = functools.partial(export_statistics, include_updates=True, include_wide_values=True)
     totals = {item.query.name: item.totals for item in run_operation(config_file, export).statistics}
     tensors = decode_model(run_operation(config_file, fetch_model))
@@ -304,64 +261,90 @@ def check_version(config_file: Path, plan_toml: bytes, sums: Sums, slots: range)
         expected = sum(sums[query.name, count] for count in site_counts) / GRID_BOUND * query.clip_norm
         np.testing.assert_allclose(totals[query.name], expected, rtol=1e-9)
         if query.kind == "vector_sum":
-            algorithm = recomputation.summary.recipe.algorithm
-            expected = compute_reference_step(query, sums, site_counts, sigmas, algorithm)
+            expected = compute_reference_step(query, sums, site_counts, sigmas, recipe)
+            if recipe.optimizer == "adam":  # The first step with momentum is the mean itself.
+                expected /= np.abs(expected) + recipe.eps
             np.testing.assert_allclose(tensors[plan.definition_digests[query.name]], expected, rtol=1e-9)
     release_counts = [site.release_count for site in run_operation(config_file, describe_version).sites[1:]]
     if release_counts != [get_night_count(slot) * len(plan.queries) for slot in slots]:
         raise ValueError("the version does not list every release of every site")
-    return verify_seconds
 
 
-def measure_week(directory: Path, arguments: argparse.Namespace) -> dict[str, float]:
-    plan_toml = (
-        build_wide_plan(arguments.values, arguments.encoding)
-        if arguments.values
-        else workload.build_plan_toml()
-    )
-    config_file, slots = directory / "operator.toml", range(1, arguments.sites + 1)  # Slot 0 is a real site.
-    context, sums = multiprocessing.get_context("spawn"), Counter()
-    with ProcessPoolExecutor(arguments.clients, context) as pool:
-        parts = np.array_split(slots, arguments.clients)
-        for part in pool.map(
-            functools.partial(deliver_sites, directory, plan_toml), map(np.ndarray.tolist, parts)
-        ):
-            for key, values in part.items():
-                sums[key] += values
-    time.sleep(5)  # The replicas' repairs and index writes finish meanwhile.
-    with ProcessPoolExecutor(1, context) as pool:
-        query_count = len(parse_plan(plan_toml).queries)
-        floor_seconds, release_count = pool.submit(time_floor, config_file, query_count).result()
-    result = json.loads(subprocess.check_output([arguments.operator_python, "-c", MERGE_SCRIPT, config_file]))
-    if result["release_count"] != release_count or result.pop("unchecked_site_count"):
-        raise ValueError(f"the merge did not check and use all {release_count} releases: {result}")
-    return result | {
-        "read_and_hash_seconds": floor_seconds,
-        "ratio": result["merge_seconds"] / floor_seconds,
-        "verify_seconds": check_version(config_file, plan_toml, sums, slots),
+def read_resident_bytes(pid: int) -> int:
+    """Return the sum over a process and its children, or 0 if one of them has just ended."""
+    with contextlib.suppress(OSError):
+        children = Path(f"/proc/{pid}/task/{pid}/children").read_text().split()
+        page_counts = [int(Path(f"/proc/{each}/statm").read_text().split()[1]) for each in (pid, *children)]
+        return sum(page_counts) * os.sysconf("SC_PAGE_SIZE")
+    return 0
+
+
+def time_command(cluster: Cluster, program: Path, *arguments: str | Path) -> dict[str, object]:
+    """Run `egressgate model ARGUMENTS` as the operator."""
+    command = [program, "model", *arguments, "--config", cluster.directory / "vendor" / "operator.toml"]
+    labels, peak_bytes = measure.label_processes(cluster.get_status()), 0
+    node_seconds, own_seconds = measure.read_cpu_seconds(labels), sum(os.times()[2:4])
+    start_seconds = time.perf_counter()
+    with subprocess.Popen(command, stdout=subprocess.DEVNULL) as process:
+        while process.poll() is None:
+            peak_bytes = max(peak_bytes, read_resident_bytes(process.pid))
+            time.sleep(0.02)
+    if process.returncode:
+        raise subprocess.CalledProcessError(process.returncode, command)
+    measurements = {
+        "seconds": time.perf_counter() - start_seconds,
+        "cpu_seconds": sum(os.times()[2:4]) - own_seconds,
+        "node_cpu_seconds": sum(measure.sum_cpu_by_label(labels, node_seconds).values()),
+        "peak_mib": peak_bytes >> 20,
     }
+    return {f"{arguments[0]}_{name}": round(value, 2) for name, value in measurements.items()}
+
+
+def compute_roofline_seconds(directory: Path, plan_toml: bytes, slots: range) -> float:
+    rates, queries = measure_rates(directory), parse_plan(plan_toml).queries
+    byte_seconds, value_seconds = 1 / rates.tls_bytes + 1 / rates.hashed_bytes, 2 / rates.clipped_values
+    night_seconds = sum(
+        query.payload_size_bytes * byte_seconds + query.size * value_seconds for query in queries
+    )
+    return night_seconds * sum(map(get_night_count, slots)) / len(os.sched_getaffinity(0))
+
+
+def measure_week(cluster: Cluster, arguments: argparse.Namespace) -> dict[str, object]:
+    if arguments.rank:
+        plan_toml = build_adapter_plan(arguments.rank, arguments.encoding or "int8")
+    elif arguments.values:
+        plan_toml = build_wide_plan(arguments.values, arguments.encoding or "int64")
+    else:
+        plan_toml = workload.build_plan_toml()
+    directory, slots = cluster.directory / "vendor", range(1, arguments.sites + 1)  # Slot 0 is a real site.
+    sums = deliver_fleet(directory, plan_toml, slots)
+    (recipe_file := directory / "recipe.toml").write_text(arguments.recipe)
+    time.sleep(5)  # The replicas' repairs and index writes finish meanwhile.
+    result = {"roofline_seconds": round(compute_roofline_seconds(cluster.directory, plan_toml, slots), 2)}
+    result |= time_command(cluster, arguments.program, "merge", "--label", "week", "--recipe", recipe_file)
+    result |= time_command(cluster, arguments.program, "verify")
+    check_version(directory / "operator.toml", plan_toml, sums, slots)
+    return result
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("--sites", type=int, default=340)
     parser.add_argument("--shards", type=int, default=1)
+    parser.add_argument("--rank", type=int, help="the adapter has 135,168 values for each rank")
     parser.add_argument("--values", type=int)
-    parser.add_argument("--encoding", choices=("int8", "int16", "int64"), default="int64")
-    parser.add_argument(
-        "--clients", type=int, default=len(os.sched_getaffinity(0)) // 2 or 1, help="processes"
-    )
-    parser.add_argument(
-        "--operator-python", default=sys.executable, help="runs the merge of another checkout"
-    )
+    parser.add_argument("--encoding", choices=("int8", "int16", "int64"))
+    own_program = Path(sys.executable).with_name("egressgate")
+    parser.add_argument("--program", type=Path, default=own_program, help="another checkout's operator")
+    parser.add_argument("--node-directory", type=Path, help="default: TMPDIR, which has the merge's spool")
+    parser.add_argument("--recipe", default="", help="TOML with an optimizer, a weighting or an algorithm")
     arguments = parser.parse_args()
-    with tempfile.TemporaryDirectory(prefix="weekly-merge-") as directory:
+    with tempfile.TemporaryDirectory(prefix="weekly-merge-", dir=arguments.node_directory) as directory:
         cluster = start_cluster(Path(directory), ClusterOptions(site_count=1, shard_count=arguments.shards))
         try:
-            result = measure_week(Path(directory) / "vendor", arguments)
+            print(json.dumps(measure_week(cluster, arguments)))
         finally:
             cluster.stop_nodes()
-    print(json.dumps({key: round(value, 2) for key, value in result.items()}))
 
 
 if __name__ == "__main__":

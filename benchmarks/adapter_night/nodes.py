@@ -51,11 +51,11 @@ def provision_nodes(
         shards=repeat_groups([list_vendor_addresses(3, 12000)], arguments.shards),
         settings=_SETTINGS,
     )
-    definitions, plan = [], sites[0].build_plan()
+    definitions = []
     for site in sites:
         replicas = tuple(Address(site.link.host, 10000 + index * PORTS_PER_NODE) for index in range(3))
         layout = SiteLayout(name=site.directory.name, replicas=replicas, settings=_SETTINGS)
-        definitions.append(SiteDefinition(layout, build_budget(epsilon=arguments.epsilon), plan))
+        definitions.append(SiteDefinition(layout, build_budget(epsilon=arguments.epsilon), site.build_plan()))
     topology = provision_cluster(directory, vendor, definitions)
     nodes = tuple(
         replace(node, metrics_address=node.metrics_address.replace(_SETTINGS.metrics_host, node.host))
