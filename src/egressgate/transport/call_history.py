@@ -3,7 +3,7 @@
 import itertools
 import math
 import random
-from collections import Counter, defaultdict
+from collections import defaultdict
 from collections.abc import Hashable, Iterable
 from typing import Any, Generic, NamedTuple, TypeVar
 from urllib.parse import urlsplit
@@ -60,7 +60,8 @@ class CallHistory:
         self.working_relays: dict[Hashable, int] = {}
         # By relay that could not connect: its earliest next attempt, while its target stays silent.
         self.relay_retry_times: dict[Candidate[Any], float] = {}
-        self._path_failure_counts: Counter[int | None] = Counter()  # Since the last response on each path.
+        # Since the last response on each path. Concurrent calls to one target count once.
+        self._silent_targets_by_path: dict[int | None, set[Hashable]] = defaultdict(set)
         self._latencies_seconds: dict[Hashable, tuple[float, float]] = {}
         self._sort_keys: dict[Hashable, float] = defaultdict(random_source.random)
         self._lost_hosts: set[str] = set()  # Since the last reply of a shuffled target.
@@ -75,7 +76,7 @@ class CallHistory:
         return sorted(shuffled, key=lambda each: urlsplit(str(each)).hostname in self._lost_hosts)
 
     def is_path_suspect(self, via: int | None) -> bool:
-        return self._path_failure_counts[via] >= PATH_FAILURE_COUNT
+        return len(self._silent_targets_by_path[via]) >= PATH_FAILURE_COUNT
 
     def get_latencies_seconds(self, operation: Hashable) -> tuple[float, float] | None:
         """Return the last two latencies of `operation`. The one before the first is 0."""
@@ -114,9 +115,9 @@ class CallHistory:
     def record_silence(self, candidate: Candidate[Any]) -> None:
         self.add_suspects([candidate])
         self.silent_targets.add(candidate.target)
-        self._path_failure_counts[candidate.via] += 1
+        self._silent_targets_by_path[candidate.via].add(candidate.target)
 
     def clear_suspicion(self, candidate: Candidate[Any]) -> None:
         self.suspects.pop(candidate, None)
         self.silent_targets.discard(candidate.target)
-        self._path_failure_counts.pop(candidate.via, None)
+        self._silent_targets_by_path.pop(candidate.via, None)

@@ -602,3 +602,18 @@ def test_chunks_are_repeated_early_only_after_a_lasting_silence(
     network = Network(lambda candidate, _: behaviour if candidate.target == "a" else HEALTHY)
     assert network.run_call(has_chunks=True) < max_seconds
     assert "".join(candidate.target for candidate, _ in network.requests) == expected_targets
+
+
+def test_concurrent_calls_to_one_silent_target_do_not_suspect_the_direct_path() -> None:
+    async def send(attempt: Attempt[str]) -> Response:
+        http = attempt.bind_client(Path(network, attempt.via))
+        return await http.send_request(attempt.target, Request("POST", "/"), attempt.timeout_seconds)
+
+    async def run_calls() -> None:
+        calls = (run_call(network.history, network.candidates, send, 60, has_chunks=True) for _ in range(3))
+        await asyncio.gather(*calls)
+
+    silence = Behaviour(NEVER, is_acknowledged=False)
+    network = Network(lambda candidate, _: silence if candidate.target == "a" else HEALTHY)
+    run_simulation(run_calls())
+    assert [candidate for candidate, _ in network.requests] == 3 * [Candidate("a")] + 3 * [Candidate("b")]
