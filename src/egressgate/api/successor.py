@@ -21,6 +21,7 @@ class Predecessor(Message, frozen=True, kw_only=True):
     receipted_ledger: SiteLedger | None
     later_actions: list[Action]  # Of every branch's commands after that receipt.
     branch_charges: list[BranchCharge] = []  # noqa: RUF012 (msgspec copies it). One for each known copy.
+    lost_branch_count: int = 1  # As in `Forfeit`.
     blocking_chains: tuple[RosterNotes, ...] = ()  # Witnesses' branches that the successor must supersede.
 
 

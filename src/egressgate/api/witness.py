@@ -47,6 +47,10 @@ class CosignedTree(msgspec.Struct, frozen=True, array_like=True):
         return cls(checkpoint.size, checkpoint.root[:ROOT_PREFIX_BYTES])
 
 
+# Ends each run of `replaced_trees`. A tree extends the earlier ones of its run only.
+RUN_SEPARATOR = CosignedTree(0, b"")
+
+
 class LogReport(Message, frozen=True, kw_only=True, omit_defaults=True):
     roster_notes: RosterNotes  # The site's longest known chain, later generations included; empty if unknown.
     checkpoint: bytes | None  # The newest checkpoint held for the origin, with the log's signatures.

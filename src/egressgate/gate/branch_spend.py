@@ -1,6 +1,6 @@
 """Charges the releases of a forked log's other branches to the lifetime cap.
 
-A successor's forfeit covers one branch: the witnesses'. Every other release that the gate knows of is added,
+A successor's forfeit covers the witnesses' lost branches. Every other release that the gate knows is added,
 once. The ledger lists the tree heads whose releases it counts, so a copy is charged beyond its longest listed
 prefix. journal/branch-spend.md has the argument.
 """
@@ -24,7 +24,7 @@ from egressgate.ledger.log_state import MAX_RUN_LENGTH, Leaf
 from egressgate.ledger.roster import TreeHead
 from egressgate.ledger.site_ledger import SiteLedger
 from egressgate.signedlog.mirror_copy import Branch
-from egressgate.signedlog.replaced_branch import find_replaced_branch
+from egressgate.signedlog.replaced_branch import find_lost_tips, find_replaced_branch
 from egressgate.tlog.checkpoint import Checkpoint
 from egressgate.tlog.keys import VerifierKey
 from egressgate.tlog.merkle import compute_root
@@ -38,15 +38,28 @@ class WitnessedFork(NamedTuple):
     generation: int
     shared_size: int  # Both branches have at least these first entries.
     head: TreeHead | None  # The end of a shard's copy of that branch.
+    lost_branch_count: int = 1  # The branches whose end no copy has. Each costs a forfeit.
 
 
 async def find_witnessed_fork(log: GateLog, chain: RosterChain, generation: int) -> WitnessedFork | None:
     """Return None if the forfeit must cover a continuation of the gate's own copy."""
     reports = await log.refiller.fetch_tree_reports(chain, generation, requires_quorum=True)
     fork = _find_current_fork(log, chain, generation, {key: each.trees for key, each in reports.items()})
-    if replaced := find_replaced_branch(log.store, chain.get_last_roster(generation), reports):
-        return WitnessedFork(generation, min(replaced.shared_size, (fork or replaced).shared_size), None)
-    return fork
+    roster = chain.get_last_roster(generation)
+    replaced, tips = (
+        find_replaced_branch(log.store, roster, reports),
+        find_lost_tips(log.store, roster, reports),
+    )
+    tips.difference_update(
+        CosignedTree.from_checkpoint(Checkpoint(roster.origin, head.size, bytes.fromhex(head.root)))
+        for branch in log.refiller.conflicting_branches
+        for head in branch.heads
+    )
+    if replaced is None and all(tips.isdisjoint(report.replaced_trees) for report in reports.values()):
+        return fork
+    shared_sizes = [each.shared_size for each in (replaced, fork) if each is not None]
+    shared_size = min(shared_sizes, default=log.store.heads[generation].delivered_size)
+    return WitnessedFork(generation, shared_size, None, max(1, len(tips)))
 
 
 def _find_current_fork(

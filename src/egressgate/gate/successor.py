@@ -33,7 +33,7 @@ async def read_predecessor(log: GateLog) -> Predecessor:
         raise ConflictError("the leader has changed since the refill; run `egressgate gate recover` again")
     own_branch = BranchState(ledger=log.store.state, withdrawals=list(read_withdrawals(log).values()))
     branches = log.refiller.conflicting_branches
-    receipted, later_actions, fork = await _read_receipted_ledger(log)
+    receipted, later_actions, forks = await _read_receipted_ledger(log)
     min_time = receipted.time if receipted else 0
     later_entries = (
         entry for branch in branches for entry in branch.command_entries if entry.time >= min_time
@@ -43,7 +43,8 @@ async def read_predecessor(log: GateLog) -> Predecessor:
         receipted_ledger=receipted,
         blocking_chains=tuple(chain.notes for chain in log.refiller.list_blocking_chains()),
         later_actions=later_actions + _list_actions(later_entries),
-        branch_charges=await list_successor_charges(log, receipted, fork),
+        branch_charges=await list_successor_charges(log, receipted, forks[-1]),
+        lost_branch_count=1 + sum(fork.lost_branch_count - 1 for fork in forks if fork),
     )
 
 
@@ -59,12 +60,14 @@ def _summarize_branch(ledger: SiteLedger, entries: Iterable[CommandEntry]) -> Br
 
 async def _read_receipted_ledger(
     log: GateLog,
-) -> tuple[SiteLedger | None, list[Action], WitnessedFork | None]:
-    """Return `Predecessor.receipted_ledger`, the actions logged after it, and the fork that limits it."""
+) -> tuple[SiteLedger | None, list[Action], list[WitnessedFork | None]]:
+    """Return `Predecessor.receipted_ledger`, the actions logged after it, and the forks, newest first."""
     heads, newest, chain = list(log.store.heads), log.store.state, log.refiller.select_chain()
     later_actions: list[Action] = []
+    forks: list[WitnessedFork | None] = []
     for generation, head in reversed(list(enumerate(heads))):
         ledger, fork = SiteLedger(), await find_witnessed_fork(log, chain, generation)
+        forks.append(fork)
         if fork is None and (generation, head.delivered_size) == (len(heads) - 1, newest.size):
             ledger = newest
         async for leaves in iterate_leaves(log, generation, ledger.size, head.delivered_size):
@@ -76,8 +79,8 @@ async def _read_receipted_ledger(
         async for leaves in iterate_leaves(log, generation, ledger.size if ledger.period else 0, head.size):
             later_actions += _list_actions(SiteLedger.decode_entry(leaf.entry) for leaf in leaves)
         if ledger.period is not None:
-            return ledger, later_actions, fork
-    return None, later_actions, fork
+            return ledger, later_actions, forks
+    return None, later_actions, forks
 
 
 async def start_successor(log: GateLog, bootstrap: Bootstrap) -> Acknowledgement:

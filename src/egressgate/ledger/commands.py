@@ -6,7 +6,15 @@ from typing import Annotated, Literal, Self
 
 import msgspec
 
-from egressgate.ledger.canonical import MAX_TIMESTAMP, Count, Digest, Name, Timestamp, compute_digest
+from egressgate.ledger.canonical import (
+    MAX_COUNT,
+    MAX_TIMESTAMP,
+    Count,
+    Digest,
+    Name,
+    Timestamp,
+    compute_digest,
+)
 from egressgate.ledger.formats import FIRST_FORMATS, LogFeature
 from egressgate.ledger.roster import TreeHead
 from egressgate.ledger.statement import Statement
@@ -146,6 +154,7 @@ class Forfeit(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=T
     period_lengths: _PeriodLengths
     later_period_lengths: _PeriodLengths  # Only those that can have opened a period after the receipt.
     branch_charges: tuple[BranchCharge, ...] = ()  # The other fields include their rho.
+    lost_branch_count: Annotated[int, msgspec.Meta(ge=1, le=MAX_COUNT)] = 1  # Each had its own budget.
 
 
 class StartSuccessor(_Action, frozen=True, kw_only=True, tag="start-successor"):

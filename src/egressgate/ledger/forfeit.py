@@ -38,7 +38,7 @@ def compute_earlier_rho(forfeit: Forfeit, time_seconds: int) -> int:
     if (receipted := forfeit.receipted_period) is not None:
         period_count = len(list_lost_periods(receipted.end, forfeit.period_lengths, time_seconds))
         rho = (
-            receipted.total_rho + period_count * rho_cap
+            receipted.total_rho + period_count * rho_cap * forfeit.lost_branch_count
             if period_count < MAX_LOST_PERIOD_COUNT
             else MAX_COUNT
         )

@@ -26,6 +26,7 @@ def build_forfeit(
     later_actions: Sequence[Action],
     omitted_rho: int = 0,
     branch_charges: Iterable[BranchCharge] = (),
+    lost_branch_count: int = 1,
 ) -> Forfeit:
     """Return the forfeit for a log whose entries may have branched off anywhere after `receipted`.
 
@@ -62,6 +63,10 @@ def build_forfeit(
     )
     omitted_rho += sum(each.rho for each in charges)
     omitted_rho -= sum(each.rho for each in receipted.branch_charges) if receipted else 0
+    lost_branch_count = max([lost_branch_count, *(each.lost_branch_count for each in forfeits)])
+    # Each further branch can have spent the receipted period too. The ledger counts its later periods.
+    open_rho_cap = receipted.period.highest_rho_cap if receipted and receipted.period else 0
+    omitted_rho += (lost_branch_count - 1) * max(highest_rho_cap, open_rho_cap)
     receipted_period = _build_receipted_period(receipted, highest_rho_cap, omitted_rho)
     known_rhos = [
         receipted_period.total_rho if receipted_period else omitted_rho and highest_rho_cap + omitted_rho,
@@ -89,6 +94,7 @@ def build_forfeit(
         period_lengths=_list_lengths(budgets, (each.period_lengths for each in forfeits)),
         later_period_lengths=_list_lengths(later_budgets, (each.later_period_lengths for each in forfeits)),
         branch_charges=charges,
+        lost_branch_count=lost_branch_count,
     )
 
 

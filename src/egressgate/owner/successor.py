@@ -70,6 +70,7 @@ def draft_successor(archive: Archive, predecessor: Predecessor, generation: int)
             predecessor.later_actions + signed_actions,
             omitted_rho,
             predecessor.branch_charges,
+            predecessor.lost_branch_count,
         ),
     )
     # A merge sees only ordinary withdrawals, so the statement does not hold them itself.

@@ -4,10 +4,11 @@ A witness catches up without a consistency proof, so only the log can compare th
 """
 
 import collections
+import itertools
 from collections.abc import Mapping
 from typing import Any, NamedTuple
 
-from egressgate.api.witness import CosignedTree, LogReport
+from egressgate.api.witness import RUN_SEPARATOR, CosignedTree, LogReport
 from egressgate.ledger.abandoned_branches import intersects_every_quorum
 from egressgate.ledger.roster import Roster
 from egressgate.signedlog.view import LogView
@@ -43,3 +44,32 @@ def find_replaced_branch(
         if intersects_every_quorum(roster, sizes)
     )
     return min(branches, key=lambda branch: branch.tree.size, default=None)
+
+
+def find_lost_tips(
+    store: LogView[Any], roster: Roster, reports: Mapping[VerifierKey, LogReport]
+) -> set[CosignedTree]:
+    """Return the last tree of each branch that the log lacks, and that a quorum may have cosigned.
+
+    Two trees are of one branch only if a member of every quorum lists them in one run.
+    """
+    size, read_subtree = store.heads[roster.generation].size, store.get_subtree_reader(roster.generation)
+    histories = {key: report.replaced_trees + report.trees for key, report in reports.items()}
+    lost_trees = {
+        tree
+        for tree in set(itertools.chain(*histories.values()))
+        if intersects_every_quorum(roster, [key for key, trees in histories.items() if tree in trees])
+        and (tree.size > size or not compute_root(tree.size, read_subtree).startswith(tree.root_prefix))
+    }
+
+    def is_extended(tree: CosignedTree, history: tuple[CosignedTree, ...]) -> bool:
+        later_trees = history[history.index(tree) + 1 :] if tree in history else ()
+        return not lost_trees.isdisjoint(itertools.takewhile(lambda each: each != RUN_SEPARATOR, later_trees))
+
+    return {
+        tree
+        for tree in lost_trees
+        if not intersects_every_quorum(
+            roster, [key for key in histories if is_extended(tree, histories[key])]
+        )
+    }

@@ -5,7 +5,7 @@ from collections.abc import Callable, Collection, Iterable
 
 from msgspec.structs import replace
 
-from egressgate.api.witness import CosignedTree, KnownCheckpoints
+from egressgate.api.witness import RUN_SEPARATOR, CosignedTree, KnownCheckpoints
 from egressgate.errors import VerificationError
 from egressgate.ledger.chain import RosterChain
 from egressgate.ledger.roster import Roster
@@ -119,11 +119,13 @@ def adopt_witnessed(record: LogRecord, create_cosignature: Callable[[bytes], Not
     note = parse_note(record.witnessed.encode())
     if witnessed.size == cosigned.size:
         record = record_conflict(record, note)
+    left_trees = (*list_cosigned_trees(record), RUN_SEPARATOR) if record.cosigned else ()
+    replaced_trees = record.replaced_trees + left_trees
     return replace(
         record,
         cosigned=note.add_signatures([create_cosignature(note.text)]).encode().decode(),
         earlier_trees=(),
-        replaced_trees=(*record.replaced_trees, *list_cosigned_trees(record))[-MAX_EARLIER_TREE_COUNT:],
+        replaced_trees=replaced_trees[-MAX_EARLIER_TREE_COUNT:],
         conflicts=tuple(
             replace(each, is_abandoned=True) if each.accepted == record.cosigned else each
             for each in record.conflicts
