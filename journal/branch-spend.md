@@ -44,9 +44,12 @@ Restored witnesses adopted the shard's checkpoint before the gate could ask them
 
 At first, only a log in format 3 asked for those trees, to spare auditors of 0.4.0 an upgrade. That omitted spend, so every recovery asks now, and fails without a quorum's lists.
 
+Witnesses can have left one branch and hold lost entries of another. One forfeit then counted 3 of 6 releases. Now each lost branch costs one: a branch ends in a tree that the log lacks,
+and that no run of trees extends at a member of every quorum. An adoption on the same branch can therefore count twice, if too few other witnesses list both trees.
+
 ## What remains
 
-- One forfeit covers one lost branch. If the witnesses have left one, and hold lost entries of another, the second is not added.
+- Witnesses show a lost branch only to the recovery that ends its generation.
 - Witnesses that are standard, lost, or over 32 checkpoints ahead contradict nothing. A refill then has the same inputs whether or not their branch extends the shard's, and assumes that it does.
 - A successor that 0.4.0 started logs charges only after `policy activate-format`, and only for conflicting branches, because it lists no head. Under a lifetime cap, `gate recover` refuses until then.
 

@@ -160,6 +160,7 @@ class Forfeit(Closed, omit_defaults=True):
     period_lengths: list[str]
     later_period_lengths: list[str]
     branch_charges: tuple[BranchCharge, ...] = ()
+    lost_branch_count: Count = 1
 
 
 class StartSuccessor(Action, tag="start-successor"):

@@ -252,7 +252,7 @@ class SiteLog(SignedLog):
         if (receipted := forfeit.receipted_period) is not None:
             rho, boundary = receipted.total_rho, receipted.end
             while boundary <= time:
-                rho += cap
+                rho += cap * forfeit.lost_branch_count
                 boundary = min(
                     compute_period_bounds(boundary, length)[1] for length in forfeit.period_lengths
                 )
