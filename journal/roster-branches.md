@@ -45,6 +45,21 @@ if only the other branch rotated it, because it signs the supersession. The test
 
 The gate starts the successor only once each running replica has its new keys and a certificate that stays valid. A thief's serials therefore lock no replica out.
 
+A witnessed branch that only the archive held lost its revocations too, with advice to repeat them. The same rule now applies, in an ordinary roster if no successor starts.
+The branch stays in `lost-branches/` until then, because copying the keys always interrupts the command.
+
+## A later generation on the other branch
+
+A successor needs an origin that the shard and the witnesses have not used. If their branch was a generation ahead of the gate's receipted one, `gate recover` failed with `roster-fork`.
+
+| Option | Result |
+| --- | --- |
+| Adopt the shard's branch | Rejected on paper. It deletes delivered releases |
+| Let a roster skip generations | Rejected on paper. Every verifier indexes its logs by generation |
+| **The owner first archives a successor's roster without entries, until the generations are equal** | Chosen. That is the state after a lost successor, which the refill already reads and charges |
+
+Another failure had the same symptom. Half of an override's witnesses held a lost branch, and the gate judged their reports by the former witnesses' quorum. It now also uses that of its newest roster.
+
 ## Shards and keys
 
 **Each shard is read under its own branch,** with whichever replica key it accepts. A request that names only epoch 0 reveals that branch. This replaces one search for the present shard and another
@@ -65,9 +80,9 @@ and every registered one binds. The site is deferred until its owner repeats it.
 
 ## What remains
 
-- If the shard's branch has a later generation than a conflicting one for which the gate has receipts, `gate recover` exits with 1.
 - If both branches rotated an owner key that is offline or in a token, the command cannot generate one. It needs both keys' signatures, and says which it keeps.
-- A former shard's branch is not read if both branches rotated the owner's key, or if it has a later generation. `gate recover` exits with 75 until the owner skips that shard.
+- A former shard's branch is not read if both branches rotated the owner's key. `gate recover` exits with 75 until the owner skips that shard.
+- If half of a new witness group holds a lost override, a move to that group needs an override and a successor. A plain `set-witnesses` exits with 75, and logs nothing.
 - A witness or a shard of 0.4.0 rejects a roster with a supersession.
 
 **Removed.** The advice to empty every replica after a conflict with the witnesses, and the refill's own ranking. The code grew nevertheless.

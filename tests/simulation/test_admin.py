@@ -213,7 +213,6 @@ def test_successor_supersedes_a_lost_override_on_half_of_the_new_witnesses():
     assert run_steps(1, parse_steps(steps)).counts["successors"] == 1
 
 
-@pytest.mark.xfail(strict=True, raises=ViolationError, reason="`gate recover` fails with roster-fork")
 def test_successor_supersedes_a_later_generation_on_the_shard():
     steps = (
         "backup b0; down witnesses 01; release 1; set-witnesses 1 override; restart witnesses; "

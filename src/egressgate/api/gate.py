@@ -199,10 +199,12 @@ class RecoveryReply(Message, frozen=True, kw_only=True, omit_defaults=True):
     lacks_keys: bool = False
     # Shards hold these branches, whose keys the leader lacks. The owner must add a read grant, and ask again.
     unreadable_chains: tuple[RosterNotes, ...] = ()
+    # Another branch has a later generation. The owner must add an empty successor log, and ask again.
+    lacks_generation: bool = False
 
     @property
     def needs_link(self) -> bool:
-        return self.lacks_keys or bool(self.unreadable_chains)
+        return self.lacks_keys or self.lacks_generation or bool(self.unreadable_chains)
 
 
 class ChainRecoveryRequest(Message, frozen=True, kw_only=True, omit_defaults=True):

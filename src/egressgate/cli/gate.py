@@ -103,7 +103,7 @@ def _write_successor_key(
         "owner": "back up the owner's key_directory",
     }
     logger.warning(
-        "another roster branch rotated the %s key, so the successor has a new one: %s", kind, next_steps[kind]
+        "another roster branch rotated the %s key, so the log gets a new one: %s", kind, next_steps[kind]
     )
     return roster
 
@@ -111,7 +111,10 @@ def _write_successor_key(
 def _describe_omissions(recovery: Recovery) -> str:
     text = ""
     if count := recovery.abandoned_roster_count:
-        text += f"\nThe log has replaced the archive's last {count} roster changes. Repeat any that you need."
+        text += (
+            f"\nThe log has replaced the archive's last {count} roster changes, and repeated their witnessed "
+            "revocations. Repeat any other that you need."
+        )
     if recovery.withheld_releases:
         text += "\nThese logged releases never leave, because a shard may have received other noise for them:"
     return text + "".join(f"\n  {each.window} {each.query}" for each in recovery.withheld_releases)

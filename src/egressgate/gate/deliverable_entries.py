@@ -12,10 +12,11 @@ import msgspec
 from egressgate.api.witness import CosignedTree
 from egressgate.errors import UnavailableError
 from egressgate.gate.periods import GateLog
-from egressgate.ledger.abandoned_branches import intersects_every_quorum, map_final_heads
+from egressgate.ledger.abandoned_branches import find_fork_epoch, intersects_every_quorum, map_final_heads
 from egressgate.ledger.chain import RosterChain
 from egressgate.ledger.entries import ReleaseEntry
 from egressgate.ledger.roster import TreeHead
+from egressgate.signedlog.mirror_copy import Branch
 from egressgate.signedlog.refill import Refill
 from egressgate.signedlog.rollback_check import Rollback, find_forked_mirror
 from egressgate.tlog.checkpoint import Checkpoint
@@ -50,9 +51,7 @@ async def commit_proven_sizes(
     for generation in range(store.generation + (rollback is not None)):
         head, name = store.heads[generation], _PROVEN_SIZE_SETTING.format(generation)
         size = max(head.delivered_size, refill.shared_sizes.get(generation, 0))
-        has_conflict = any(
-            each.state.chain.roster.generation == generation for each in refill.conflicting_branches
-        )
+        has_conflict = any(_has_forked(chain, generation, each) for each in refill.conflicting_branches)
         if generation < store.generation and name in store.settings:  # Its own recovery has decided.
             size = max(size, get_deliverable_size(log, generation))
         elif head.checkpoint is not None and size < head.witnessed_size and not has_conflict:
@@ -69,6 +68,13 @@ async def commit_proven_sizes(
             await log.commit_setting(name, msgspec.msgpack.encode(size))
         sizes[generation] = size
     return sizes
+
+
+def _has_forked(chain: RosterChain, generation: int, branch: Branch) -> bool:
+    """Return whether `branch` is another copy of `generation`, or a successor that lacks a roster of it."""
+    epoch = find_fork_epoch(chain.notes, branch.state.roster_notes)
+    first_generation = branch.generation if epoch is None else chain.rosters[epoch].generation
+    return min(first_generation, branch.generation) <= generation <= branch.generation
 
 
 def iterate_withheld_releases(log: GateLog, proven_sizes: dict[int, int]) -> Iterator[ReleaseEntry]:

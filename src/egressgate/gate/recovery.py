@@ -9,6 +9,7 @@ from egressgate.errors import (
     EgressGateError,
     RefusedError,
     UnavailableError,
+    VerificationError,
 )
 from egressgate.gate.branch_spend import log_branch_spend
 from egressgate.gate.deliverable_entries import (
@@ -62,12 +63,13 @@ async def recover_from_chain(log: GateLog, request: ChainRecoveryRequest) -> Cha
         await refiller.discard_abandoned_rosters(archived)
     try:
         refill = await refiller.refill_log(archived)
-    except AuthorizationError:
-        if reply := await _report_missing_keys(log, archived, request, 0):
+    except (AuthorizationError, VerificationError) as error:
+        if reply := await _report_needed_link(log, archived, request, 0):
             return reply
-        await refiller.transfer_to_key_holder(archived)
+        if isinstance(error, AuthorizationError):
+            await refiller.transfer_to_key_holder(archived)
         raise
-    if reply := await _report_missing_keys(log, archived, request, refill.refilled_count):
+    if reply := await _report_needed_link(log, archived, request, refill.refilled_count):
         return reply
     needed_shards = _list_needed_shards(log, refiller.select_chain(archived), refill.shard_errors)
     if needed_shards and not request.skips_former_shard:
@@ -127,24 +129,30 @@ async def recover_from_chain(log: GateLog, request: ChainRecoveryRequest) -> Cha
     )
 
 
-async def _report_missing_keys(
+async def _report_needed_link(
     log: GateLog, archived: RosterChain, request: ChainRecoveryRequest, refilled_count: int
 ) -> ChainRecoveryReply | None:
-    """Return a reply if the owner must add a link: one with the keys of its own branch, or a read grant."""
+    """Return a reply if the owner must add a link: its own branch's keys, a generation or a read grant."""
     chain = log.refiller.select_chain(archived)
     lacks_keys = bool(
         find_fork_epoch(chain.notes, request.roster_notes)
         and await log.refiller.lacks_keys(chain.roster)
         and not await log.refiller.lacks_keys(verify_chain(request.roster_notes).roster)
     )
-    unreadable_branches = [] if lacks_keys else log.refiller.list_unreadable_branches(archived)
-    if not (lacks_keys or unreadable_branches):
+    # A successor can supersede only an earlier generation, because its own origin must be unused.
+    lacks_generation = not lacks_keys and any(
+        each.roster.generation > chain.roster.generation for each in log.refiller.list_blocking_chains()
+    )
+    unreadable_branches = log.refiller.list_unreadable_branches(archived)
+    if not (lacks_keys or lacks_generation or unreadable_branches):
         return None
+    rollback = await log.refiller.recheck_log() if lacks_generation else None
     recovery = RecoveryReply(
         refilled_count=refilled_count,
-        last_witnessed=None,
+        last_witnessed=_select_last_witnessed(log, chain, rollback) if rollback else None,
         roster_notes=chain.notes,
         lacks_keys=lacks_keys,
+        lacks_generation=rollback is not None,
         unreadable_chains=tuple(dict.fromkeys(each.notes for each in unreadable_branches)),
     )
     return ChainRecoveryReply(recovery=recovery, times_seconds=[int(log.environment.get_time_seconds())])

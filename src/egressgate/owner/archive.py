@@ -24,6 +24,7 @@ from egressgate.owner.files import read_json_file, read_text_file, write_json_fi
 from egressgate.storage.files import write_file
 
 _CLOSURE_DIRECTORY_NAME = "closures"
+_LOST_BRANCH_DIRECTORY_NAME = "lost-branches"
 _STOP_FILE_NAME = "stop.json"
 _STOP_ID_FILE_NAME = "stop-id"
 
@@ -116,9 +117,21 @@ class Archive:
         chain = verify_chain(roster_notes).verify_anchor(self.anchor)
         abandoned_file = self.directory / f"rosters-abandoned-{stored_chain.head_sha256[:16]}.json"
         write_json_file(abandoned_file, _ChainCopy(roster_notes=stored_chain.notes))
+        if len(witnessed_notes := stored_chain.notes[: self.count_witnessed_links()]) > epoch:
+            branch_file = self.directory / _LOST_BRANCH_DIRECTORY_NAME / abandoned_file.name
+            write_json_file(branch_file, _ChainCopy(roster_notes=witnessed_notes))
         copy = _ChainCopy(roster_notes=chain.notes, unconfirmed_count=len(chain.notes) - epoch)
         write_json_file(self.directory / "rosters.json", copy)
         return len(stored_chain.notes) - epoch
+
+    def list_lost_branches(self) -> list[RosterNotes]:
+        """Return the witnessed links of each abandoned chain whose revocations the log has yet to repeat."""
+        files = sorted((self.directory / _LOST_BRANCH_DIRECTORY_NAME).glob("*.json"))
+        return [read_json_file(file, _ChainCopy).roster_notes for file in files]
+
+    def remove_lost_branches(self) -> None:
+        for file in (self.directory / _LOST_BRANCH_DIRECTORY_NAME).glob("*.json"):
+            file.unlink()
 
     def discard_outgrown_successor(self, ledger: SiteLedger) -> bool:
         """Drop an unwitnessed last link, and return True, if it ends `ledger` at a smaller size."""

@@ -26,6 +26,7 @@ from egressgate.owner.supersession import (
     add_supersessions,
     adopt_signing_keys,
     refuse_new_key,
+    repeat_revocations,
     supersede_branches,
 )
 from egressgate.tlog.checkpoint import parse_checkpoint
@@ -94,11 +95,16 @@ async def _attempt_recovery(
 ) -> Recovery:
     refill = await _request_refill(session, skips_former_shard, skips_lost_witnesses)
     abandoned_roster_count = 0
-    for _ in range(_MAX_REFILL_COUNT):
+    for refill_index in range(_MAX_REFILL_COUNT):
         discarded_count = _archive_selected_chain(session, refill)
         abandoned_roster_count += discarded_count
-        is_outgrown = refill.last_witnessed is not None and session.archive.discard_outgrown_successor(
-            (await session.call_endpoint(gate.GET_POLICY, Empty())).ledger
+        is_outgrown = (
+            refill_index == 0
+            and not refill.needs_link
+            and refill.last_witnessed is not None
+            and session.archive.discard_outgrown_successor(
+                (await session.call_endpoint(gate.GET_POLICY, Empty())).ledger
+            )
         )
         # Without witnesses, the gate leaves its log unchecked until the archive has its branch.
         if not (is_outgrown or refill.needs_link or (discarded_count and skips_lost_witnesses)):
@@ -115,8 +121,10 @@ async def _attempt_recovery(
         chain = session.archive.extend_chain(refill.roster_notes, witnessed_count=0)
         for roster_note in chain.notes[len(refill.roster_notes) :]:
             await session.submit_roster(roster_note)
+        await _repeat_lost_revocations(session, chain, replace_key)
     else:
         started = await _start_successor(session, refill, replace_key)
+    session.archive.remove_lost_branches()  # After a crash before this, the next run rotates once more.
     await submit_deferred_budget(session)
     return Recovery(
         refilled_count=refill.refilled_count,
@@ -124,6 +132,15 @@ async def _attempt_recovery(
         withheld_releases=refill.withheld_releases,
         abandoned_roster_count=abandoned_roster_count,
     )
+
+
+async def _repeat_lost_revocations(session: LogSession, chain: RosterChain, replace_key: ReplaceKey) -> None:
+    """Log a roster with the revocations that only the archive's abandoned branches hold, if there are any."""
+    unchanged_roster, branches = build_next_roster(chain), session.archive.list_lost_branches()
+    roster = repeat_revocations(session.signer, chain, unchanged_roster, branches, replace_key)
+    if roster != unchanged_roster:
+        (note,) = session.signer.sign_statements([roster], chain.roster.owner_key)
+        await session.submit_roster(note)
 
 
 def _archive_selected_chain(session: LogSession, refill: gate.RecoveryReply) -> int:
@@ -136,13 +153,15 @@ def _archive_selected_chain(session: LogSession, refill: gate.RecoveryReply) -> 
 
 
 def _append_needed_link(session: LogSession, refill: gate.RecoveryReply) -> RosterNotes:
-    """Return the gate's chain with a link that has the signing keys of the archive, or else a read grant."""
+    """Return the gate's chain with a link that has the archive's keys, a new generation or a read grant."""
     chain, *branches = (
         verify_chain(notes).verify_anchor(session.archive.anchor)
         for notes in (refill.roster_notes, *refill.unreadable_chains)
     )
     if refill.lacks_keys:
         roster = adopt_signing_keys(chain, build_next_roster(chain), session.archive.read_chain())
+    elif refill.lacks_generation:
+        roster = _build_successor_roster(chain, refill.last_witnessed)
     else:
         roster = add_supersessions(session.signer, chain, build_next_roster(chain), branches)
     return (*chain.notes, *session.signer.sign_statements([roster], chain.roster.owner_key))
@@ -187,7 +206,14 @@ async def _start_successor(
             "a successor log needs every replica to be upgraded, and the leader is older than 0.5.0"
         ) from error
     roster = _build_successor_roster(chain, refill.last_witnessed)
-    roster = supersede_branches(session.signer, chain, roster, predecessor.blocking_chains, replace_key)
+    roster = supersede_branches(
+        session.signer,
+        chain,
+        roster,
+        predecessor.blocking_chains,
+        replace_key,
+        session.archive.list_lost_branches(),
+    )
     draft = draft_successor(session.archive, predecessor, roster.generation)
     bootstrap = sign_bootstrap(session.signer, session.archive, chain.notes, roster, draft.actions)
     # An interruption leaves either the halted log or the complete successor.

@@ -39,13 +39,26 @@ def supersede_branches(
     roster: Roster,
     branches: Sequence[RosterNotes],
     replace_key: ReplaceKey,
+    lost_branches: Sequence[RosterNotes] = (),
 ) -> Roster:
-    """Return `roster`, which follows `chain`, with a supersession and the revocations of each branch."""
-    branch_chains = [verify_chain(notes).verify_anchor(chain.anchor) for notes in branches]
+    """Return `roster` with a supersession of each of `branches`, and the revocations of all branches."""
+    roster = repeat_revocations(signer, chain, roster, [*branches, *lost_branches], replace_key)
+    return add_supersessions(signer, chain, roster, list(map(verify_chain, branches)))
+
+
+def repeat_revocations(
+    signer: Signer,
+    chain: RosterChain,
+    roster: Roster,
+    branches: Sequence[RosterNotes],
+    replace_key: ReplaceKey,
+) -> Roster:
+    """Return `roster`, which follows `chain`, without any key or certificate that a branch has revoked."""
+    branch_chains = [verify_chain(notes).verify_anchor(chain.anchor) for notes in dict.fromkeys(branches)]
     roster = _repeat_rotations(signer, chain, roster, branch_chains, replace_key)
     for branch in branch_chains:
         roster = _keep_serials(chain, roster, branch)
-    return add_supersessions(signer, chain, roster, branch_chains)
+    return roster
 
 
 def add_supersessions(

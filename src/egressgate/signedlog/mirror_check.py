@@ -116,7 +116,9 @@ class MirrorCheck:
         is_prefix = True
         for own_generation in range(self._replica.store.generation, chain.roster.generation + 1):
             generation, head = await self._fetch_head(own_generation, chain)
-            if not await self._accept_prefix(generation, head, chain):
+            # On another branch, the rosters whose keys signed the head can precede the log's last receipt.
+            mirrored_chain = verify_chain(chain.notes + head.later_roster_notes)
+            if not await self._accept_prefix(generation, head, mirrored_chain):
                 is_prefix = False
                 if accepts_revoked_keys and head.checkpoint not in self._proven_notes:
                     self._keep_witnessed_head(head, chain)

@@ -431,8 +431,10 @@ class Refiller:
                     if result.conflicting_branch is not None:
                         branches.append(result.conflicting_branch)
                         mirrored = result.conflicting_branch.state.chain
+                        # The rosters of an ended generation can be a prefix of a superseded branch.
                         if (
                             mirror == chain.enrolment.mirror
+                            and generation >= request_chains[mirror].roster.generation
                             and mirrored.notes[-1] not in replica.store.state.roster_notes
                         ):
                             await self._keep_shard_chain(mirror, mirrored)

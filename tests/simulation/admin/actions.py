@@ -348,8 +348,12 @@ def recover_gate(simulation: Simulation, option: str = "") -> CommandResult:
         oracle.begin_override()
     recovery = oracle.add_fact("recovery")
     arguments = ("gate", "recover", *([f"--{option}"] if option else []))
-    if "lacks the successor's new keys" in str(result := simulation.run_as("owner", *arguments)):
-        simulation.cluster.copy_gate_keys()
+    key_files = set(simulation.cluster.site_directory.glob("gate-*/keys/*"))
+    result = simulation.run_as("owner", *arguments)
+    is_waiting = any(text in str(result) for text in ("successor's new keys", "because key_directory"))
+    if is_waiting or not key_files.issuperset(simulation.cluster.site_directory.glob("gate-*/keys/*")):
+        simulation.cluster.copy_gate_keys()  # The command has named the new files.
+    if is_waiting:
         result = simulation.run_as("owner", *arguments)
     if result.exit_code == 0:
         if not recovery.restored_holders:
