@@ -16,9 +16,10 @@ from pathlib import Path
 
 import uvloop
 
-from benchmarks.fleet_measurements import sum_metric
+from benchmarks.fleet_measurements import read_cpu_seconds, sum_metric
 from benchmarks.scripted_site import ScriptedSite, Vendor
 from benchmarks.shard_history import TIMEOUT_SECONDS, add_history, list_replicas
+from benchmarks.shard_refill import measure_cpu_seconds
 from egressgate.api.erasure import ADD_ERASURE, READ_ERASURE, ErasureNotice
 from egressgate.api.shard import MirrorRequest
 from egressgate.cluster.control import NodeStatus
@@ -85,9 +86,10 @@ async def time_run(
         if name == "erasing_night_seconds":
             erasure = asyncio.create_task(time_erasure(vendor, erased_log, arguments.nights))
             await wait_for_phase(nodes[0], result["phase"])
-        start_time = time.monotonic()
+        start_time, cpu_seconds = time.monotonic(), read_cpu_seconds(node.pid for node in nodes)
         await asyncio.gather(*(run_night() for run_night in nights))
         result[name] = round(time.monotonic() - start_time, 3)
+        result[name.replace("seconds", "shard_cpu_seconds")] = measure_cpu_seconds(cpu_seconds)
         if erasure is not None:
             result["erasure_seconds"] = round(await erasure, 2)
     for site in sites:
