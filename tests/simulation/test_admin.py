@@ -1,8 +1,12 @@
 """Sequences of administrative commands under faults: drawn ones, former failures, and planted defects."""
 
+from types import SimpleNamespace
+
 import pytest
 
+from tests.simulation.admin.budget_check import Budget
 from tests.simulation.admin.mutations import MUTATIONS
+from tests.simulation.admin.oracle import Oracle
 from tests.simulation.admin.regression_cases import REGRESSION_CASES
 from tests.simulation.admin.schedule import run_steps
 from tests.simulation.admin.shrinking import find_failure, get_check_name, shrink_steps
@@ -107,6 +111,20 @@ def test_receipt_of_a_restored_shard_covers_no_release_of_an_erased_branch():
         "restore b2 gate witnesses shard-0; rotate-replicas 0; recover-model"
     )
     assert run_steps(3040172, parse_steps(steps)).counts["successors"] == 0
+
+
+def test_oracle_sees_the_loss_of_a_model_checkpoint_whose_request_is_in_flight():
+    oracle = Oracle(Budget(1, "week"), lambda: 0.0)
+    request = SimpleNamespace(
+        path="/add-checkpoint", headers={}, body=b"old 1\n\nvendor/model-log/0\n2\nroot"
+    )
+    oracle.observe_request("witnesses-0", request)
+    for holder in ("model-log", "shard-0"):
+        oracle.restore_holder(holder, set())
+    oracle.record_loss()
+    assert not oracle.is_model_log_lost
+    oracle.observe_response("witnesses-0", request, SimpleNamespace(status=200))
+    assert oracle.is_model_log_lost
 
 
 def test_successor_names_the_checkpoint_of_the_quorum_among_two_of_equal_size():

@@ -48,6 +48,7 @@ class Oracle(FactTable):
         self._first_budget = first_budget
         self._get_time_seconds = get_time_seconds
         self._checkpoints: dict[bytes, Fact] = {}
+        self._sent_model_checkpoints: dict[bytes, Fact] = {}  # Whether or not a witness has cosigned them.
         self._period_ends: dict[Fact, datetime.date] = {}
         self._releases_by_position: dict[tuple[str, str, int], Fact] = {}  # By shard, origin and index.
         self._withdrawals_by_label: dict[str, list[Fact]] = {}
@@ -203,6 +204,8 @@ class Oracle(FactTable):
             key = base64.b64decode(request.headers["egressgate-signer"]).decode()
             if any(key in fact.value for fact in self.list_held_facts("keys", group)):
                 self._revoked_requests.add(request.headers["egressgate-nonce"])
+        if request.path == "/add-checkpoint" and b"/model-log/" in (text := request.body.split(b"\n\n")[1]):
+            self._record_sent_model_checkpoint(text)
         if group in SHARDS and request.path == "/v1/deliver":
             delivery = msgspec.msgpack.decode(inflate_body(request.headers.items(), request.body))
             origin, size, *_ = delivery["checkpoint"].decode().split("\n")
@@ -263,11 +266,19 @@ class Oracle(FactTable):
         facts = self.list_facts("checkpoint")
         return [fact for fact in facts if fact.value.origin == origin and fact.value.size <= max_size]
 
+    def _record_sent_model_checkpoint(self, text: bytes) -> Fact:
+        """A restore can erase the checkpoint's entries while its request is in flight."""
+        if text not in self._sent_model_checkpoints:
+            self._sent_model_checkpoints[text] = self.add_fact("sent-model-checkpoint")
+            self._sent_model_checkpoints[text].confirm_holders("model-log", "shard-0")
+        return self._sent_model_checkpoints[text]
+
     def _record_checkpoint(self, text: bytes) -> None:
         if text not in self._checkpoints:
             if b"/model-log/" in text:
-                self._checkpoints[text] = self.add_fact("model-checkpoint")
-                self._checkpoints[text].confirm_holders("model-log", "shard-0")
+                fact = self._checkpoints[text] = self._record_sent_model_checkpoint(text)
+                fact.kind = "model-checkpoint"
+                self.is_model_log_lost |= not fact.is_held_by("model-log", "shard-0")
             else:
                 origin, size, _ = text.decode().split("\n")
                 self.may_site_fork |= self._is_rollback_unwitnessed(origin)
