@@ -12,24 +12,13 @@ from typing import NamedTuple, Protocol
 
 from egressgate.errors import NotLeaderError, UnavailableError, VerificationError
 from egressgate.ledger.payload_file import ChunkBuffer, PayloadFile, count_chunks
-from egressgate.limits import MAX_RANGE_CHUNK_COUNT
 from egressgate.transport.timing import POLL_INTERVAL_SECONDS, draw_backoff_seconds
+from egressgate.transport.transfer_window import TransferWindow
 
-# The second request keeps the link busy while the reply to the first one returns.
-INITIAL_REQUEST_COUNT = 2
-# The chunks in flight take this long at the measured rate, so a request ends well within a proxy's timeout.
-WINDOW_SECONDS = 3.0
-# A reset loses the chunks in flight, so they are at most this fraction of the file.
+# A reset loses the chunks in flight, so by default they are at most this fraction of the file.
 MAX_WINDOW_FRACTION = 0.25
-# A traffic shaper's burst overstates the rate, so a short sample is extrapolated by at most this factor.
-MAX_GROWTH_FACTOR = 8
-# Further requests only cover round trips: they last this multiple of the least latency. More would queue.
-MAX_LATENCY_FACTOR = 4
-# Bounds one transfer's memory and connections.
-MAX_REQUEST_COUNT = 32
 # Bounds a transfer to receivers that keep losing chunks: further copies do not count as progress.
 MAX_COPY_COUNT = 8
-_CLOCK_RESOLUTION_SECONDS = 0.001
 
 SendRange = Callable[[range], Awaitable[Iterable[int]]]
 
@@ -51,6 +40,7 @@ async def upload_chunks(
     missing: Iterable[int] | None = None,
     *,
     fails_fast: bool = False,
+    window: TransferWindow | None = None,
 ) -> None:
     """Send chunks until the receiver lacks none, or raise after `timeout_seconds` without progress.
 
@@ -58,8 +48,10 @@ async def upload_chunks(
     range, a probe, when only that answer is needed. An accepted chunk is sent again only after a probe, at
     which a receiver can collect it from its peers. `missing` is the initial estimate, by default every chunk.
     An `UnavailableError` is retried, unless it is a `NotLeaderError` or `fails_fast` is set.
+    A caller with many files on one link keeps a `window` for all of them. A reset can then cost a whole file.
     """
-    await _Transfer(file, send_range, missing, fails_fast).run(timeout_seconds)
+    window = window or TransferWindow(int(MAX_WINDOW_FRACTION * count_chunks(file.size_bytes)))
+    await _Transfer(file, send_range, missing, fails_fast, window).run(timeout_seconds)
 
 
 async def download_chunks(
@@ -69,6 +61,7 @@ async def download_chunks(
     missing: Iterable[int] | None = None,
     *,
     fails_fast: bool = False,
+    window: TransferWindow | None = None,
 ) -> None:
     """Like `upload_chunks`, for a `copy_range` that fetches, verifies and stores one range."""
     remaining = set(range(file.chunk_count) if missing is None else missing)
@@ -79,11 +72,17 @@ async def download_chunks(
             remaining.difference_update(chunks)
         return remaining
 
-    await upload_chunks(file, copy_and_list_missing, timeout_seconds, remaining, fails_fast=fails_fast)
+    await upload_chunks(
+        file, copy_and_list_missing, timeout_seconds, remaining, fails_fast=fails_fast, window=window
+    )
 
 
 async def download_payload(
-    file: PayloadFile, fetch_range: Callable[[range], Awaitable[bytes]], timeout_seconds: float
+    file: PayloadFile,
+    fetch_range: Callable[[range], Awaitable[bytes]],
+    timeout_seconds: float,
+    *,
+    window: TransferWindow | None = None,
 ) -> bytes:
     """Return the verified payload. `fetch_range` makes one request, and returns its chunks."""
     buffer = ChunkBuffer(file)
@@ -91,7 +90,7 @@ async def download_payload(
     async def copy_range(chunks: range) -> None:
         buffer.write_chunks(chunks.start, require_chunk_count(chunks, await fetch_range(chunks)))
 
-    await download_chunks(file, copy_range, timeout_seconds)
+    await download_chunks(file, copy_range, timeout_seconds, window=window)
     return buffer.build_payload()
 
 
@@ -102,39 +101,6 @@ def require_chunk_count(chunks: range, data: bytes) -> bytes:
     return data
 
 
-class _Window:
-    """The requests that may be in flight. Their size grows first, because each needs its own connection."""
-
-    def __init__(self, file_chunk_count: int) -> None:
-        self.request_count, self.range_length = INITIAL_REQUEST_COUNT, 1
-        self._max_chunk_count = max(INITIAL_REQUEST_COUNT, int(MAX_WINDOW_FRACTION * file_chunk_count))
-        self._min_latency_seconds = math.inf
-
-    def record_reply(self, accepted_count: int, latency_seconds: float) -> None:
-        """`accepted_count` chunks, of any request, were accepted during this request's `latency_seconds`."""
-        latency_seconds = max(latency_seconds, _CLOCK_RESOLUTION_SECONDS)
-        self._min_latency_seconds = min(self._min_latency_seconds, latency_seconds)
-        chunks_per_second = accepted_count / latency_seconds
-        chunk_count = min(
-            chunks_per_second * WINDOW_SECONDS,
-            max(self.request_count * self.range_length, MAX_GROWTH_FACTOR * accepted_count),
-            max(
-                INITIAL_REQUEST_COUNT * MAX_RANGE_CHUNK_COUNT,
-                chunks_per_second * MAX_LATENCY_FACTOR * self._min_latency_seconds,
-            ),
-        )
-        self.range_length = min(
-            math.ceil(chunk_count / INITIAL_REQUEST_COUNT),
-            self._max_chunk_count // INITIAL_REQUEST_COUNT,
-            MAX_RANGE_CHUNK_COUNT,
-        )
-        self.request_count = min(
-            math.ceil(chunk_count / self.range_length),
-            self._max_chunk_count // self.range_length,
-            MAX_REQUEST_COUNT,
-        )
-
-
 class _RangeRequest(NamedTuple):
     chunks: range
     start_time: float
@@ -143,12 +109,18 @@ class _RangeRequest(NamedTuple):
 
 class _Transfer:
     def __init__(
-        self, file: ChunkedContent, send_range: SendRange, missing: Iterable[int] | None, fails_fast: bool
+        self,
+        file: ChunkedContent,
+        send_range: SendRange,
+        missing: Iterable[int] | None,
+        fails_fast: bool,
+        window: TransferWindow,
     ) -> None:
         self._all_chunks = range(count_chunks(file.size_bytes))
         self._send_range = send_range
         self._fails_fast = fails_fast
-        self._window = _Window(len(self._all_chunks))
+        self._window = window
+        self._last_start_time = -math.inf
         self._unsent = set(self._all_chunks if missing is None else missing)
         self._accepted: set[int] = set()  # Since the last probe.
         self._requests: dict[asyncio.Task[Iterable[int]], _RangeRequest] = {}
@@ -196,12 +168,18 @@ class _Transfer:
             self._start_request(range(0))
 
     def _start_request(self, chunks: range) -> None:
-        request = _RangeRequest(chunks, asyncio.get_running_loop().time(), self._accepted_count)
-        self._requests[asyncio.create_task(self._send_request(chunks))] = request
+        now, delay_seconds = asyncio.get_running_loop().time(), 0.0
+        if chunks:
+            delay_seconds = max(0.0, self._last_start_time + self._window.spacing_seconds - now)
+        elif self._failure_count:
+            delay_seconds = draw_backoff_seconds(self._failure_count, self._random)
+        self._last_start_time = now + delay_seconds
+        request = _RangeRequest(chunks, self._last_start_time, self._accepted_count)
+        self._requests[asyncio.create_task(self._send_request(chunks, delay_seconds))] = request
 
-    async def _send_request(self, chunks: range) -> Iterable[int]:
-        if self._failure_count and not chunks:
-            await asyncio.sleep(draw_backoff_seconds(self._failure_count, self._random))
+    async def _send_request(self, chunks: range, delay_seconds: float) -> Iterable[int]:
+        if delay_seconds:
+            await asyncio.sleep(delay_seconds)
         return await self._send_range(chunks)
 
     def _finish_request(self, task: asyncio.Task[Iterable[int]]) -> bool:
@@ -216,14 +194,16 @@ class _Transfer:
                 raise
             # The chunks may have arrived, so only a later reply decides what is sent again.
             self._failure_count, self._last_error, self._unsent = self._failure_count + 1, error, set()
-            self._window = _Window(len(self._all_chunks))
+            self._window.discard_measurements()
             return False
         if chunks:
             self._failure_count, self._last_error = 0, None
             self._accepted.update(chunks)
             self._accepted_count += len(chunks)
             latency_seconds = asyncio.get_running_loop().time() - start_time
-            self._window.record_reply(self._accepted_count - earlier_count, latency_seconds)
+            self._window.record_reply(
+                self._accepted_count - earlier_count, latency_seconds, len(self._unsent)
+            )
         else:
             self._accepted.clear()
         self._unsent = missing.difference(self._accepted, *(each.chunks for each in self._requests.values()))

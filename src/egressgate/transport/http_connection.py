@@ -8,12 +8,13 @@ from functools import cached_property
 from httptools import HttpResponseParser
 
 from egressgate.errors import EgressGateError, FormatError
+from egressgate.limits import CHUNK_SIZE_BYTES
 from egressgate.transport import heartbeats
 from egressgate.transport.http_message import MessageReader
 from egressgate.transport.interfaces import CheckServer, PeerIdentity, RequestProgress, Response
 from egressgate.transport.loss_detector import LossDetector
 from egressgate.transport.sliced_write import write_message
-from egressgate.transport.sockets import discard_unsent_data, read_transfer_state
+from egressgate.transport.sockets import discard_unsent_data, enable_pacing, read_transfer_state
 from egressgate.transport.timing import MIN_BYTES_PER_SECOND
 from egressgate.transport.tls import get_peer_identity
 
@@ -46,6 +47,8 @@ class ClientConnection(MessageReader[HttpResponseParser]):
         loop = asyncio.get_running_loop()
         response, self._send_time, self._heartbeat_deadline = loop.create_future(), loop.time(), 0.0
         self._exchange = response, loop.call_at(deadline, self._fail_exchange, TimeoutError())
+        if len(body) >= CHUNK_SIZE_BYTES:
+            enable_pacing(self.detector.socket)
         write_message(self.transport, head, body)
         return response
 

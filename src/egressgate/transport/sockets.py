@@ -22,6 +22,9 @@ from egressgate.transport.timing import CONNECTION_ATTEMPT_DELAY_SECONDS, HANDSH
 # A dropped SYN costs its client a second, so the backlog must hold every site connecting at once.
 LISTEN_BACKLOG = 4096
 KEEPALIVE_PROBE_COUNT = 3
+# Below this round trip a loss costs little, and the timers of pacing would only cost CPU time.
+MIN_PACED_ROUND_TRIP_SECONDS = 0.005
+SO_MAX_PACING_RATE = 47  # Linux's option, which Python does not name.
 # Of Linux's `struct tcp_info`: unacked, last_data_sent, last_data_recv, last_ack_recv, rtt, bytes_acked,
 # bytes_received, segs_in, min_rtt and busy_time.
 _TRANSFER_INFO = struct.Struct("=24xI16xI4xII8xI48xQQ4xI4xI16xQ")
@@ -154,6 +157,17 @@ def read_transfer_state(tcp_socket: ConnectionSocket) -> TransferState:
         received_segment_count=counts[2],
         data_silence_seconds=received_ms / 1e3 if info else math.inf,
     )
+
+
+def enable_pacing(tcp_socket: ConnectionSocket) -> None:
+    """Prepare a distant connection for large bodies. journal/uplink.md has the measurements.
+
+    A body would otherwise leave as one burst, which overflows a slow link's queue. Any finite maximum rate
+    makes the kernel pace. BBR also keeps its rate under loss, but a host may not allow it.
+    """
+    if read_transfer_state(tcp_socket).min_round_trip_seconds >= MIN_PACED_ROUND_TRIP_SECONDS:
+        set_socket_option(tcp_socket, socket.IPPROTO_TCP, socket.TCP_CONGESTION, b"bbr")
+        set_socket_option(tcp_socket, socket.SOL_SOCKET, SO_MAX_PACING_RATE, 2**31 - 1)
 
 
 def discard_unsent_data(tcp_socket: ConnectionSocket) -> None:

@@ -9,6 +9,7 @@ from egressgate.errors import UnavailableError, VerificationError
 from egressgate.ledger.payload_file import ChunkBuffer, PayloadFile, count_chunks, describe_payload
 from egressgate.limits import CHUNK_SIZE_BYTES
 from egressgate.transport.chunk_transfer import download_chunks, download_payload, upload_chunks
+from egressgate.transport.transfer_window import TransferWindow
 from tests.simulation.runtime.loop import get_loop_seconds, run_simulation
 
 PAYLOAD = random.Random(0).randbytes(4 * 2**20)
@@ -95,6 +96,34 @@ def test_window_stays_small_where_more_requests_would_only_queue():
 def test_slow_link_is_kept_busy_with_short_requests(bytes_per_second):
     seconds, request_seconds, _ = download_over_link(32 * 2**20, bytes_per_second, 0.25)
     assert seconds < 1.1 * 32 * 2**20 / bytes_per_second and request_seconds < 10
+
+
+def record_requests(chunk_count, latency_seconds, window=None):
+    """Return the start time and the length of each range, on a link of unlimited rate."""
+    requests = []
+
+    async def copy_range(chunks):
+        requests.append((get_loop_seconds(), len(chunks)))
+        await asyncio.sleep(latency_seconds)
+
+    file = describe_payload(bytes(chunk_count * CHUNK_SIZE_BYTES))
+    run_simulation(download_chunks(file, copy_range, 15, window=window))
+    return requests
+
+
+def test_requests_are_spread_over_the_round_trip():
+    start_times = [start_time for start_time, _ in record_requests(6, 0.2)]
+    assert start_times == pytest.approx([0, 0, 0.2, 0.3, 0.4, 0.5], abs=0.005)
+
+
+def test_short_transfer_needs_no_third_connection():
+    start_times = [start_time for start_time, _ in record_requests(64, 0.01)]
+    assert max(map(start_times.count, start_times)) == 2
+
+
+def test_kept_window_starts_the_next_file_with_whole_ranges():
+    record_requests(9, 0.01, window := TransferWindow())
+    assert [length for _, length in record_requests(9, 0.01, window)] == [4, 4, 1]
 
 
 def test_new_receiver_gets_the_chunks_that_it_lacks():
