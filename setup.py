@@ -24,7 +24,11 @@ setup(
             ["src/egressgate/lineage/_payload_sums.c"],
             extra_compile_args=["-O3", "-Wextra", "-ffp-contract=off"],
         ),
-        create_extension("privacy", "_sampler"),
+        Extension(
+            "egressgate.privacy._sampler",
+            ["src/egressgate/privacy/_sampler.c"],
+            extra_compile_args=["-O3", "-Wextra"],
+        ),
         Extension("egressgate.privacy._payload", ["src/egressgate/privacy/_payload.c"]),
         Extension(
             "egressgate.releaser.readers._parquet_footer",

@@ -1,8 +1,10 @@
 import numpy as np
 from numpy.typing import NDArray
 
-def fill_gaussian(output: NDArray[np.int64], sigma: int, /) -> None:
-    """Overwrite `output` with independent discrete Gaussian samples, without the GIL.
+def select_samples(
+    proposals: memoryview, output: NDArray[np.int64], offset_bit_count: int, scale: int, bias: int, /
+) -> tuple[int, int]:
+    """Write the accepted values of `proposals` to `output`, without the GIL. Later elements may change too.
 
-    Raises OSError if the system's random source fails. `output` must then be discarded.
+    It stops before an undecided proposal, or when `output` is full. Return the decided and accepted counts.
     """

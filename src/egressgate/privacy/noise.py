@@ -1,4 +1,4 @@
-"""Exact discrete Gaussian noise, from OpenDP or from the native sampler in `native/`.
+"""Exact discrete Gaussian noise, from OpenDP or from the native sampler in `gaussian`.
 
 Both draw from a cryptographic generator that cannot be seeded and does not repeat after a fork, and both
 release the GIL. Neither receives the totals: noise is drawn first, and then added in integers. Importing
@@ -17,11 +17,11 @@ from opendp import domains, measurements, metrics
 from opendp.mod import enable_features
 
 from egressgate.errors import InputError
-from egressgate.privacy._sampler import fill_gaussian
 from egressgate.privacy.accounting import MAX_GRID_TOTAL, compute_grid_sigma
 from egressgate.privacy.block_encoding import encode_blocks
 from egressgate.privacy.buffers import allocate_buffer
 from egressgate.privacy.encodings import Encoding
+from egressgate.privacy.gaussian import fill_gaussian
 from egressgate.privacy.plan import VALUE_SIZE_BYTES
 
 Noise = NDArray[np.int64]
@@ -121,7 +121,7 @@ def _build_measurement(sigma: int) -> Callable[[Noise], list[int]]:
 
 
 _OPENDP_SAMPLER = Sampler(_fill_with_opendp, min_thread_value_count=1024)
-_NATIVE_SAMPLER = Sampler(fill_gaussian, min_thread_value_count=16_384)
+_NATIVE_SAMPLER = Sampler(fill_gaussian, min_thread_value_count=2**20)
 SAMPLERS: dict[str, Sampler | AutomaticSampler] = {
     "auto": AutomaticSampler(_OPENDP_SAMPLER, _NATIVE_SAMPLER),
     "opendp": _OPENDP_SAMPLER,

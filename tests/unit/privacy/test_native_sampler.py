@@ -1,128 +1,213 @@
-"""The native sampler's exact distribution, by enumerating its executions. `test_noise.py` has the statistics.
+"""The native sampler's decisions against exact probabilities. `test_noise.py` has the statistics.
 
-An enumeration proves that each result's probability lies between its enumerated mass and that mass plus the
-unresolved mass.
+The tests choose the proposals, so they reach executions that statistics cannot: up to 100 sigma from zero,
+and comparisons that the 212th binary digit decides.
 """
 
+import ctypes
 import math
+import os
 import random
 import shlex
 import subprocess
-import sys
 import sysconfig
-from dataclasses import dataclass
+from collections.abc import Iterable
 from fractions import Fraction
 from pathlib import Path
 
 import numpy as np
 import pytest
+from cryptography.hazmat.primitives.ciphers import Cipher
+from cryptography.hazmat.primitives.ciphers.algorithms import ChaCha20
 
-from egressgate.privacy._sampler import fill_gaussian
+from egressgate.privacy._sampler import select_samples
+from egressgate.privacy.gaussian import build_distribution, decide_proposal, fill_gaussian, write_samples
+from egressgate.privacy.noise import MAX_GRID_SIGMA
 
-SOURCE_DIRECTORY = Path(__file__).parents[3] / "src/egressgate/privacy/native"
-ENUMERATOR_SOURCE = Path(__file__).with_name("enumerate_choices.c")
-ROUNDING_ERROR = 1e-14
+SOURCE_FILE = Path(__file__).parents[3] / "src/egressgate/privacy/_sampler.c"
+ESTIMATES_SOURCE = f"""
+#include "{SOURCE_FILE}"
+void estimate_powers(uint32_t *values, int count) {{
+    for (int index = 0; index < count; index++) values[index] = estimate_power(values[index]);
+}}
+void estimate_probabilities(uint32_t *values, int count, int block_index, unsigned scale, unsigned bias) {{
+    for (int index = 0; index < count; index++)
+        values[index] = estimate_probability((Parameters){{0, scale, bias}}, block_index, values[index]);
+}}
+"""
+# The block size doubles between the last two, so they have the extreme ratios of block size to sigma.
+SIGMAS = [1, 2, 3, 5, 12, 1000, 2**31 + 1, 2**32, 2**32 + 1, 44_898_513_397, 2**49 + 1, MAX_GRID_SIGMA]
+SIGMAS += [2**50 - 1, 2**50, 5 * 2**40 // 6, 5 * 2**40 // 6 + 1]
 
 
-@dataclass(frozen=True)
-class Enumeration:
-    masses: dict[int, Fraction]
-    unresolved_mass: Fraction
+def get_block_size(sigma: int) -> int:
+    return 1 << build_distribution(sigma).offset_bit_count
 
 
-def compile_program(output: Path, *arguments: str | Path) -> Path:
-    compiler = shlex.split(sysconfig.get_config_var("CC"))
-    subprocess.run([*compiler, "-O3", "-I", SOURCE_DIRECTORY, "-o", output, *arguments, "-lm"], check=True)
-    return output
+def locate_value(sigma: int, value: int) -> tuple[int, int]:
+    """Return the block index and the offset of the only proposal of `value`."""
+    return divmod(value if value >= 0 else -value - 1, get_block_size(sigma))
+
+
+def compute_threshold(sigma: int, value: int, bit_count: int) -> int:
+    """Return the greatest integer below 2^bit_count times the acceptance probability, by Taylor's series."""
+    exponent = Fraction(value**2, 2 * sigma**2) + build_distribution(sigma).log_bound
+    total, term, index = 0, 1 << 400, 0
+    while term:
+        total, index = total + term, index + 1
+        term = term * exponent.numerator // (exponent.denominator * index)
+    return ((1 << 400 + bit_count + locate_value(sigma, value)[0]) - 1) // total
+
+
+def encode_proposal(sigma: int, value: int, uniform: int, generator: random.Random) -> tuple[int, list[int]]:
+    """Return a proposal with random unused bits, and the further words that its block index needs."""
+    block_index, offset = locate_value(sigma, value)
+    offset += generator.getrandbits(51) & -get_block_size(sigma)
+    geometric = (2 * generator.getrandbits(64) + 1) << block_index
+    proposal = offset | (value < 0) << 51 | uniform << 52 | geometric % 2**24 << 72
+    return proposal, [(geometric >> shift) % 2**64 for shift in range(24, block_index + 1, 64)]
+
+
+def run_proposals(sigma: int, proposals: list[int], words: Iterable[int], max_sample_count: int) -> list[int]:
+    data = memoryview(b"".join(each.to_bytes(12, "little") for each in proposals))
+    output = np.zeros(max_sample_count, np.int64)
+    return list(output[: write_samples(build_distribution(sigma), data, output, iter(words).__next__)])
 
 
 @pytest.fixture(scope="module")
-def bit_enumerator(tmp_path_factory: pytest.TempPathFactory) -> Path:
-    sources = (ENUMERATOR_SOURCE, SOURCE_DIRECTORY / "gaussian.c", SOURCE_DIRECTORY / "rational.c")
-    return compile_program(tmp_path_factory.mktemp("sampler") / "bits", *sources)
+def estimates(tmp_path_factory: pytest.TempPathFactory) -> ctypes.CDLL:
+    library = tmp_path_factory.mktemp("sampler") / "estimates.so"
+    options = ["-O1", "-shared", "-fPIC", "-fsanitize=undefined", "-fsanitize-undefined-trap-on-error"]
+    command = [*shlex.split(sysconfig.get_config_var("CC")), *options, "-I", sysconfig.get_path("include")]
+    subprocess.run([*command, "-o", library, "-xc", "-"], input=ESTIMATES_SOURCE, text=True, check=True)
+    return ctypes.CDLL(library)
 
 
-@pytest.fixture(scope="module")
-def call_enumerator(tmp_path_factory: pytest.TempPathFactory) -> Path:
-    sources = (ENUMERATOR_SOURCE, SOURCE_DIRECTORY / "gaussian.c")
-    return compile_program(tmp_path_factory.mktemp("sampler") / "calls", "-DREPLACE_RATIONAL", *sources)
+def test_power_estimate_is_within_its_bound_for_every_input(estimates: ctypes.CDLL) -> None:
+    values = np.arange(2**22, dtype=np.uint32) << 10
+    expected = np.exp2(30 - values / 2**32)
+    estimates.estimate_powers(values.ctypes, len(values))
+    assert np.abs(values - expected).max() < 2**7
 
 
-def enumerate_executions(program: Path, function: str, exponent: int, *arguments: int) -> Enumeration:
-    command = [str(each) for each in (program, function, exponent, *arguments)]
-    lines = subprocess.run(command, check=True, capture_output=True, text=True).stdout.splitlines()
-    masses = {result: Fraction(mass) for result, mass in map(str.split, lines)}
-    assert abs(sum(masses.values()) - 1) < ROUNDING_ERROR
-    unresolved_mass, _ = masses.pop("unresolved"), masses.pop("rejected")
-    return Enumeration({int(result): mass for result, mass in masses.items()}, unresolved_mass)
-
-
-def check_gaussian_masses(enumeration: Enumeration, sigma: int) -> None:
-    """Compare one iteration with the paper's analysis: x has c exp(-x^2 / (2 sigma^2)), for a constant c."""
-    constant = (1 - math.exp(-1)) * math.exp(-1 / 2) / (2 * sigma)
-    support = {*range(-10 * sigma, 10 * sigma + 1), *enumeration.masses}
-    deficits = [constant * math.exp(-(x**2) / (2 * sigma**2)) - enumeration.masses.get(x, 0) for x in support]
-    assert min(deficits) >= -ROUNDING_ERROR
-    assert sum(deficits) <= enumeration.unresolved_mass + ROUNDING_ERROR
-
-
-def test_bernoulli_has_its_exact_probability_over_all_bit_strings(bit_enumerator: Path) -> None:
-    generator = random.Random(1)
-    fractions = [
-        (numerator, denominator) for denominator in range(1, 9) for numerator in range(denominator + 1)
-    ]
-    for denominator in (2**127 - 1, *(generator.getrandbits(size) + 1 for size in range(7, 127, 2))):
-        fractions += [(each, denominator) for each in (1, generator.randrange(denominator), denominator - 1)]
-    for numerator, denominator in fractions:
-        enumeration = enumerate_executions(bit_enumerator, "bernoulli", 60, numerator, denominator)
-        deficit = Fraction(numerator, denominator) - enumeration.masses.get(1, 0)
-        assert 0 <= deficit <= enumeration.unresolved_mass <= 2**-60
-
-
-@pytest.mark.parametrize("limit", [1, 2, 3, 4, 5, 7, 8, 9, 255, 256, 257, 1000])
-def test_uniform_gives_each_value_equally_many_bit_strings(bit_enumerator: Path, limit: int) -> None:
-    enumeration = enumerate_executions(bit_enumerator, "uniform", 12, limit)
-    assert list(enumeration.masses) == list(range(limit))
-    assert len(set(enumeration.masses.values())) == 1
-
-
-@pytest.mark.parametrize("sigma", [1, 2, 3])
-def test_gaussian_has_its_exact_probabilities_over_all_bit_strings(bit_enumerator: Path, sigma: int) -> None:
-    enumeration = enumerate_executions(bit_enumerator, "gaussian", 24, sigma)
-    assert enumeration.unresolved_mass < 0.05
-    check_gaussian_masses(enumeration, sigma)
+def test_probability_is_at_most_1_and_its_estimate_is_within_its_bound(estimates: ctypes.CDLL) -> None:
+    generator = np.random.default_rng(1)
+    for sigma in [*SIGMAS, *range(1, 50), *generator.integers(2**39, 2**40, 100).tolist()]:
+        distribution = build_distribution(sigma)
+        offsets = np.append(generator.integers(0, 2**27, 1000), [0, 2**27])
+        for block_index in range(24):
+            blocks_q27 = block_index * 2**27 + offsets
+            values = blocks_q27.astype(np.uint32)
+            estimates.estimate_probabilities(
+                values.ctypes, len(values), block_index, distribution.scale, distribution.bias
+            )
+            for truncation in (0, 1):  # The ends of the interval of magnitudes that `blocks_q27` represents.
+                sigmas = (blocks_q27 + truncation) / 2**27 * get_block_size(sigma) / sigma
+                expected = 2**block_index * np.exp(-(sigmas**2) / 2 - float(distribution.log_bound))
+                assert expected.max() <= 1
+                assert np.abs(values - 2**29 * expected).max() < 2**8
 
 
 @pytest.mark.parametrize("sigma", [1, 2, 3, 5, 12])
-def test_gaussian_has_its_exact_probabilities_over_all_rational_draws(
-    call_enumerator: Path, sigma: int
-) -> None:
-    enumeration = enumerate_executions(call_enumerator, "gaussian", 32, sigma)
-    assert enumeration.unresolved_mass < 1e-4
-    check_gaussian_masses(enumeration, sigma)
+def test_each_value_has_its_exact_probability_over_all_proposals(sigma: int) -> None:
+    distribution, generator = build_distribution(sigma), random.Random(1)
+    uniforms, output = np.arange(2**20, dtype=np.uint32), np.empty(2**20, np.int64)
+    proposals = np.empty((2**20, 3), np.uint32)
+    for value in range(-6 * sigma, 6 * sigma + 1):
+        low, middle, high = np.frombuffer(
+            encode_proposal(sigma, value, 0, generator)[0].to_bytes(12, "little"), np.uint32
+        )
+        proposals[:, 0], proposals[:, 1], proposals[:, 2] = (
+            low,
+            middle | uniforms << 20,
+            high | uniforms >> 12,
+        )
+        # Further digits of 0 accept the one proposal that the threshold's interval contains.
+        accepted_count = write_samples(distribution, proposals.data.cast("B"), output, lambda: 0)
+        assert accepted_count == compute_threshold(sigma, value, 20) + 1
+        assert (output[:accepted_count] == value).all()
+        unit_weight = math.exp(distribution.log_bound) / 2 ** (20 + locate_value(sigma, value)[0])
+        assert 0 <= accepted_count * unit_weight - math.exp(-(value**2) / (2 * sigma**2)) < unit_weight
+
+
+@pytest.mark.parametrize("sigma", SIGMAS)
+def test_proposals_at_both_sides_of_the_exact_threshold_are_decided_in_order(sigma: int) -> None:
+    generator, block_size = random.Random(sigma), get_block_size(sigma)
+    proposals, all_words, expected = [], [], []
+    for block_index in [*range(6)] * 100 + [*range(27)] * 10 + [87, 88, 89, 160] * 2:
+        position = block_index * block_size + generator.choice(
+            [0, block_size - 1, generator.randrange(block_size)]
+        )
+        value, word_count = generator.choice([position, -position - 1]), generator.choice([0, 0, 0, 1, 2, 3])
+        threshold = compute_threshold(sigma, value, bit_count := 20 + 64 * word_count)
+        distance = generator.choice([1, 1, 2, 3, generator.randrange(1, 2**20)])
+        uniform = (threshold + generator.choice([-1, 1]) * distance) % 2**bit_count
+        proposal, words = encode_proposal(sigma, value, uniform >> 64 * word_count, generator)
+        # A word is read only if all the digits before it equal the threshold's.
+        shifts = range(64 * word_count, 0, -64)
+        words += [
+            (uniform >> shift - 64) % 2**64 for shift in shifts if uniform >> shift == threshold >> shift
+        ]
+        decision = decide_proposal(build_distribution(sigma), proposal, iter(words).__next__)
+        assert decision == (value if uniform < threshold else None)
+        proposals.append(proposal)
+        all_words += words
+        expected += [value] * (uniform < threshold)
+    assert run_proposals(sigma, proposals, all_words, len(proposals)) == expected
+    for max_sample_count in range(12):
+        assert run_proposals(sigma, proposals, all_words, max_sample_count) == expected[:max_sample_count]
+
+
+@pytest.mark.parametrize("multiple", [4096, -4096, 5000])
+def test_value_beyond_the_largest_multiple_of_sigma_is_rejected(multiple: int) -> None:
+    proposal, words = encode_proposal(2**50, multiple * 2**50, 0, random.Random(1))
+    assert run_proposals(2**50, [proposal], words, 1) == []
+
+
+def test_each_keystream_byte_is_used_once_and_in_order(monkeypatch: pytest.MonkeyPatch) -> None:
+    key, sigma = bytes(range(32)), 10**10
+    keystream = Cipher(ChaCha20(key, bytes(16)), None).encryptor()
+    expected, sample_count, words = np.empty(1_000_000, np.int64), 0, []
+
+    def draw_word() -> int:
+        words.append(int.from_bytes(keystream.update(bytes(8))))
+        return words[-1]
+
+    while sample_count < len(expected):
+        proposals = memoryview(keystream.update(bytes(12 * 16_384)))
+        sample_count += write_samples(
+            build_distribution(sigma), proposals, expected[sample_count:], draw_word
+        )
+    monkeypatch.setattr(os, "urandom", lambda size_bytes: key[:size_bytes])
+    fill_gaussian(output := np.empty_like(expected), sigma)
+    assert words and (output == expected).all()
 
 
 @pytest.mark.parametrize(
-    ("body", "message"),
-    [
-        ("errno = EIO; return -1;", "Input/output error"),
-        ("memset(buffer, 0xff, size); return 0;", "is not uniform"),
-        ("memset(buffer, 0, size); return 0;", "is not uniform"),
-    ],
+    ("byte", "message"),
+    [(None, "Input/output error"), (b"\xff", "is not uniform"), (b"\0", "is not uniform")],
 )
-def test_failing_or_stuck_random_source_raises(tmp_path: Path, body: str, message: str) -> None:
-    source = tmp_path / "source.c"
-    source.write_text(
-        f"#include <errno.h>\n#include <string.h>\nint getentropy(void *buffer, size_t size) {{ {body} }}\n"
-    )
-    options = ("-shared", "-fPIC", "-Wl,-Bsymbolic", "-I", sysconfig.get_path("include"))
-    compile_program(tmp_path / "_sampler.so", *options, source, *SOURCE_DIRECTORY.glob("*.c"))
-    script = "import _sampler; _sampler.fill_gaussian(bytearray(8), 1000)"
-    process = subprocess.run([sys.executable, "-c", script], cwd=tmp_path, capture_output=True, text=True)
-    assert "OSError" in process.stderr and message in process.stderr
+def test_failing_or_stuck_random_source_raises(
+    monkeypatch: pytest.MonkeyPatch, byte: bytes | None, message: str
+) -> None:
+    def read_random_bytes(size_bytes: int) -> bytes:
+        if byte is None:
+            raise OSError(message)
+        return byte * size_bytes
+
+    monkeypatch.setattr(os, "urandom", read_random_bytes)
+    with pytest.raises(OSError, match=message):
+        fill_gaussian(np.zeros(1, np.int64), 1000)
 
 
-@pytest.mark.parametrize(("size_bytes", "sigma"), [(8, 0), (8, -1), (8, 2**50 + 1), (7, 1)])
-def test_invalid_sigma_or_output_is_rejected(size_bytes: int, sigma: int) -> None:
-    with pytest.raises(ValueError, match=r"sigma must be|not an int64 array"):
-        fill_gaussian(np.zeros(size_bytes, np.uint8), sigma)
+@pytest.mark.parametrize("sigma", [0, -1, 2**50 + 1])
+def test_invalid_sigma_is_rejected(sigma: int) -> None:
+    with pytest.raises(ValueError, match="sigma must be"):
+        fill_gaussian(np.zeros(1, np.int64), sigma)
+
+
+def test_invalid_output_or_offset_bit_count_is_rejected() -> None:
+    with pytest.raises(ValueError, match="not an int64 array"):
+        fill_gaussian(np.zeros(7, np.uint8), 1)
+    with pytest.raises(ValueError, match="offset_bit_count must be"):
+        select_samples(memoryview(bytes(12)), np.zeros(1, np.int64), 51, 0, 0)
