@@ -3,7 +3,6 @@
 import asyncio
 import hashlib
 import itertools
-import mmap
 
 from egressgate.api.gate import TotalsUpload
 from egressgate.api.gate_files import TotalsChunks
@@ -13,6 +12,7 @@ from egressgate.gate.periods import GateLog
 from egressgate.gate.sequencer import stores_payload_files
 from egressgate.ledger.payload_file import count_chunks
 from egressgate.limits import CHUNK_SIZE_BYTES, MAX_INLINE_TOTALS_BYTES
+from egressgate.privacy.buffers import allocate_buffer
 from egressgate.privacy.plan import MAX_PLAN_VALUE_COUNT, VALUE_SIZE_BYTES
 from egressgate.transport.timing import MAX_CALL_SECONDS
 
@@ -29,7 +29,7 @@ class _ReceivedTotals:
 
     def __init__(self, size_bytes: int) -> None:
         self.size_bytes = size_bytes
-        self.content = memoryview(mmap.mmap(-1, size_bytes, mmap.MAP_PRIVATE))
+        self.content = allocate_buffer(size_bytes)
         self.missing_chunks = set(range(count_chunks(size_bytes)))
         self.sha256: str | None = None  # Computed once no chunk is missing.
         self.lock = asyncio.Lock()

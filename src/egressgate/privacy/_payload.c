@@ -8,6 +8,8 @@
 
 _Static_assert(__BYTE_ORDER__ == __ORDER_LITTLE_ENDIAN__, "payloads must be in the native byte order");
 
+#define BLOCK_VALUE_COUNT 256
+
 static uint64_t load_value(const char *payload, Py_ssize_t index) {
     uint64_t value;
     memcpy(&value, payload + index * sizeof value, sizeof value);
@@ -45,8 +47,53 @@ static PyObject *add_payloads(PyObject *Py_UNUSED(module), PyObject *arguments) 
     return sums;
 }
 
+/* Writes the least exponent at which each value fits, and the values rounded to it, with ties to even. */
+static inline void write_block(const char *values, Py_ssize_t value_count, int integer_bytes, char *output) {
+    uint64_t max_magnitude = 0, odd_limit = (1 << 8 * integer_bytes) - 1;
+    for (Py_ssize_t index = 0; index < value_count; index++) {
+        uint64_t value = load_value(values, index), sign_mask = (int64_t)value >> 63;
+        max_magnitude = Py_MAX(max_magnitude, (value ^ sign_mask) - sign_mask);
+    }
+    /* The largest integer is odd, so the tie above it, at `odd_limit` half steps, would round out of range. */
+    int exponent = 0;
+    while (exponent < 64 - 8 * integer_bytes && max_magnitude >= ((odd_limit << exponent) + 1) / 2) exponent++;
+    *output++ = exponent;
+    for (Py_ssize_t index = 0; index < value_count; index++) {
+        uint64_t value = load_value(values, index);
+        uint16_t integer = (value + ((UINT64_C(1) << exponent) - 1 + (value >> exponent & 1)) / 2) >> exponent;
+        memcpy(output + index * integer_bytes, &integer, integer_bytes);
+    }
+}
+
+static void write_blocks(const char *values, Py_ssize_t value_count, int integer_bytes, char *output) {
+    for (Py_ssize_t start = 0; start < value_count; start += BLOCK_VALUE_COUNT) {
+        Py_ssize_t count = Py_MIN(BLOCK_VALUE_COUNT, value_count - start);
+        /* A constant size lets the compiler inline `memcpy`. */
+        if (integer_bytes == 1) write_block(values + start * sizeof(int64_t), count, 1, output);
+        else write_block(values + start * sizeof(int64_t), count, 2, output);
+        output += 1 + count * integer_bytes;
+    }
+}
+
+static PyObject *round_blocks(PyObject *Py_UNUSED(module), PyObject *arguments) {
+    Py_buffer values;
+    int integer_bytes;
+    if (!PyArg_ParseTuple(arguments, "y*i", &values, &integer_bytes)) return NULL;
+    Py_ssize_t value_count = values.len / sizeof(int64_t);
+    Py_ssize_t block_count = (value_count + BLOCK_VALUE_COUNT - 1) / BLOCK_VALUE_COUNT;
+    PyObject *payload = integer_bytes == 1 || integer_bytes == 2
+                            ? PyBytes_FromStringAndSize(NULL, block_count + value_count * integer_bytes)
+                            : PyErr_Format(PyExc_ValueError, "integer_size_bytes must be 1 or 2, not %d", integer_bytes);
+    if (payload != NULL) {
+        PyThreadState *thread_state = PyEval_SaveThread();
+        write_blocks(values.buf, value_count, integer_bytes, PyBytes_AS_STRING(payload));
+        PyEval_RestoreThread(thread_state);
+    }
+    PyBuffer_Release(&values);
+    return payload;
+}
+
 static PyObject *expand_blocks(PyObject *Py_UNUSED(module), PyObject *arguments) {
-    enum { BLOCK_VALUE_COUNT = 256 };
     Py_buffer payload;
     Py_ssize_t value_count, integer_bytes;
     if (!PyArg_ParseTuple(arguments, "y*nn", &payload, &value_count, &integer_bytes)) return NULL;
@@ -74,6 +121,7 @@ static PyObject *expand_blocks(PyObject *Py_UNUSED(module), PyObject *arguments)
 static PyMethodDef module_functions[] = {
     {"scale_values", scale_values, METH_VARARGS, NULL},
     {"add_payloads", add_payloads, METH_VARARGS, NULL},
+    {"round_blocks", round_blocks, METH_VARARGS, NULL},
     {"expand_blocks", expand_blocks, METH_VARARGS, NULL},
     {0},
 };

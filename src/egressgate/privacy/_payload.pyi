@@ -4,5 +4,8 @@ def scale_values(payload: bytes, factor: float, /) -> list[float]:
 def add_payloads(first: bytes, second: bytes, /) -> bytes:
     """Return the sums, value by value, modulo 2^64. Raises ValueError if the sizes differ."""
 
+def round_blocks(grid_values: memoryview, integer_size_bytes: int, /) -> bytes:
+    """Return the int8 or int16 payload for the int64 `grid_values`, without the GIL."""
+
 def expand_blocks(payload: bytes | memoryview, value_count: int, integer_size_bytes: int, /) -> bytes:
     """Return the first grid values of an int8 or int16 payload as int64. Too few raise ValueError."""
