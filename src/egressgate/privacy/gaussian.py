@@ -1,9 +1,9 @@
 """The native sampler: an exact discrete Gaussian, by rejection from a geometric staircase.
 
 A proposal has a sign, a block index k with probability 2^-(k + 1), and a uniform offset in that block. Its
-value x is accepted with probability 2^k exp(-x^2 / (2 sigma^2) - log_bound), so 2^k cancels. `decide_proposal`
-defines that exactly. `_sampler.c` reaches the same decisions faster, and leaves three in a million undecided.
-journal/native-sampler.md has the proof.
+value x is accepted with probability 2^k exp(-x^2 / (2 sigma^2) - log_bound), so 2^k cancels.
+`decide_proposal` defines that exactly. `_sampler.c` reaches the same decisions faster, and leaves three in a
+million undecided. journal/native-sampler.md has the proof.
 """
 
 import os
@@ -107,7 +107,7 @@ def write_samples(
 
 
 def decide_proposal(distribution: ProposalDistribution, proposal: int, draw_word: DrawWord) -> int | None:
-    """Return the proposal's value, or None if it is rejected. `draw_word` extends its two unbounded fields."""
+    """Return the proposal's value, or None if it is rejected. `draw_word` extends its unbounded fields."""
     sigma, block_size = distribution.sigma, 1 << distribution.offset_bit_count
     magnitude_limit = MAX_SIGMA_MULTIPLE * sigma
     block_index, bits, bit_count = 0, proposal >> GEOMETRIC_SHIFT, GEOMETRIC_BIT_COUNT
@@ -140,7 +140,7 @@ def _is_below_exp(prefix: int, bit_count: int, exponent: Fraction, draw_word: Dr
 
 
 def _bound_exp(exponent: Fraction, digit_count: int) -> tuple[Fraction, Fraction]:
-    """`Context.exp` is correctly rounded to the nearest value, so the adjacent values enclose the exact one."""
+    """`Context.exp` is correctly rounded, so the adjacent values enclose the exact one."""
     down, up = (Context(digit_count, rounding, Emin=-(10**8)) for rounding in (ROUND_FLOOR, ROUND_CEILING))
     lower = down.next_minus(down.exp(down.divide(exponent.numerator, exponent.denominator)))
     upper = up.next_plus(up.exp(up.divide(exponent.numerator, exponent.denominator)))

@@ -16,7 +16,6 @@ from egressgate.privacy.accounting import MAX_GRID_TOTAL
 from egressgate.privacy.noise import MAX_GRID_SIGMA, SAMPLERS, Noise, Sampler, add_noise
 from egressgate.privacy.payload import decode_grid_values, encode_grid_values
 
-# Either side of a power of two, `draw_uniform` rejects nothing or half; from 2^32, squares exceed 64 bits.
 SIGMAS = [1, 2, 3, 40, 1000, 2**16, 45_000_000, 2**31 - 1, 2**32 + 1, 45 * 10**9, 2**43, MAX_GRID_SIGMA]
 
 for_each_sampler = pytest.mark.parametrize("sampler_name", SAMPLERS)
