@@ -21,6 +21,7 @@ import time
 from collections.abc import Iterator
 from multiprocessing.connection import Connection
 from pathlib import Path
+from unittest import mock
 
 import msgspec
 import uvloop
@@ -34,6 +35,7 @@ from egressgate.cluster.control import Cluster
 from egressgate.gate.config import GateConfig
 from egressgate.ledger.payload_file import PayloadFile, count_chunks, describe_payload
 from egressgate.shard.config import ShardConfig
+from egressgate.transport import http_connection
 from egressgate.transport.call_history import CallHistory
 from egressgate.transport.chunk_transfer import upload_chunks
 from egressgate.transport.config import load_config
@@ -44,6 +46,7 @@ from egressgate.transport.router import Router
 from egressgate.transport.rpc import Endpoint, call_endpoint
 from egressgate.transport.timing import CALL_TIMEOUT_SECONDS, MAX_CALL_SECONDS
 from egressgate.transport.tls import create_server_context
+from egressgate.transport.transfer_window import INITIAL_REQUEST_COUNT
 
 # Each is the time after the start at which it begins, and its nftables rules.
 FAULTS = {
@@ -95,11 +98,12 @@ async def upload_files(
                 ShardClient(http, urls, None, history, fails_fast=True),
                 history.shuffle_targets(urls)[0],
             )
-            http.open_connection(url)
+            http.open_connection(url, INITIAL_REQUEST_COUNT)
             await asyncio.sleep(start_time - time.time())
             if mode == "plain":
                 message = UploadedRange(site_index, 0, bytes(file.size_bytes))
-                await call_endpoint(http, url, UPLOAD, message, 3 * MAX_CALL_SECONDS)
+                with mock.patch.object(http_connection, "enable_pacing"):
+                    await call_endpoint(http, url, UPLOAD, message, 3 * MAX_CALL_SECONDS)
             else:
                 await upload_chunks(file, send_range, MAX_CALL_SECONDS)
             return time.time() - start_time

@@ -40,6 +40,7 @@ class FileDeliverer:
             self._log.notify_waiters()
 
     async def deliver_forever(self) -> None:
+        self._log.open_upload_connections()  # For an upload that the previous leader began.
         try:
             while True:
                 await self._log.wait_as_leader(lambda: bool(self._pending) and self._log.may_deliver)

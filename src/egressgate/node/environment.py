@@ -33,8 +33,8 @@ class Environment:
     disk: Disk
     http: HttpClient  # For connections that leave the organisation.
     run_in_worker: Worker
-    # Starts a connection of `http` to a base URL, unless it has one. It sends no request, and raises nothing.
-    open_connection: Callable[[str], None] = lambda _: None
+    # Starts connections of `http` to a base URL, up to a count. It sends no request, and raises nothing.
+    open_connection: Callable[[str, int], None] = lambda *_: None
     # Raises unless `http` can connect to a base URL within a timeout, in seconds. It sends no request.
     check_connection: Callable[[str, float], Awaitable[None]] = _assume_connection
     # The CPU time of the event loop's thread. In virtual time, work takes none.

@@ -52,6 +52,7 @@ from egressgate.tlog.keys import SigningKey, VerifierKey, parse_verifier_key
 from egressgate.tlog.merkle import build_inclusion_proof
 from egressgate.transport.interfaces import PeerNetwork
 from egressgate.transport.timing import CALL_TIMEOUT_SECONDS
+from egressgate.transport.transfer_window import INITIAL_REQUEST_COUNT
 
 # Nothing is admitted while this much awaits the witnesses, which keeps each delivery within its size limit.
 _MAX_UNWITNESSED_BYTES = 16 * 2**20
@@ -286,6 +287,13 @@ class SignedLog(Generic[State]):
 
     def open_mirror_connection(self) -> None:
         self._replica.outbound.open_mirror_connection()
+        self.open_upload_connections()
+
+    def open_upload_connections(self) -> None:
+        """If a payload file has no receipt, start its handshakes, which take as long as its entry does."""
+        for leaf in self.store.files.leaves[-1:]:
+            if leaf.leaf_index >= self.store.heads[leaf.generation].delivered_size:
+                self._replica.outbound.open_mirror_connection(INITIAL_REQUEST_COUNT)
 
     def notify_waiters(self) -> None:
         self._replica.changes.notify_waiters()

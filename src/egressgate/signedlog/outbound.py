@@ -177,12 +177,12 @@ class Outbound:
         note = description.pop("roster_note", b"").decode()
         return self._create_note_client(via, note or None, description)
 
-    def open_mirror_connection(self) -> None:
-        """Start a connection to the shard replica that a delivery goes to first, unless one is open."""
+    def open_mirror_connection(self, request_count: int = 1) -> None:
+        """Prepare a connection for each request to the shard replica that a delivery goes to first."""
         if (mirror := self._get_chain().enrolment.mirror) is not None:
             urls = self._history.shuffle_targets(mirror.urls)
             self._environment.open_connection(
-                min(urls, key=lambda url: Candidate(url) in self._history.suspects)
+                min(urls, key=lambda url: Candidate(url) in self._history.suspects), request_count
             )
 
     def has_suspect_mirror(self) -> bool:

@@ -21,6 +21,7 @@ class ConnectionPool:
         self._connector = connector
         self._idle_connections: list[ClientConnection] = []
         self._handshakes: set[Handshake] = set()
+        self._unclaimed_handshakes: set[Handshake] = set()  # Earlier spare ones. Each becomes idle too.
 
     def take_idle_connection(self) -> ClientConnection | None:
         while self._idle_connections:
@@ -47,9 +48,9 @@ class ConnectionPool:
             self._keep_handshake(handshake)
             raise
 
-    def prepare_connection(self) -> None:
-        """Open a connection for a request that will follow, or replace the idle ones if their probes fail."""
-        self._open_spare_connection()
+    def prepare_connections(self, count: int) -> None:
+        """Open connections for `count` requests that will follow, and replace idle ones whose probes fail."""
+        self._open_spare_connections(count)
         for connection in self._idle_connections:
             if (detector := connection.detector).probe_time == math.inf:
                 loop = asyncio.get_running_loop()
@@ -66,15 +67,15 @@ class ConnectionPool:
             if read_transfer_state(connection.detector.socket).silence_seconds > min_silence_seconds:
                 connection.transport.abort()
                 self._remove_connection(connection)
-                self._open_spare_connection()
+                self._open_spare_connections(1)
 
     def close_idle_connections(self) -> None:
         while self._idle_connections:
             self._idle_connections.pop().transport.abort()
 
     def close_connections(self) -> None:
-        if self.spare_handshake is not None:
-            self.spare_handshake.task.cancel()
+        for handshake in filter(None, (self.spare_handshake, *self._unclaimed_handshakes)):
+            handshake.task.cancel()
         self.close_idle_connections()
         for connection in list(self.connections):
             connection.transport.abort()
@@ -95,10 +96,12 @@ class ConnectionPool:
         if connection in self._idle_connections:
             self._idle_connections.remove(connection)
             if connection.detector.probe_time < math.inf:  # Its probe was dropped, or answered with a reset.
-                self._open_spare_connection()
+                self._open_spare_connections(1)
 
-    def _open_spare_connection(self) -> None:
-        if not (self.connections or self._handshakes):
+    def _open_spare_connections(self, total_count: int) -> None:
+        for _ in range(total_count - len(self.connections) - len(self._handshakes)):
+            if self.spare_handshake is not None:
+                self._unclaimed_handshakes.add(self.spare_handshake)
             self.spare_handshake = self._start_handshake()
 
     def _start_handshake(self) -> Handshake:
@@ -120,7 +123,9 @@ class ConnectionPool:
         self._handshakes.discard(handshake)
         if not self._handshakes:
             self.route.silence_start_time = math.inf  # Nothing would show the end of the silence.
-        if is_spare := handshake is self.spare_handshake:
+        is_spare = handshake is self.spare_handshake or handshake in self._unclaimed_handshakes
+        self._unclaimed_handshakes.discard(handshake)
+        if handshake is self.spare_handshake:
             self.spare_handshake = None
         task = handshake.task
         if not (task.cancelled() or task.exception() or (connection := task.result()).transport.is_closing()):

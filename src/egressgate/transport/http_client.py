@@ -98,10 +98,10 @@ class PooledHttpClient:
                 each.replace_idle_connections(stall_time, max(loop.time() - now, MIN_OVERDUE_SECONDS / 2))
         return response
 
-    def open_connection(self, base_url: str) -> None:
-        """Prepare a connection for a request that will follow, which also reports any failure."""
+    def open_connection(self, base_url: str, request_count: int = 1) -> None:
+        """Prepare a connection for each concurrent request that will follow, which reports any failure."""
         with suppress(InputError):
-            self._get_pool(base_url).prepare_connection()
+            self._get_pool(base_url).prepare_connections(request_count)
 
     async def check_connection(self, base_url: str, timeout_seconds: float) -> None:
         """Open a connection and close it, or raise `UnavailableError`."""

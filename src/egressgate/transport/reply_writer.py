@@ -5,6 +5,7 @@ from collections import Counter, deque
 from dataclasses import dataclass, field
 
 from egressgate.transport.sliced_write import SLICE_SIZE_BYTES
+from egressgate.transport.sockets import enable_pacing
 
 # A full send buffer hides a client's progress for up to about this time, at the lowest rate that it accepts.
 MAX_STALL_SECONDS = 60.0
@@ -84,6 +85,7 @@ class ReplyWriter:
         if len(body) <= SLICE_SIZE_BYTES:
             self.transport.write(prefix + body + suffix)
             return
+        enable_pacing(self.transport.get_extra_info("socket"))
         view = memoryview(self._unsent.add_body(self, body))
         first, *middle, last = (
             view[start : start + SLICE_SIZE_BYTES] for start in range(0, len(body), SLICE_SIZE_BYTES)

@@ -78,7 +78,7 @@ class _CommandHttpClient(FakeHttpClient):
         self.context = context
         self.check_connection = functools.partial(check_connection, network)
 
-    def open_connection(self, base_url: str) -> None:
+    def open_connection(self, base_url: str, request_count: int = 1) -> None:
         pass
 
     def close_connections(self) -> None:

@@ -443,6 +443,19 @@ def test_request_uses_the_connection_that_was_opened_for_it(tmp_path: Path) -> N
     uvloop.run(run())
 
 
+def test_concurrent_requests_use_the_connections_that_were_opened_for_them(tmp_path: Path) -> None:
+    async def run() -> None:
+        async with serve_echo(Organisation(tmp_path)) as (http, url):
+            for _ in range(2):
+                http.open_connection(url, 2)
+            connections = http._pools[url].connections
+            await wait_until(lambda: len(connections) == 2)
+            calls = (call_endpoint(http, url, ECHO, Text("a"), WAIT_TIMEOUT_SECONDS) for _ in range(2))
+            assert (await asyncio.gather(*calls), len(connections)) == (2 * [Text("a")], 2)
+
+    uvloop.run(run())
+
+
 def test_outbound_context_has_the_system_roots_without_openssl_paths(
     organisation: Organisation, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:

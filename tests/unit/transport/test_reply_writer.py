@@ -66,7 +66,7 @@ def test_equal_replies_share_memory_and_a_stalled_one_is_dropped(tmp_path, conne
 def test_later_replies_evict_the_oldest_only_if_it_has_stalled(interval_seconds, expected_indexes):
     async def write_replies() -> None:
         unsent = UnsentReplies(2 << 20)
-        transports = [mock.Mock(asyncio.Transport) for _ in range(4)]
+        transports = [mock.Mock(asyncio.Transport, get_extra_info={}.get) for _ in range(4)]
         for index, transport in enumerate(transports):
             writer = ReplyWriter(transport, unsent)
             writer.pause_writing()
@@ -80,7 +80,7 @@ def test_later_replies_evict_the_oldest_only_if_it_has_stalled(interval_seconds,
 def test_retries_of_slow_replies_do_not_evict_a_newer_fast_one():
     async def write_replies() -> None:
         unsent = UnsentReplies(4 << 20)
-        writers = [ReplyWriter(mock.Mock(asyncio.Transport), unsent) for _ in range(7)]
+        writers = [ReplyWriter(mock.Mock(asyncio.Transport, get_extra_info={}.get), unsent) for _ in range(7)]
         for index, writer in enumerate(writers):
             writer.record_signer(b"fast" if index == 3 else b"slow")
             writer.pause_writing()
