@@ -21,6 +21,7 @@ from egressgate.signedlog.outbound import Outbound
 from egressgate.signedlog.replica import LogReplica
 from egressgate.transport.interfaces import Request
 from tests.support.site_log import PLAN_TOML, START_DATE, START_TIME_SECONDS
+from tests.unit.gate.test_roster_proof import delay_requests
 from tests.unit.releaser.site import ClientSite, run_scenario
 
 pytestmark = pytest.mark.usefixtures("inline_threads")
@@ -145,6 +146,22 @@ def test_vendor_sees_requests_only_at_fixed_offsets_from_send_times(
         }
 
     delay_reading(monkeypatch, read_seconds)
+    run_scenario(scenario, plan_toml=WIDE_PLAN_TOML)
+
+
+@pytest.mark.usefixtures("no_idle_rechecks", "day_directory")
+def test_slow_proof_that_arrives_before_the_send_time_is_not_repeated(tmp_path: Path) -> None:
+    async def scenario(site: ClientSite) -> None:
+        await asyncio.sleep(1)
+        delay_requests(site.witnesses, 1.2)
+        requests = record_outside_requests(site)
+        config = ScheduleConfig(directory=tmp_path, send_time=datetime.time(3, 4), retry_interval_seconds=300)
+        scheduler = asyncio.create_task(Scheduler(config, site.create_client, site.get_time_seconds).run())
+        await asyncio.sleep(300)
+        assert scheduler.cancel()
+        assert "/v1/deliver" in {path for _, path in requests}
+        assert max(time for time, path in requests if path == "/v1/report") < 240
+
     run_scenario(scenario, plan_toml=WIDE_PLAN_TOML)
 
 

@@ -189,8 +189,9 @@ class Scheduler:
         for lead_seconds in PATH_CHECK_LEADS_SECONDS:
             if self._get_time_seconds() <= send_time_seconds - lead_seconds:
                 await self._sleep_until(send_time_seconds - lead_seconds)
+                is_last = lead_seconds < VOUCHER_LIFETIME_SECONDS
                 await client.request_path_check(
-                    lead_seconds / 2, confirms_roster=lead_seconds < VOUCHER_LIFETIME_SECONDS
+                    lead_seconds if is_last else lead_seconds / 2, confirms_roster=is_last
                 )
 
     async def _read_until_send_time(
