@@ -13,8 +13,8 @@ import weakref
 from collections.abc import Callable, Iterable, Iterator
 
 from egressgate.errors import InputError, NotFoundError, VerificationError
-from egressgate.ledger.payload_file import PayloadFile, compute_chunk_digests
-from egressgate.limits import CHUNK_SIZE_BYTES, MAX_RANGE_CHUNK_COUNT
+from egressgate.ledger.payload_file import PayloadFile, compute_chunk_digests, count_chunks
+from egressgate.limits import CHUNK_SIZE_BYTES, MAX_CHUNK_REQUEST_BYTES, MAX_RANGE_CHUNK_COUNT
 from egressgate.node.environment import Environment
 
 PARTIAL_SUFFIX = ".partial"
@@ -66,11 +66,16 @@ class PayloadStore:
 
     async def write_chunks(self, file: PayloadFile, start: int, data: bytes) -> list[int]:
         """Store `data`, the chunks from index `start`, and return the result of `list_missing_chunks`."""
-        name = file.name
-        chunks = await self._run_in_worker(lambda: file.verify_chunks(start, data)) if data else range(0)
+        if data:
+            await self._verify_chunks(file, start, data)
+        return await self.write_verified_chunks(file, start, data)
+
+    async def write_verified_chunks(self, file: PayloadFile, start: int, data: bytes) -> list[int]:
+        """Like `write_chunks`, after `file.verify_chunks`. The digest of the whole file is still checked."""
+        name, chunks = file.name, range(start, start + count_chunks(len(data)))
         self._record_transfer(name)
         async with self._get_lock(name):
-            if name in self.erased_names or self.has_file(file):
+            if name in self.erased_names or (name not in self._missing_chunks and self.has_file(file)):
                 return []
             # After an error or a cancellation below, the next call reads the partial file again.
             missing = self._missing_chunks.pop(name, None) or await self._scan_partial_file(file)
@@ -155,6 +160,13 @@ class PayloadStore:
         while times and times[oldest_name := next(iter(times))] <= expiry_time:
             del times[oldest_name]
 
+    async def _verify_chunks(self, file: PayloadFile, start: int, data: bytes) -> None:
+        # One request's chunks take under 1 ms, and a worker would contend for the GIL after each of them.
+        if len(data) <= MAX_CHUNK_REQUEST_BYTES:
+            file.verify_chunks(start, data)
+        else:
+            await self._run_in_worker(functools.partial(file.verify_chunks, start, data))
+
     async def _read_verified_chunks(self, file: PayloadFile, chunks: range) -> bytes:
         name, offsets = file.name, file.locate_chunks(chunks)
         size_bytes = offsets.stop - offsets.start
@@ -163,7 +175,7 @@ class PayloadStore:
             data = await self._directory.read_range(stored_name, offsets.start, size_bytes)
             if len(data) == size_bytes:
                 with contextlib.suppress(VerificationError):
-                    await self._run_in_worker(functools.partial(file.verify_chunks, chunks.start, data))
+                    await self._verify_chunks(file, chunks.start, data)
                     return data
         await self.check_file(file)
         raise NotFoundError(
