@@ -1,6 +1,6 @@
 """`Directory` on a Linux file system."""
 
-# ruff: noqa: PTH
+# ruff: noqa: PTH102, PTH105, PTH108, PTH116, PTH208
 
 import contextlib
 import os

@@ -13,6 +13,7 @@ from typing import NamedTuple
 from egressgate.errors import EgressGateError, UnavailableError
 from egressgate.node.peer_files import PeerFiles
 from egressgate.node.waiting import ChangeSignal, Spawn, open_task_scope
+from egressgate.shard.file_forwarding import ChunkForwarder
 from egressgate.shard.peer_messages import FILES_FEATURE, FilesAnswer, FilesOffer, Refusal
 from egressgate.shard.peers import Peer
 from egressgate.shard.quorum import CONFIRM_TIMEOUT_SECONDS, Quorum
@@ -44,12 +45,14 @@ class FileQuorum:
         quorum: Quorum,
         quota: SiteQuota,
         peer_files: PeerFiles,
+        forwarder: ChunkForwarder,
         is_verified: Callable[[str], bool],
         spawn: Spawn,
     ) -> None:
         self.changes = ChangeSignal()  # Signals each stored file, each answer and the end of each copy.
         self.copy_sources: dict[str, list[Peer]] = {}  # By key, while copies run.
         self.started_copy_count = 0
+        self.forwarder = forwarder
         self._quorum = quorum
         self._store = quorum.store
         self._quota = quota
@@ -102,6 +105,7 @@ class FileQuorum:
         key, heads = snapshot.key, snapshot.heads[: len(snapshot.mirrors)]
         if peer.feature_names is not None and FILES_FEATURE not in peer.feature_names:
             return None
+        await self.forwarder.wait_for_peer(peer, key, COPY_WAIT_SECONDS)
         try:
             answer: FilesAnswer = await peer.call(FilesOffer(key, heads, self.compute_own_sizes(key, heads)))
             self._start_copy(peer, key, heads, answer.complete_sizes)

@@ -3,16 +3,20 @@
 import asyncio
 import contextlib
 import random
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 
 from egressgate.errors import EgressGateError, NotFoundError, UnavailableError
 from egressgate.node.peer_files import PeerFiles
 from egressgate.node.waiting import Spawn
+from egressgate.shard.file_forwarding import ForwardedChunks
 from egressgate.shard.file_quorum import COPY_WAIT_SECONDS, FileQuorum
+from egressgate.shard.peer_messages import FILES_FEATURE, MissingFiles, MissingFilesRequest
+from egressgate.shard.peers import Peer
 from egressgate.shard.quorum import CONFIRM_TIMEOUT_SECONDS, Quorum
 from egressgate.shard.record_log import SCRUB_INTERVAL_SECONDS
 from egressgate.shard.repair import REPAIR_INTERVAL_SECONDS, URGENT_INTERVAL_SECONDS
 from egressgate.shard.segments import LoggedFile
+from egressgate.transport.timing import MIN_OVERDUE_SECONDS
 
 SCRUB_BYTES_PER_SECOND = 4e6
 
@@ -30,17 +34,26 @@ class ShardFileRepairer:
 
     async def repair_files(self) -> bool:
         """Start the copies of the files that peers have. Return whether none is left to copy."""
-        quorum, keys = self._quorum, self._files.list_incomplete_keys()
-        exchanges = [
-            self._file_quorum.exchange_sizes(peer, quorum.store.get_snapshot(key))
-            for key in keys
-            for peer in quorum.group.peers.values()
-        ]
         started_count = self._file_quorum.started_copy_count
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(CONFIRM_TIMEOUT_SECONDS):
-                await asyncio.gather(*exchanges)
+                await asyncio.gather(*map(self._exchange_differences, self._quorum.group.peers.values()))
         return not self._file_quorum.copy_sources and started_count == self._file_quorum.started_copy_count
+
+    async def _exchange_differences(self, peer: Peer) -> None:
+        """Skip the files that `peer` lacks too. In a burst, those are of most sites."""
+        if self._files.list_incomplete_keys() and (
+            peer.feature_names is None or FILES_FEATURE in peer.feature_names
+        ):
+            with contextlib.suppress(EgressGateError):
+                reply: MissingFiles = await peer.call(MissingFilesRequest())
+                self._quorum.log.require_loaded()
+                exchanges = [
+                    self._file_quorum.exchange_sizes(peer, self._quorum.store.get_snapshot(key))
+                    for key, indexes in self._files.find_first_missing_indexes().items()
+                    if indexes != reply.first_indexes.get(key)
+                ]
+                await asyncio.gather(*exchanges)
 
     def is_caught_up(self) -> bool:
         return self._has_copied_files or not self._files.keys
@@ -73,10 +86,37 @@ class ShardFileRepairer:
             await self._files.open_store(key).check_file(file)
             await asyncio.sleep(max(REPAIR_INTERVAL_SECONDS, file.size_bytes / SCRUB_BYTES_PER_SECOND))
 
-    async def write_chunks(self, logged: LoggedFile, start: int, data: bytes) -> list[int]:
-        """Store an uploaded range, and return the chunks that this replica lacks."""
-        store = self._files.open_store(logged.key)
+    async def accept_upload(self, logged: LoggedFile, start: int, data: bytes) -> list[int]:
+        """Store and forward a range of a stored leaf's file. Return the chunks that this replica lacks."""
+        logged.file.verify_chunks(start, data)
+        message = ForwardedChunks(
+            logged.key, (logged.generation, logged.leaf_index), logged.file, start, data
+        )
+        calls = self._file_quorum.forwarder.start_calls(message) if data else []
+        missing = await self.write_verified_chunks(message)
+        await self._file_quorum.forwarder.wait_for_majority(calls, MIN_OVERDUE_SECONDS)
+        return missing
+
+    async def write_verified_chunks(self, message: ForwardedChunks) -> list[int]:
+        store = self._files.open_store(message.key)
+        with self._stop_after_disk_error():
+            missing = await store.write_verified_chunks(message.file, message.start, message.data)
+        if not missing:
+            self._file_quorum.record_arrival(message.key, *message.position)
+        return missing
+
+    @contextlib.contextmanager
+    def _stop_after_disk_error(self) -> Iterator[None]:
         try:
+            yield
+        except OSError as error:
+            self._spawn(_raise_error(error))  # After a failed sync, a later one proves nothing.
+            raise UnavailableError("a payload file cannot be written, so this replica stops") from error
+
+    async def write_chunks(self, logged: LoggedFile, start: int, data: bytes) -> list[int]:
+        """Store a range of a file that precedes its leaf, and return the chunks that this replica lacks."""
+        store = self._files.open_store(logged.key)
+        with self._stop_after_disk_error():
             missing = await store.write_chunks(logged.file, start, data)
             # After a failure, the sender probes before it repeats the chunks that a peer has accepted.
             if missing and not data:
@@ -85,9 +125,6 @@ class ShardFileRepairer:
                 is_stalled = len(missing) == earlier_count and self._quorum.silent_peers
                 if missing and logged in self._searches and not is_stalled:
                     raise UnavailableError(f"payload {logged.file.sha256} is being copied from a peer")
-        except OSError as error:
-            self._spawn(_raise_error(error))  # After a failed sync, a later one proves nothing.
-            raise UnavailableError("a payload file cannot be written, so this replica stops") from error
         if not missing:
             self._file_quorum.record_arrival(logged.key, logged.generation, logged.leaf_index)
         return missing

@@ -50,7 +50,10 @@ class MirrorFiles:
         # By key: the leaves that lack a needed file. No value is empty.
         self._missing: dict[str, dict[Position, FileRow]] = {}
         self._charged_bytes: dict[str, int] = {}  # By key: the size of the files that are stored or needed.
-        self._reservations: set[tuple[str, Position]] = set()  # Each lasts while its leaf lacks a file.
+        self._reservations: dict[
+            str, dict[Position, int]
+        ] = {}  # Each size lasts while its leaf lacks a file.
+        self._reserved_bytes = 0
         self._unneeded_names: dict[str, set[str]] = {}  # By key: the files to delete.
         self._unchecked_keys: dict[str, None] = {}
 
@@ -59,6 +62,7 @@ class MirrorFiles:
         self.table: Table[FileRow] = Table(database, self._schedule_rebuild, "files", FileRow)  # By log ID.
         self.keys, self._missing, self._unchecked_keys = {}, {}, {}
         self._charged_bytes, self._unneeded_names = {}, {}
+        self._reservations, self._reserved_bytes = {}, 0
 
     def open_store(self, key: str) -> PayloadStore:
         name = f"payloads-{hashlib.sha256(key.encode()).hexdigest()[:32]}"
@@ -98,6 +102,7 @@ class MirrorFiles:
             del self._missing[key][position]
             if not self._missing[key]:
                 del self._missing[key]
+            self._release_reservations(key)
 
     def find_missing_row(self, key: str, position: Position) -> FileRow | None:
         self._check_key(key)
@@ -111,6 +116,12 @@ class MirrorFiles:
 
     def list_incomplete_keys(self) -> list[str]:
         return list(dict.fromkeys(self._missing) | self._unchecked_keys)
+
+    def find_first_missing_indexes(self) -> dict[str, dict[int, int]]:
+        """Return the first leaf that lacks a file, by key and generation."""
+        for key in list(self._unchecked_keys):
+            self._check_key(key)
+        return {key: dict(sorted(rows, reverse=True)) for key, rows in self._missing.items()}
 
     def count_missing_leaves(self) -> int:
         return sum(map(len, self._missing.values()))
@@ -134,17 +145,16 @@ class MirrorFiles:
         return free_bytes >= file.size_bytes + file.size_bytes // 8
 
     def is_reserved(self, key: str, position: Position) -> bool:
-        return (key, position) in self._reservations
+        return position in self._reservations.get(key, ())
 
     def add_reservation(self, key: str, position: Position) -> None:
-        self._reservations.add((key, position))
+        if not self.is_reserved(key, position) and (row := self.find_missing_row(key, position)):
+            self._reservations.setdefault(key, {})[position] = row.size_bytes
+            self._reserved_bytes += row.size_bytes
 
     def count_reserved_bytes(self) -> int:
         """Return the size of the files that this replica has begun to store."""
-        self._reservations = {
-            (key, position) for key, position in self._reservations if position in self._missing.get(key, ())
-        }
-        return sum(self._missing[key][position].size_bytes for key, position in self._reservations)
+        return self._reserved_bytes
 
     async def delete_unneeded_files(self) -> None:
         """Delete the partial files of lost payloads. One that a transfer names stays until a later call."""
@@ -197,6 +207,12 @@ class MirrorFiles:
                 for row in self.iterate_rows(mirror):
                     self._add_row(key, mirror.generation, row)
             del self._unchecked_keys[key]
+            self._release_reservations(key)
+
+    def _release_reservations(self, key: str) -> None:
+        sizes_bytes, missing = self._reservations.get(key, {}), self._missing.get(key, {})
+        for position in [each for each in sizes_bytes if each not in missing]:
+            self._reserved_bytes -= sizes_bytes.pop(position)
 
     def _add_row(self, key: str, generation: int, row: FileRow) -> None:
         """Only a whole file outlasts its logged loss, because a version may have used it."""

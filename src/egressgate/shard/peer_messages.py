@@ -102,6 +102,14 @@ class RemovalReport(_Message, frozen=True, tag=13):
     time: int  # The sender's clock.
 
 
+class MissingFilesRequest(_Message, frozen=True, tag=20):
+    pass
+
+
+class MissingFiles(_Message, frozen=True, tag=21):
+    first_indexes: dict[str, dict[int, int]]  # By key and generation: the first leaf that lacks a file.
+
+
 # A replica drops a frame that has an unknown message. One that does not know these offers gives them an empty
 # `Answer`, because no origin contains a space.
 DISK_USAGE_REQUEST = Offer("disk usage/1", (), [])
@@ -109,10 +117,14 @@ FEATURES_REQUEST = Offer("peer features/1", (), [])
 
 ROSTERS_FEATURE = "rosters"  # The record `StoreRosters`.
 REVISION_FEATURE = "proposal-revision"  # The record `StoreProposalRevision`.
-FILES_FEATURE = "payload-files"  # `FilesOffer` and `CopyRequest`.
+FILES_FEATURE = "payload-files"  # `FilesOffer`, `MissingFilesRequest` and `CopyRequest`.
 ERASURE_FEATURE = "erasure"  # The record `StoreErasure`, and `RemovalRequest`.
 OWN_FEATURES = PeerFeatures((ROSTERS_FEATURE, REVISION_FEATURE, FILES_FEATURE, ERASURE_FEATURE))
 
-PeerRequest = Offer | Restart | ChangesRequest | FilesOffer | CopyRequest | RemovalRequest
-PeerReply = Answer | Changes | Done | Refusal | DiskUsage | PeerFeatures | FilesAnswer | RemovalReport
+PeerRequest = (
+    Offer | Restart | ChangesRequest | FilesOffer | MissingFilesRequest | CopyRequest | RemovalRequest
+)
+PeerReply = (
+    Answer | Changes | Done | Refusal | DiskUsage | PeerFeatures | FilesAnswer | MissingFiles | RemovalReport
+)
 Call = tuple[int, PeerRequest | PeerReply]  # A reply repeats the call ID of its request.

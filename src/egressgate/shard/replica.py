@@ -7,13 +7,16 @@ from collections.abc import Coroutine
 from dataclasses import dataclass
 from typing import Any
 
-from egressgate.errors import EgressGateError, UnavailableError, VerificationError
+import msgspec
+
+from egressgate.errors import EgressGateError, FormatError, UnavailableError, VerificationError
 from egressgate.ledger.erasure import MAX_ERASURE_RULE_COUNT
 from egressgate.node.environment import Environment
-from egressgate.node.peer_files import PeerFiles
+from egressgate.node.peer_files import PeerChunksRequest, PeerFiles
 from egressgate.node.waiting import ChangeSignal
 from egressgate.shard.erasure_rule import ErasureFacts
 from egressgate.shard.exchange import Exchanger
+from egressgate.shard.file_forwarding import ChunkForwarder, ForwardedChunks
 from egressgate.shard.file_quorum import FileQuorum
 from egressgate.shard.file_repair import ShardFileRepairer
 from egressgate.shard.migration import migrate_raft_storage
@@ -29,6 +32,8 @@ from egressgate.shard.peer_messages import (
     CopyRequest,
     Done,
     FilesOffer,
+    MissingFiles,
+    MissingFilesRequest,
     Offer,
     PeerReply,
     PeerRequest,
@@ -51,6 +56,7 @@ CHANGES_PAGE_KEY_COUNT = 1024
 SCHEDULE_INTERVAL_SECONDS = 0.01  # Computing one takes about 1 ms.
 # A peer that has not listed its changes for this long counts as unreachable, for readiness only.
 PEER_SILENCE_SECONDS = 2 * (REPAIR_INTERVAL_SECONDS + MAX_CALL_TIMEOUT_SECONDS)
+_BULK_DECODER = msgspec.msgpack.Decoder(PeerChunksRequest | ForwardedChunks)
 
 logger = logging.getLogger(__name__)
 
@@ -99,11 +105,13 @@ class ShardReplica:
         self.quota: SiteQuota = SiteQuota(
             environment.disk, self._quorum, settings.site_quota_mib or DEFAULT_SITE_QUOTA_MIB
         )
-        peer_files = PeerFiles(network, self.store.files.stores.get)
+        self._peer_files = peer_files = PeerFiles(network, self.store.files.stores.get)
+        network.set_bulk_handler(self._handle_bulk_call)
         self.file_quorum = FileQuorum(
             self._quorum,
             self.quota,
             peer_files,
+            ChunkForwarder(self._quorum, network),
             lambda key: self.verification.is_verified(key),
             self._spawn_task,
         )
@@ -271,6 +279,9 @@ class ShardReplica:
             return self._exchanger.answer_offer(peer, call_id, request)
         if isinstance(request, FilesOffer):
             return self.file_quorum.answer_offer(peer, call_id, request)
+        if isinstance(request, MissingFilesRequest):
+            self.log.require_loaded()
+            return MissingFiles(self.store.files.find_first_missing_indexes())
         if isinstance(request, CopyRequest):
             self.model_file_stager.start_copy(peer, call_id, request)
             return None
@@ -282,6 +293,21 @@ class ShardReplica:
         self._changes.notify_waiters()
         self._quorum.notify_rounds()
         return Done()
+
+    async def _handle_bulk_call(self, sender_id: int, data: bytes) -> bytes:
+        try:
+            request = _BULK_DECODER.decode(data)
+        except msgspec.DecodeError:
+            raise FormatError("the call neither requests nor forwards chunks") from None
+        if isinstance(request, PeerChunksRequest):
+            return await self._peer_files.serve_chunks(sender_id, request)
+        self.log.require_loaded()
+        row = self.store.files.find_missing_row(request.key, request.position)
+        if row is None or request.file not in row.files:
+            raise UnavailableError(f"no leaf of this replica lacks payload {request.file.sha256}")
+        self.quota.reserve_copy(request.key, request.position)
+        await self.file_repairer.write_verified_chunks(request)
+        return b""
 
     def _list_changes(self, cursor: ChangesRequest) -> Changes:
         self.log.require_loaded()

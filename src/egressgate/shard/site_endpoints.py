@@ -181,7 +181,7 @@ class SiteEndpoints:
             return MissingChunks(indexes=[])
         self._replica.quota.reserve_upload(logged.key, (logged.generation, logged.leaf_index))
         repairer = self._replica.file_repairer
-        return MissingChunks(indexes=await repairer.write_chunks(logged, delivery.start, delivery.data))
+        return MissingChunks(indexes=await repairer.accept_upload(logged, delivery.start, delivery.data))
 
     async def _stage_model_chunks(
         self, delivery: shard.ModelChunkDelivery, signer: VerifierKey

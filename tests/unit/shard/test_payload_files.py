@@ -16,8 +16,11 @@ from egressgate.errors import AuthorizationError, NotFoundError, UnavailableErro
 from egressgate.ledger.commands import Close, Receipt, Withdraw
 from egressgate.ledger.statement import parse_statement
 from egressgate.limits import CHUNK_SIZE_BYTES
+from egressgate.node.peer_files import PeerFiles
 from egressgate.privacy.accounting import GRID_BOUND
 from egressgate.shard import replica
+from egressgate.shard.file_forwarding import ChunkForwarder
+from egressgate.shard.file_quorum import FileQuorum
 from egressgate.shard.record_log import SCRUB_INTERVAL_SECONDS
 from egressgate.shard.site_status import build_window_status
 from egressgate.transport.chunk_transfer import upload_chunks
@@ -233,11 +236,38 @@ async def test_only_copy_that_is_deleted_after_its_upload_is_requested_again_bef
     (file, payload), mirror = get_payload(site, index), vendor.enrolments[0].mirror
     for start in range(file.chunk_count):
         chunk = payload[file.locate_chunks(range(start, start + 1))]
-        await send_chunks(vendor, site, index, start, chunk, mirror=replace(mirror, urls=mirror.urls[:1]))
+        with mock.patch.object(ChunkForwarder, "start_calls", return_value=[]):
+            await send_chunks(vendor, site, index, start, chunk, mirror=replace(mirror, urls=mirror.urls[:1]))
     files = vendor.shards[0][0].drive.files
     del files[next(path for path in files if path.endswith(file.name))]
     await asyncio.sleep(SCRUB_INTERVAL_SECONDS / 2)
     assert (await vendor.deliver_log(site)).missing_indexes == (index,)
+
+
+@simulate_vendor(site_count=1)
+async def test_upload_continues_at_a_peer_after_the_loss_of_its_receiver_and_no_file_is_copied(vendor):
+    index = append_wide_night(site := vendor.sites[0])
+    await vendor.deliver_log(site)
+    (file, payload), mirror = get_payload(site, index), vendor.enrolments[0].mirror
+    first, second = (replace(mirror, urls=(url,)) for url in mirror.urls[:2])
+    with mock.patch.object(PeerFiles, "fetch_file") as fetch_file:
+        await send_chunks(vendor, site, index, 0, payload[:CHUNK_SIZE_BYTES], mirror=first)
+        await asyncio.sleep(0.1)
+        vendor.shards[0][0].kill_process()
+        assert await send_chunks(vendor, site, index, 0, b"", mirror=second) == [*range(1, file.chunk_count)]
+        await upload_file(vendor, site, index)
+        assert (await vendor.deliver_log(site)).receipted_size is None
+    assert list_holders(vendor, payload) == vendor.shards[0][1:]
+    fetch_file.assert_not_called()
+
+
+@simulate_vendor(site_count=1)
+async def test_repair_makes_no_exchange_for_a_file_that_every_replica_lacks(vendor):
+    append_wide_night(site := vendor.sites[0])
+    await vendor.deliver_log(site)
+    with mock.patch.object(FileQuorum, "exchange_sizes") as exchange_sizes:
+        await asyncio.sleep(5)
+    exchange_sizes.assert_not_called()
 
 
 @pytest.mark.parametrize("slow_member_ids", [(0, 1), (1, 2)])
