@@ -75,6 +75,10 @@ def start_nodes(cluster: Cluster) -> None:
     with subprocess.Popen(command, stdout=subprocess.PIPE).stdout as output:
         if output.read() != LAUNCHED_MESSAGE:
             raise RuntimeError("the launcher failed; see its stderr")
+    # The vendor has machines of its own, so its nodes must not queue for a core behind the sites' processes.
+    for node in cluster.nodes:
+        if node.site is None and (process := processes.find_process(node.name)):
+            Path(f"/proc/{process.pid}/autogroup").write_text("-15")
     cluster.wait_until_ready()
 
 
