@@ -1,26 +1,19 @@
 """Makes a revocation take effect at the vendor, without waiting for the gate's deliveries."""
 
 import asyncio
-import logging
 import random
 from collections.abc import Sequence
 from pathlib import Path
 
 from egressgate.admin.owner_audit import load_auditor_config
 from egressgate.api.rosters import ADD_ROSTER, add_rosters
-from egressgate.api.witness import READ_KNOWN_CHECKPOINTS, LogQuery
 from egressgate.errors import EgressGateError, InputError, UnavailableError
-from egressgate.ledger.chain import RosterChain, verify_chain
-from egressgate.owner.archive import Archive
-from egressgate.owner.signer import Signer
+from egressgate.ledger.chain import RosterChain
 from egressgate.tlog.keys import KeyType, generate_signing_key, parse_verifier_key
 from egressgate.transport.group_client import GroupClient, ShardClient
 from egressgate.transport.http_client import create_outbound_client
 from egressgate.transport.interfaces import HttpClient
 from egressgate.transport.signed import Credentials
-from egressgate.transport.timing import CALL_TIMEOUT_SECONDS
-
-logger = logging.getLogger(__name__)
 
 
 async def confirm_revocation(owner_config_file: Path, chain: RosterChain, deadline: float) -> None:
@@ -36,28 +29,6 @@ async def confirm_revocation(owner_config_file: Path, chain: RosterChain, deadli
             f"roster {chain.roster.epoch} is in force at the gate, but the vendor may still accept what it "
             f"revokes: {'; '.join(failures)}"
         )
-
-
-async def restore_owner_rotation(owner_config_file: Path, archive: Archive, signer: Signer) -> bool:
-    """Extend `archive`, and return True, if the model log stores a later rotation to a key of `signer`.
-
-    A rotation deletes the former key only once the model log has stored its roster.
-    """
-    if (chain := archive.find_chain()) is None:
-        return False
-    try:
-        config, query = load_auditor_config(owner_config_file), LogQuery(origin=chain.enrolment.origin)
-        async with create_outbound_client(config.outbound) as http:
-            client = GroupClient(http, config.model_log_urls)
-            reply = await client.call(READ_KNOWN_CHECKPOINTS, query, CALL_TIMEOUT_SECONDS)
-        longer_chain = chain.select_longer(verify_chain(reply.roster_notes or chain.notes))
-    except EgressGateError as error:
-        logger.warning("the model log has not shown whether the owner's key was rotated since: %s", error)
-        return False
-    owner_key = longer_chain.roster.owner_key  # The thief of a former key could name any other.
-    if is_rotated := owner_key != chain.roster.owner_key and signer.find_key(owner_key) is not None:
-        archive.extend_chain(longer_chain.notes)
-    return is_rotated
 
 
 async def send_to_vendor(

@@ -201,6 +201,7 @@ class RecoveryReply(Message, frozen=True, kw_only=True, omit_defaults=True):
     unreadable_chains: tuple[RosterNotes, ...] = ()
     # Another branch has a later generation. The owner must add an empty successor log, and ask again.
     lacks_generation: bool = False
+    lacks_witnesses: bool = False  # With `skips_lost_witnesses`: no quorum answered, so an override is next.
 
     @property
     def needs_link(self) -> bool:

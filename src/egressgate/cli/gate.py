@@ -1,6 +1,5 @@
 """`egressgate gate`."""
 
-import asyncio
 import functools
 import logging
 from pathlib import Path
@@ -20,7 +19,6 @@ from egressgate.cli.common import (
 from egressgate.ledger.roster import Roster
 from egressgate.owner.client import Owner
 from egressgate.owner.recovery import Recovery
-from egressgate.owner.signer import SignatureNeededError
 from egressgate.owner.supersession import KeyKind
 from egressgate.provision.site import AUDITOR_KEY_PATH, SITE_FILE_NAME, load_site
 from egressgate.transport.timing import DEFAULT_TIMEOUT_SECONDS
@@ -64,20 +62,11 @@ def recover_gate(
     `egressgate policy resume`. A healthy gate is left unchanged.
     """
     owner = Owner(config, timeout_seconds)
-    recover = functools.partial(
-        owner.recover_gate,
+    recovery = owner.recover_gate(
         skips_former_shard=skips_former_shard,
         skips_lost_witnesses=skips_lost_witnesses,
         replace_key=functools.partial(_write_successor_key, config),
     )
-    try:
-        recovery = recover()
-    except SignatureNeededError:
-        from egressgate.admin.revocation import restore_owner_rotation  # It loads the auditor.
-
-        if not asyncio.run(restore_owner_rotation(config, owner.archive, owner.signer)):
-            raise
-        recovery = recover()
     if (config.parent / SITE_FILE_NAME).exists():  # The owner's files may be a copy outside the directory.
         site, chain = load_site(config), owner.archive.read_chain()
         install_auditor_key(site, chain)

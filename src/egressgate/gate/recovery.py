@@ -30,6 +30,7 @@ from egressgate.signedlog.refill import SURVEYED_SIZE_SETTING
 from egressgate.signedlog.replaced_branch import REPLACED_BRANCH_SOURCE
 from egressgate.signedlog.rollback_check import (
     ARCHIVE_SOURCE,
+    KEY_DIRECTORY_SOURCE,
     Rollback,
     find_claimed_size,
     find_forked_mirror,
@@ -85,19 +86,24 @@ async def recover_from_chain(log: GateLog, request: ChainRecoveryRequest) -> Cha
     own_notes = log.store.state.roster_notes
     if are_witnesses_lost and log.halt_reason is None and find_fork_epoch(own_notes, request.roster_notes):
         # The check needs an override, for which the owner must first adopt this chain. It then asks again.
-        recovery = RecoveryReply(
-            refilled_count=refill.refilled_count, last_witnessed=None, roster_notes=own_notes
-        )
-        return ChainRecoveryReply(recovery=recovery, times_seconds=[int(log.environment.get_time_seconds())])
+        return _build_unchecked_reply(log, refill.refilled_count)
     reports, failure = await refiller.survey_witnesses(archived)  # The mirror may have shown a longer chain.
     await refiller.check_lost_rosters(archived)
+    await _check_handover_keys(log, refiller.select_chain(archived))
     if has_checked_trees := failure is None:
         await refiller.check_replaced_trees(refiller.select_chain(archived))
     # The log's own check also needs the witnesses that a lost roster has replaced.
     is_check_blocked = are_witnesses_lost or (request.skips_lost_witnesses and not log.is_checked)
     if is_check_blocked and not _can_override_follow(log, archived):
         refiller.add_archive(ARCHIVE_SOURCE, archived)
-    if (rollback := await refiller.recheck_log()) is None:
+    try:
+        rollback = await refiller.recheck_log()
+    except UnavailableError:
+        if failure is None or not are_witnesses_lost:
+            raise
+        await log.confirm_leadership()
+        return _build_unchecked_reply(log, refill.refilled_count, lacks_witnesses=True)
+    if rollback is None:
         # That may have outlasted an outage, after which a witness returns that would halt the next leader.
         reports, failure = await refiller.survey_witnesses(archived)
         if not has_checked_trees:
@@ -118,6 +124,7 @@ async def recover_from_chain(log: GateLog, request: ChainRecoveryRequest) -> Cha
         refilled_count=refill.refilled_count,
         last_witnessed=_select_last_witnessed(log, chain, rollback) if rollback else None,
         roster_notes=chain.notes,
+        lacks_witnesses=rollback is not None and failure is not None,
         withheld_releases=tuple(
             WithheldRelease(window=entry.window, query=entry.query)
             for entry in iterate_withheld_releases(log, proven_sizes)
@@ -127,6 +134,29 @@ async def recover_from_chain(log: GateLog, request: ChainRecoveryRequest) -> Cha
     return ChainRecoveryReply(
         recovery=recovery, times_seconds=[int(log.environment.get_time_seconds()), *witness_times]
     )
+
+
+def _build_unchecked_reply(
+    log: GateLog, refilled_count: int, *, lacks_witnesses: bool = False
+) -> ChainRecoveryReply:
+    recovery = RecoveryReply(
+        refilled_count=refilled_count,
+        last_witnessed=None,
+        roster_notes=log.store.state.roster_notes,
+        lacks_witnesses=lacks_witnesses,
+    )
+    return ChainRecoveryReply(recovery=recovery, times_seconds=[int(log.environment.get_time_seconds())])
+
+
+async def _check_handover_keys(log: GateLog, chain: RosterChain) -> None:
+    """Halt the log if its pending handover needs deleted keys. A successor of `chain` needs none."""
+    state = log.store.state
+    if state.outgoing_epoch is None or log.store.head.witnessed_size == state.size:
+        return
+    lacks_keys, outgoing_roster = log.refiller.lacks_keys, state.chain.rosters[state.outgoing_epoch]
+    if await lacks_keys(outgoing_roster) and not await lacks_keys(chain.roster):
+        await log.confirm_leadership()
+        log.refiller.add_archive(KEY_DIRECTORY_SOURCE, state.chain)
 
 
 async def _report_needed_link(

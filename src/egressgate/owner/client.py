@@ -30,16 +30,18 @@ from egressgate.owner.config import OwnerConfig
 from egressgate.owner.erasure import build_retention, submit_retention
 from egressgate.owner.files import hold_lock
 from egressgate.owner.limits import BuildChange, LimitChange, submit_activation, submit_limits
+from egressgate.owner.lost_rotation import restore_owner_rotation
 from egressgate.owner.policy import Policy, summarize_policy
 from egressgate.owner.recovery import Recovery, recover_log, restore_stop_before_refill
 from egressgate.owner.repeated_commands import confirm_logged_action
 from egressgate.owner.session import (
     LogSession,
+    abort_on_failure,
     fetch_policy,
     fetch_proposal,
     submit_action,
 )
-from egressgate.owner.signer import Signer
+from egressgate.owner.signer import SignatureNeededError, Signer
 from egressgate.owner.stop import (
     PauseResult,
     fetch_command_base,
@@ -110,6 +112,7 @@ class Owner(LogClient):
     """A site's owner. Each change returns its verified proof, and is safe to repeat after a timeout."""
 
     def __init__(self, config_file: Path, timeout_seconds: float = DEFAULT_TIMEOUT_SECONDS) -> None:
+        self._config_file = config_file
         self.config = config = load_config(config_file, OwnerConfig)
         signer = Signer(config.key_directory, config.archive_directory)
         archive = Archive(config.archive_directory, load_config(config.trust_file, Trust).site)
@@ -218,6 +221,11 @@ class Owner(LogClient):
             is_stopped = is_stopped or ledger.stop_id is not None or is_paused_successor
             return msgspec.structs.replace(recovery, is_stopped=is_stopped and not ledger.is_closed)
 
+        try:
+            return self.run_operation(recover_stop_and_log)
+        except SignatureNeededError:
+            if not asyncio.run(restore_owner_rotation(self._config_file, self.archive, self.signer)):
+                raise
         return self.run_operation(recover_stop_and_log)
 
     def _stop_releases(self) -> StopReply | None:
@@ -247,15 +255,6 @@ async def _abort_on_halt(result: Awaitable[Result], client: GroupClient) -> Resu
             await asyncio.sleep(CALL_TIMEOUT_SECONDS)
             with contextlib.suppress(EgressGateError):
                 if reason := (await client.call(GET_POLICY, Empty(), CALL_TIMEOUT_SECONDS)).halt_reason:
-                    return reason
+                    return f"the command's outcome is unknown, because {reason}"
 
-    task, halt_task = asyncio.ensure_future(result), asyncio.create_task(wait_for_halt())
-    try:
-        await asyncio.wait((task, halt_task), return_when=asyncio.FIRST_COMPLETED)
-        if task.done():
-            return task.result()
-        raise UnavailableError(f"the command's outcome is unknown, because {halt_task.result()}")
-    finally:
-        task.cancel()
-        halt_task.cancel()
-        await asyncio.wait((task, halt_task))
+    return await abort_on_failure(result, wait_for_halt())

@@ -9,7 +9,7 @@ import msgspec
 from egressgate.api import gate
 from egressgate.api.log import Empty
 from egressgate.api.successor import GET_PREDECESSOR
-from egressgate.errors import ConflictError, NotFoundError, RefusedError, UpgradeNeededError
+from egressgate.errors import ConflictError, NotFoundError, RefusedError, UnavailableError, UpgradeNeededError
 from egressgate.ledger.abandoned_branches import find_fork_epoch
 from egressgate.ledger.chain import RosterChain, RosterNotes, verify_chain
 from egressgate.ledger.commands import SUCCESSOR_START_SEQUENCE
@@ -18,7 +18,7 @@ from egressgate.owner.acknowledgement import verify_acknowledgement
 from egressgate.owner.bootstrap import sign_bootstrap
 from egressgate.owner.legacy_recovery import submit_deferred_budget
 from egressgate.owner.policy import summarize_policy
-from egressgate.owner.session import LogSession, fetch_policy, submit_note
+from egressgate.owner.session import LogSession, abort_on_failure, fetch_policy, submit_note
 from egressgate.owner.stop import restore_stop, submit_stop
 from egressgate.owner.successor import draft_successor
 from egressgate.owner.supersession import (
@@ -36,6 +36,10 @@ from egressgate.transport.timing import POLL_INTERVAL_SECONDS
 
 _MAX_RETRY_COUNT = 3
 _MAX_REFILL_COUNT = 5  # Each further refill follows a change of the archive's chain.
+_OVERRIDE_ADVICE = (
+    "no witness quorum answers; run `egressgate roster set-witnesses FILE --override`, "
+    "and then `egressgate gate recover` again"
+)
 
 
 class Successor(msgspec.Struct, frozen=True, kw_only=True):
@@ -115,6 +119,8 @@ async def _attempt_recovery(
         )
     else:
         raise ConflictError("the gate has selected another branch; run `egressgate gate recover` again")
+    if refill.lacks_witnesses and refill.last_witnessed is None:
+        raise UnavailableError(f"{refill.refilled_count} entries were copied back, but {_OVERRIDE_ADVICE}")
     started = None
     if refill.last_witnessed is None:
         # The gate can lose a roster that it committed before any witness saw it, and still be consistent.
@@ -217,7 +223,10 @@ async def _start_successor(
     draft = draft_successor(session.archive, predecessor, roster.generation)
     bootstrap = sign_bootstrap(session.signer, session.archive, chain.notes, roster, draft.actions)
     # An interruption leaves either the halted log or the complete successor.
-    acknowledgement = await session.call_endpoint(gate.START_SUCCESSOR, bootstrap)
+    call = session.call_endpoint(gate.START_SUCCESSOR, bootstrap)
+    if refill.lacks_witnesses:  # The gate commits the successor, but cannot acknowledge it.
+        call = abort_on_failure(call, _wait_for_unwitnessed_start(session, bootstrap.roster_notes))
+    acknowledgement = await call
     verify_acknowledgement(acknowledgement, session.archive, bootstrap.roster_notes[-1])
     return Successor(
         origin=roster.origin,
@@ -226,6 +235,16 @@ async def _start_successor(
         unacknowledged_commands=draft.list_unacknowledged_types(),
         differing_settings=draft.differing_settings,
     )
+
+
+async def _wait_for_unwitnessed_start(session: LogSession, roster_notes: RosterNotes) -> str:
+    while True:  # The call that starts the successor has the session's deadline, and reports any failure.
+        await asyncio.sleep(POLL_INTERVAL_SECONDS)
+        with contextlib.suppress(UnavailableError):
+            reply = await session.call_endpoint(gate.GET_POLICY, Empty())
+            # The halt lasts until the leader's next round, and a halted log refuses an override.
+            if reply.ledger.roster_notes == roster_notes and reply.halt_reason is None:
+                return f"the successor log has started, but {_OVERRIDE_ADVICE}"
 
 
 async def _report_successor(session: LogSession, started: Successor | None) -> Successor | None:

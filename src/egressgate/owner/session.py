@@ -2,7 +2,9 @@
 
 import asyncio
 import dataclasses
+from collections.abc import Awaitable
 from dataclasses import dataclass
+from typing import TypeVar
 
 import msgspec
 
@@ -30,6 +32,8 @@ from egressgate.privacy.plan import Plan, decode_plan
 from egressgate.transport.group_client import GroupClient
 from egressgate.transport.rpc import Endpoint, Message, Reply
 
+_Result = TypeVar("_Result")
+
 COMMAND_VALIDITY_DAYS = 14  # The time for obtaining a detached signature.
 
 
@@ -56,6 +60,20 @@ class LogSession:
         acknowledgement = await self.call_endpoint(CHANGE_ROSTER, RosterChange(roster=roster_note))
         verify_acknowledgement(acknowledgement, self.archive, roster_note)
         return acknowledgement
+
+
+async def abort_on_failure(result: Awaitable[_Result], failure: Awaitable[str]) -> _Result:
+    """Await `result`, or raise `UnavailableError` with the message of `failure` if that finishes first."""
+    task, failure_task = asyncio.ensure_future(result), asyncio.ensure_future(failure)
+    try:
+        await asyncio.wait((task, failure_task), return_when=asyncio.FIRST_COMPLETED)
+        if task.done():
+            return task.result()
+        raise UnavailableError(failure_task.result())
+    finally:
+        task.cancel()
+        failure_task.cancel()
+        await asyncio.wait((task, failure_task))
 
 
 async def fetch_policy(session: LogSession) -> gate.PolicyReply:

@@ -13,6 +13,7 @@ from egressgate.ledger.formats import LOG_FORMAT
 from egressgate.ledger.roster import Replica, Witness
 from egressgate.owner.archive import Archive
 from egressgate.owner.bootstrap import sign_bootstrap
+from egressgate.owner.config import AUDITOR_CONFIG_FILE_NAME as AUDITOR_CONFIG_FILE_NAME
 from egressgate.owner.config import OwnerConfig
 from egressgate.owner.files import read_json_file, write_json_file
 from egressgate.owner.policy import build_approval
@@ -35,7 +36,6 @@ REQUEST_FILE_NAME = "enrolment-request.json"
 TRUST_FILE_NAME = "trust.toml"
 OWNER_CONFIG_FILE_NAME = "owner.toml"
 RELEASER_CONFIG_FILE_NAME = "releaser.toml"
-AUDITOR_CONFIG_FILE_NAME = "auditor.toml"
 AUDITOR_KEY_PATH = "auditor/auditor.key"
 
 

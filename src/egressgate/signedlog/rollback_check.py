@@ -34,6 +34,7 @@ MIN_CLAIM_COUNT = 2
 MIRROR_SOURCE = "the mirror"
 SHARD_SOURCE = "the shard"  # Its report has the rosters that a shard stores. The shard's name may follow.
 ARCHIVE_SOURCE = "the owner's archive"
+KEY_DIRECTORY_SOURCE = "key_directory"  # Its report has a chain whose last handover nobody can sign.
 
 
 @dataclass(frozen=True, slots=True)
@@ -191,6 +192,9 @@ def describe_recovery(chain: RosterChain) -> str:
 def describe_difference(report: Report, store: LogView[Any]) -> str | None:
     """Return what `report` proves and the log lacks, or None."""
     state, checkpoint = store.state, report.checkpoint
+    if report.source == KEY_DIRECTORY_SOURCE:
+        is_pending = state.outgoing_epoch is not None and state.roster_notes == report.chain.notes
+        return f"too few keys for the handover from roster {state.outgoing_epoch}" if is_pending else None
     # The mirror holds only the rosters under its checkpoint. Its report has the chain of the request.
     is_chain_proven = report.source != MIRROR_SOURCE or report.generation > store.generation
     if is_chain_proven and state.roster_notes[: len(report.chain.notes)] != report.chain.notes:

@@ -2,9 +2,6 @@
 
 import asyncio
 
-import pytest
-
-from egressgate.errors import UnavailableError
 from egressgate.owner.recovery import recover_log
 from tests.simulation.runtime.loop import wait_until
 from tests.support.site_log import derive_key
@@ -40,8 +37,9 @@ async def test_rotation_is_completed_with_the_former_log_key(site, session) -> N
     assert [each.status for each in await site.release_window()] == ["delivered"] * 2
 
 
-@pytest.mark.xfail(strict=True, raises=UnavailableError, reason="the handover needs the former log key")
 @simulate_owner
 async def test_gate_recovers_without_the_former_log_key(site, session) -> None:
     await restore_unwitnessed_rotation(site, session, keeps_former_key=False)
-    assert (await recover_log(session)).successor is not None
+    assert "too few keys for the handover" in (await recover_log(session)).successor.cause
+    await wait_until(lambda: all(host.program.log.store.head.delivered_size for host in site.gates))
+    assert (await recover_log(session)).successor is None

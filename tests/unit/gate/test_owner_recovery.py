@@ -201,8 +201,9 @@ async def test_successor_needs_a_witness_quorum_unless_the_owner_skips_it(site, 
     with pytest.raises(UnavailableError, match="--skip-lost-witnesses"):
         await recover_site(site, session.limit_time(60))
     assert (await site.fetch_ledger()).chain.roster.generation == 0
-    with pytest.raises(UnavailableError):  # The successor awaits the override of its witnesses.
-        await recover_site(site, session.limit_time(60), skips_lost_witnesses=True)
+    for expected_text in ("the successor log has started", "0 entries were copied back"):
+        with pytest.raises(UnavailableError, match=f"^{expected_text}, .* --override"):  # Not a timeout.
+            await recover_site(site, session.limit_time(60), skips_lost_witnesses=True)
     assert (await site.fetch_ledger()).chain.roster.generation == 1
 
 

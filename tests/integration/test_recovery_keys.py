@@ -1,0 +1,74 @@
+"""Recoveries of real processes whose restored rosters name deleted keys."""
+
+import shutil
+from collections.abc import Sequence
+from pathlib import Path
+
+import pytest
+
+from egressgate.owner.client import Owner
+from tests.support.cluster import SITE, RunningCluster
+
+
+def list_restorable_nodes(cluster: RunningCluster) -> list[str]:
+    return [node.name for node in cluster.nodes if node.group != "model-log"]
+
+
+def take_backup(cluster: RunningCluster, backup_directory: Path) -> Path:
+    cluster.kill_nodes(*(names := list_restorable_nodes(cluster)))
+    for node in cluster.topology.select_by_name(names):
+        shutil.copytree(cluster.directory / node.data_directory, backup_directory / node.name)
+    shutil.copytree(Owner(cluster.get_config("owner")).archive.directory, backup_directory / "archive")
+    cluster.start_nodes(names)
+    return backup_directory
+
+
+def restore_nodes(cluster: RunningCluster, backup_directory: Path, names: Sequence[str]) -> None:
+    cluster.erase_disks(*names)
+    for node in cluster.topology.select_by_name(names):
+        shutil.copytree(backup_directory / node.name, cluster.directory / node.data_directory)
+    cluster.start_nodes(names)
+
+
+def restore_backup(cluster: RunningCluster, backup_directory: Path) -> None:
+    shutil.rmtree(archive_directory := Owner(cluster.get_config("owner")).archive.directory)
+    shutil.copytree(backup_directory / "archive", archive_directory)
+    restore_nodes(cluster, backup_directory, list_restorable_nodes(cluster))
+
+
+@pytest.mark.parametrize("group", [f"{SITE}-gate", "shard-0"], ids=["key-adoption", "read-grant"])
+def test_successor_has_the_replica_keys_of_the_later_branch(cluster, tmp_path, group):
+    common_backup = take_backup(cluster, tmp_path / "common")
+    cluster.run_as("owner", "roster", "revoke-certificate", "releaser")
+    cluster.run_release()
+    branch_backup = take_backup(cluster, tmp_path / "branch")
+    restore_backup(cluster, common_backup)
+    for member_id in range(3):
+        cluster.run_as("owner", "roster", "rotate-key", "replica", "--member", member_id)
+    archive = Owner(cluster.get_config("owner")).archive
+    replicas = archive.read_chain().roster.replicas
+    cluster.kill_nodes(*(gates := cluster.list_members(f"{SITE}-gate")))  # That unloads the deleted keys.
+    restore_nodes(cluster, branch_backup, cluster.list_members(group))
+    cluster.start_nodes(gates)
+
+    assert cluster.run_as("owner", "gate", "recover")["successor"] is not None
+    *_, added_roster, successor_roster = archive.read_chain().rosters
+    assert successor_roster.replicas == replicas
+    assert bool(added_roster.supersessions) == (group == "shard-0")
+    cluster.run_as("owner", "policy", "resume")
+    cluster.run_as("owner", "roster", "rotate-key", "auditor")  # It succeeds once the shard stores it.
+
+
+def test_owner_fetches_a_lost_key_rotation_from_the_model_log(cluster, tmp_path):
+    backup_directory = take_backup(cluster, tmp_path / "backup")
+    cluster.run_as("owner", "roster", "rotate-key", "owner")
+    owner = Owner(cluster.get_config("owner"))
+    owner_key = owner.archive.read_chain().roster.owner_key
+    restore_backup(cluster, backup_directory)
+    cluster.run_release()
+    restore_nodes(
+        cluster, backup_directory, [*cluster.list_members(f"{SITE}-gate"), *cluster.list_members("shard-0")]
+    )
+    assert owner.archive.read_chain().roster.owner_key != owner_key
+    assert owner.recover_gate().successor is not None
+    assert owner.archive.read_chain().roster.owner_key == owner_key
