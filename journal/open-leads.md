@@ -65,7 +65,8 @@ manifests on a cluster, or `OutcomeWriter` on real NFS. The leads on overload an
 
 - No run of 20,000 new `admin` seeds has passed. 4,000 passed at `f8111ef9`. At `1ce144d7`, 3 of 2,114 failed, and two of those still do. Seed 3061860 is neither shrunk nor traced. Random pairs of roster branches with moves and rotations fail more often than the generator's seeds, which rarely draw them.
 - The `admin` oracle reports `spend-omitted` if a restore loses a move directly after a rotation, and not with `wait 1` between them. A reply in flight makes that shard a holder again, although only the model log names it.
-- `Owner.recover_gate` does not ask the model log for a lost owner rotation; only the command does. That request, and a recovery with another branch's keys, have run only in the simulator.
+- Read grants are untried with an offline owner key, and audits may report the read of a shard that only the other branch names. The refusal to recover a format-2 successor with uncharged branches has no test.
+- Witnesses that regain a forked branch after its generation has ended add nothing to the lifetime spend.
 - Supersessions are untried with standard witnesses, payload files and a rolling upgrade. A former shard keeps a superseded branch, so it gets no later revocation.
 - On 0.4.0, the simulator rediscovered four of the eight scripted bugs. In about one seed in four, a log may have forked, and [its oracle checks less](admin-simulation.md).
 - The [roster's proof](roster-proof.md) adds a round trip to `release` and `submit_totals`, so they are slower than in 0.4.0. A run inside a witness outage commits nothing, and an upgraded releaser needs an upgraded gate. The vendor's operator has no such proof of the model log's replicas.
@@ -75,7 +76,7 @@ manifests on a cluster, or `OutcomeWriter` on real NFS. The leads on overload an
 - `.ci/run` takes 1,415 s, close to its aim of 25 minutes.
 - Deduplication in an object store can take a second pass at the default memory limit, and was not timed there. Large Parquet objects are downloaded again for their digest.
 - A successor log does not check the shard's version, and `policy activate-format` skips a replica that is down. Releases then stay `logged` until every shard replica is upgraded, and an audit probably waits its whole timeout for a statement of erasure.
-- `gate recover --skip-lost-witnesses` waits for its whole timeout. Discarding a stale tail replays its generation on the event loop.
+- Discarding a stale tail replays its generation on the event loop.
 - Replies still carry the whole roster chain: after 1,100 revocations, an audit took 14 s.
 - Only the vendor's merge reports a withdrawal that a restored log has lost. The loss of service proposals is not detected if the model log and the first shard lose them together.
 - `recovery_widens_withdrawal` cannot set up. `many_files_exceed_memory_limit` last reached its timeout while deleting its files, on a loaded machine.

@@ -70,6 +70,7 @@ unless the log's own witnesses cosigned entries of it that the log lacks. A form
 | --- | --- | --- |
 | The replicas have only the keys of the archive's abandoned branch | The owner adds them to the continuing branch in one link, before any shard is read | Shards that accept the keys of any owner-signed branch. Nothing revokes those of an abandoned one |
 | A shard's branch lists only deleted replica keys | The gate gets that branch from the open `/v1/known-checkpoints`. The owner adds a read grant to the continuing branch: a link with a supersession that permits only reads | Extending the shard's branch, whose owner key may be deleted too. Superseding it unread, which loses its withdrawals and limits |
+| A restored log awaits a handover from deleted keys | `gate recover` halts it, and a successor needs no handover | Waiting for a backup of the former key, which may not exist |
 | Every source lacks the last rotation of the owner's key | The command fetches it from the model log, which stored it before the key was deleted | Keeping former owner keys, which defeats a rotation to an offline key |
 
 ## Withdrawals
