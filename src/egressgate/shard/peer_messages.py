@@ -4,7 +4,8 @@ import msgspec
 
 from egressgate.ledger.payload_file import PayloadFile
 from egressgate.shard.erasure_rule import ErasedPayloads
-from egressgate.shard.snapshot import Heads
+from egressgate.shard.segments import Segment
+from egressgate.shard.snapshot import Heads, SnapshotHead
 
 FRAME_VERSION = 2  # Version 1 is Raft, which a shard of release 0.1.0 speaks.
 
@@ -110,6 +111,20 @@ class MissingFiles(_Message, frozen=True, tag=21):
     first_indexes: dict[str, dict[int, int]]  # By key and generation: the first leaf that lacks a file.
 
 
+class TransferRequest(_Message, frozen=True, tag=14):
+    """The receiver refuses it unless `start` and `end` are prefixes of its mirror."""
+
+    start: SnapshotHead  # The sender's own.
+    end: SnapshotHead | None  # Of the first page's `derived_state`. None in the request for that page.
+    next_index: int
+
+
+class TransferPage(_Message, frozen=True, tag=15):
+    records: list[bytes]
+    segments: list[Segment]  # One for each record.
+    derived_state: bytes  # Empty after the first page.
+
+
 # A replica drops a frame that has an unknown message. One that does not know these offers gives them an empty
 # `Answer`, because no origin contains a space.
 DISK_USAGE_REQUEST = Offer("disk usage/1", (), [])
@@ -119,12 +134,31 @@ ROSTERS_FEATURE = "rosters"  # The record `StoreRosters`.
 REVISION_FEATURE = "proposal-revision"  # The record `StoreProposalRevision`.
 FILES_FEATURE = "payload-files"  # `FilesOffer`, `MissingFilesRequest` and `CopyRequest`.
 ERASURE_FEATURE = "erasure"  # The record `StoreErasure`, and `RemovalRequest`.
-OWN_FEATURES = PeerFeatures((ROSTERS_FEATURE, REVISION_FEATURE, FILES_FEATURE, ERASURE_FEATURE))
+TRANSFER_FEATURE = "transfer/1"  # `TransferRequest`. A change of `SiteLedger`'s fields needs another name.
+OWN_FEATURES = PeerFeatures(
+    (ROSTERS_FEATURE, REVISION_FEATURE, FILES_FEATURE, ERASURE_FEATURE, TRANSFER_FEATURE)
+)
 
 PeerRequest = (
-    Offer | Restart | ChangesRequest | FilesOffer | MissingFilesRequest | CopyRequest | RemovalRequest
+    Offer
+    | Restart
+    | ChangesRequest
+    | FilesOffer
+    | MissingFilesRequest
+    | CopyRequest
+    | RemovalRequest
+    | TransferRequest
 )
 PeerReply = (
-    Answer | Changes | Done | Refusal | DiskUsage | PeerFeatures | FilesAnswer | MissingFiles | RemovalReport
+    Answer
+    | Changes
+    | Done
+    | Refusal
+    | DiskUsage
+    | PeerFeatures
+    | FilesAnswer
+    | MissingFiles
+    | RemovalReport
+    | TransferPage
 )
 Call = tuple[int, PeerRequest | PeerReply]  # A reply repeats the call ID of its request.

@@ -116,18 +116,20 @@ class RecordLog:
         if not self.is_loaded:
             raise UnavailableError("this replica is loading its mirrors")
 
-    def append_record(self, data: bytes) -> None:
-        """Append and apply `data`. It is durable once `synced_index` reaches its index."""
+    def append_record(self, *records: bytes) -> None:
+        """Append and apply `records` in one step. Each is durable once `synced_index` reaches its index."""
         self.require_loaded()
         window = self._window
         if window.cached_size_bytes > MAX_UNSYNCED_SIZE_BYTES:
             raise UnavailableError(f"{window.cached_size_bytes} bytes are waiting for this replica's disk")
-        entry = create_entry(window.last, window.last.term, EntryKind.APPLICATION, data)
-        window.append_entry(entry)
+        entries = []
+        for data in records:
+            entries.append(create_entry(window.last, window.last.term, EntryKind.APPLICATION, data))
+            window.append_entry(entries[-1])
         self._last_append_time = asyncio.get_running_loop().time()
         self.changes.notify_waiters()
         try:
-            self.derived.apply_entries([entry])
+            self.derived.apply_entries(entries)
         except CORRUPTION_ERRORS as error:
             raise self._schedule_reload(error) from error
 

@@ -8,6 +8,7 @@ from typing import Any
 
 from egressgate.errors import EgressGateError, UnavailableError
 from egressgate.node.waiting import ChangeSignal
+from egressgate.shard.mirror_transfer import MirrorTransfers
 from egressgate.shard.peer_messages import (
     DISK_USAGE_REQUEST,
     FEATURES_REQUEST,
@@ -45,6 +46,7 @@ class Repairer:
         verification: Verification,
         changes: ChangeSignal,
         active_keys: set[str],
+        transfers: MirrorTransfers,
     ) -> None:
         self.differing_keys: dict[str, None] = {}  # In the order of their next exchange.
         self.last_verified_reply_time = -math.inf
@@ -55,6 +57,7 @@ class Repairer:
         self._verification = verification
         self._changes = changes
         self._active_keys = active_keys  # Those that the repairer of any peer is exchanging.
+        self._transfers = transfers
         self._cursor = _FIRST_CURSOR
         self._unequal_heads: dict[str, Heads] = {}  # The peer's, in its last listing.
         self._call_timeout_seconds = MIN_CALL_TIMEOUT_SECONDS
@@ -73,6 +76,10 @@ class Repairer:
                 await self._wait_for_next_pass(restart_count, delay_seconds, is_reachable=False)
                 self._call_timeout_seconds = min(2 * self._call_timeout_seconds, MAX_CALL_TIMEOUT_SECONDS)
             else:
+                heads_by_key = {
+                    key: each for key, each in self._unequal_heads.items() if key in self.differing_keys
+                }
+                await self._transfers.fetch_mirrors(self._peer, heads_by_key)
                 await self._exchange_differences()
                 self.has_exchanged = self._has_listed or all(
                     self._quorum.store.get_snapshot(key).has_reached(heads)

@@ -20,6 +20,7 @@ from egressgate.shard.file_forwarding import ChunkForwarder, ForwardedChunks
 from egressgate.shard.file_quorum import FileQuorum
 from egressgate.shard.file_repair import ShardFileRepairer
 from egressgate.shard.migration import migrate_raft_storage
+from egressgate.shard.mirror_transfer import MirrorTransfers
 from egressgate.shard.model_files import ModelFileStager
 from egressgate.shard.payload_remover import PayloadRemover
 from egressgate.shard.peer_messages import (
@@ -39,6 +40,7 @@ from egressgate.shard.peer_messages import (
     PeerRequest,
     RemovalReport,
     RemovalRequest,
+    TransferRequest,
 )
 from egressgate.shard.peers import Peer, PeerGroup
 from egressgate.shard.quorum import CONFIRM_TIMEOUT_SECONDS, Quorum
@@ -107,6 +109,7 @@ class ShardReplica:
         )
         self._peer_files = peer_files = PeerFiles(network, self.store.files.stores.get)
         network.set_bulk_handler(self._handle_bulk_call)
+        self.transfers = MirrorTransfers(self.store, self.log, self.quota.check_copy)
         self.file_quorum = FileQuorum(
             self._quorum,
             self.quota,
@@ -225,7 +228,7 @@ class ShardReplica:
         """Repair from every peer, and write the marker once that has verified this replica."""
         active_keys: set[str] = set()
         self._repairers = [
-            Repairer(peer, self._quorum, verification, self._changes, active_keys)
+            Repairer(peer, self._quorum, verification, self._changes, active_keys, self.transfers)
             for peer in self._group.peers.values()
         ]
 
@@ -287,6 +290,8 @@ class ShardReplica:
             return None
         if isinstance(request, RemovalRequest):
             return self._build_removal_report(request.key)
+        if isinstance(request, TransferRequest):
+            return self.transfers.read_page(request)
         if isinstance(request, ChangesRequest):
             return self._list_changes(request)
         peer.handle_restart(request.incarnation)

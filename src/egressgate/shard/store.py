@@ -75,6 +75,14 @@ class Replay(msgspec.Struct, frozen=True):
     lost_positions: tuple[tuple[int, int], ...]
 
 
+class PreparedTransfer(msgspec.Struct, frozen=True):
+    """Consecutive records of one mirror, which a peer has replayed."""
+
+    last_record: MirrorLeaves
+    replay: Replay  # Of all of them.
+    segments: list[Segment]
+
+
 class _PlanReference(msgspec.Struct, frozen=True, array_like=True, tag="plan/1"):
     sha256: str
 
@@ -110,6 +118,7 @@ class ShardStore:
         self._changed_mirrors: dict[int, MirrorState[Any]] = {}
         # While it is set, `apply_record` takes this in place of a second decoding and replay.
         self.prepared_record: tuple[Record, Replay | None] | None = None
+        self.prepared_transfer: PreparedTransfer | None = None  # Likewise, for several records.
         self.totals = _Totals()
         self.erasures = ErasureIndex(self.totals.erasures)
         self.dropped_branch_count = 0
@@ -157,6 +166,10 @@ class ShardStore:
 
     def apply_record(self, index: int, data: bytes) -> None:
         """Skip a record that does not fit. A replay meets such records after a damaged one."""
+        if (transfer := self.prepared_transfer) is not None:
+            if index == transfer.segments[-1].record_index:
+                self._append_segments(transfer.last_record, transfer.replay, transfer.segments)
+            return
         record, replay = self.prepared_record or (decode_record(data), None)
         if isinstance(record, MirrorLeaves):
             with contextlib.suppress(VerificationError):
@@ -243,7 +256,7 @@ class ShardStore:
     def replay_leaves(self, record: MirrorLeaves) -> Replay:
         """Check that the record's new leaves extend this replica's prefix. It checks no cosignature."""
         ledger, leaves = self._start_replay(record)
-        return self._finish_replay(
+        return self.finish_replay(
             record, ledger, leaves, ledger.apply_leaves(leaves, verify_retained_payload)[0]
         )
 
@@ -270,7 +283,7 @@ class ShardStore:
             self._replaying_origins.remove(origin)
         if self.find_mirror(origin) is not mirror:
             raise UnavailableError(f"the mirror of {origin} changed while its new leaves were verified")
-        return self._finish_replay(record, ledger, leaves, entries)
+        return self.finish_replay(record, ledger, leaves, entries)
 
     def _start_replay(self, record: MirrorLeaves) -> tuple[MirroredLedger, list[Leaf]]:
         mirror = self.find_mirror(record.origin)
@@ -279,7 +292,7 @@ class ShardStore:
             raise VerificationError("append-position", f"the leaves do not continue {ledger.size} entries")
         return ledger, record.leaves[ledger.size - record.start :]
 
-    def _finish_replay(
+    def finish_replay(
         self, record: MirrorLeaves, ledger: MirroredLedger, leaves: list[Leaf], entries: list[Entry]
     ) -> Replay:
         # The result must be the tree of the record's checkpoint.
@@ -328,17 +341,24 @@ class ShardStore:
         return plan
 
     def _append_leaves(self, record: MirrorLeaves, replay: Replay, index: int, size_bytes: int) -> None:
+        previous = self.find_mirror(record.origin)
+        start_frontier = (previous.ledger if previous else record.ledger_type()).frontier
+        self._append_segments(
+            record, replay, [Segment(start_frontier, replay.ledger.size, index, size_bytes)]
+        )
+
+    def _append_segments(self, record: MirrorLeaves, replay: Replay, segments: list[Segment]) -> None:
+        """`record` is that of the last of `segments`."""
         previous, totals = self.find_mirror(record.origin), self.totals
         log_id = previous.log_id if previous else totals.log_count
-        start_frontier = (previous.ledger if previous else record.ledger_type()).frontier
-        segment = Segment(start_frontier, replay.ledger.size, index, size_bytes)
-        self.segments.table.buffer_values(log_id, [(segment.end, segment)])
+        self.segments.table.buffer_values(log_id, [(segment.end, segment) for segment in segments])
         if replay.plans:
             self._plan_table.write_values(0, list(replay.plans.items()))
             totals.plan_digests = list(dict.fromkeys([*totals.plan_digests, *replay.plans]))
         earlier = self._mirrors.get(record.origin)  # Unlike `previous`, it may be a dropped branch.
         conflicts, stored_bytes = (earlier.conflicts, earlier.stored_bytes) if earlier else ((), 0)
-        stored_bytes += size_bytes + count_plan_charge(replay.plans.values())
+        stored_bytes += sum([each.record_size_bytes for each in segments])
+        stored_bytes += count_plan_charge(replay.plans.values())
         mirror = MirrorState(
             log_id,
             replay.ledger,
@@ -349,12 +369,12 @@ class ShardStore:
             file_leaf_count=(previous.file_leaf_count if previous else 0) + len(replay.file_rows),
             lost_positions=(previous.lost_positions if previous else ()) + replay.lost_positions,
         )
-        self._set_mirror(mirror, index, replay.head)
+        self._set_mirror(mirror, segments[-1].record_index, replay.head)
         if replay.file_rows or replay.lost_positions:
             key = replay.ledger.chain.enrolment.origin
             self.files.add_rows(key, mirror, replay.file_rows, has_losses=bool(replay.lost_positions))
         totals.log_count += previous is None
-        totals.leaf_count += segment.end - start_frontier.size
+        totals.leaf_count += replay.ledger.size - segments[0].start_frontier.size
 
     def _set_mirror(
         self, mirror: MirrorState[Any], record_index: int, head: SnapshotHead | None = None
