@@ -19,6 +19,7 @@ from egressgate.lineage.spool import Spool
 from egressgate.privacy.plan import Plan
 from egressgate.transport.chunk_transfer import download_chunks, require_chunk_count
 from egressgate.transport.group_client import ShardClient
+from egressgate.transport.transfer_window import TransferWindow
 
 MAX_CONCURRENT_FILE_COUNT = 4  # For each shard and process.
 
@@ -48,7 +49,10 @@ class FileReader:
         self._plans = plans
         self._store = store
         self._timeout_seconds = timeout_seconds
-        self._download_slots = asyncio.Semaphore(MAX_CONCURRENT_FILE_COUNT)
+        # Each download takes one. A new window would start every file with requests of one chunk.
+        self._idle_windows = asyncio.Queue[TransferWindow]()
+        for _ in range(MAX_CONCURRENT_FILE_COUNT):
+            self._idle_windows.put_nowait(TransferWindow())
 
     async def read_files(self, sites: Iterable[tuple[SiteRead, RangeVerifier, SiteReleases]]) -> None:
         """Add each release that has a file to the store, or set the `error` of its read."""
@@ -97,25 +101,21 @@ class FileReader:
         return positions - site.lost_positions
 
     async def _download_file(self, read: SiteRead, release: DecodedRelease, chunks: ChunkList) -> None:
-        async with self._download_slots:
-            if read.error is not None:
-                return
-            try:
+        window = await self._idle_windows.get()
+        try:
+            if read.error is None:
+                origin, spool = read.enrolment.origin, self._store.spool
                 address = await download_release_file(
-                    self._group,
-                    read.enrolment.origin,
-                    release,
-                    chunks,
-                    self._store.spool,
-                    self._timeout_seconds,
+                    self._group, origin, release, chunks, spool, self._timeout_seconds, window
                 )
-            except VerificationError as error:
-                read.error = error
-            except NotFoundError as error:
-                read.is_file_missing = True
-                read.error = UnavailableError(f"{error}; the site's gate refills it, or logs its loss")
-            else:
                 self._store.add_file_release(release, chunks.size_bytes, address)
+        except VerificationError as error:
+            read.error = error
+        except NotFoundError as error:
+            read.is_file_missing = True
+            read.error = UnavailableError(f"{error}; the site's gate refills it, or logs its loss")
+        finally:
+            self._idle_windows.put_nowait(window)
 
 
 async def download_release_file(
@@ -125,6 +125,7 @@ async def download_release_file(
     chunk_list: ChunkList,
     spool: Spool,
     timeout_seconds: float,
+    window: TransferWindow | None = None,
 ) -> int:
     """Return the payload's address, or raise `NotFoundError` if no replica has it."""
     file = PayloadFile(
@@ -149,6 +150,6 @@ async def download_release_file(
         file.verify_chunks(chunks.start, require_chunk_count(chunks, data))
         spool.write_bytes(address + file.locate_chunks(chunks).start, data)
 
-    await download_chunks(file, copy_range, timeout_seconds, fails_fast=True)
+    await download_chunks(file, copy_range, timeout_seconds, fails_fast=True, window=window)
     file.verify_digest(spool.compute_digest(address, file.size_bytes))
     return address

@@ -10,6 +10,13 @@
 
 _Static_assert(__BYTE_ORDER__ == __ORDER_LITTLE_ENDIAN__, "payloads must be in the native byte order");
 
+/* IEEE 754 gives each vector width the same results. */
+#if defined(__x86_64__) && defined(__GLIBC__) && !defined(__clang__)
+#define MULTIVERSIONED __attribute__((flatten, target_clones("avx2", "default")))
+#else
+#define MULTIVERSIONED
+#endif
+
 enum { BLOCK_VALUE_COUNT = 256, MIN_READ_BYTES = 2048, MAX_READ_BYTES = 65536 };
 static const double GRID_STEP = 1.0 / (1 << 30); /* 1 / GRID_BOUND */
 
@@ -76,6 +83,7 @@ static int is_valid_payload(const Payload *payload) {
 }
 
 /* Returns 0 or an errno value. */
+MULTIVERSIONED
 static int add_payload(Reader *reader, const Payload *payload, int64_t start, int64_t end, double *restrict sums,
                        double divisor, double *restrict quotient_sums) {
     double values[BLOCK_VALUE_COUNT];
@@ -89,6 +97,7 @@ static int add_payload(Reader *reader, const Payload *payload, int64_t start, in
     return 0;
 }
 
+MULTIVERSIONED
 static int add_squares(Reader *reader, const Payload *payload, int64_t end, double *result) {
     double values[BLOCK_VALUE_COUNT], sum = 0;
     for (int64_t start = 0; start < end; start += BLOCK_VALUE_COUNT) {
