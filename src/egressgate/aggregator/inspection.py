@@ -33,8 +33,9 @@ from egressgate.lineage.recipe import Recipe
 from egressgate.lineage.release_table import Definitions, ReleaseStore, sort_definitions
 from egressgate.lineage.statistics import Statistic
 from egressgate.lineage.usage import ExclusionReason
+from egressgate.lineage.usage_file import split_version
 from egressgate.lineage.version_builder import MergeInput, VersionHeader, build_merge, build_payload
-from egressgate.lineage.version_payload import FileVersion, FleetUsage, split_version
+from egressgate.lineage.version_payload import FileVersion, FleetUsage
 from egressgate.privacy.plan import Plan
 from egressgate.transport.group_client import ShardClient
 

@@ -44,6 +44,7 @@ from egressgate.limits import CHUNK_SIZE_BYTES, MAX_INLINE_PAYLOAD_BYTES, MAX_RA
 from egressgate.lineage.manifest import Manifest, VersionEntry, verify_model
 from egressgate.lineage.model_ledger import LoggedVersion
 from egressgate.lineage.site_lineage import SiteLineage
+from egressgate.lineage.usage_file import count_usage_bytes, decode_usage, split_version
 from egressgate.lineage.version_payload import (
     MAX_SLOT_COUNT,
     FileVersion,
@@ -51,10 +52,7 @@ from egressgate.lineage.version_payload import (
     ModelFiles,
     StoredVersion,
     VersionPayload,
-    decode_usage,
     decode_version_payload,
-    encode_usage,
-    split_version,
 )
 from egressgate.transport.chunk_transfer import download_chunks, require_chunk_count, upload_chunks
 from egressgate.transport.interfaces import HttpClient
@@ -291,8 +289,10 @@ class ModelLogClient:
     async def submit_version(self, payload: VersionPayload, evidence: UsageEvidence) -> None:
         """Return once a version with the payload's label is witnessed. `fetch_history` then proves it."""
         check_usage_size(payload)
-        version, contents = split_version(payload)
-        if (size_bytes := sum(map(len, contents.values()))) > MAX_INLINE_PAYLOAD_BYTES:
+        if (
+            size_bytes := count_usage_bytes(payload) + sum(map(len, payload.files))
+        ) > MAX_INLINE_PAYLOAD_BYTES:
+            version, contents = split_version(payload)
             try:
                 return await self._submit_files(contents, lambda: self._submit_record(version, evidence))
             except UpgradeNeededError:  # Until a rolling upgrade ends, the record holds the whole version.
@@ -342,7 +342,7 @@ def select_overflowing_slots(payload: VersionPayload) -> set[int]:
 
     The operator's excluded sites are selected last, because a later merge may not exclude them.
     """
-    if (excess_bytes := len(encode_usage(payload)) - MAX_USAGE_BYTES) <= 0:
+    if (excess_bytes := count_usage_bytes(payload) - MAX_USAGE_BYTES) <= 0:
         return set()
     excluded_sites, slots = set(payload.excluded_sites), set()
     sizes = [
@@ -358,7 +358,7 @@ def select_overflowing_slots(payload: VersionPayload) -> set[int]:
 
 
 def check_usage_size(payload: VersionPayload) -> None:
-    if (size_bytes := len(encode_usage(payload))) > MAX_USAGE_BYTES:
+    if (size_bytes := count_usage_bytes(payload)) > MAX_USAGE_BYTES:
         exclusion_count = sum(len(item.exclusions) for usage in payload.sites for item in usage.ranges)
         raise InputError(
             f"the version's usage records have {size_bytes:,} bytes, and the limit is {MAX_USAGE_BYTES:,}: "

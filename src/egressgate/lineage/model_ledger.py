@@ -2,6 +2,7 @@
 
 import hashlib
 from collections.abc import Sequence
+from typing import NamedTuple
 
 import msgspec
 
@@ -30,6 +31,8 @@ from egressgate.tlog.encoding import HASH_SIZE_BYTES
 from egressgate.tlog.merkle import MemoryTree, build_inclusion_proof, hash_leaf
 
 MIN_USAGE_SIZE = 256
+_PAGE_LEVEL = 6
+USAGE_PAGE_SLOT_COUNT = 1 << _PAGE_LEVEL
 
 
 def build_version_leaf(payload: bytes, time_seconds: int) -> Leaf:
@@ -40,15 +43,30 @@ def build_version_leaf(payload: bytes, time_seconds: int) -> Leaf:
     return entry.build_leaf(payload)
 
 
-class UsageTree:
-    """The Merkle tree of a version's records, padded with vacant ones so that it hides the site count."""
+def compute_usage_size(sites: Sequence[SiteUsage]) -> int:
+    return max(MIN_USAGE_SIZE, 1 << max((usage.slot for usage in sites), default=0).bit_length())
 
-    def __init__(self, version: int, salt_seed: bytes, sites: Sequence[SiteUsage]) -> None:
+
+class ProvenRecord(NamedTuple):
+    record: bytes
+    proof: tuple[bytes, ...]
+
+
+class UsageTree:
+    """The Merkle tree of a version's records, padded with vacant ones so that it hides the site count.
+
+    With `page_index`, it is only the subtree of that page's slots.
+    """
+
+    def __init__(
+        self, version: int, salt_seed: bytes, sites: Sequence[SiteUsage], page_index: int | None = None
+    ) -> None:
         sites_by_slot = {usage.slot: usage for usage in sites}
-        self.size = max(MIN_USAGE_SIZE, 1 << max(sites_by_slot, default=0).bit_length())
-        self.records: list[bytes] = []
+        self.size = compute_usage_size(sites) if page_index is None else USAGE_PAGE_SLOT_COUNT
+        self._first_slot = (page_index or 0) * USAGE_PAGE_SLOT_COUNT
+        self._records: list[bytes] = []
         self._tree = MemoryTree()
-        for slot in range(self.size):
+        for slot in range(self._first_slot, self._first_slot + self.size):
             usage = sites_by_slot.get(slot)
             record = UsageRecord(
                 salt=hashlib.sha256(b"%b/%d/%d" % (salt_seed, version, slot)).hexdigest(),
@@ -57,12 +75,17 @@ class UsageTree:
                 origin=usage.origin if usage else None,
                 ranges=usage.ranges if usage else (),
             )
-            self.records.append(encode_canonical(record))
-            self._tree.append(hash_leaf(self.records[-1]))
+            self._records.append(encode_canonical(record))
+            self._tree.append(hash_leaf(self._records[-1]))
         self.root = self._tree.compute_root().hex()
 
-    def build_proof(self, slot: int) -> tuple[bytes, ...]:
-        return tuple(build_inclusion_proof(slot, self.size, self._tree.read_subtree))
+    def prove_record(self, slot: int) -> ProvenRecord:
+        index = slot - self._first_slot
+        proof = build_inclusion_proof(index, self.size, self._tree.read_subtree)
+        return ProvenRecord(self._records[index], tuple(proof))
+
+    def list_page_roots(self) -> list[bytes]:
+        return [self._tree.read_subtree(_PAGE_LEVEL, index) for index in range(self.size >> _PAGE_LEVEL)]
 
 
 class LoggedVersion(msgspec.Struct, frozen=True):
@@ -118,13 +141,14 @@ class ModelLedger(LogState, kw_only=True):
         self.sites = None
 
 
-def verify_usage(manifest: Manifest, usage: FleetUsage, previous_sites: Sequence[SiteUsage]) -> None:
+def verify_usage(manifest: Manifest, usage: FleetUsage, previous_sites: Sequence[SiteUsage]) -> UsageTree:
     # 1. Every site keeps its slot and continues from its cursor.
     verify_sites(manifest, usage.sites, previous_sites)
     # 2. The manifest commits to exactly these records.
     tree = UsageTree(manifest.version, usage.salt_seed, usage.sites)
     if (manifest.usage_size, manifest.usage_root) != (tree.size, tree.root):
         raise VerificationError("usage-root", f"version {manifest.version} has the wrong usage root")
+    return tree
 
 
 def verify_sites(manifest: Manifest, sites: Sequence[SiteUsage], previous_sites: Sequence[SiteUsage]) -> None:

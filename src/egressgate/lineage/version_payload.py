@@ -6,7 +6,7 @@ import msgspec
 
 from egressgate.errors import FormatError
 from egressgate.ledger.canonical import Count, Digest, Name
-from egressgate.ledger.payload_file import PayloadFile, describe_payload
+from egressgate.ledger.payload_file import PayloadFile
 from egressgate.lineage.manifest import FormatHeader
 from egressgate.lineage.recipe import OptimizerSettings
 from egressgate.lineage.usage import UsageRange
@@ -15,8 +15,6 @@ from egressgate.tlog.merkle import Frontier
 MAX_SLOT_COUNT = 65_536
 SALT_SEED_SIZE_BYTES = 32
 FILE_VERSION_FORMAT = 3
-# The decoder holds the interpreter's lock for one page, so a whole fleet in one call would block heartbeats.
-USAGE_PAGE_SITE_COUNT = 512
 
 Value = TypeVar("Value")
 SaltSeed = Annotated[bytes, msgspec.Meta(min_length=SALT_SEED_SIZE_BYTES)]
@@ -99,59 +97,27 @@ class FileVersion(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fiel
 StoredVersion = VersionPayload | FileVersion
 
 
-class _UsageFile(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
-    salt_seed: SaltSeed
-    site_pages: list[bytes]
-    excluded_sites: tuple[Name, ...]
-
-
 class _FileList(msgspec.Struct, frozen=True):
     payload_files: list[PayloadFile] = []
 
 
-def split_version(payload: VersionPayload) -> tuple[FileVersion, dict[PayloadFile, bytes]]:
-    """Return the stored form of `payload`, and the content of each of its files."""
-    contents = [encode_usage(payload), *filter(None, payload.files)]
-    version = FileVersion(
-        manifest=payload.manifest,
-        release_count=payload.release_count,
-        optimizer=payload.optimizer or None,
-        payload_files=tuple(map(describe_payload, contents)),
-    )
-    return version, dict(zip(version.payload_files, contents, strict=True))
-
-
-def encode_usage(usage: FleetUsage) -> bytes:
-    pages = [
-        msgspec.msgpack.encode(usage.sites[start : start + USAGE_PAGE_SITE_COUNT])
-        for start in range(0, len(usage.sites), USAGE_PAGE_SITE_COUNT)
-    ]
-    return msgspec.msgpack.encode(_UsageFile(usage.salt_seed, pages, usage.excluded_sites))
-
-
-def decode_usage(data: bytes) -> FleetUsage:
-    file = _decode_value(data, _UsageFile)
-    sites = tuple(usage for page in file.site_pages for usage in _decode_value(page, list[SiteUsage]))
-    return FleetUsage(salt_seed=file.salt_seed, sites=sites, excluded_sites=file.excluded_sites)
-
-
 def decode_version_payload(data: bytes) -> StoredVersion:
-    header = _decode_value(data, FormatHeader)
+    header = decode_version_part(data, FormatHeader)
     header.verify_format("a model version", FILE_VERSION_FORMAT)
     if header.format == FILE_VERSION_FORMAT:
-        return _decode_value(data, FileVersion)
-    return _decode_value(data, VersionPayload)
+        return decode_version_part(data, FileVersion)
+    return decode_version_part(data, VersionPayload)
 
 
 def list_version_files(payload: bytes) -> list[PayloadFile]:
     """Return the files of any leaf of the model log. It reads no other field, so any format is accepted."""
     try:
-        return _decode_value(payload, _FileList).payload_files
+        return decode_version_part(payload, _FileList).payload_files
     except FormatError:  # The leaf is no version.
         return []
 
 
-def _decode_value(data: bytes, value_type: type[Value]) -> Value:
+def decode_version_part(data: bytes, value_type: type[Value]) -> Value:
     try:
         return msgspec.msgpack.decode(data, type=value_type)
     except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:

@@ -267,8 +267,8 @@ class ModelLogService:
         items = {index: self._build_item(index, versions.get(index)) for index in indexes}
         for index in indexes:
             if index in versions and slot < versions[index].manifest.usage_size:
-                tree = await self._versions.load_usage_tree(versions[index])
-                items[index] = replace(items[index], record=tree.records[slot], proof=tree.build_proof(slot))
+                record, proof = await self._versions.read_record(versions[index], slot)
+                items[index] = replace(items[index], record=record, proof=proof)
         return model_log.LineagePage(items=list(items.values()))
 
     async def _authorize_pull(self, request: model_log.ModelRequest, signer: VerifierKey) -> None:

@@ -6,15 +6,15 @@ from collections.abc import Awaitable, Callable, Sequence
 from typing import Generic, NamedTuple, TypeVar
 
 from egressgate.errors import InputError, NotFoundError
-from egressgate.ledger.payload_file import PayloadFile, describe_payload
+from egressgate.ledger.payload_file import PayloadFile, count_chunks, describe_payload
 from egressgate.limits import CHUNK_SIZE_BYTES, MAX_RANGE_CHUNK_COUNT
-from egressgate.lineage.model_ledger import LoggedVersion, ModelLedger, UsageTree
+from egressgate.lineage.model_ledger import LoggedVersion, ModelLedger, ProvenRecord, UsageTree
+from egressgate.lineage.usage_file import decode_usage, locate_page, prove_record
 from egressgate.lineage.version_payload import (
     FileVersion,
     FleetUsage,
     SiteUsage,
     StoredVersion,
-    decode_usage,
     decode_version_payload,
     list_version_files,
 )
@@ -35,6 +35,9 @@ class _PartCache(Generic[Part]):
         self._max_count = max_count
         self._parts: dict[str | None, Part] = {}  # By payload digest, least recently used first.
         self._lock = asyncio.Lock()
+
+    def has_part(self, version: LoggedVersion) -> bool:
+        return version.entry.payload_sha256 in self._parts
 
     async def load_part(self, version: LoggedVersion) -> Part:
         digest, parts = version.entry.payload_sha256, self._parts
@@ -58,7 +61,7 @@ class VersionReader:
 
     def __init__(self, log: SignedLog[ModelLedger]) -> None:
         self.cursors: Sequence[SiteUsage] = ()  # Of the newest version at the last `load_cursors`.
-        self.load_usage_tree = _PartCache(self._build_usage_tree, _CACHED_TREE_COUNT).load_part
+        self._trees = _PartCache(self._build_usage_tree, _CACHED_TREE_COUNT)  # Of versions without files.
         self._log = log
         self._run_in_worker = log.environment.run_in_worker
         self._load_model = _PartCache(self._locate_model, _CACHED_MODEL_COUNT).load_part
@@ -88,6 +91,21 @@ class VersionReader:
             return stored
         data = await self._log.read_file(stored.usage_file)
         return await self._run_in_worker(lambda: decode_usage(data))
+
+    async def read_record(self, version: LoggedVersion, slot: int) -> ProvenRecord:
+        """`slot` must be inside the version's usage tree."""
+        if self._trees.has_part(version) or not isinstance(
+            stored := await self._decode_version(version), FileVersion
+        ):
+            return (await self._trees.load_part(version)).prove_record(slot)
+        first_chunk = await self._log.read_chunks(stored.usage_file, range(1))
+        page = await self._read_bytes(stored.usage_file, locate_page(first_chunk, slot))
+        return await self._run_in_worker(lambda: prove_record(first_chunk, page, version.entry.version, slot))
+
+    async def _read_bytes(self, file: PayloadFile, offsets: range) -> bytes:
+        indexes = range(offsets.start // CHUNK_SIZE_BYTES, count_chunks(offsets.stop))
+        data = b"".join([await self._log.read_chunks(file, range(index, index + 1)) for index in indexes])
+        return data[offsets.start % CHUNK_SIZE_BYTES :][: len(offsets)]
 
     async def describe_model(self, version: LoggedVersion) -> PayloadFile:
         return (await self._load_model(version)).file

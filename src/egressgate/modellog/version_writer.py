@@ -8,11 +8,13 @@ from egressgate.api.log import Acknowledgement, Empty
 from egressgate.api.payloads import MissingChunks
 from egressgate.api.usage_evidence import UsageEvidence
 from egressgate.errors import ConflictError, NotFoundError, UnavailableError, VerificationError
+from egressgate.ledger.canonical import compute_digest
 from egressgate.ledger.payload_file import PayloadFile
 from egressgate.ledger.site_removal import find_removal
 from egressgate.lineage.manifest import Manifest, decode_manifest
 from egressgate.lineage.model_ledger import ModelLedger, build_version_leaf, verify_usage
 from egressgate.lineage.model_metadata import verify_state_digest
+from egressgate.lineage.usage_file import encode_usage
 from egressgate.lineage.version_payload import FileVersion, FleetUsage, StoredVersion, decode_version_payload
 from egressgate.modellog.mirror import ModelMirror
 from egressgate.modellog.usage_evidence import require_evidence
@@ -96,7 +98,11 @@ class VersionWriter:
                 header = await self._read_header(stored.model_file)
                 verify_state_digest(header, stored.state_file.sha256 if stored.state_file else None)
             usage = await self._reader.read_usage(stored)
-            await self._run_in_worker(lambda: verify_usage(manifest, usage, cursors))
+            tree = await self._run_in_worker(lambda: verify_usage(manifest, usage, cursors))
+            if isinstance(stored, FileVersion):
+                digest = await self._run_in_worker(lambda: compute_digest(encode_usage(usage, tree)))
+                if digest != stored.usage_file.sha256:
+                    raise VerificationError("usage-root", "the usage file is not the encoding of its records")
             if usage.release_count != stored.release_count:
                 raise VerificationError("usage-range", "release_count is not the sum over the sites")
         await require_evidence(self._log, self._mirror, usage.sites, cursors, evidence)

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 from collections.abc import Callable, Iterator
 from typing import Any
+from unittest.mock import Mock
 
 import msgspec
 import pytest
@@ -11,12 +12,16 @@ import pytest
 from egressgate.aggregator import list_versions, merge_releases, model_log_client
 from egressgate.api import model_log, shard
 from egressgate.errors import AuthorizationError, RefusedError, UnavailableError
+from egressgate.ledger.log_state import Leaf
 from egressgate.ledger.payload_file import describe_payload
 from egressgate.limits import MAX_INLINE_PAYLOAD_BYTES
-from egressgate.lineage import version_payload
-from egressgate.lineage.model_ledger import UsageTree
+from egressgate.lineage import usage_file
+from egressgate.lineage.model_file import EMPTY_MODEL_FILES
+from egressgate.lineage.model_ledger import USAGE_PAGE_SLOT_COUNT, UsageTree
 from egressgate.lineage.usage import UsageRange
-from egressgate.lineage.version_payload import SiteUsage, VersionPayload, decode_usage, split_version
+from egressgate.lineage.usage_file import decode_usage, split_version
+from egressgate.lineage.version_builder import MergeInput, VersionHeader, build_payload
+from egressgate.lineage.version_payload import SiteUsage
 from egressgate.modellog.version_reader import VersionReader
 from egressgate.transport.group_client import GroupClient
 from egressgate.transport.signed import Credentials
@@ -108,6 +113,56 @@ def test_concurrent_readers_share_one_build_outside_the_event_loop(monkeypatch: 
     run_scenario(read_during_build, site_count=8)
 
 
+def test_record_of_a_version_in_files_needs_only_the_subtree_of_its_page(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    tree_sizes, build_tree = set(), UsageTree.__init__
+
+    def record_size(tree: UsageTree, *arguments: Any) -> None:
+        build_tree(tree, *arguments)
+        tree_sizes.add(tree.size)
+
+    async def read_records(vendor: SimulatedVendor) -> None:
+        await vendor.deliver_updates()
+        await merge_releases(vendor.session, "week")
+        monkeypatch.setattr(UsageTree, "__init__", record_size)
+        (usage,) = await vendor.read_lineage(vendor.sites[1])
+        (vacant_usage,) = await vendor.read_lineage(vendor.enrol_site(200))
+        assert (usage.ranges[0].end, vacant_usage.ranges, tree_sizes) == (6, (), {USAGE_PAGE_SLOT_COUNT})
+
+    monkeypatch.setattr(model_log_client, "MAX_INLINE_PAYLOAD_BYTES", 0)
+    run_scenario(read_records)
+
+
+@pytest.mark.parametrize("slot", [0, 1, 63, 64, 300, 999, 1023])
+def test_proof_from_one_page_equals_that_of_the_whole_tree(slot: int) -> None:
+    """The pages cross chunk boundaries, and that of slot 300 is longer than one request's range of chunks."""
+    sites = [SiteUsage(slot=each, site="site", origin="o" * 999) for each in range(0, 1000, 3)]
+    sites[100] = SiteUsage(slot=300, site="site", origin="o" * 2**20)
+    payload = build_payload(
+        VersionHeader(7, "first", "init", 0, bytes(32)), MergeInput(sites, {}, {}), EMPTY_MODEL_FILES
+    )
+    stored, contents = split_version(payload)
+    log, version = Mock(), Mock()
+    log.store.read_leaf.return_value = [Leaf(b"", msgspec.msgpack.encode(stored))]
+    log.environment.run_in_worker = asyncio.to_thread
+    log.read_chunks = lambda file, chunks: asyncio.sleep(0, contents[file][file.locate_chunks(chunks)])
+    version.entry.version = 7
+    expected = UsageTree(7, payload.salt_seed, sites).prove_record(slot)
+    assert asyncio.run(VersionReader(log).read_record(version, slot)) == expected
+
+
+def test_usage_file_with_wrong_page_roots_is_refused(monkeypatch: pytest.MonkeyPatch) -> None:
+    async def submit_version(vendor: SimulatedVendor) -> None:
+        with pytest.raises(RefusedError, match="not the encoding of its records"):
+            await merge_releases(vendor.session, "week")
+        assert await list_versions(vendor.session) == []
+
+    monkeypatch.setattr(model_log_client, "MAX_INLINE_PAYLOAD_BYTES", 0)
+    monkeypatch.setattr(usage_file, "UsageTree", lambda version, seed, _: UsageTree(version, seed, ()))
+    run_scenario(submit_version)
+
+
 def test_refill_builds_no_usage_tree(monkeypatch: pytest.MonkeyPatch) -> None:
     @simulate_deployment
     async def refill_empty_log(deployment: Deployment, clients: SiteClients) -> None:
@@ -153,17 +208,18 @@ def test_largest_fleet_has_a_small_record_and_is_decoded_in_pages(monkeypatch: p
     """Each call of the decoder holds the interpreter's lock, and so blocks heartbeats."""
     ranges = (UsageRange(start=0, end=1, root="00" * 32, exclusions=()),)
     sites = tuple(SiteUsage(slot=slot, site="site", origin="origin", ranges=ranges) for slot in range(2**16))
-    version, contents = split_version(
-        VersionPayload(manifest=b"", model=b"model", salt_seed=bytes(32), sites=sites)
+    payload = build_payload(
+        VersionHeader(1, "first", "init", 0, bytes(32)), MergeInput([], {}, {}), EMPTY_MODEL_FILES
     )
+    version, contents = split_version(msgspec.structs.replace(payload, sites=sites))
     assert len(msgspec.msgpack.encode(version)) < MAX_INLINE_PAYLOAD_BYTES
-    decode_value, values = version_payload._decode_value, []
+    decode_value, values = usage_file.decode_version_part, []
 
     def record_value(*arguments: Any) -> Any:
         values.append(decode_value(*arguments))
         return values[-1]
 
-    monkeypatch.setattr(version_payload, "_decode_value", record_value)
+    monkeypatch.setattr(usage_file, "decode_version_part", record_value)
     assert decode_usage(contents[version.usage_file]).sites == sites
     assert max(len(value) for value in values if isinstance(value, list)) < len(sites) / 100
 

@@ -26,7 +26,7 @@ from egressgate.errors import InputError, UnavailableError
 from egressgate.ledger.commands import Withdraw
 from egressgate.ledger.log_state import Leaf
 from egressgate.lineage.spool import Spool
-from egressgate.lineage.version_payload import encode_usage
+from egressgate.lineage.usage_file import count_usage_bytes
 from egressgate.shard import operator_endpoints
 from egressgate.transport.interfaces import Request, Response
 from tests.unit.aggregator.vendor import SimulatedVendor, append_update, run_scenario, simulate_vendor
@@ -140,7 +140,7 @@ def test_sites_whose_exclusions_overflow_the_record_wait_for_the_next_version(
             await vendor.deliver_log(site)
         sizes, session, excluded = [], vendor.session, ["site-0003"]
         with monkeypatch.context() as patch:
-            patch.setattr(versions, "check_usage_size", lambda item: sizes.append(len(encode_usage(item))))
+            patch.setattr(versions, "check_usage_size", lambda item: sizes.append(count_usage_bytes(item)))
             await preview_merge(session, "first", excluded_sites=excluded)
         monkeypatch.setattr(model_log_client, "MAX_USAGE_BYTES", sizes[0] - 100)
         preview, candidate = await preview_merge(session, "first", excluded_sites=excluded)

@@ -54,9 +54,7 @@ def build_version(number, sites, model=b"model", **changes) -> tuple[Leaf, Linea
     encoded = encode_canonical(replace(manifest, **changes))
     payload = VersionPayload(manifest=encoded, model=model, salt_seed=SEED, sites=tuple(sites))
     leaf = build_version_leaf(msgspec.msgpack.encode(payload), 1)
-    return leaf, LineageItem(
-        entry=leaf.entry, manifest=encoded, record=tree.records[0], proof=tree.build_proof(0)
-    )
+    return leaf, LineageItem(entry=leaf.entry, manifest=encoded, **tree.prove_record(0)._asdict())
 
 
 def build_states() -> tuple[ModelLedger, SiteLineage]:
@@ -155,7 +153,9 @@ def test_withheld_record_is_not_taken_for_a_vacant_slot():
 def test_usage_tree_hides_the_site_count():
     trees = [UsageTree(1, SEED, [build_usage(0, 1, slot=slot)]) for slot in (0, 255, 256, 339)]
     assert [tree.size for tree in trees] == [256, 256, 512, 512]
-    assert len({msgspec.json.decode(record)["salt"] for record in trees[0].records}) == 256
+    assert (
+        len({msgspec.json.decode(trees[0].prove_record(slot).record)["salt"] for slot in range(256)}) == 256
+    )
 
 
 def test_newer_formats_ask_for_an_upgrade():
