@@ -19,7 +19,7 @@ from egressgate.ledger.entries import CommandEntry
 from egressgate.ledger.site_ledger import SiteLedger
 from egressgate.shard.erasure_rule import ErasedPayloads, select_erased_payloads
 from egressgate.shard.mirror_files import FileRow
-from egressgate.shard.peer_messages import TRANSFER_FEATURE, TransferPage, TransferRequest
+from egressgate.shard.peer_messages import TRANSFER_FEATURE, TransferPage, TransferPageRequest
 from egressgate.shard.peers import Peer
 from egressgate.shard.record_log import MAX_UNSYNCED_SIZE_BYTES, RecordLog
 from egressgate.shard.records import MirrorLeaves, decode_record
@@ -53,7 +53,7 @@ class MirrorTransfers:
         self._key_locks = weakref.WeakValueDictionary[str, asyncio.Lock]()
         self._append_lock = asyncio.Lock()  # It leaves half of the log's unsynced bytes to deliveries.
 
-    def read_page(self, request: TransferRequest) -> TransferPage:
+    def read_page(self, request: TransferPageRequest) -> TransferPage:
         """Return the records after `request.start`. The first page also has the state at the head."""
         self._log.require_loaded()
         store, origin, page = self._store, request.start.origin, TransferPage([], [], b"")
@@ -116,7 +116,7 @@ class MirrorTransfers:
 
     async def _fetch_mirror(self, peer: Peer, origin: str) -> None:
         frontier, pages = self._get_frontier(origin), list[TransferPage]()
-        request = TransferRequest(_build_head(origin, frontier), None, frontier.size)
+        request = TransferPageRequest(_build_head(origin, frontier), None, frontier.size)
         while request.end is None or request.next_index < request.end.size:
             async with asyncio.timeout(CALL_TIMEOUT_SECONDS):
                 pages.append(page := await peer.call(request))

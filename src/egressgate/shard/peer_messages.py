@@ -111,7 +111,7 @@ class MissingFiles(_Message, frozen=True, tag=21):
     first_indexes: dict[str, dict[int, int]]  # By key and generation: the first leaf that lacks a file.
 
 
-class TransferRequest(_Message, frozen=True, tag=14):
+class TransferPageRequest(_Message, frozen=True, tag=14):
     """The receiver refuses it unless `start` and `end` are prefixes of its mirror."""
 
     start: SnapshotHead  # The sender's own.
@@ -134,7 +134,7 @@ ROSTERS_FEATURE = "rosters"  # The record `StoreRosters`.
 REVISION_FEATURE = "proposal-revision"  # The record `StoreProposalRevision`.
 FILES_FEATURE = "payload-files"  # `FilesOffer`, `MissingFilesRequest` and `CopyRequest`.
 ERASURE_FEATURE = "erasure"  # The record `StoreErasure`, and `RemovalRequest`.
-TRANSFER_FEATURE = "transfer/1"  # `TransferRequest`. A change of `SiteLedger`'s fields needs another name.
+TRANSFER_FEATURE = "transfer/1"  # `TransferPageRequest`. New fields of `SiteLedger` need another name.
 OWN_FEATURES = PeerFeatures(
     (ROSTERS_FEATURE, REVISION_FEATURE, FILES_FEATURE, ERASURE_FEATURE, TRANSFER_FEATURE)
 )
@@ -147,7 +147,7 @@ PeerRequest = (
     | MissingFilesRequest
     | CopyRequest
     | RemovalRequest
-    | TransferRequest
+    | TransferPageRequest
 )
 PeerReply = (
     Answer

@@ -40,7 +40,7 @@ from egressgate.shard.peer_messages import (
     PeerRequest,
     RemovalReport,
     RemovalRequest,
-    TransferRequest,
+    TransferPageRequest,
 )
 from egressgate.shard.peers import Peer, PeerGroup
 from egressgate.shard.quorum import CONFIRM_TIMEOUT_SECONDS, Quorum
@@ -290,7 +290,7 @@ class ShardReplica:
             return None
         if isinstance(request, RemovalRequest):
             return self._build_removal_report(request.key)
-        if isinstance(request, TransferRequest):
+        if isinstance(request, TransferPageRequest):
             return self.transfers.read_page(request)
         if isinstance(request, ChangesRequest):
             return self._list_changes(request)
