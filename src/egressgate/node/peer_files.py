@@ -14,6 +14,7 @@ from egressgate.transport.call_history import ChunkLatency
 from egressgate.transport.chunk_transfer import download_chunks, require_chunk_count
 from egressgate.transport.interfaces import PeerNetwork
 from egressgate.transport.timing import MAX_CALL_SECONDS
+from egressgate.transport.transfer_window import TransferWindow
 
 # Four followers, with two chunks in flight each, share a leader's link of 0.5 Mbit/s.
 REQUEST_TIMEOUT_SECONDS = 20.0
@@ -55,7 +56,9 @@ class PeerFiles:
         if missing := await store.list_missing_chunks(file):
             copy_range = functools.partial(self._copy_range, store, file, list(member_ids))
             try:
-                await download_chunks(file, copy_range, MAX_CALL_SECONDS, missing, fails_fast=True)
+                await download_chunks(
+                    file, copy_range, MAX_CALL_SECONDS, missing, fails_fast=True, window=TransferWindow()
+                )
             except NotFoundError:
                 return store.has_file(file)
             except VerificationError as error:

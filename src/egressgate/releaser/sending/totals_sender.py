@@ -86,6 +86,6 @@ class TotalsSender:
         """Return `chunks` of the concatenated totals."""
         start, end, parts = chunks.start * CHUNK_SIZE_BYTES, chunks.stop * CHUNK_SIZE_BYTES, []
         for data in self._totals.values():
-            parts.append(data[max(start, 0) : max(end, 0)])
+            parts.append(memoryview(data)[max(start, 0) : max(end, 0)])
             start, end = start - len(data), end - len(data)
         return b"".join(parts)
