@@ -80,13 +80,13 @@ class DeferredResponse:
         self._repeat_heartbeat()
 
     def pause_heartbeats(self) -> None:
-        self._stop_heartbeats()
+        self.stop_heartbeats()
         self.send_heartbeat(MIN_INTERVAL_SECONDS)  # It replaces the timeout of the previous one.
         self._is_paused = True
         self._timer = self._queued.loop.call_later(PAUSE_SECONDS, self._repeat_heartbeat)
 
     def send_response(self, response: Response) -> None:
-        self._stop_heartbeats()
+        self.stop_heartbeats()
         prefix, suffix = heartbeats.encode_deferred_prefix(response), b""
         if self._is_chunked:
             prefix = b"%x\r\n%b" % (len(prefix) + len(response.body), prefix)
@@ -94,7 +94,7 @@ class DeferredResponse:
         self._writer.write_reply(prefix, response.body, suffix)
 
     def handle_disconnect(self) -> None:
-        self._stop_heartbeats()
+        self.stop_heartbeats()
         if self._is_paused:
             self._queued.pause_responses(PROBE_GROWTH_FACTOR)
 
@@ -103,7 +103,7 @@ class DeferredResponse:
         self.send_heartbeat(2 * interval_seconds)  # The timers of an overloaded server fire late.
         self._timer = self._queued.loop.call_later(interval_seconds, self._repeat_heartbeat)
 
-    def _stop_heartbeats(self) -> None:
+    def stop_heartbeats(self) -> None:
         self._queued.remove_response(self)
         if self._timer is not None:
             self._timer.cancel()

@@ -25,6 +25,7 @@ from egressgate.transport.timing import (
     MIN_OVERDUE_SECONDS,
 )
 from egressgate.transport.tls import ReloadableContext
+from egressgate.transport.tls_transport import connect_tls
 
 
 @dataclass(slots=True)
@@ -111,7 +112,7 @@ class Handshake:
             self._on_connect()
             enable_keepalive(detector.socket, HTTP_KEEPALIVE_INTERVAL_SECONDS)
             if self._route.proxy_url is None:
-                connection = await self._wrap_socket(detector, ClientConnection)
+                connection = await self._connect_directly(detector)
             else:
                 connection = await self._connect_through_proxy(detector, self._route.proxy_url)
         detector.stop_probes()
@@ -130,11 +131,17 @@ class Handshake:
         route.acknowledgement_timeout_seconds = get_acknowledgement_timeout(read_transfer_state(tcp_socket))
         return tcp_socket
 
-    async def _wrap_socket(
-        self, detector: LossDetector, connection_type: type[ClientConnection]
-    ) -> ClientConnection:
+    async def _connect_directly(self, detector: LossDetector) -> ClientConnection:
+        connection = ClientConnection(detector)
+        if self._route.is_https:
+            await connect_tls(detector.socket, connection, self._connector.context, self._route.host)
+        else:
+            await self._loop.create_connection(lambda: connection, sock=detector.socket)
+        return connection
+
+    async def _connect_to_proxy(self, detector: LossDetector) -> TunnelConnection:
         _, connection = await self._loop.create_connection(
-            partial(connection_type, detector),
+            partial(TunnelConnection, detector),
             sock=detector.socket,
             ssl=self._connector.context if self._next_hop.is_https else None,
             server_hostname=self._next_hop.host if self._next_hop.is_https else None,
@@ -142,7 +149,7 @@ class Handshake:
         return connection
 
     async def _connect_through_proxy(self, detector: LossDetector, proxy_url: str) -> ClientConnection:
-        tunnel = await self._wrap_socket(detector, TunnelConnection)
+        tunnel = await self._connect_to_proxy(detector)
         head, deadline = _encode_tunnel_request(self._route, proxy_url), self._loop.time() + MAX_CALL_SECONDS
         try:
             response = await tunnel.send_message(head, b"", deadline)

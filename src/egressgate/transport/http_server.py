@@ -30,16 +30,20 @@ from egressgate.transport.interfaces import PeerIdentity, Request, Response
 from egressgate.transport.refusal_log import handshake_refusals, request_refusals
 from egressgate.transport.reply_writer import ReplyWriter, UnsentReplies
 from egressgate.transport.request_queue import MIN_BATCH_SIZE, SMALLEST_CLASS_BYTES, RequestQueue
-from egressgate.transport.rpc import check_request_size
+from egressgate.transport.rpc import check_request_size, is_chunk_path
 from egressgate.transport.sockets import create_listener, enable_keepalive
 from egressgate.transport.timing import HTTP_KEEPALIVE_INTERVAL_SECONDS
 from egressgate.transport.tls import get_peer_identity
+from egressgate.transport.tls_transport import TlsTransport
+from egressgate.transport.upload_admission import UploadAdmission
 
 DRAIN_TIMEOUT_SECONDS = 0.5
 # Closing a socket that still receives data resets it, which can discard the reply before the client reads it.
 LINGER_SECONDS = 5.0
 # A request gets its first heartbeat after this time, or at once if its backlog usually takes longer.
 HEARTBEAT_DELAY_SECONDS = 0.05
+# The same for an upload whose body is not read yet. It is longer, because a reverse proxy may stop sending.
+UPLOAD_HEARTBEAT_DELAY_SECONDS = 0.5
 USUAL_SERVICE_SECONDS = 0.001
 # A client that reads no heartbeats would time out, so its request is refused instead of waiting longer.
 MAX_SILENT_WAIT_SECONDS = 1.5
@@ -88,6 +92,7 @@ class HttpServer:
         self.request_count = 0
         self.queue = RequestQueue()
         self.queued_responses = QueuedResponses()
+        self.uploads = UploadAdmission()
         self.overload_count = 0
         self._connection_count = 0
         # The remaining descriptors are for the log's files and for peer links.
@@ -100,7 +105,7 @@ class HttpServer:
             "http_overload_rejections_total": self.overload_count,
             "refused_credentials_total": handshake_refusals.refusal_count + request_refusals.refusal_count,
             "http_active_requests": len(self.tasks),
-            "http_queued_requests": len(self.queue),
+            "http_queued_requests": len(self.queue) + len(self.uploads.waiting),
             "http_connections_total": self._connection_count,
             "http_open_connections": len(self.connections),
         }
@@ -153,7 +158,7 @@ class _HttpConnection(MessageReader[HttpRequestParser]):
         self._heartbeat_time = 0.0  # Of the request's head, or of the last heartbeat during its body.
         self._deferred: DeferredResponse | None = None  # From the current request's first heartbeat.
         self._is_http_1_1 = False
-        self._max_request_bytes = 0
+        self._max_request_bytes = self._content_length = 0
         self._buffered_bytes = 0
         self._refusal: Response | None = None
         self._should_keep_alive = False
@@ -163,6 +168,7 @@ class _HttpConnection(MessageReader[HttpRequestParser]):
         self._writer = ReplyWriter(self.transport, self._server.unsent_replies)
         self._peer = get_peer_identity(transport)
         self._server.add_connection(self)
+        self._expect_body()
         if self._peer is not None:
             delay_seconds = self._server.limits.max_authenticated_seconds
             self._retirement_timer = self._server.loop.call_later(delay_seconds, self.retire_connection)
@@ -191,14 +197,41 @@ class _HttpConnection(MessageReader[HttpRequestParser]):
 
     def data_received(self, data: bytes) -> None:
         super().data_received(data)
-        if not (self._is_receiving and self.is_parsing):
+        if self._is_receiving and self.is_parsing:  # Most requests arrive in one read and need no timer.
+            if self._refusal is not None:
+                self._refuse_and_close(self._refusal)
+            elif self._timer is None:
+                self._wait_for_body()
+        self._expect_body()
+
+    def _expect_body(self) -> None:
+        # A client with a certificate gets heartbeats for its progress, so its bytes are read at once.
+        if self._peer is None and isinstance(self.transport, TlsTransport):
+            missing_bytes = max(self._content_length - self._buffered_bytes, 0)
+            self.transport.expect_plaintext(missing_bytes if self.is_parsing else 0)
+
+    def resume_upload(self) -> None:
+        self._start_request_timer()
+        if self._deferred is not None:
+            self._deferred.stop_heartbeats()
+        self.transport.resume_reading()
+
+    def _wait_for_body(self) -> None:
+        server, is_upload = self._server, self._content_length and is_chunk_path(self._request.path)
+        if not is_upload or server.uploads.admit_upload(self, self._content_length):
+            self._start_request_timer()
             return
-        if self._refusal is not None:
-            self._refuse_and_close(self._refusal)
-        elif self._timer is None:  # Most requests arrive in one read and need no timer.
-            response = encode_error(UnavailableError("the request did not arrive in time"))
-            timeout_seconds = self._server.limits.request_timeout_seconds
-            self._timer = self._server.loop.call_later(timeout_seconds, self._refuse_and_close, response)
+        self.transport.pause_reading()
+        if self._is_http_1_1 and self._request.send_heartbeat is not None:
+            self._timer = server.loop.call_later(UPLOAD_HEARTBEAT_DELAY_SECONDS, self._start_heartbeats)
+
+    def _start_request_timer(self) -> None:
+        self._cancel_timer()
+        timeout_seconds = self._server.limits.request_timeout_seconds
+        self._timer = self._server.loop.call_later(timeout_seconds, self._expire_request)
+
+    def _expire_request(self) -> None:
+        self._refuse_and_close(encode_error(UnavailableError("the request did not arrive in time")))
 
     def feed_parser(self, data: memoryview) -> int:
         """Ignore an `Upgrade` header. httptools skips the body after one, so a new parser gets the rest."""
@@ -264,7 +297,8 @@ class _HttpConnection(MessageReader[HttpRequestParser]):
         )
         try:
             self._max_request_bytes = server.handler.get_max_request_bytes(self._request)
-            check_request_size(int(headers.get("content-length", 0)), self._max_request_bytes)
+            self._content_length = int(headers.get("content-length", 0))
+            check_request_size(self._content_length, self._max_request_bytes)
         except Exception as error:
             self._refusal = encode_exception(error)
             if isinstance(error, AuthorizationError):
@@ -292,13 +326,16 @@ class _HttpConnection(MessageReader[HttpRequestParser]):
     def receive_body(self, body: bytes) -> None:
         server = self._server
         refusal, self._refusal = self._refusal, None
-        self._is_receiving = False
+        self._is_receiving, self._content_length = False, 0
         self._cancel_timer()
         if refusal is not None:
             self._send_response(refusal)
             return
         self._request, self.has_request = replace(self._request, body=body), True
-        if len(server.tasks) < MIN_BATCH_SIZE and not server.queue:
+        if len(body) >= SMALLEST_CLASS_BYTES and is_chunk_path(self._request.path):
+            server.uploads.record_complete_body(self, len(body))  # It has had its turn.
+            self.start_handler()
+        elif len(server.tasks) < MIN_BATCH_SIZE and not server.queue:
             self.start_handler()
         elif (
             len(body) >= SMALLEST_CLASS_BYTES and server.buffered_bytes > server.limits.max_buffered_bytes / 2
@@ -422,6 +459,7 @@ class _HttpConnection(MessageReader[HttpRequestParser]):
 
     def _release_body(self) -> None:
         self.discard_body()
+        self._server.uploads.remove_upload(self)
         self._server.buffered_bytes -= self._buffered_bytes
         self._buffered_bytes = 0
 

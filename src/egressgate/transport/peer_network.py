@@ -56,6 +56,7 @@ from egressgate.transport.tls import (
     create_server_context,
     get_peer_identity,
 )
+from egressgate.transport.tls_transport import connect_tls
 
 # Each end's first frame. It tells the dialler that its certificate was accepted, which TLS 1.3 does not.
 HELLO_FRAME = b"egressgate-peer/v1"
@@ -501,13 +502,8 @@ class TlsPeerNetwork:
 
     async def _run_handshake(self, member_id: int, tcp_socket: socket.socket, hello_frame: bytes) -> _Link:
         _limit_silence(tcp_socket, PEER_TIMEOUT_SECONDS // 3)
-        _, link = await asyncio.get_running_loop().create_connection(
-            partial(_Link, self, member_id, hello_frame),
-            sock=tcp_socket,
-            ssl=self.client_context,
-            server_hostname="",
-            ssl_handshake_timeout=HANDSHAKE_TIMEOUT_SECONDS,
-        )
+        link = _Link(self, member_id, hello_frame)
+        await connect_tls(tcp_socket, link, self.client_context, server_hostname="")
         try:
             await link.is_setup_finished.wait()
         except asyncio.CancelledError:

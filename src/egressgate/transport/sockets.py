@@ -17,7 +17,8 @@ from typing import Any, NamedTuple
 from egressgate.errors import InputError
 from egressgate.transport.config import parse_address
 from egressgate.transport.resolver import SocketAddress
-from egressgate.transport.timing import CONNECTION_ATTEMPT_DELAY_SECONDS, HANDSHAKE_TIMEOUT_SECONDS
+from egressgate.transport.timing import CONNECTION_ATTEMPT_DELAY_SECONDS
+from egressgate.transport.tls_transport import TlsTransport
 
 # A dropped SYN costs its client a second, so the backlog must hold every site connecting at once.
 LISTEN_BACKLOG = 4096
@@ -45,11 +46,9 @@ async def create_listener(
                 "sock": socket.create_server((host, port), family=socket.AF_INET6, dualstack_ipv6=True)
             }
         return await asyncio.get_running_loop().create_server(
-            create_protocol,
+            create_protocol if context is None else lambda: TlsTransport(create_protocol(), context),
             **endpoint,
             backlog=LISTEN_BACKLOG,
-            ssl=context,
-            ssl_handshake_timeout=None if context is None else HANDSHAKE_TIMEOUT_SECONDS,
         )
     except (OSError, ValueError) as error:
         raise InputError(f"cannot listen on {address}: {getattr(error, 'strerror', error)}") from error

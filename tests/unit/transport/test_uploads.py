@@ -1,0 +1,107 @@
+"""Large request bodies over TLS: their admission, their memory, and their arrival in small packets."""
+
+import asyncio
+import contextlib
+import random
+import ssl
+import tracemalloc
+
+import pytest
+import uvloop
+
+from egressgate.transport import upload_admission
+from egressgate.transport.config import OutboundConfig
+from egressgate.transport.http_client import create_outbound_client
+from egressgate.transport.http_message import encode_head
+from egressgate.transport.http_server import serve_http
+from egressgate.transport.interfaces import Request, Response
+from egressgate.transport.router import Router
+from egressgate.transport.tls import create_outbound_context, create_server_context
+from tests.unit.transport.support import WAIT_TIMEOUT_SECONDS, Organisation, wait_until
+
+UPLOAD = Request("POST", "/v1/test-chunks", random.Random(0).randbytes(2**19))
+
+
+@contextlib.asynccontextmanager
+async def serve_uploads(directory, may_reply=None):
+    async def count_bytes(request):
+        if may_reply is not None and request.body:
+            await may_reply.wait()
+        return Response(200 if UPLOAD.body.startswith(request.body) else 409, b"%d." % len(request.body))
+
+    router, tls = Router(), Organisation(directory).issue_server()
+    router.add_raw("POST", "/", count_bytes, None, 2**20)
+    context = create_server_context(tls, require_client_certificate=False)
+    async with serve_http("127.0.0.1:0", router, context) as server:
+        yield server, f"https://127.0.0.1:{server.port}", OutboundConfig(ca_file=tls.ca_file)
+
+
+def test_waiting_uploads_are_not_read_get_heartbeats_and_let_a_small_request_pass(tmp_path, monkeypatch):
+    monkeypatch.setattr(upload_admission, "MAX_UNANSWERED_BYTES", 1)
+
+    async def run():
+        may_reply = asyncio.Event()
+        async with (
+            serve_uploads(tmp_path, may_reply) as (server, url, config),
+            create_outbound_client(config) as http,
+        ):
+
+            def start_upload():
+                return asyncio.create_task(http.send_request(url, UPLOAD, WAIT_TIMEOUT_SECONDS))
+
+            uploads = [start_upload()]
+            await wait_until(lambda: server.tasks)
+            uploads += [start_upload() for _ in range(8)]
+            await wait_until(lambda: sum(each._deferred is not None for each in server.uploads.waiting) == 8)
+            assert server.buffered_bytes < 1.5 * len(UPLOAD.body)
+            assert (await http.send_request(url, Request("POST", "/"), WAIT_TIMEOUT_SECONDS)).body == b"0."
+            may_reply.set()
+            assert {(each.status, each.body) for each in await asyncio.gather(*uploads)} == {
+                (200, b"524288.")
+            }
+
+    uvloop.run(run())
+
+
+def test_idle_connections_keep_no_read_buffer(tmp_path):
+    async def run():
+        async with serve_uploads(tmp_path) as (server, url, config), create_outbound_client(config) as http:
+            tracemalloc.start()
+            await asyncio.gather(*(http.send_request(url, UPLOAD, WAIT_TIMEOUT_SECONDS) for _ in range(16)))
+            assert tracemalloc.get_traced_memory()[0] < len(server.connections) * 2**17
+
+    try:
+        uvloop.run(run())
+    finally:
+        tracemalloc.stop()
+
+
+@pytest.mark.parametrize("tail_bytes", [1, 5, 1500, 2**14 + 20, 2**14 + 23])
+def test_server_wakes_for_the_last_bytes_of_a_body_and_for_the_next_request(tmp_path, tail_bytes):
+    async def run():
+        async with serve_uploads(tmp_path) as (server, _, config), asyncio.timeout(WAIT_TIMEOUT_SECONDS):
+            reader, writer = await asyncio.open_connection("127.0.0.1", server.port)
+            incoming, outgoing = ssl.MemoryBIO(), ssl.MemoryBIO()
+            tls = create_outbound_context(config).wrap_bio(incoming, outgoing, server_hostname="127.0.0.1")
+
+            async def run_operation(operation):
+                while True:
+                    with contextlib.suppress(ssl.SSLWantReadError):
+                        return operation()
+                    writer.write(outgoing.read())
+                    incoming.write(await reader.readexactly(1))
+
+            await run_operation(tls.do_handshake)
+            for size_bytes in (100_000, 1):
+                tls.write(encode_head(f"POST {UPLOAD.path} HTTP/1.1", {"content-length": str(size_bytes)}))
+                tls.write(UPLOAD.body[:size_bytes])
+                records = outgoing.read()
+                writer.write(records[:-tail_bytes])
+                for _ in range(20):  # The server reads once in each iteration.
+                    await asyncio.sleep(0)
+                writer.write(records[-tail_bytes:])
+                reply = await run_operation(tls.read)
+                assert reply.startswith(b"HTTP/1.1 200") and reply.endswith(b"\n%d." % size_bytes)
+            writer.close()
+
+    uvloop.run(run())
