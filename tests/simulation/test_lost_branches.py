@@ -4,6 +4,8 @@ import json
 
 import pytest
 
+from egressgate.gate import branch_spend
+from egressgate.gate.returned_branches import list_returned_branch_charges
 from egressgate.ledger.commands import Forfeit
 from egressgate.owner import successor
 from egressgate.owner.forfeit import build_forfeit
@@ -39,3 +41,20 @@ def test_successor_forfeits_the_budget_of_each_lost_branch(monkeypatch, fork_ste
     )
     assert run_steps(0, parse_steps(steps)).counts["successors"] == 1
     assert forfeits[-1].lost_branch_count == expected_count
+
+
+def test_branch_that_witnesses_regain_after_a_successor_is_charged_once(monkeypatch):
+    charges = set()
+
+    async def record_charges(*arguments):
+        charges.update(result := await list_returned_branch_charges(*arguments))
+        return result
+
+    monkeypatch.setattr(branch_spend, "list_returned_branch_charges", record_charges)
+    monkeypatch.setattr(healing, "compute_known_rho", compute_sent_rho)
+    steps = (
+        "backup a; release 0; release 1; release 2; backup b; restore a gate witnesses shard-0; release 3; "
+        "backup c; release 4; release 5; restore c gate shard-0; recover; restore b witnesses; recover"
+    )
+    assert run_steps(0, parse_steps(steps)).counts["successors"] == 1
+    assert len(charges) == 1

@@ -5,22 +5,22 @@ once. The ledger lists the tree heads whose releases it counts, so a copy is cha
 prefix. journal/branch-spend.md has the argument.
 """
 
-import asyncio
 import logging
-from collections.abc import AsyncIterator, Iterable, Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from typing import NamedTuple
 
 from egressgate.api.witness import CosignedTree
 from egressgate.errors import RefusedError
 from egressgate.gate.deliverable_entries import compare_witness_trees, is_extended_by_final_head
+from egressgate.gate.leaf_pages import iterate_leaves
 from egressgate.gate.periods import GateLog
+from egressgate.gate.returned_branches import build_tree_charge, list_returned_branch_charges
 from egressgate.ledger.abandoned_branches import map_final_heads
 from egressgate.ledger.canonical import MAX_COUNT
 from egressgate.ledger.chain import RosterChain
 from egressgate.ledger.commands import BranchCharge
 from egressgate.ledger.entries import BranchSpendEntry, ReleaseEntry
 from egressgate.ledger.formats import LogFeature
-from egressgate.ledger.log_state import MAX_RUN_LENGTH, Leaf
 from egressgate.ledger.roster import TreeHead
 from egressgate.ledger.site_ledger import SiteLedger
 from egressgate.signedlog.mirror_copy import Branch
@@ -110,10 +110,21 @@ async def list_successor_charges(
         # A shard may never get the entries after the last receipt.
         receipted_head = _compute_head(log, generation, head.delivered_size)
         charges.append(BranchCharge(generation=generation, head=receipted_head, rho=0))
+        if generation >= receipted_generation and (fork is not None or log.refiller.conflicting_branches):
+            charges += await _list_tip_charges(log, generation)  # No later recovery may charge them again.
     return charges + _list_branch_charges(log.refiller.conflicting_branches, charges + covered)
 
 
-async def log_branch_spend(log: GateLog, branches: Sequence[Branch]) -> None:
+async def _list_tip_charges(log: GateLog, generation: int) -> list[BranchCharge]:
+    chain = log.refiller.select_chain()
+    reports = await log.refiller.fetch_tree_reports(chain, generation, requires_quorum=True)
+    tips = find_lost_tips(log.store, chain.get_last_roster(generation), reports)
+    return [
+        build_tree_charge(generation, tree, 0) for tree in sorted(tips, key=lambda each: each.root_prefix)
+    ]
+
+
+async def log_branch_spend(log: GateLog, branches: Sequence[Branch], *, asks_witnesses: bool = False) -> None:
     """Charge the uncounted releases of ended generations, in the gate's own copy and in `branches`."""
     ledger = log.store.state
     can_log_charges = ledger.supports_feature(LogFeature.BRANCH_SPEND)
@@ -123,6 +134,11 @@ async def log_branch_spend(log: GateLog, branches: Sequence[Branch]) -> None:
     ended_branches = (each for each in branches if each.generation < ledger.chain.roster.generation)
     counted = [*ledger.branch_charges, *_list_final_heads(ledger.chain)]
     charges += (each for each in _list_branch_charges(ended_branches, counted) if each.rho)
+    # A successor of 0.4.0 lists no charges, so nothing shows which branch its forfeit has covered.
+    for generation in sorted({each.generation for each in ledger.branch_charges}) if asks_witnesses else ():
+        heads = [each.head for each in counted if each.generation == generation]
+        heads += (head for each in branches if each.generation == generation for head in each.heads)
+        charges += await list_returned_branch_charges(log, generation, heads)
     if not charges:
         return
     if not can_log_charges:
@@ -135,7 +151,7 @@ async def log_branch_spend(log: GateLog, branches: Sequence[Branch]) -> None:
         for charge in charges if is_current else ():
             draft.add_entry(BranchSpendEntry(time=draft.time_seconds, charge=charge))
     if not is_current:  # Another task has logged some of them.
-        await log_branch_spend(log, branches)
+        await log_branch_spend(log, branches, asks_witnesses=asks_witnesses)
     elif rho := sum(each.rho for each in charges):
         logger.warning("added rho %d to the lifetime spend, for releases that no forfeit covers", rho)
 
@@ -194,14 +210,6 @@ async def _build_own_charge(log: GateLog, generation: int, start: int) -> Branch
         entries = (SiteLedger.decode_entry(leaf.entry) for leaf in leaves)
         rho += sum(entry.rho for entry in entries if isinstance(entry, ReleaseEntry))
     return BranchCharge(generation=generation, head=head, rho=min(rho, MAX_COUNT))
-
-
-async def iterate_leaves(log: GateLog, generation: int, start: int, end: int) -> AsyncIterator[list[Leaf]]:
-    while start < min(end, log.store.heads[generation].size):  # A refill may discard the last ones.
-        leaves = log.store.read_leaves(generation, start, min(end, start + MAX_RUN_LENGTH))
-        yield leaves
-        start += len(leaves)
-        await asyncio.sleep(0)  # Heartbeats go out between pages.
 
 
 def _has_prefix(log: GateLog, generation: int, head: TreeHead) -> bool:

@@ -119,7 +119,7 @@ async def recover_from_chain(log: GateLog, request: ChainRecoveryRequest) -> Cha
         log, chain, refill, rollback, has_skipped_shard=bool(needed_shards)
     )
     if rollback is None:
-        await log_branch_spend(log, refill.conflicting_branches)
+        await log_branch_spend(log, refill.conflicting_branches, asks_witnesses=True)
     recovery = RecoveryReply(
         refilled_count=refill.refilled_count,
         last_witnessed=_select_last_witnessed(log, chain, rollback) if rollback else None,

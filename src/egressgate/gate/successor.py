@@ -8,10 +8,10 @@ from egressgate.errors import ConflictError, RefusedError, UnavailableError
 from egressgate.gate.branch_spend import (
     WitnessedFork,
     find_witnessed_fork,
-    iterate_leaves,
     list_successor_charges,
 )
 from egressgate.gate.commands import FORMAT_FEATURES
+from egressgate.gate.leaf_pages import iterate_leaves
 from egressgate.gate.periods import GateLog
 from egressgate.gate.recovery import prepare_successor
 from egressgate.gate.withdrawals import read_withdrawals

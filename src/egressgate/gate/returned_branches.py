@@ -1,0 +1,91 @@
+"""Charges a forked branch that restored witnesses list after its generation has ended.
+
+No copy has its entries, so each period since the fork counts in full (journal/branch-spend.md).
+"""
+
+from collections.abc import Collection, Iterable, Mapping
+
+from msgspec.structs import replace
+
+from egressgate.api.witness import ROOT_PREFIX_BYTES, RUN_SEPARATOR, CosignedTree, LogReport
+from egressgate.gate.leaf_pages import iterate_leaves
+from egressgate.gate.periods import GateLog
+from egressgate.ledger.canonical import MAX_COUNT
+from egressgate.ledger.commands import BranchCharge, PeriodLength, SetBudget, StartSuccessor
+from egressgate.ledger.entries import CommandEntry
+from egressgate.ledger.forfeit import list_lost_periods
+from egressgate.ledger.roster import TreeHead
+from egressgate.ledger.site_ledger import SiteLedger
+from egressgate.privacy.accounting import compute_rho_cap
+from egressgate.signedlog.replaced_branch import find_replaced_branch
+from egressgate.tlog.keys import VerifierKey
+from egressgate.tlog.merkle import EMPTY_ROOT
+
+
+def build_tree_charge(generation: int, tree: CosignedTree, rho: int) -> BranchCharge:
+    """A witness lists only a prefix of the root, so zero bytes fill the rest."""
+    head = TreeHead(tree.size, tree.root_prefix[:ROOT_PREFIX_BYTES].ljust(len(EMPTY_ROOT), b"\0").hex())
+    return BranchCharge(generation=generation, head=head, rho=min(rho, MAX_COUNT))
+
+
+async def list_returned_branch_charges(
+    log: GateLog, generation: int, counted_heads: Iterable[TreeHead]
+) -> list[BranchCharge]:
+    """Return a charge for each run that contradicts the gate's copy, and precedes no counted head."""
+    chain, charges = log.store.state.chain, []
+    reports = await log.refiller.fetch_tree_reports(chain, generation, requires_quorum=True)
+    counted = {
+        CosignedTree(head.size, bytes.fromhex(head.root)[:ROOT_PREFIX_BYTES]) for head in counted_heads
+    }
+    roster, size = chain.get_last_roster(generation), log.store.heads[generation].witnessed_size
+    earliest_branch = find_replaced_branch(log.store, roster, _remove_counted_trees(reports, (), size))
+    while branch := find_replaced_branch(log.store, roster, _remove_counted_trees(reports, counted, size)):
+        rho = await _compute_max_rho(log, generation, (earliest_branch or branch).shared_size)
+        # Witnesses can have stopped at different trees of the branch. The first charge covers them all.
+        last_trees = {_find_run_end(report, branch.tree) for report in reports.values()}
+        for index, tree in enumerate(sorted(last_trees, key=lambda each: (each.size, each.root_prefix))):
+            charges.append(build_tree_charge(generation, tree, 0 if index else rho))
+        counted |= last_trees
+    return charges
+
+
+def _find_run_end(report: LogReport, tree: CosignedTree) -> CosignedTree:
+    history = (*report.replaced_trees, *report.trees, RUN_SEPARATOR)
+    return history[history.index(RUN_SEPARATOR, history.index(tree)) - 1] if tree in history else tree
+
+
+def _remove_counted_trees(
+    reports: Mapping[VerifierKey, LogReport], counted: Collection[CosignedTree], max_size: int
+) -> dict[VerifierKey, LogReport]:
+    """Keep, as `replaced_trees`, the trees up to `max_size` that no tree of `counted` follows in a run."""
+    remaining_reports = {}
+    for key, report in reports.items():
+        trees, is_counted = [], False
+        for tree in reversed(report.replaced_trees + report.trees):
+            is_counted = tree != RUN_SEPARATOR and (is_counted or tree in counted)
+            if not is_counted and tree.size <= max_size:
+                trees.append(tree)
+        remaining_reports[key] = replace(report, replaced_trees=tuple(reversed(trees)))
+    return remaining_reports
+
+
+async def _compute_max_rho(log: GateLog, fork_generation: int, shared_size: int) -> int:
+    """Count each period since the last shared entry at the highest cap, and with every length, of the log."""
+    start_seconds, rho_cap, lengths = 0, 0, set[PeriodLength]()
+    for generation in range(fork_generation, log.store.generation + 1):
+        index = 0
+        async for leaves in iterate_leaves(log, generation, 0, log.store.heads[generation].size):
+            for entry in (SiteLedger.decode_entry(leaf.entry) for leaf in leaves):
+                if not start_seconds or (generation, index) < (fork_generation, shared_size):
+                    start_seconds = entry.time
+                index += 1
+                action = entry.parse_command().action if isinstance(entry, CommandEntry) else None
+                if isinstance(action, SetBudget):
+                    rho_cap = max(rho_cap, compute_rho_cap(action.epsilon, action.delta))
+                    lengths.add(action.period_length)
+                elif isinstance(action, StartSuccessor):
+                    forfeit = action.forfeit
+                    rho_cap = max(rho_cap, compute_rho_cap(forfeit.highest_epsilon, forfeit.highest_delta))
+                    lengths.update(forfeit.period_lengths)
+    end_seconds = max(log.store.state.time, int(log.environment.get_time_seconds()))
+    return rho_cap * len(list_lost_periods(start_seconds, lengths, end_seconds))
