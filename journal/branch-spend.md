@@ -49,7 +49,7 @@ and that no run of trees extends at a member of every quorum. An adoption on the
 
 ## What remains
 
-- Witnesses show a lost branch only to the recovery that ends its generation.
+- A branch that witnesses regain after a successor costs every period since the fork, at the next `gate recover`. Its charge names the 12 listed bytes of the root, padded with zeros.
 - Witnesses that are standard, lost, or over 32 checkpoints ahead contradict nothing. A refill then has the same inputs whether or not their branch extends the shard's, and assumes that it does.
 - A successor that 0.4.0 started logs charges only after `policy activate-format`, and only for conflicting branches, because it lists no head. Under a lifetime cap, `gate recover` refuses until then.
 
