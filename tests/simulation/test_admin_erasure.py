@@ -52,6 +52,30 @@ def test_successor_revives_no_window_that_a_shorter_retention_ended(move: str, c
     assert (counts["successors"], counts["final retentions of 400 days"]) == (1, 1)
 
 
+@pytest.mark.parametrize(
+    ("seed", "steps"),
+    [
+        (5101976, "propose shard-1; retain 10; skip-days 14; down shard-0; erase 9 2; accept"),
+        (5100044, "down witnesses; remove-site; down shard-0"),
+        (5101661, "propose shard-1; backup b0; release 0; restore b0 gate; remove-site --erase; accept"),
+        (
+            5101661,
+            "backup a; release 0; backup b; restore a gate; remove-site --erase; restore-member b gate 0",
+        ),
+        (5100790, "deploy files; release 7; down shard-0 0; erase 9 2; restore empty gate"),
+    ],
+    ids=[
+        "move-after-idle-days",
+        "removal-after-restart",
+        "refill-after-removal",
+        "unverifiable-send",
+        "refill-after-erasure",
+    ],
+)
+def test_promises_hold_in_a_shrunk_sequence(seed: int, steps: str) -> None:
+    assert run_steps(seed, parse_steps(steps)).counts["commands with exit code 0"] > 0
+
+
 @pytest.mark.parametrize("seed", range(8))
 def test_promises_hold_under_random_command_sequences(seed: int) -> None:
     assert run_admin_erasure_seed(seed).counts["commands with exit code 0"] > 0

@@ -91,6 +91,8 @@ class LocalDirectory:
         return os.open(self._prefix + name, os.O_WRONLY | os.O_CREAT, 0o600)
 
     def _sync_names(self) -> None:
+        if not self._path.exists():  # No file was ever written.
+            return
         sync_directory(self._path)
         if not self._was_synced:
             sync_directory(self._path.parent)

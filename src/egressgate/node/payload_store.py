@@ -136,15 +136,13 @@ class PayloadStore:
     async def delete_erased_files(self) -> None:
         """Delete the files of `erased_names`, each after any write in progress, whatever names them."""
         names = sorted(self.erased_names.intersection([*self.list_names(), *self._locks]))
-        is_deleted = False
         for name in names:
             async with self._get_lock(name):
                 for stored_name in (name, name + PARTIAL_SUFFIX) if name in self.erased_names else ():
                     self._missing_chunks.pop(name, None)
-                    is_deleted |= self._directory.get_size_bytes(stored_name) is not None
                     self._directory.delete_file(stored_name)
             await asyncio.sleep(0)
-        if is_deleted:
+        if self.erased_names:  # An earlier process may have died between a deletion and its sync.
             await self._directory.sync_names()
 
     def _get_lock(self, name: str) -> asyncio.Lock:

@@ -140,6 +140,7 @@ class FileQuorum:
 
     def record_arrival(self, key: str, generation: int, leaf_index: int) -> None:
         self._store.files.record_arrival(key, generation, leaf_index)
+        self._quorum.log.record_activity()
         self._record_change()
 
     def _evaluate_reports(

@@ -59,7 +59,7 @@ class PayloadRemover:
         return self._is_caught_up
 
     def require_removal(self, key: str) -> None:
-        if self._is_pending(key) and not self.is_caught_up():
+        if not self.is_caught_up() and self._is_pending(key):  # The first call also stores its result.
             raise UnavailableError("this replica is removing erased payloads, and serves the site afterwards")
 
     async def remove_forever(self) -> None:

@@ -43,7 +43,7 @@ MAX_UNSAVED_SIZE_BYTES = 16 << 20
 SAVE_DELAY_SECONDS = 3.0
 MAX_UNSYNCED_SIZE_BYTES = 64 << 20
 SCRUB_INTERVAL_SECONDS = 10.0
-# While records arrive, a compaction pauses this long after each batch, which takes about 3 ms.
+# While records or files arrive, a compaction pauses this long after each batch, which takes about 3 ms.
 COMPACTION_PAUSE_SECONDS = 0.05
 IDLE_LOG_SECONDS = 2.0  # The deliveries of one night have shorter gaps.
 # A read error can be transient, and no peer may have had the record either.
@@ -75,7 +75,7 @@ class RecordLog:
         self._save_timer: asyncio.TimerHandle | None = None
         self._is_save_due = False
         self._write_lock = asyncio.Lock()  # Held to append to the files, and to replace them.
-        self._last_append_time = -math.inf
+        self._last_activity_time = -math.inf
 
     @property
     def synced_index(self) -> int:
@@ -126,7 +126,7 @@ class RecordLog:
         for data in records:
             entries.append(create_entry(window.last, window.last.term, EntryKind.APPLICATION, data))
             window.append_entry(entries[-1])
-        self._last_append_time = asyncio.get_running_loop().time()
+        self.record_activity()
         self.changes.notify_waiters()
         try:
             self.derived.apply_entries(entries)
@@ -141,8 +141,12 @@ class RecordLog:
         except DamagedEntryError as error:
             raise self._schedule_reload(error) from error
 
+    def record_activity(self) -> None:
+        """Slow a compaction down for `IDLE_LOG_SECONDS`."""
+        self._last_activity_time = asyncio.get_running_loop().time()
+
     async def yield_to_appends(self) -> None:
-        is_busy = asyncio.get_running_loop().time() - self._last_append_time < IDLE_LOG_SECONDS
+        is_busy = asyncio.get_running_loop().time() - self._last_activity_time < IDLE_LOG_SECONDS
         await asyncio.sleep(COMPACTION_PAUSE_SECONDS if is_busy else 0)
 
     async def rewrite_records(self, transform: Callable[[int, bytes], bytes], run_in_worker: Worker) -> None:

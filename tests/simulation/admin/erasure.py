@@ -49,6 +49,7 @@ def set_retention(simulation: Simulation, days: str) -> None:
 @register_action("remove-site")
 def remove_site(simulation: Simulation, *options: str) -> None:
     simulation.oracle.has_removal_command = True
+    simulation.oracle.has_erasing_removal |= bool(options)
     if simulation.run_as("operator", "vendor", "remove-site", SITE_NAME, "--yes", *options).exit_code == 0:
         simulation.counts["removals"] += 1
         simulation.counts["removals with --erase"] += bool(options)

@@ -235,6 +235,12 @@ def _check_deliveries(simulation: Simulation, expected_digests: set[str]) -> Non
         lost_digests = {
             each for each in simulation.oracle.destroyed_digests if deliveries.get(each) == "lost"
         }
+        lost_digests |= {  # A restored gate cannot get an erased file back, and logs its loss.
+            each["payload_sha256"]
+            for each in releases
+            if simulation.counts["restores of gate"]
+            and (each["delivery"], each["vendor_copy"]) == ("lost", "erased")
+        }
         if all(deliveries.get(digest) == "delivered" for digest in expected_digests - lost_digests):
             return
         simulation.runner.advance_time(RECHECK_INTERVAL_SECONDS)
@@ -256,6 +262,18 @@ def _merge_and_repeat_withdrawals(simulation: Simulation) -> CommandResult:
     return actions.merge_releases(simulation) if commands else result
 
 
+def _audit_and_acknowledge_erased_sends(simulation: Simulation) -> CommandResult:
+    """A delivery is unverifiable once the shard has erased its payload, and the gate has lost it."""
+    result = actions.audit_site(simulation)
+    details = [
+        each["detail"] for each in result.output.get("warnings", ()) if each["check"] == "unverifiable-send"
+    ]
+    may_lack_payloads = simulation.oracle.has_erasure_commands() and simulation.counts["restores of gate"]
+    if may_lack_payloads and details and all("the gate lacks the payload" in detail for detail in details):
+        simulation.run_as("owner", "policy", "acknowledge-gap", "--reason", "restored after an erasure")
+    return result
+
+
 def _check_lineage(simulation: Simulation) -> None:
     oracle = simulation.oracle
     if oracle.may_fork:
@@ -275,4 +293,4 @@ def _check_lineage(simulation: Simulation) -> None:
                 "healed-model-verify-fails",
                 str(result),
             )
-    _repeat_command("audit", lambda: actions.audit_site(simulation))
+    _repeat_command("audit", lambda: _audit_and_acknowledge_erased_sends(simulation))

@@ -56,6 +56,8 @@ class Oracle(FactTable):
         self._files: dict[str, bytes] = {}  # The payloads that gates have stored as files, by digest.
         self.payloads: dict[str, bytes] = {}  # Those that a releaser or a shard could have, by digest.
         self.has_removal_command = False  # `vendor remove-site` began.
+        self.has_erasing_removal = False  # It had `--erase`, so a refilled gate lacks the payloads.
+        self._was_gate_restored = False
         self.ended_windows: dict[Fact, datetime.date] = {}  # The last that each retention ended at once.
         self.destroyed_digests: set[str] = set()  # Of the files that at some time no source had.
         self.sent_site_entries: set[bytes] = set()
@@ -151,6 +153,7 @@ class Oracle(FactTable):
 
     def restore_holder(self, holder: str, backup: set[Fact]) -> None:
         """A restored shard's receipts cover the releases that its backup has at those indexes."""
+        self._was_gate_restored |= holder == "gate"
         super().restore_holder(holder, backup)
         positions = {key: fact for key, fact in self._releases_by_position.items() if key[0] != holder}
         saved_positions = next((fact.value for fact in backup if fact.kind == "positions"), {})
@@ -313,7 +316,10 @@ class Oracle(FactTable):
                 is_held = fact.is_held_by("gate") and "gate" not in fact.former_holders
                 require(not is_held or fields["window"] > str(window), "erased-payload-sent", f"{fields}")
         elif "file" not in fields:
-            require(self.may_erase(fields["window"]), "payload-omitted-without-command", f"{fields}")
+            is_permitted = self.may_erase(fields["window"]) or (
+                self.has_erasing_removal and self._was_gate_restored
+            )
+            require(is_permitted, "payload-omitted-without-command", f"{fields}")
 
     def _check_admission(self, entry: bytes, payload: bytes) -> Fact:
         """Require that nothing forbade the witnessed release `entry`, and return its submission's fact."""

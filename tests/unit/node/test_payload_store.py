@@ -81,6 +81,15 @@ def test_complete_file_survives_a_power_loss(seed):
     assert run_simulation(create_store(drive.attach_disk()).check_file(FILE))
 
 
+def test_erasure_syncs_a_deletion_that_an_earlier_process_left_unsynced():
+    drive = Drive(random.Random(0))
+    run_simulation(create_store(disk := drive.attach_disk()).write_file(FILE, PAYLOAD))
+    disk.open_directory("payloads").delete_file(FILE.name)
+    (store := create_store(drive.attach_disk())).erased_names = {FILE.name}
+    run_simulation(store.delete_erased_files())
+    assert not drive.unsynced_links
+
+
 def test_failed_sync_does_not_complete_the_file():
     drive = Drive(random.Random(0))
     store, drive.is_sync_failing = create_store(drive.attach_disk()), True
