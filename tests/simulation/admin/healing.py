@@ -143,6 +143,9 @@ def _recover_gate(simulation: Simulation) -> CommandResult:
 
 def _recover_with_matching_archive(simulation: Simulation, option: str = "") -> CommandResult:
     result, cluster = actions.recover_gate(simulation, option), simulation.cluster
+    if "revoked this owner certificate" in str(result):  # This run's successor has revealed the revocation.
+        _recover_owner_access(simulation)
+        result = actions.recover_gate(simulation, option)
     if simulation.oracle.may_site_fork and "archive and keys from before that rotation" in str(result):
         # No key is stolen here (journal/undecidable-owner-rotation.md).
         chain_file = cluster.site_directory / "owner/archive/rosters.json"
