@@ -57,7 +57,8 @@ class ModelReader(LogReader[ModelCopy, model_log.ModelHead]):
 
     async def read_model(self, manifest: Manifest, timeout_seconds: float) -> bytes:
         """Return the model that the verified `manifest` names. `timeout_seconds` restarts with each chunk."""
-        notes, version = _require_chain(self._site.chain).notes, manifest.version
+        chain, version = _require_chain(self._site.chain), manifest.version
+        notes = chain.notes
         request = model_log.ModelRequest(roster_notes=notes, version=version)
         file = (await await_reply(self._call_signed(model_log.DESCRIBE_MODEL, request, timeout_seconds))).file
         verify_model_digest(manifest, file.sha256)
@@ -69,6 +70,8 @@ class ModelReader(LogReader[ModelCopy, model_log.ModelHead]):
             reply = self._call_signed(model_log.READ_MODEL_CHUNKS, request, timeout_seconds)
             return (await await_reply(reply)).data
 
+        # Every replica serves chunks, and one alone cannot fill the vendor's link when a fleet pulls at once.
+        self._get_signed_client().leader_id = (chain.enrolment.slot or 0) % len(self._urls)
         return await download_payload(file, fetch_range, timeout_seconds)
 
     async def _read_head(self, is_linearizable: bool, timeout_seconds: float) -> model_log.ModelHead:
