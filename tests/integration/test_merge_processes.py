@@ -111,6 +111,19 @@ def test_processes_start_only_if_they_save_time(
     assert release_reader._choose_process_count(site_count) == expected_count
 
 
+@pytest.mark.parametrize(("bytes_per_site", "expected_count"), [(2**19, 0), (2**10, 2)])
+def test_few_sites_get_processes_only_if_their_plan_is_large(
+    config_file: Path, monkeypatch: pytest.MonkeyPatch, bytes_per_site: int, expected_count: int
+) -> None:
+    jobs, run_process = [], release_reader._run_process
+    monkeypatch.setattr(os, "sched_getaffinity", lambda _: {0, 1})
+    monkeypatch.setattr(release_reader, "PAYLOAD_BYTES_PER_SITE", bytes_per_site)
+    monkeypatch.setattr(release_reader, "STRAGGLER_SECONDS", 60)
+    monkeypatch.setattr(release_reader, "_run_process", lambda job: jobs.append(job) or run_process(job))
+    preview, _ = run_operation(config_file, lambda session: preview_merge(session, "week"))
+    assert (preview.release_count, len(jobs)) == (177, expected_count)
+
+
 def test_event_loop_does_not_format_its_result() -> None:
     class Result:
         format_count = 0

@@ -1,15 +1,12 @@
 """The operator's download of a model, whole or as one query's tensors."""
 
 import asyncio
-import datetime
 
+from egressgate.aggregator.approved_plans import fetch_shard_plans
 from egressgate.aggregator.inventory import locate_sites
 from egressgate.aggregator.mirror_heads import batch_by_shard
 from egressgate.aggregator.session import Session
-from egressgate.api import vendor
-from egressgate.errors import InputError, VerificationError
-from egressgate.ledger.canonical import compute_digest
-from egressgate.ledger.roster import Mirror
+from egressgate.errors import InputError
 from egressgate.lineage.model_ledger import LoggedVersion
 from egressgate.lineage.model_metadata import (
     QueryLayout,
@@ -18,8 +15,7 @@ from egressgate.lineage.model_metadata import (
     list_layouts,
     read_model_metadata,
 )
-from egressgate.privacy.plan import Plan, decode_plan
-from egressgate.transport.group_client import ShardClient
+from egressgate.privacy.plan import Plan
 
 
 async def download_model(
@@ -61,22 +57,9 @@ async def _fetch_approved_plans(session: Session) -> list[Plan]:
     enrolments, errors, *_ = await locate_sites(session)
     for error in errors.values():
         raise error
-    today, timeout_seconds = datetime.datetime.now(datetime.UTC).date(), session.shard_timeout_seconds
-
-    async def fetch_from_shard(mirror: Mirror, batches: list[list[int]]) -> list[Plan]:
-        group, plans = ShardClient(session.http, session.get_shard_urls(mirror)), dict[str, Plan]()
-        for slots in batches:
-            request = vendor.StatusRequest(origins=[enrolments[slot].origin for slot in slots], window=today)
-            for status in (await group.call(vendor.READ_WINDOW_STATUS, request, timeout_seconds)).sites:
-                if (digest := status.plan_sha256) is None or digest in plans:
-                    continue
-                reply = await group.call(
-                    vendor.READ_PLAN, vendor.PlanRequest(plan_sha256=digest), timeout_seconds
-                )
-                if compute_digest(reply.plan) != digest:
-                    raise VerificationError("plan", f"{mirror.shard} returned another plan than {digest}")
-                plans[digest] = decode_plan(reply.plan)
-        return list(plans.values())
-
-    lists = await asyncio.gather(*(fetch_from_shard(*item) for item in batch_by_shard(enrolments).items()))
+    calls = (
+        fetch_shard_plans(session, mirror, [[enrolments[slot].origin for slot in slots] for slots in batches])
+        for mirror, batches in batch_by_shard(enrolments).items()
+    )
+    lists = await asyncio.gather(*calls)
     return [plan for plans in lists for plan in plans]

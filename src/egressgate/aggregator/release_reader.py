@@ -16,6 +16,7 @@ from collections.abc import Iterator, Sequence
 from dataclasses import dataclass, replace
 from typing import IO, Any
 
+from egressgate.aggregator.approved_plans import fetch_shard_plans
 from egressgate.aggregator.config import OperatorConfig
 from egressgate.aggregator.mirror_heads import SiteRead
 from egressgate.aggregator.mirror_reader import read_mirrors
@@ -26,11 +27,14 @@ from egressgate.lineage.release_table import ReleaseStore, RowGroups
 from egressgate.lineage.spool import Spool
 from egressgate.privacy.plan import Plan
 from egressgate.transport.error_body import decode_error, encode_error
+from egressgate.transport.timing import STRAGGLER_SECONDS
 
 MAX_MEMORY_SPOOL_BYTES = 32 * 2**20  # A smaller spool needs no file.
 MAX_PROCESS_COUNT = 8
 MIN_SITES_PER_PROCESS = 50
 PROCESS_START_SITE_COUNT = 200  # A process takes as long to start as this many sites take to read.
+PAYLOAD_BYTES_PER_SITE = 2**19  # These take as long to read as a week of one site's entries.
+_SAMPLED_SITE_COUNT = 8
 
 
 @dataclass(frozen=True, slots=True)
@@ -63,7 +67,8 @@ async def read_releases(
     session: Session, reads: Sequence[SiteRead], store: ReleaseStore, history: History | None = None
 ) -> tuple[dict[int, SiteRead], dict[str, Plan]]:
     """Return the completed reads by slot, and their plans by digest. With `history`, ask the witnesses."""
-    process_count = _choose_process_count(len(reads))
+    payload_site_count = await _estimate_payload_bytes(session, reads) // PAYLOAD_BYTES_PER_SITE
+    process_count = min(len(reads), _choose_process_count(len(reads) + payload_site_count))
     if process_count < 2 or session.config is None:
         plans = await read_mirrors(session, reads, store, history)
         return {read.slot: read for read in reads}, plans
@@ -88,6 +93,24 @@ async def read_releases(
     completed = {read.slot: read for result in results for read in result.reads}
     plans = {digest: plan for result in results for digest, plan in result.plans.items()}
     return {read.slot: completed[read.slot] for read in reads}, plans
+
+
+async def _estimate_payload_bytes(session: Session, reads: Sequence[SiteRead]) -> int:
+    """Assume a week of the largest plan among a few sites. Only the number of processes depends on it."""
+    enrolments = [read.enrolment for read in reads if read.includes_files and read.downloads_files]
+    if session.config is None or len(enrolments) < 2 or (mirror := enrolments[0].mirror) is None:
+        return 0
+    origins = [each.origin for each in enrolments if each.mirror == mirror][:_SAMPLED_SITE_COUNT]
+    try:
+        async with asyncio.timeout(STRAGGLER_SECONDS):
+            plans = await fetch_shard_plans(session, mirror, [origins])
+    except (EgressGateError, TimeoutError):
+        return 0
+    sizes_bytes = (
+        sum(query.payload_size_bytes * (1 if query.cadence == "week" else 7) for query in plan.queries)
+        for plan in plans
+    )
+    return len(enrolments) * max(sizes_bytes, default=0)
 
 
 def _choose_process_count(site_count: int) -> int:

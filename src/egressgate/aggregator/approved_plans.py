@@ -1,0 +1,32 @@
+"""Asks a shard for the plans that its sites have approved."""
+
+import datetime
+from collections.abc import Iterable
+
+from egressgate.aggregator.session import Session
+from egressgate.api import vendor
+from egressgate.errors import VerificationError
+from egressgate.ledger.canonical import compute_digest
+from egressgate.ledger.roster import Mirror
+from egressgate.privacy.plan import Plan, decode_plan
+from egressgate.transport.group_client import ShardClient
+
+
+async def fetch_shard_plans(
+    session: Session, mirror: Mirror, origin_batches: Iterable[list[str]]
+) -> list[Plan]:
+    """Return each distinct plan once."""
+    today, timeout_seconds = datetime.datetime.now(datetime.UTC).date(), session.shard_timeout_seconds
+    group, plans = ShardClient(session.http, session.get_shard_urls(mirror)), dict[str, Plan]()
+    for origins in origin_batches:
+        request = vendor.StatusRequest(origins=origins, window=today)
+        for status in (await group.call(vendor.READ_WINDOW_STATUS, request, timeout_seconds)).sites:
+            if (digest := status.plan_sha256) is None or digest in plans:
+                continue
+            reply = await group.call(
+                vendor.READ_PLAN, vendor.PlanRequest(plan_sha256=digest), timeout_seconds
+            )
+            if compute_digest(reply.plan) != digest:
+                raise VerificationError("plan", f"{mirror.shard} returned another plan than {digest}")
+            plans[digest] = decode_plan(reply.plan)
+    return list(plans.values())
