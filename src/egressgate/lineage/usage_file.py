@@ -12,7 +12,6 @@ import msgspec
 
 from egressgate.ledger.canonical import Count, Name
 from egressgate.ledger.payload_file import PayloadFile, describe_payload
-from egressgate.limits import CHUNK_SIZE_BYTES
 from egressgate.lineage.manifest import decode_manifest
 from egressgate.lineage.model_ledger import USAGE_PAGE_SLOT_COUNT, ProvenRecord, UsageTree, compute_usage_size
 from egressgate.lineage.version_payload import (
@@ -31,8 +30,6 @@ _PAGE_LIST = msgspec.Meta(min_length=1, max_length=MAX_SLOT_COUNT // USAGE_PAGE_
 
 
 class _Index(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
-    """It fits the file's first chunk."""
-
     salt_seed: SaltSeed
     page_roots: Annotated[Sequence[bytes], _PAGE_LIST]  # Of each page's subtree.
     page_sizes_bytes: Annotated[list[Count], _PAGE_LIST]
@@ -66,7 +63,7 @@ def count_usage_bytes(usage: FleetUsage) -> int:
 
 def decode_usage(data: bytes) -> FleetUsage:
     """The decoder holds the interpreter's lock for one page at a time, so heartbeats continue."""
-    index, offsets = _decode_index(data[:CHUNK_SIZE_BYTES])
+    index, offsets = _decode_index(data)
     pages = (data[start:end] for start, end in itertools.pairwise(offsets))
     return FleetUsage(
         salt_seed=index.salt_seed,
@@ -75,15 +72,20 @@ def decode_usage(data: bytes) -> FleetUsage:
     )
 
 
-def locate_page(first_chunk: bytes, slot: int) -> range:
+def locate_index(prefix: bytes) -> range:
+    """Return the byte offsets of the prefix that `locate_page` and `prove_record` need."""
+    return range(_LENGTH_SIZE_BYTES + int.from_bytes(prefix[:_LENGTH_SIZE_BYTES]))
+
+
+def locate_page(prefix: bytes, slot: int) -> range:
     """Return the byte offsets of the page of `slot`."""
-    offsets, page_index = _decode_index(first_chunk)[1], slot // USAGE_PAGE_SLOT_COUNT
+    offsets, page_index = _decode_index(prefix)[1], slot // USAGE_PAGE_SLOT_COUNT
     return range(offsets[page_index], offsets[page_index + 1])
 
 
-def prove_record(first_chunk: bytes, page: bytes, version: int, slot: int) -> ProvenRecord:
+def prove_record(prefix: bytes, page: bytes, version: int, slot: int) -> ProvenRecord:
     """Return what `UsageTree.prove_record` returns for the whole file."""
-    index, page_index, upper_tree = _decode_index(first_chunk)[0], slot // USAGE_PAGE_SLOT_COUNT, MemoryTree()
+    index, page_index, upper_tree = _decode_index(prefix)[0], slot // USAGE_PAGE_SLOT_COUNT, MemoryTree()
     sites = decode_version_part(page, list[SiteUsage])
     record, proof = UsageTree(version, index.salt_seed, sites, page_index).prove_record(slot)
     for root in index.page_roots:
@@ -102,8 +104,8 @@ def _encode_parts(usage: FleetUsage) -> list[bytes]:
     return [*map(msgspec.msgpack.encode, pages), msgspec.msgpack.encode(usage.excluded_sites)]
 
 
-def _decode_index(first_chunk: bytes) -> tuple[_Index, list[int]]:
+def _decode_index(prefix: bytes) -> tuple[_Index, list[int]]:
     """Also return the offset of each page, and of the excluded sites."""
-    end = _LENGTH_SIZE_BYTES + int.from_bytes(first_chunk[:_LENGTH_SIZE_BYTES])
-    index = decode_version_part(first_chunk[_LENGTH_SIZE_BYTES:end], _Index)
+    end = locate_index(prefix).stop
+    index = decode_version_part(prefix[_LENGTH_SIZE_BYTES:end], _Index)
     return index, list(itertools.accumulate(index.page_sizes_bytes, initial=end))

@@ -9,7 +9,7 @@ from egressgate.errors import InputError, NotFoundError
 from egressgate.ledger.payload_file import PayloadFile, count_chunks, describe_payload
 from egressgate.limits import CHUNK_SIZE_BYTES, MAX_RANGE_CHUNK_COUNT
 from egressgate.lineage.model_ledger import LoggedVersion, ModelLedger, ProvenRecord, UsageTree
-from egressgate.lineage.usage_file import decode_usage, locate_page, prove_record
+from egressgate.lineage.usage_file import decode_usage, locate_index, locate_page, prove_record
 from egressgate.lineage.version_payload import (
     FileVersion,
     FleetUsage,
@@ -98,9 +98,11 @@ class VersionReader:
             stored := await self._decode_version(version), FileVersion
         ):
             return (await self._trees.load_part(version)).prove_record(slot)
-        first_chunk = await self._log.read_chunks(stored.usage_file, range(1))
-        page = await self._read_bytes(stored.usage_file, locate_page(first_chunk, slot))
-        return await self._run_in_worker(lambda: prove_record(first_chunk, page, version.entry.version, slot))
+        prefix = await self._log.read_chunks(stored.usage_file, range(1))
+        if len(prefix) < len(offsets := locate_index(prefix)):
+            prefix = await self._read_bytes(stored.usage_file, offsets)
+        page = await self._read_bytes(stored.usage_file, locate_page(prefix, slot))
+        return await self._run_in_worker(lambda: prove_record(prefix, page, version.entry.version, slot))
 
     async def _read_bytes(self, file: PayloadFile, offsets: range) -> bytes:
         indexes = range(offsets.start // CHUNK_SIZE_BYTES, count_chunks(offsets.stop))
