@@ -111,7 +111,7 @@ def test_processes_start_only_if_they_save_time(
     assert release_reader._choose_process_count(site_count) == expected_count
 
 
-@pytest.mark.parametrize(("bytes_per_site", "expected_count"), [(2**19, 0), (2**10, 2)])
+@pytest.mark.parametrize(("bytes_per_site", "expected_count"), [(2**19, 0), (2**8, 2)])
 def test_few_sites_get_processes_only_if_their_plan_is_large(
     config_file: Path, monkeypatch: pytest.MonkeyPatch, bytes_per_site: int, expected_count: int
 ) -> None:
