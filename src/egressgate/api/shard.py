@@ -86,6 +86,10 @@ class ChunkDelivery(ChunkRequest, frozen=True, kw_only=True):
     data: ChunkData  # If it is empty, the request only asks for the missing chunks.
 
 
+class ChunkDeliveryReply(MissingChunks, frozen=True, kw_only=True, omit_defaults=True):
+    head: MirrorHead | None = None  # The reply of `READ_MIRROR_HEAD`, if the chunks completed the last file.
+
+
 class ModelChunkDelivery(MirrorRequest, frozen=True, kw_only=True):
     index: Count  # Of the leaf that names `file`. The shard need not have it yet.
     file: PayloadFile
@@ -124,7 +128,7 @@ READ_MIRROR_HEAD = Endpoint("/v1/mirror-head", MirrorRequest, MirrorHead, MAX_RO
 # A shard that the site has left serves it too, to replica keys only.
 READ_MIRROR = Endpoint("/v1/mirror", MirrorReadRequest, MirrorPage, MAX_ROSTER_CHAIN_BYTES)
 # Replica keys only. NotFoundError unless a majority holds the leaf.
-DELIVER_CHUNKS = Endpoint("/v1/deliver-chunks", ChunkDelivery, MissingChunks, MAX_CHUNK_REQUEST_BYTES)
+DELIVER_CHUNKS = Endpoint("/v1/deliver-chunks", ChunkDelivery, ChunkDeliveryReply, MAX_CHUNK_REQUEST_BYTES)
 # The model log's replica keys only. The reply is empty once a majority has synced the file.
 STAGE_MODEL_CHUNKS = Endpoint(
     "/v1/stage-model-chunks", ModelChunkDelivery, MissingChunks, MAX_CHUNK_REQUEST_BYTES

@@ -162,7 +162,7 @@ class Deliverer:
         """Send what the mirror lacks. No leaf goes to a mirror whose head is not a prefix of the log."""
         log = self._log
         if (mirror_size := self._mirror_sizes.get(generation)) is None:
-            first_head = await log.get_mirror().read_head(generation)
+            first_head = await self._read_head(generation)
             receipted_size = (
                 first_head.size if first_head.receipted_size is None else first_head.receipted_size
             )
@@ -179,6 +179,18 @@ class Deliverer:
             previous_size, mirror_size = mirror_size, await self._accept_head(generation, reply, mirror_size)
             if mirror_size == previous_size:
                 raise UnavailableError(f"the shard stored nothing beyond size {mirror_size}")
+
+    async def _read_head(self, generation: int) -> MirrorHead:
+        """The head that ended an upload saves a round trip, unless entries were witnessed after it."""
+        mirror, head = self._log.get_mirror(), self.files.take_later_head(self._sized_mirror, generation)
+        if (
+            head is None
+            or mirror.has_mismatch
+            or head.size != self._log.store.heads[generation].witnessed_size
+        ):
+            return await mirror.read_head(generation)
+        await mirror.verify_head(generation, head)
+        return head
 
     def _confirm_predecessors(self, generation: int) -> bool:
         """Return whether this attempt found the earlier generations complete. If not, the next reads them.

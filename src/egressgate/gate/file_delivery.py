@@ -25,12 +25,19 @@ class FileDeliverer:
         self.backoff = Backoff(log.environment.random)
         self._log = log
         self._request_head = request_head
-        # Both are by generation.
+        # All three are by generation.
         self._pending: dict[int, _IncompleteHead] = {}
         self._uploaded_heads: dict[int, MirrorHead] = {}  # Those whose listed files the shard has accepted.
+        self._later_heads: dict[int, tuple[Mirror, MirrorHead]] = {}
+
+    def take_later_head(self, mirror: Mirror | None, generation: int) -> MirrorHead | None:
+        """Return, once, the unverified head with which `mirror` answered the last chunks."""
+        source, head = self._later_heads.pop(generation, (None, None))
+        return head if source == mirror else None
 
     def record_head(self, mirror: Mirror, generation: int, head: MirrorHead, first_new_index: int) -> None:
         """Take note of a verified `head`. A majority of `mirror` holds its entries."""
+        self._later_heads.pop(generation, None)
         if head.receipted_size is None:
             self._pending.pop(generation, None)
             if self._uploaded_heads.pop(generation, None) or generation == self._log.store.generation:
@@ -49,11 +56,12 @@ class FileDeliverer:
                 self._request_head(generation)
         finally:
             self._pending.clear()
+            self._later_heads.clear()
 
     async def _upload_files(self) -> None:
         mirror, head, first_new_index = self._pending.pop(generation := next(iter(self._pending)))
         try:
-            await upload_missing_files(self._log, mirror, generation, head, first_new_index)
+            later_head = await upload_missing_files(self._log, mirror, generation, head, first_new_index)
         except RequestTooLargeError as error:
             raise RequestTooLargeError(
                 f"raise the request body limit of the proxy (client_max_body_size in nginx) to 1 MiB: {error}"
@@ -63,3 +71,6 @@ class FileDeliverer:
                 f"no majority of the shard has every payload file from entry {head.receipted_size} yet"
             )
         self._uploaded_heads[generation] = head
+        # Any other head needs more than its receipt's commit, so it is read again.
+        if later_head and later_head.receipted_size is None and not later_head.later_roster_notes:
+            self._later_heads[generation] = mirror, later_head

@@ -1,5 +1,6 @@
 """The endpoints that a shard offers to logs and witnesses: deliveries, rosters, and reads of a mirror."""
 
+import asyncio
 import contextlib
 import logging
 from typing import NamedTuple
@@ -23,6 +24,7 @@ from egressgate.api.witness import (
 from egressgate.errors import (
     AuthorizationError,
     ConflictError,
+    EgressGateError,
     NotFoundError,
     UnavailableError,
     VerificationError,
@@ -61,6 +63,7 @@ from egressgate.transport.error_body import OverloadedError
 from egressgate.transport.fair_share import FairShare
 from egressgate.transport.interfaces import Request
 from egressgate.transport.router import Router
+from egressgate.transport.timing import MIN_CHUNK_OVERDUE_SECONDS
 
 # Of the roster chains of a log's ended generations, which every merge reads.
 MAX_SITE_CHAIN_BYTES = 16 * 2**20
@@ -168,7 +171,9 @@ class SiteEndpoints:
         self.delivery_count += 1
         return await self._build_head(snapshot, mirror)
 
-    async def _accept_chunks(self, delivery: shard.ChunkDelivery, signer: VerifierKey) -> MissingChunks:
+    async def _accept_chunks(
+        self, delivery: shard.ChunkDelivery, signer: VerifierKey
+    ) -> shard.ChunkDeliveryReply:
         """A file without a stored entry could be a second draw of noise, so the leaf comes first."""
         read = await self._read_mirror(delivery, signer)
         if not read.is_replica:
@@ -178,10 +183,22 @@ class SiteEndpoints:
         ) is None:
             raise NotFoundError(f"the mirror has no entry {delivery.index} with a file {delivery.file_index}")
         if logged.is_erased or not read.snapshot.is_file_needed(delivery.generation, delivery.index):
-            return MissingChunks(indexes=[])
+            return shard.ChunkDeliveryReply(indexes=[])
         self._replica.quota.reserve_upload(logged.key, (logged.generation, logged.leaf_index))
-        repairer = self._replica.file_repairer
-        return MissingChunks(indexes=await repairer.accept_upload(logged, delivery.start, delivery.data))
+        missing = await self._replica.file_repairer.accept_upload(logged, delivery.start, delivery.data)
+        head = None if missing else await self._read_completed_head(logged.key, delivery, signer)
+        return shard.ChunkDeliveryReply(indexes=missing, head=head)
+
+    async def _read_completed_head(
+        self, key: str, request: shard.MirrorRequest, signer: VerifierKey
+    ) -> shard.MirrorHead | None:
+        """Return None if further files must follow, or if a longer wait would make the gate repeat chunks."""
+        with contextlib.suppress(EgressGateError, TimeoutError):
+            self._replica.log.require_loaded()
+            if not self._store.files.list_missing_rows(key, request.generation):
+                async with asyncio.timeout(MIN_CHUNK_OVERDUE_SECONDS / 2):
+                    return await self._read_head(request, signer)
+        return None
 
     async def _stage_model_chunks(
         self, delivery: shard.ModelChunkDelivery, signer: VerifierKey

@@ -5,7 +5,7 @@ from collections.abc import Callable, Sequence
 from typing import Any
 
 from egressgate.api.erasure import ErasureNotice
-from egressgate.api.shard import MirrorHead, Proposal
+from egressgate.api.shard import ChunkDeliveryReply, MirrorHead, Proposal
 from egressgate.errors import UnavailableError, VerificationError
 from egressgate.ledger.chain import RosterChain
 from egressgate.ledger.commands import Receipt
@@ -49,6 +49,9 @@ class MirrorLink:
     async def read_head(self, generation: int) -> MirrorHead:
         return await self._check.read_head(generation)
 
+    async def verify_head(self, generation: int, head: MirrorHead) -> None:
+        await self._check.verify_head(generation, head)
+
     async def recheck_head(self, generation: int, is_superseded: Callable[[], bool]) -> MirrorHead | None:
         return await self._check.recheck_head(generation, is_superseded)
 
@@ -78,7 +81,7 @@ class MirrorLink:
 
     async def send_chunks(
         self, mirror: Mirror, generation: int, index: int, file_index: int, start: int, data: bytes
-    ) -> list[int]:
+    ) -> ChunkDeliveryReply:
         return await self._replica.outbound.send_chunks(mirror, generation, index, file_index, start, data)
 
     async def send_rosters(self, chain: RosterChain, mirror: Mirror | None = None) -> None:

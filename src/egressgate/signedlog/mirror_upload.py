@@ -15,21 +15,25 @@ from egressgate.transport.timing import MAX_CALL_SECONDS
 
 async def upload_missing_files(
     log: SignedLog[Any], mirror: Mirror, generation: int, head: MirrorHead, first_new_index: int
-) -> None:
-    """Upload what `head`, a verified prefix on `mirror`, lists.
+) -> MirrorHead | None:
+    """Upload what `head`, a verified prefix on `mirror`, lists. Return any later head, unverified.
 
     An erased, lost or damaged file is skipped. No chunk of a leaf from `first_new_index` has been sent.
     """
+    later_head = None
 
     async def is_erased(index: int) -> bool:
         leaf = log.store.read_leaf(generation, index)[0]
         return (await find_erased_leaves(log, generation, [leaf]))[0]
 
     async def send_range(index: int, file_index: int, file: PayloadFile, chunks: range) -> list[int]:
+        nonlocal later_head
         data = await log.read_chunks(file, chunks) if chunks else b""
         if await is_erased(index):
             raise UnavailableError(f"the payload file of entry {index} was erased during its upload")
-        return await log.get_mirror().send_chunks(mirror, generation, index, file_index, chunks.start, data)
+        reply = await log.get_mirror().send_chunks(mirror, generation, index, file_index, chunks.start, data)
+        later_head = reply.head or later_head
+        return reply.indexes
 
     uploaded_count = 0
     for index in head.missing_indexes:
@@ -49,3 +53,4 @@ async def upload_missing_files(
         message = f"the payload file of entry {head.missing_indexes[0]} is erased, or is lost or under repair"
         failure = log.file_repairer.search_failures.get((generation, head.missing_indexes[0]))
         raise UnavailableError(f"{message}: {failure}" if failure else message)
+    return later_head

@@ -442,8 +442,8 @@ class Outbound:
 
     async def send_chunks(
         self, mirror: Mirror, generation: int, index: int, file_index: int, start: int, data: bytes
-    ) -> list[int]:
-        """Send chunks of a leaf that a majority of `mirror` holds, and return those that it still lacks."""
+    ) -> shard.ChunkDeliveryReply:
+        """Send chunks of a leaf that a majority of `mirror` holds."""
         digests = await self._environment.run_in_worker(lambda: compute_chunk_digests(data))
         if mirror != get_mirror(chain := self._get_chain()):
             raise UnavailableError("the log has another mirror now, which gets the entries first")
@@ -456,8 +456,7 @@ class Outbound:
             data=data,
         )
         description = _describe_chunks(message, start + count_chunks(len(data)))
-        reply = await self._call_mirror(shard.DELIVER_CHUNKS, message, chunk_digests=digests, **description)
-        return reply.indexes
+        return await self._call_mirror(shard.DELIVER_CHUNKS, message, chunk_digests=digests, **description)
 
     async def stage_model_chunks(self, index: int, file: PayloadFile, start: int, data: bytes) -> list[int]:
         """Send chunks of the model log's leaf `index`, which the mirror need not have yet."""

@@ -117,6 +117,15 @@ def test_upload_resumes_after_a_fault_at_nine_tenths(fault, peer_delay_seconds, 
 
 
 @simulate_wide_site
+async def test_receipt_arrives_with_the_reply_to_the_last_chunks(site):
+    paths = []
+    site.world.network.request_observers.append(lambda *arguments: paths.append(arguments[-1].path))
+    await commit_release(site)
+    await wait_for_receipt(site)
+    assert shard.READ_MIRROR_HEAD.path not in paths[paths.index(shard.DELIVER_CHUNKS.path) :]
+
+
+@simulate_wide_site
 async def test_relay_journals_the_chunks_that_it_sends(site):
     leader = site.find_leader()
     site.world.network.refused_links |= {(leader.name, host.name) for host in site.shards}

@@ -22,6 +22,7 @@ from egressgate.shard import replica
 from egressgate.shard.file_forwarding import ChunkForwarder
 from egressgate.shard.file_quorum import FileQuorum
 from egressgate.shard.record_log import SCRUB_INTERVAL_SECONDS
+from egressgate.shard.site_endpoints import SiteEndpoints
 from egressgate.shard.site_status import build_window_status
 from egressgate.transport.chunk_transfer import upload_chunks
 from tests.simulation.runtime.disk import EMPTY_BACKUP
@@ -236,7 +237,10 @@ async def test_only_copy_that_is_deleted_after_its_upload_is_requested_again_bef
     (file, payload), mirror = get_payload(site, index), vendor.enrolments[0].mirror
     for start in range(file.chunk_count):
         chunk = payload[file.locate_chunks(range(start, start + 1))]
-        with mock.patch.object(ChunkForwarder, "start_calls", return_value=[]):
+        with (
+            mock.patch.object(ChunkForwarder, "start_calls", return_value=[]),
+            mock.patch.object(SiteEndpoints, "_read_completed_head", return_value=None),
+        ):
             await send_chunks(vendor, site, index, start, chunk, mirror=replace(mirror, urls=mirror.urls[:1]))
     files = vendor.shards[0][0].drive.files
     del files[next(path for path in files if path.endswith(file.name))]
