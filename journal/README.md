@@ -38,6 +38,7 @@ Each bug that was found in or after 0.3.0 has its own `bugs/NAME.md`: how it sho
 - [payload-files](payload-files.md): Large payloads are files beside the log
 - [erasure](erasure.md): Retention and erasure at the site, in merges and in audits
 - [site-removal](site-removal.md): Removing a site, and auditing one without gates
+- [shard-refill](shard-refill.md): Refilling a shard replica
 - [shard-compaction](shard-compaction.md): Removing payloads from a shard
 - [payload-delivery](payload-delivery.md): Payload files from a gate to its shard
 - [model-files](model-files.md): Model versions are files, and what large Raft records still need

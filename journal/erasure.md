@@ -50,3 +50,14 @@ nine SIGKILLs during compaction, three of them of all replicas; a shard with a r
 
 Two lesser defects are in the README. A refilled gate logs erased files as lost: audits still say `erased`, and warn of `payload-lost`, because the site's own copy is gone.
 After `vendor remove-site --erase` and a restore, `model verify` exited with 75 without naming erased files, and an owner's erasure stayed `pending`.
+
+## Further seeds
+
+Five of 2,000 new `admin-erasure` seeds failed, and one of `shard-erasure`.
+
+| Failure | Cause | Fix |
+| --- | --- | --- |
+| A statement preceded the sync of a deletion | The process that unlinked the file died, and the next found nothing to delete | Each pass syncs the directory |
+| A former shard stayed `overdue` | It signs up to the date of its own last entry, and the audit expected the move's | The audit uses that shard's last receipt |
+| A site was refused during its erasure | A replica noticed only once a second that it had caught up after its start | Each request checks that |
+| A gate omitted a payload, or logged its loss (three seeds) | The shard had erased it as commanded, and a restore then took the gate's copy | The oracle permits that, only after both. An audit then needs `policy acknowledge-gap` for a journalled delivery of it |

@@ -110,7 +110,8 @@ manifests on a cluster, or `OutcomeWriter` on real NFS. The leads on overload an
 - `vendor remove-site` is untried with an offline owner key and with many removed sites.
 - A releaser learns of its site's removal only in format 3, and `releaser serve` a night late, which no test covers. An audit without gates needs its earlier state directory.
 - The history checker does not accept a gate's log without small payloads, as after a refill from a shard that erased them, or payloads that the vendor expired.
-- A shard replica without the space for a second `mirrors.log` cannot remove small payloads, and each erasure rewrites the whole log. That was timed at 346 MiB only, and never with a year of files.
+- A shard replica without the space for a second `mirrors.log` cannot remove small payloads, and each erasure rewrites the whole log. That was timed at up to 693 MiB, on a loaded machine; a year of 340 sites is 2.3 GiB.
+- A [refill](shard-refill.md) of small payloads takes six times a plain copy. Only its own tests and its benchmark have logs that are long enough for a transfer. A merge probably waits 5 s for a stopped shard that has no site.
 - An emptied shard expires payloads again only after the next merge. No test erases the payloads of a dropped branch. Erasure beside a shard replica of 0.4.0 was run once, and has no test.
 
 ## The adapter night

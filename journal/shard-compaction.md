@@ -26,3 +26,12 @@ The rewrite also strips records that no segment names, such as a dropped branch'
 | --- | --- | --- |
 | Within 0.1 s of an append | Median 1.03, up to 1.75 | 2.2 s |
 | Within 2 s of an append (chosen) | Median 0.99, from 0.59 to 1.19 | 5.5 s |
+
+Later runs erased a year of adapter files too, on three shared cores. The night began with the erasure, in the middle of the rewrite, or just before its commit.
+
+| Nights of 340 sites | `mirrors.log` | Alone | With an erasure, relative to that |
+| --- | --- | --- | --- |
+| Small (`--old-sites 100`), six pairs | 693 MiB | 2.5 to 7.1 s | Median 0.89, from 0.45 to 1.58 |
+| With adapters (`--adapter-nights`), three pairs | 346 MiB | 22 to 25 s | 0.95 to 0.98, and 0.97 to 1.14 of the shard's CPU time |
+
+The load average reached 80 during the first row, so it cannot resolve 20%. In the second, the rewrite ran without pauses while only files arrived. A file now counts like an append; that was not timed again.
