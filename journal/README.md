@@ -12,6 +12,7 @@ Each bug that was found in or after 0.3.0 has its own `bugs/NAME.md`: how it sho
 - [clip-in-the-releaser](clip-in-the-releaser.md): Rows are clipped in the releaser, not in the gate
 - [retry-safety](retry-safety.md): One record holds the charge and the noised bytes
 - [native-sampler](native-sampler.md): A native sampler for wide queries
+- [site-cost](site-cost.md): A site's CPU time and memory, from its totals to the commit
 - [block-encodings](block-encodings.md): int8 and int16 payloads
 - [weekly-queries](weekly-queries.md): The charges and withdrawals of weekly queries
 - [noise-in-advance](noise-in-advance.md): Noise in advance, for an announced release only

@@ -73,7 +73,7 @@ manifests on a cluster, or `OutcomeWriter` on real NFS. The leads on overload an
 - On 0.4.0, the simulator rediscovered four of the eight scripted bugs. In about one seed in four, a log may have forked, and [its oracle checks less](admin-simulation.md).
 - The [roster's proof](roster-proof.md) adds a round trip to `release` and `submit_totals`, so they are slower than in 0.4.0. A run inside a witness outage commits nothing, and an upgraded releaser needs an upgraded gate. The vendor's operator has no such proof of the model log's replicas.
 - Only [the load with files](payload-files-check.md) was checked independently after these redesigns. It has one site, and no move, successor or erasure.
-- At `f8111ef9`, the small night of 40 sites had a p99 of 0.224 s (0.219 to 0.248), against 0.204 s (0.197 to 0.216) with 0.4.0.
+- At `f8111ef9`, the small night of 40 sites had a p99 of 0.224 s (0.219 to 0.248), against 0.204 s (0.197 to 0.216) with 0.4.0. [The roster proof causes that](site-cost.md#the-small-night-is-still-slower-than-in-040).
 - Single-pass hashing and the spend of abandoned branches have had no independent tester, and the parametrisation of `test_stop.py` by log format no independent review.
 - `.ci/run` takes 1,415 s, close to its aim of 25 minutes.
 - Deduplication in an object store can take a second pass at the default memory limit, and was not timed there. Large Parquet objects are downloaded again for their digest.
@@ -116,6 +116,8 @@ manifests on a cluster, or `OutcomeWriter` on real NFS. The leads on overload an
 
 ## The adapter night
 
+- The native sampler's [proof](native-sampler.md#why-it-is-exact) has had no independent check, and the sampler was built only with GCC 12 on x86-64. A leader still takes [about four times](site-cost.md) its sampling, hashing and TLS, and the command's imports take 0.4 CPU seconds.
+- At `6905ad57`, `test_upload_resumes_after_a_fault_at_nine_tenths` got no receipt in 300 s after a leader's crash, with a peer delay of 0.75 or 0.8 s. A shard probably forgets a search that ends between two probes, and answers each as busy. Forwarded chunks hide that in the test.
 - With 20 sites on a loaded machine, a night took 5.1 to 6.7 s, against 4.0 to 4.7 s at the baseline.
 - `benchmarks.adapter_night` never ran with over 20 sites, or on a quiet machine. Its links were not shown to carry 1 Gbit/s in all. [Its gaps](adapter-night.md#gaps-the-largest-first) are open.
 - It lacks the steps for separate machines, a shard's power loss, a lost zone, Parquet, Arrow and bfloat16 inputs, a check of the shard's copies, and the comparison with Flower.
