@@ -1,5 +1,7 @@
 """Sends payload files after their entries. It is a task of its own, so that no entry waits for a file."""
 
+import asyncio
+import math
 from collections.abc import Callable
 from typing import NamedTuple
 
@@ -10,6 +12,10 @@ from egressgate.ledger.roster import Mirror
 from egressgate.node.backoff import Backoff
 from egressgate.signedlog.mirror_upload import upload_missing_files
 from egressgate.transport.throttling import RequestTooLargeError
+from egressgate.transport.timing import MIN_OVERDUE_SECONDS
+
+# Covers the cosignatures, the entries and the first chunk's slow start, at a round trip of 250 ms.
+MAX_PROGRESS_GAP_SECONDS = 2.0
 
 
 class _IncompleteHead(NamedTuple):
@@ -25,6 +31,7 @@ class FileDeliverer:
         self.backoff = Backoff(log.environment.random)
         self._log = log
         self._request_head = request_head
+        self._progress_time = -math.inf  # When the shard last accepted chunks.
         # All three are by generation.
         self._pending: dict[int, _IncompleteHead] = {}
         self._uploaded_heads: dict[int, MirrorHead] = {}  # Those whose listed files the shard has accepted.
@@ -46,6 +53,18 @@ class FileDeliverer:
             self._pending[generation] = _IncompleteHead(mirror, head, first_new_index)
             self._log.notify_waiters()
 
+    async def send_heartbeats(self, send_heartbeat: Callable[[float], None]) -> None:
+        """Keep a waiting releaser from hedging through the followers, while a file's delivery advances."""
+        loop = asyncio.get_running_loop()
+        start_time = loop.time()
+        while self._log.has_undelivered_file():
+            if loop.time() < max(start_time, self._progress_time) + MAX_PROGRESS_GAP_SECONDS:
+                send_heartbeat(2 * MIN_OVERDUE_SECONDS)
+            await asyncio.sleep(MIN_OVERDUE_SECONDS)
+
+    def _record_progress(self) -> None:
+        self._progress_time = asyncio.get_running_loop().time()
+
     async def deliver_forever(self) -> None:
         self._log.open_upload_connections()  # For an upload that the previous leader began.
         try:
@@ -61,7 +80,9 @@ class FileDeliverer:
     async def _upload_files(self) -> None:
         mirror, head, first_new_index = self._pending.pop(generation := next(iter(self._pending)))
         try:
-            later_head = await upload_missing_files(self._log, mirror, generation, head, first_new_index)
+            later_head = await upload_missing_files(
+                self._log, mirror, generation, head, first_new_index, self._record_progress
+            )
         except RequestTooLargeError as error:
             raise RequestTooLargeError(
                 f"raise the request body limit of the proxy (client_max_body_size in nginx) to 1 MiB: {error}"

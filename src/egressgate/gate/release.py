@@ -19,6 +19,7 @@ from egressgate.gate.totals_uploads import TotalsUploads
 from egressgate.ledger.chain import verify_chain
 from egressgate.ledger.entries import ReleaseEntry, format_plan_key, format_release_key
 from egressgate.ledger.log_state import is_payload_omitted
+from egressgate.node.waiting import open_task_scope
 from egressgate.tlog.merkle import build_inclusion_proofs
 from egressgate.transport.timing import MIN_OVERDUE_SECONDS
 
@@ -88,19 +89,23 @@ async def run_release(
     generation = max((position.generation for position in positions.values()), default=log.store.generation)
     end = max((each.index + 1 for each in positions.values() if each.generation == generation), default=0)
 
-    # 3. A replica majority cosigns the committed tree, and 4. a witness quorum cosigns that checkpoint
-    #    (`Publisher`). A crash leaves charged releases, which the next leader takes through both steps.
-    is_logged = await log.wait_as_leader(
-        lambda: log.store.heads[generation].witnessed_size >= end, deadline - loop.time()
-    )
+    with open_task_scope() as spawn:
+        if send_heartbeat is not None and log.has_undelivered_file():
+            spawn(deliverer.files.send_heartbeats(send_heartbeat))
 
-    # 5. The shard mirrors the log and signs a receipt, which is committed (`Deliverer`). A crash leaves
-    #    witnessed releases, which the next leader sends again, or a receipt, which the shard repeats.
-    if is_logged and end and request.wait_for == "delivered":
-        progress.report_commit()
-        await log.wait_as_leader(
-            lambda: log.store.heads[generation].delivered_size >= end, deadline - loop.time()
+        # 3. A replica majority cosigns the committed tree, and 4. a witness quorum cosigns that checkpoint
+        #    (`Publisher`). A crash leaves charged releases, which the next leader takes through both steps.
+        is_logged = await log.wait_as_leader(
+            lambda: log.store.heads[generation].witnessed_size >= end, deadline - loop.time()
         )
+
+        # 5. The shard mirrors the log and signs a receipt, which is committed (`Deliverer`). A crash leaves
+        #    witnessed releases, which the next leader sends again, or a receipt, which the shard repeats.
+        if is_logged and end and request.wait_for == "delivered":
+            progress.report_commit()
+            await log.wait_as_leader(
+                lambda: log.store.heads[generation].delivered_size >= end, deadline - loop.time()
+            )
 
     if not new_queries and log.store.heads[generation].delivered_size < end:
         await log.confirm_leadership()  # A later leader may have reported a receipt.

@@ -291,9 +291,12 @@ class SignedLog(Generic[State]):
 
     def open_upload_connections(self) -> None:
         """If a payload file has no receipt, start its handshakes, which take as long as its entry does."""
-        for leaf in self.store.files.leaves[-1:]:
-            if leaf.leaf_index >= self.store.heads[leaf.generation].delivered_size:
-                self._replica.outbound.open_mirror_connection(INITIAL_REQUEST_COUNT)
+        if self.has_undelivered_file():
+            self._replica.outbound.open_mirror_connection(INITIAL_REQUEST_COUNT)
+
+    def has_undelivered_file(self) -> bool:
+        heads, newest_leaves = self.store.heads, self.store.files.leaves[-1:]
+        return any(leaf.leaf_index >= heads[leaf.generation].delivered_size for leaf in newest_leaves)
 
     def notify_waiters(self) -> None:
         self._replica.changes.notify_waiters()

@@ -1,6 +1,7 @@
 """Uploads the payload files of the leaves that a mirror already holds."""
 
 import functools
+from collections.abc import Callable
 from typing import Any
 
 from egressgate.api.shard import MirrorHead
@@ -14,7 +15,12 @@ from egressgate.transport.timing import MAX_CALL_SECONDS
 
 
 async def upload_missing_files(
-    log: SignedLog[Any], mirror: Mirror, generation: int, head: MirrorHead, first_new_index: int
+    log: SignedLog[Any],
+    mirror: Mirror,
+    generation: int,
+    head: MirrorHead,
+    first_new_index: int,
+    record_progress: Callable[[], None],
 ) -> MirrorHead | None:
     """Upload what `head`, a verified prefix on `mirror`, lists. Return any later head, unverified.
 
@@ -32,6 +38,8 @@ async def upload_missing_files(
         if await is_erased(index):
             raise UnavailableError(f"the payload file of entry {index} was erased during its upload")
         reply = await log.get_mirror().send_chunks(mirror, generation, index, file_index, chunks.start, data)
+        if chunks:
+            record_progress()
         later_head = reply.head or later_head
         return reply.indexes
 
