@@ -24,6 +24,7 @@ import msgspec
 
 from benchmarks.adapter_night import links
 from benchmarks.adapter_night.arguments import add_fleet_arguments, add_night_arguments, list_fleet
+from benchmarks.adapter_night.history import check_site_histories
 from benchmarks.adapter_night.inputs import AdapterSite, count_gradient_bytes, write_days
 from benchmarks.adapter_night.machine import Machine
 from benchmarks.adapter_night.nights import run_night, start_clients
@@ -31,9 +32,8 @@ from benchmarks.adapter_night.nodes import provision_nodes, start_nodes
 from benchmarks.adapter_night.power_loss import unmount_disks
 from benchmarks.adapter_night.report import format_summary, print_night
 from benchmarks.adapter_night.roofline import compute_roofline, measure_rates
-from benchmarks.fleet_night import QUERY_COUNT, record_history
+from benchmarks.fleet_night import QUERY_COUNT
 from egressgate.cluster.control import Cluster
-from tests.history.checker import check_history
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -96,8 +96,7 @@ def run_benchmark(arguments: argparse.Namespace, stack: contextlib.ExitStack) ->
         records.append(run_night(machine, clients, index, kind, arguments, lead_seconds=lead_seconds))
         print_night(records[-1], roofline)
     results = [result for record in records for result in record.results]
-    record_history(history_file := directory / "history.jsonl", sites, results, clients)
-    report = check_history([history_file])
+    report = check_site_histories(sites, results, clients)
     print(report.format_summary())
     print(format_summary(records, roofline))
     if arguments.output:

@@ -26,6 +26,7 @@ import msgspec
 
 from benchmarks.adapter_night import comparison, links
 from benchmarks.adapter_night.arguments import add_fleet_arguments, add_night_arguments, list_fleet
+from benchmarks.adapter_night.history import check_site_histories
 from benchmarks.adapter_night.inputs import write_days
 from benchmarks.adapter_night.machine import Machine, find_interface
 from benchmarks.adapter_night.nights import (
@@ -37,9 +38,8 @@ from benchmarks.adapter_night.nights import (
 from benchmarks.adapter_night.nodes import provision_nodes, start_nodes
 from benchmarks.adapter_night.report import AdapterNightRecord, format_summary, print_night
 from benchmarks.adapter_night.roofline import Rates, Roofline, compute_roofline, measure_rates
-from benchmarks.fleet_night import QUERY_COUNT, record_history
+from benchmarks.fleet_night import QUERY_COUNT
 from egressgate.cluster.control import Cluster
-from tests.history.checker import check_history
 
 _FLEET_FILE_NAME, _SETUP_FILE_NAME = "fleet.json", "setup.json"
 
@@ -142,12 +142,9 @@ def collect_results(arguments: argparse.Namespace) -> None:
     nights = [msgspec.json.decode(content, type=AdapterNightRecord) for content in contents if content]
     results = [result for night in nights for result in night.results]
     if machine.sites:
-        (history_file := arguments.dir / "history.jsonl").unlink(missing_ok=True)
         with contextlib.ExitStack() as stack:
-            record_history(
-                history_file, machine.sites, results, start_clients(machine.sites, arguments, stack)
-            )
-        violations = list(map(str, check_history([history_file]).violations))
+            clients = start_clients(machine.sites, arguments, stack)
+            violations = list(map(str, check_site_histories(machine.sites, results, clients).violations))
         rates, core_count = load_setup(arguments.dir).rates, len(os.sched_getaffinity(0))
         local, fleet = (
             compute_roofline(sites, rates, core_count) for sites in (machine.sites, machine.fleet)
