@@ -1,7 +1,7 @@
-# The adapter night: method, first runs and gaps
+# The adapter night: method, runs and gaps
 
 **Problem.** Nothing took a fleet's adapters from files to receipts over realistic links, so the bottleneck was unknown.
-`python -m benchmarks.adapter_night` does. **It has run with at most 20 sites, on a loaded machine.** Nothing was optimised yet.
+`python -m benchmarks.adapter_night` does.
 
 ## Method
 
@@ -14,16 +14,20 @@ Ten sites, or a quarter of a small fleet, are then given 4 Mbit/s and 250 ms. Wi
 A link's queue holds one round trip, and all share 1 Gbit/s into the vendor. Traffic inside a site uses loopback.
 Connections stay open between nights, which are seconds apart. `--close-connections` is closer to a real night.
 
+**The vendor** has three zones, each with two witnesses and a replica of the shard and of the model log. Its nodes have a high CPU priority, because a real vendor does not share cores with its sites.
+The link processes have it too: `nice` ranks a process only within its session, and jitter probably ended TCP's slow start early.
+
 **Checks.** Sigma is about 9 clip norms, which hides a small site's whole sum. So each of the releaser's totals is compared with a float64 reference, to two grid steps for each contract.
 Each released value is then compared with that reference, and the adapter's errors must have the stated sigma, within 0.6%, no mean, and no component along the reference.
 At the default epsilon, that last check detects a gate that drops totals only at large sites. With `--epsilon 1e6` it does so at all. The history checker runs last.
-The adapter is read from the gate, not from the shard. `--forms command` cannot check totals.
+The shard's copy of each adapter must equal the gate's. `--forms command` cannot check totals.
 
 **Phases.** `phases.py` wraps eight coroutines in the releaser and the gate, so the product has no tracing code. Each instant belongs to one phase, and they add up to the site's time.
 Noise that is drawn during reading counts as reading. `receipt` is all that follows the last chunk. A command's start, reading and upload are `setup` or `other`, and a killed leader's open phase is `other`.
 
 **Faults** add 0.5% loss each way. When a site has sent half of its payload, its leader is killed or paused (10% of sites), or its connections are reset (another 10%).
-When the fleet has sent half, a shard replica gets SIGKILL. That keeps its page cache, so it is no power loss.
+When the fleet has sent half, a shard replica loses power until the night ends. Its packets are dropped, and its data is on a loop-mounted ext4 that is shut down without a flush,
+which in a test kept exactly the synced bytes. A **zone** night instead silences all nodes of one zone at that point, with no other fault. Their unsynced writes survive.
 
 ## The roofline
 
@@ -39,52 +43,74 @@ When the fleet has sent half, a shard replica gets SIGKILL. That keeps its page 
 | **Network:** the greater of that and the vendor's link | | **3.2 s** |
 
 The roofline is the sum, **7.5 s**, and for `releaser serve` the network alone. Sites can overlap the two stages, so the greater of them is reported too, as the stricter bound.
-The sampling rate is that of the product's own kernel in a loop, so a faster sampler also lowers the roofline. The clipping rate is that of float32.
+The table has the first sampler. The sampling rate is that of the product's own kernel in a loop, so a faster sampler also lowers the roofline. The clipping rate is that of float32.
 TCP's slow start is left out: one payload on a plain connection took 3.1 to 3.3 s on the worst link, against 2.5 s for its bytes and one round trip.
 
-## Small runs, on a loaded machine
+## 340 sites on one quiet machine
 
-`--sites 20 --contracts 130` has 2.0 GB of inputs, and a roofline of 3.26 s, or 3.03 s for `serve`. The load average was 30 to 56 on 32 cores. With 20 sites, the p99 is the maximum.
-Every night delivered everything, with no violation, and with sigma within 0.3%.
+The machine has 32 AMD EPYC cores and 128 GiB. The inputs are bfloat16 on tmpfs. Each figure is one night, in seconds, and every release was delivered.
 
-| Case | p50 of each night, s | Maximum of each night, s |
-| --- | --- | --- |
-| API | 2.8, 2.9, 2.4 | 6.7, 5.6, 5.1 |
-| API at the [baseline](adapter-baseline.md) | 2.3, 2.0, 1.9 | **4.7, 4.6, 4.0** |
-| API, directly after that run | 3.1, 2.6, 2.5 | 6.6, 5.6, 5.3 |
-| API with closed connections, epsilon 1e6 and inputs on tmpfs | 3.2, 3.2, 3.1 | 8.4, 7.5, 7.8 |
-| `releaser serve` | 1.9, 3.2, 1.9 | 5.7, 5.4, 5.1 |
-| Faults | 3.3, 3.7 | 10.6, 9.4 |
+| Commit | Case | p50 | p99 | Maximum |
+| --- | --- | --- | --- | --- |
+| `09b31098` | API | 20.0, 13.0 | 21.2, 14.3 | 21.4, 15.0 |
+| | `releaser serve` | 12.4, 9.9 | 13.9, 11.7 | 13.9, 12.0 |
+| | Faults | 14.5 | 18.3 | 18.7 |
+| | A lost zone | 13.9 | 17.1 | 17.2 |
 
-| Seconds, in the second API night | Reading | Roster proof | Totals | Noise | Replication | Cosigning | Entries | Chunks | Receipt | Rest |
-| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
-| Median site: 1 Gbit/s, 150 ms | 0.42 | 0.00 | 0.12 | 0.06 | 0.09 | 0.21 | 0.20 | **1.41** | 0.24 | 0.17 |
-| Slowest site: 4 Mbit/s, 250 ms | 0.57 | 0.00 | 0.10 | 0.04 | 0.08 | 0.34 | 0.34 | **3.69** | 0.32 | 0.07 |
+That run was stopped before its history check ended. A new virtual machine's first night is slow, probably because its host provides each page at the first access.
 
-To run the baseline, apply the commit that added this benchmark to it, make `read_payload_file` return `reader.read_gate_leaves(0, index + 1)[index][1]`, and pass `--no-phases`.
+### The same links without egressgate
 
-**Load distorts the links.** At 1 Gbit/s and 250 ms, a plain payload took 1.8 to 4.0 s, probably because jitter ended slow start. `nice` ranks a process only within its session,
-so the link processes now have their own, with a high priority. It then took 1.8 to 2.9 s. The first API row, `serve` and the faults predate that change. One connection reached only 470 Mbit/s at 20 ms.
+`benchmarks.adapter_night.comparison` times an upload from a common send time, on open connections. Flower runs in its fastest form, with resident clients and TLS. Its tensors are serialised beforehand,
+and its server has a worker for each site, because by default only 32 would send at once.
 
-## Gaps, the largest first
+| System | p50 of three rounds | p99 | Server's CPU s | Emulator's CPU s |
+| --- | --- | --- | --- | --- |
+| Plain TCP, one byte for each value | 3.0, 2.8, 2.5 | 6.2, 5.2, 5.0 | | 12 |
+| Flower, float32 | 15.4, 11.1, 11.1 | 21.7, 22.1, 20.1 | 41 to 48 | 54 |
+| Flower, int8 arrays | 3.0, 3.0, 2.9 | 5.6, 4.4, 4.7 | 9 to 11 | 12 |
 
-Figures for 340 sites are linear extrapolations of CPU time. Shared hyperthreads inflate them.
+**Any advantage over Flower comes from int8, not from the transport.** The links carry their rate: TCP's best second had 900 to 960 Mbit/s of payload, of a possible 956.
 
-1. **The shard's CPU time.** A replica spends about 35 ms on a site, twice the baseline's. That is 12 s for 340 sites, if it uses one core, against 3.2 s for the link.
-2. **The fleet's CPU time** would be about 370 s, or 11.6 s on 32 cores, against the roofline's 139 s.
+**Plain TCP misses the network's roofline of 3.2 s.** On four shared cores, the vendor's queue dropped 1.2% of the packets, and the p99 was 6.2 and 6.7 s. With a vendor link of 10 Gbit/s, it was 4.9 and 3.3 s.
 
-   | Role | Measured | For 340 sites, CPU s | Roofline, CPU s |
-   | --- | --- | --- | --- |
-   | Gate leader | 0.58 s a site, or 0.16 s with the noise drawn earlier | 197 | 98 |
-   | Reading | 5 ms a contract, at one site with 1,000 | 64 | 38 |
-   | The rest of the releaser | 0.12 s a site | 41 | 3 |
-   | Three shard replicas | 0.11 s a site | 37 | 1 |
-   | Two followers | 0.07 s a site | 24 | 1 |
+## The first full-size night collapsed
 
-3. **Chunks under faults** take 5.4 to 9.2 s at the slowest sites.
-4. **Chunks on new connections** take 4.3 to 6.0 s on the worst link, and 3.4 to 4.6 s on open ones, against 3.2 s for plain TCP. A fast link at 150 ms needs 8 to 12 round trips.
-5. **Round trips.** The entries and the receipt each take one more than at the baseline, which sent the payload with its entry. With gap 4, that probably explains why the baseline is about 1 s faster here.
-6. **The roster proof** is renewed after a read of over 2 s, which costs one round trip. In a CPU-bound fleet, most sites would pay it.
+With `--contracts 300`, it had a p99 of 107 s and 1,729 elections. A leader drew noise on one thread for each core, and those starved its own event loop. Its followers deposed it, and the next leader drew again.
+Each row is one run with a profiler, and the last two have two nights.
+
+| Variant | p99, s | Elections | Gates' CPU s |
+| --- | --- | --- | --- |
+| Unchanged | 52 | 777 | 996 |
+| Each process sees four cores | 32 | 41 | 430 |
+| The [faster sampler](native-sampler.md), which needs one thread, with paced uploads and the vendor's priority | 17.8, 15.1 | 0 | 199 |
+| The same, and no releaser ever hedges a slow request | 14.8, 12.7 | 0 | 146 |
+
+The last row overstates the cost of hedges, because the row before it ran first on a new machine. So does the second row's gain. A site sent 12 release requests with hedges, and 3 without.
+A leader now sends heartbeats while its file's delivery advances.
+
+**Wrong guesses.**
+
+- 42 sites on four cores were expected to reproduce the collapse. They had at most 8 elections, because the thread count shrank with the cores.
+- A saturated releaser postpones a hedge by at most 0.2 s. With 1 or 2 s, alternating nights of 42 sites had 6.3 to 7.5 release requests for each site, against 7.2 and 8.2, and no gain in time.
+  Four timers in ten are punctual even then, so a stall is soon confirmed. The limit stays.
+
+## Other inputs
+
+Two sites with 100 and 50 contracts, on a loaded machine. The larger has the worst link. Each row is the median of three nights, before the uploads were paced.
+
+| Input | Reading 100 contracts, s | Night, s | Roofline, s |
+| --- | --- | --- | --- |
+| Parts, float32 | 0.5 | 5.6 | 3.3 |
+| The same with the command | 0.9, with its start | 6.0 | 3.3 |
+| Parts, bfloat16 | 0.5 | 5.7 | 3.3 |
+| 270,336 values | 0.2 | 2.7 | 1.4 |
+| 4,190,208 values | 3.0 | 15.3 | 10.5 |
+
+By itself, reading took 0.52 s from parts, 0.40 s from Parquet and 0.45 s from Arrow. In those two formats a gradient must be a flat list.
+
+The [baseline](adapter-baseline.md) runs with today's `benchmarks/` and `--no-phases`, once `read_payload_copies` reads the payload from the gate's and the mirror's leaf.
+With 20 sites, its slowest took 4.0 to 4.7 s, against 5.1 to 6.7 s for the first version with chunks, which needed two more round trips.
 
 ## Fitting the inputs on a disk
 
@@ -92,12 +118,14 @@ The 12,814 gradients have 55.4 GB. All nights use one copy, whose day is renamed
 
 | Option | Judgement |
 | --- | --- |
-| **`--input-directory /dev/shm`** | The choice for a machine with 128 GB. All bytes are distinct, hashed and clipped, and the nodes still sync to the disk. It equals a warm page cache, and results must say so |
+| `--input-directory /dev/shm` | It equals a warm page cache, and the nodes still sync to the disk. With float32, 128 GiB were too little: a site's processes needed about 200 MiB |
 | A disk with 75 GB free | The same, because the files stay in the page cache |
-| `--dtype float16` | 27.7 GB. It is a real workload, but another one, with a lower roofline |
+| **`--dtype bfloat16`**, on tmpfs | The choice for 128 GiB. It has 27.7 GB, and a lower roofline |
 | Hard links between sites, or sparse files | Rejected: sites would share pages and CPU caches, and equal totals would hide a mix-up of sites |
 
 ## Separate machines
 
 A site's inputs, link and checks depend only on its index and the seed, and `report.py` needs only the sites' results. So a machine can run a slice of the sites, as in `fleet_hosts`.
-The steps that provision, route and collect such slices are not written.
+`benchmarks.adapter_night.hosts` has the steps, and `emulated_hosts/adapter-night` runs them on one machine. A site machine shapes its own links, and masquerades its sites. Nothing there limits the vendor's 1 Gbit/s.
+
+The machines share only a start time. Each triggers its faults by its own byte counters, and checks its own sites' history, which has 1.4 MB for each adapter. The roofline takes the compute of the busiest machine.
