@@ -136,8 +136,10 @@ def _recover_gate(simulation: Simulation) -> CommandResult:
                 host.restore_backup(EMPTY_BACKUP)
                 host.start_process()
                 break
-    if not cluster.groups["witnesses-0"] and "--skip-lost-witnesses" in str(result):
-        _override_lost_witnesses(simulation)  # The new witnesses have shown a loss, after the first override.
+    # The new witnesses have shown a loss after the first override, or the shard's fork prevented it.
+    needs_override = any(text in str(result) for text in ("--skip-lost-witnesses", "no witness quorum"))
+    if needs_override and not cluster.groups["witnesses-0"]:
+        _override_lost_witnesses(simulation)
     return result
 
 
