@@ -69,6 +69,7 @@ manifests on a cluster, or `OutcomeWriter` on real NFS. The leads on overload an
 - A branch that witnesses regain after a successor is not charged if 0.4.0 started that successor. Otherwise its charge ignores a higher budget that only that branch had.
 - `Owner.recover_gate` refuses a recovery that needs a new key; only the command writes one. Copying such keys to other machines, empty generations and the archive's repeated revocations ran only in the simulator.
 - After a restore loses a move, the model log still serves a reader's key that only the lost branch lists, because that branch's shard confirms it.
+- `admin` seed 5210967 fails: a former shard's branch and the gate's have each rotated the owner's key, so `gate recover` exits with 75 and asks for `--skip-former-shard`. It has no test.
 - Supersessions are untried with standard witnesses, payload files and a rolling upgrade. A former shard keeps a superseded branch, so it gets no later revocation.
 - On 0.4.0, the simulator rediscovered four of the eight scripted bugs. In about one seed in four, a log may have forked, and [its oracle checks less](admin-simulation.md).
 - The [roster's proof](roster-proof.md) adds a round trip to `release` and `submit_totals`, so they are slower than in 0.4.0. A run inside a witness outage commits nothing, and an upgraded releaser needs an upgraded gate. The vendor's operator has no such proof of the model log's replicas.
