@@ -117,8 +117,10 @@ manifests on a cluster, or `OutcomeWriter` on real NFS. The leads on overload an
 
 ## The adapter night
 
+- [At 340 sites](adapter-night.md), `releaser serve` is the furthest from its target. It uploads its totals to the gate only after the send time, which is perhaps a quarter of the fleet's CPU time until the commit.
+- `benchmarks.adapter_night.hosts` ran only on emulated hosts. The baseline, other seeds, widths and formats, and the command never ran with 340 sites. A command's own CPU time and memory are not measured.
+- A site makes nine or more TLS handshakes with itself each night, of about 5 CPU ms each. A saturated releaser still hedges a release before its commit.
+- A struct of tensors in a Parquet or Arrow file is refused, although `write_table` accepts one. The error prints the whole type, about 19 kB for 192 tensors.
+- The Kubernetes manifests' spread over zones was not tried on a cluster.
 - The native sampler's [proof](native-sampler.md#why-it-is-exact) has had no independent check, and the sampler was built only with GCC 12 on x86-64. A leader still takes [about four times](site-cost.md) its sampling, hashing and TLS, and the command's imports take 0.4 CPU seconds.
 - At `6905ad57`, `test_upload_resumes_after_a_fault_at_nine_tenths` got no receipt in 300 s after a leader's crash, with a peer delay of 0.75 or 0.8 s. A shard probably forgets a search that ends between two probes, and answers each as busy. Forwarded chunks hide that in the test.
-- With 20 sites on a loaded machine, a night took 5.1 to 6.7 s, against 4.0 to 4.7 s at the baseline.
-- `benchmarks.adapter_night` never ran with over 20 sites, or on a quiet machine. Its links were not shown to carry 1 Gbit/s in all. [Its gaps](adapter-night.md#gaps-the-largest-first) are open.
-- It lacks the steps for separate machines, a shard's power loss, a lost zone, Parquet, Arrow and bfloat16 inputs, a check of the shard's copies, and the comparison with Flower.
