@@ -13,6 +13,7 @@ from tests.simulation.admin import healing
 from tests.simulation.admin.schedule import run_steps
 from tests.simulation.admin.simulation import Simulation
 from tests.simulation.admin.steps import parse_steps
+from tests.simulation.outcome import ViolationError
 
 
 def compute_sent_rho(simulation: Simulation) -> int:
@@ -58,3 +59,21 @@ def test_branch_that_witnesses_regain_after_a_successor_is_charged_once(monkeypa
     )
     assert run_steps(0, parse_steps(steps)).counts["successors"] == 1
     assert len(charges) == 1
+
+
+@pytest.mark.xfail(strict=True, raises=ViolationError, reason="only the model log names the new shard")
+def test_lifetime_spend_counts_a_release_after_a_lost_move():
+    steps = (
+        "deploy format-1; release 6; backup b0; propose shard-1; accept; release 1; rotate-auditor; "
+        "restore b0 gate witnesses shard-0 owner; use-revoked"
+    )
+    assert run_steps(5205272, parse_steps(steps)).counts["restores of gate"] == 1
+
+
+@pytest.mark.xfail(strict=True, raises=ViolationError, reason="the auditor's copy stays on the lost branch")
+def test_lifetime_cap_changes_after_the_auditor_saw_another_roster_branch():
+    steps = (
+        "lifetime-cap 8; backup a; rotate-auditor; withdraw 2 0; restore a gate witnesses shard-0 owner; "
+        "propose shard-1; accept; restore a gate"
+    )
+    assert run_steps(5205147, parse_steps(steps)).counts["successors"] == 1
