@@ -9,6 +9,7 @@ from egressgate.gate.totals_uploads import TotalsUploads
 from egressgate.raft.driver import RaftDriver
 from egressgate.raft.file_barrier import FileBarrier
 from egressgate.shard import file_quorum
+from egressgate.shard.file_forwarding import ChunkForwarder
 from egressgate.shard.file_quorum import select_sizes
 from egressgate.signedlog.file_search import FileSearch
 from egressgate.signedlog.orphan_files import OrphanCollector
@@ -97,7 +98,9 @@ MUTATIONS.add_mutation(
 MUTATIONS.add_mutation("chunks-sent-before-entries", (Deliverer, "_send_range", send_chunks_first))
 MUTATIONS.add_mutation("entries-wait-for-files", (Deliverer, "_send_range", send_range_only_with_files))
 MUTATIONS.add_mutation(
-    "receipt-for-one-copy", (file_quorum, "select_sizes", lambda votes, _: select_sizes(votes, 1))
+    "receipt-for-one-copy",
+    (file_quorum, "select_sizes", lambda votes, _: select_sizes(votes, 1)),
+    (ChunkForwarder, "start_calls", lambda *_: []),  # Otherwise a file rarely has only one copy.
 )
 MUTATIONS.add_mutation(
     "merge-hides-unread-entries", (_ShardReader, "_check_unreceipted_entries", forget_unreceipted_entries)
