@@ -43,8 +43,9 @@ manifests on a cluster, or `OutcomeWriter` on real NFS. The leads on overload an
 - A gate hashes its files at 100 kB/s, so it finds a flipped bit in an unread file only after about three hours for each GB.
 - The list of unread withdrawal ranges is a single reply, which grows until the next merge. `model recover` looks only for the leader's absent files, not for damaged ones.
   If every copy of a version's usage file is lost, a site's first audit probably cannot pass that version.
-- Each hop waits for the whole file, so 128 MiB take 11 s on loopback, and the loss of the receiving shard replica repeats the upload. `download_payload` hashes on its client's event loop.
-- Totals of up to 128 KiB can still go to every replica on a slow link. Forwarded and relayed chunks ran only in the simulator, and no transfer ran with random packet loss.
+- 128 MiB took 11 s on loopback, and were not timed again since shard replicas forward chunks. `download_payload` hashes on its client's event loop.
+- Totals of up to 128 KiB can still go to every replica on a slow link.
+- [An upload](uplink.md) takes 11 round trips on a fast link, against 7 for plain TCP, and twice as long on a saturated link without BBR, which `site doctor` does not report. A saturated releaser's roster proof still expires before its use.
 
 ## Payload files on shards
 

@@ -1,7 +1,7 @@
 # Payload files from a gate to its shard
 
 **Order.** A shard majority stores the entries. Its head then has `receipted_size` and `missing_indexes`. A second task of the gate uploads those files
-(`/v1/deliver-chunks`), journalling each range first, and reads the head again for the receipt. With one task, a withdrawal would wait for an upload.
+(`/v1/deliver-chunks`), journalling each range first, and gets the receipt [with the last reply](uplink.md). With one task, a withdrawal would wait for an upload.
 A refill reads `/v1/mirror-chunks`, and a merge `/v1/site-chunks`. Each names a file by generation and index. Absence is an empty reply, so that no 404 can cause a logged loss.
 
 **Receipts.** Each replica reports the first leaf whose file it lacks, and copies from a peer that reports a later one. A receipt ends at the last delivered

@@ -20,7 +20,7 @@ The releaser first sends empty totals, and asks for the proof only if the gate c
 
 ## Cost
 
-- A release needs a third round trip to the vendor. `releaser serve` gets its proof with the path check, 1.5 s before it sends, if that takes under 0.75 s.
+- A release needs a third round trip to the vendor. `releaser serve` gets its proof with the path check, 1.5 s before it sends, if it arrives by then.
 - A run during an outage of the witnesses commits nothing. It ends as `pending`, as before, and must be repeated.
 - A releaser must be upgraded after its gate.
 - A client's concurrent releases share one proof. With one each, a burst of 150 at slow witnesses did not finish in 60 s; it now takes 15 s, against 12 s in 0.4.0.
