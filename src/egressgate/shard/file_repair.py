@@ -122,8 +122,8 @@ class ShardFileRepairer:
             if missing and not data:
                 await self._search_peers(logged)
                 earlier_count, missing = len(missing), await store.list_missing_chunks(logged.file)
-                is_stalled = len(missing) == earlier_count and self._quorum.silent_peers
-                if missing and logged in self._searches and not is_stalled:
+                # Only progress justifies a refusal. Otherwise each probe could start another slow search.
+                if 0 < len(missing) < earlier_count and logged in self._searches:
                     raise UnavailableError(f"payload {logged.file.sha256} is being copied from a peer")
         if not missing:
             self._file_quorum.record_arrival(logged.key, logged.generation, logged.leaf_index)

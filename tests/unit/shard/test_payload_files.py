@@ -23,6 +23,7 @@ from egressgate.shard.file_forwarding import ChunkForwarder
 from egressgate.shard.file_quorum import FileQuorum
 from egressgate.shard.record_log import SCRUB_INTERVAL_SECONDS
 from egressgate.shard.site_endpoints import SiteEndpoints
+from egressgate.shard.segments import LoggedFile
 from egressgate.shard.site_status import build_window_status
 from egressgate.transport.chunk_transfer import upload_chunks
 from tests.simulation.runtime.disk import EMPTY_BACKUP
@@ -272,6 +273,18 @@ async def test_repair_makes_no_exchange_for_a_file_that_every_replica_lacks(vend
     with mock.patch.object(FileQuorum, "exchange_sizes") as exchange_sizes:
         await asyncio.sleep(5)
     exchange_sizes.assert_not_called()
+
+
+@simulate_vendor(site_count=1)
+async def test_probe_is_answered_while_a_slow_search_finds_nothing(vendor):
+    async def search_slowly(*_arguments, **_options):
+        return await asyncio.sleep(1.5, False)
+
+    index = append_wide_night(site := vendor.sites[0])
+    logged = LoggedFile(vendor.enrolments[0].origin, 0, index, get_payload(site, index)[0])
+    with mock.patch.object(PeerFiles, "fetch_file", search_slowly):
+        missing = await vendor.shards[0][0].program.replica.file_repairer.write_chunks(logged, 0, b"")
+    assert missing == list(range(logged.file.chunk_count))
 
 
 @pytest.mark.parametrize("slow_member_ids", [(0, 1), (1, 2)])
