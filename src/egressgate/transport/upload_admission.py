@@ -9,7 +9,7 @@ from collections import OrderedDict
 from typing import Protocol
 
 # An idle loop iterates at once, so this limits only a saturated one. A slow sender reserves nothing.
-MAX_BYTES_PER_ITERATION = 2**20
+MAX_BYTES_PER_ITERATION = 256 * 2**10
 # Of the complete bodies whose requests have no reply yet, as when the disk is the bottleneck.
 MAX_UNANSWERED_BYTES = 16 * 2**20
 
