@@ -194,12 +194,13 @@ class ScriptedSite:
         backoff, missing = Backoff(self._random), None
         while head.receipted_size is not None:
             with contextlib.suppress(UnavailableError):
+                self._later_head = None
                 for index in head.missing_indexes:
                     send = functools.partial(self._send_range, index)
                     await upload_chunks(
                         self._files[index][0], send, MAX_CALL_SECONDS, missing, fails_fast=True
                     )
-                head = await self._outbound.fetch_mirror_head(0, self._chain)
+                head = self._later_head or await self._outbound.fetch_mirror_head(0, self._chain)
             if head.receipted_size is not None:
                 missing = ()
                 await backoff.wait_after_failure()
@@ -208,7 +209,11 @@ class ScriptedSite:
     async def _send_range(self, index: int, chunks: range) -> list[int]:
         file, payload = self._files[index]
         data = bytes(payload[file.locate_chunks(chunks)])
-        return await self._outbound.send_chunks(self._chain.enrolment.mirror, 0, index, 0, chunks.start, data)
+        reply = await self._outbound.send_chunks(
+            self._chain.enrolment.mirror, 0, index, 0, chunks.start, data
+        )
+        self._later_head = reply.head or self._later_head
+        return reply.indexes
 
     def _append_releases(self, release_count: int, witness_count: int) -> tuple[int, Note]:
         """Return the size of the log at the previous call, and its new checkpoint."""

@@ -8,7 +8,9 @@ from pathlib import Path
 import pytest
 
 
-@pytest.mark.parametrize("options", [["night"], ["night", "--baseline"], ["deliveries", "--deliveries", "2"]])
+@pytest.mark.parametrize(
+    "options", [["night", "--rank", "2"], ["night", "--baseline"], ["deliveries", "--deliveries", "2"]]
+)
 def test_every_scripted_site_gets_its_receipt(options: list[str]) -> None:
     command = [sys.executable, "-m", "benchmarks.vendor_load", *options]
     command += ["--sites", "12", "--clients", "2", "--rounds", "1"]
