@@ -22,8 +22,8 @@ from egressgate.shard import replica
 from egressgate.shard.file_forwarding import ChunkForwarder
 from egressgate.shard.file_quorum import FileQuorum
 from egressgate.shard.record_log import SCRUB_INTERVAL_SECONDS
-from egressgate.shard.site_endpoints import SiteEndpoints
 from egressgate.shard.segments import LoggedFile
+from egressgate.shard.site_endpoints import SiteEndpoints
 from egressgate.shard.site_status import build_window_status
 from egressgate.transport.chunk_transfer import upload_chunks
 from tests.simulation.runtime.disk import EMPTY_BACKUP
