@@ -25,12 +25,12 @@ from egressgate.signedlog.features import FeatureNegotiator
 from egressgate.signedlog.mirror_link import MirrorLink
 from egressgate.signedlog.orphan_files import SWEEP_INTERVAL_SECONDS
 from egressgate.transport.interfaces import Request, Response
-from tests.simulation.runtime.host import Host
-from tests.simulation.runtime.loop import get_loop_seconds, wait_until
+from tests.simulation.runtime.host import Host, World
+from tests.simulation.runtime.loop import get_loop_seconds, run_simulation, wait_until
 from tests.simulation.system.clients import SiteClients, create_auditor
 from tests.simulation.system.deployment import PLAN, Deployment
 from tests.simulation.test_model_recovery import Operator, restore_hosts
-from tests.simulation.test_system import simulate_deployment, wait_until_ready
+from tests.simulation.test_system import START_TIME_SECONDS, simulate_deployment, wait_until_ready
 
 MODEL_SIZE_BYTES = 4 * 2**20
 FROZEN_TENSOR = np.random.default_rng(0).random(MODEL_SIZE_BYTES // 8)
@@ -91,6 +91,27 @@ def interrupt_transfer(deployment: Deployment, path: str, inject_fault: Callable
             inject_fault(server)
 
     deployment.world.network.response_observers.append(check_progress)
+
+
+def test_sites_pull_from_different_replicas() -> None:
+    async def pull_at_each_site() -> None:
+        deployment, servers = Deployment(World(0, START_TIME_SECONDS), site_count=3, replica_count=3), set()
+
+        def record_server(_client: str, server: str, request: Request, _: Response) -> None:
+            if request.path == model_log.READ_MODEL_CHUNKS.path:
+                servers.add(server)
+
+        for host in deployment.hosts:
+            host.start_process()
+        await start_with_large_version(deployment)
+        await asyncio.sleep(10)
+        deployment.world.network.response_observers.append(record_server)
+        with contextlib.ExitStack() as cleanup:
+            for site in deployment.sites:
+                await create_auditor(deployment, site, cleanup).pull_model()
+        assert len(servers) == 3
+
+    run_simulation(pull_at_each_site())
 
 
 @simulate_deployment
