@@ -18,6 +18,11 @@ class _UnsentBody:
     writers: set["ReplyWriter"] = field(default_factory=set)
 
 
+# When a fleet fills a server's link, BBR takes a larger share than CUBIC. Only distant clients need that.
+# See journal/fleet-pull.md.
+MIN_BBR_ROUND_TRIP_SECONDS = 0.1
+
+
 class UnsentReplies:
     """The large bodies that one server is writing. Equal ones, such as those of a model, share one copy."""
 
@@ -85,7 +90,7 @@ class ReplyWriter:
         if len(body) <= SLICE_SIZE_BYTES:
             self.transport.write(prefix + body + suffix)
             return
-        enable_pacing(self.transport.get_extra_info("socket"))
+        enable_pacing(self.transport.get_extra_info("socket"), MIN_BBR_ROUND_TRIP_SECONDS)
         view = memoryview(self._unsent.add_body(self, body))
         first, *middle, last = (
             view[start : start + SLICE_SIZE_BYTES] for start in range(0, len(body), SLICE_SIZE_BYTES)

@@ -158,14 +158,16 @@ def read_transfer_state(tcp_socket: ConnectionSocket) -> TransferState:
     )
 
 
-def enable_pacing(tcp_socket: ConnectionSocket) -> None:
+def enable_pacing(tcp_socket: ConnectionSocket, min_bbr_round_trip_seconds: float = 0.0) -> None:
     """Prepare a distant connection for large bodies. journal/uplink.md has the measurements.
 
     A body would otherwise leave as one burst, which overflows a slow link's queue. Any finite maximum rate
     makes the kernel pace. BBR also keeps its rate under loss, but a host may not allow it.
     """
-    if read_transfer_state(tcp_socket).min_round_trip_seconds >= MIN_PACED_ROUND_TRIP_SECONDS:
-        set_socket_option(tcp_socket, socket.IPPROTO_TCP, socket.TCP_CONGESTION, b"bbr")
+    round_trip_seconds = read_transfer_state(tcp_socket).min_round_trip_seconds
+    if round_trip_seconds >= MIN_PACED_ROUND_TRIP_SECONDS:
+        if round_trip_seconds >= min_bbr_round_trip_seconds:
+            set_socket_option(tcp_socket, socket.IPPROTO_TCP, socket.TCP_CONGESTION, b"bbr")
         set_socket_option(tcp_socket, socket.SOL_SOCKET, SO_MAX_PACING_RATE, 2**31 - 1)
 
 
