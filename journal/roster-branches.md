@@ -44,6 +44,7 @@ The file's name has a digest of the branches, so a repeated command builds the s
 if only the other branch rotated it, because it signs the supersession. The test of who had authorized a branch is deleted.
 
 The gate starts the successor only once each running replica has its new keys and a certificate that stays valid. A thief's serials therefore lock no replica out.
+They do block the recovery if they cover a majority, which the deleted test of authorization prevented. That is an open bug.
 
 A witnessed branch that only the archive held lost its revocations too, with advice to repeat them. The same rule now applies, in an ordinary roster if no successor starts.
 The branch stays in `lost-branches/` until then, because copying the keys always interrupts the command.

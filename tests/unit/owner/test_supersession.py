@@ -173,6 +173,19 @@ def test_successor_adopts_no_key_that_only_a_revoked_owner_key_authorized(
     assert roster.owner_key == chain.roster.owner_key
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a successor keeps the serials of every branch")
+def test_revoked_owner_key_cannot_revoke_the_certificate_of_every_replica(tmp_path: Path) -> None:
+    """The gate refuses a successor that revokes a running replica, so no majority could start this one."""
+    chain = sign_rotation(site := SiteLogBuilder())
+    write_key_file(tmp_path / "owner.key", NEXT_OWNER_KEY)
+    replicas = tuple(replace(each, serial=2**53 - 1) for each in chain.roster.replicas)
+    branches = [(*site.ledger.chain.notes, site.sign_roster(replicas=replicas))]
+    roster = supersede_branches(
+        Signer(tmp_path, tmp_path), chain, build_next_roster(chain), branches, bind_key_files(tmp_path)
+    )
+    assert roster.replicas == chain.roster.replicas
+
+
 @simulate_vendor()
 async def test_shard_leaves_a_branch_only_for_its_newest_owner_key(vendor: SimulatedVendor) -> None:
     await vendor.deliver_log(site := vendor.sites[0])
