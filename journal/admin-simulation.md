@@ -92,9 +92,12 @@ instead of restoring a backup, so it does not test the error's advice literally.
 After these changes, 200 new seeds passed. In 47 of them a log may still have forked, and such a seed is not checked for accusations, nor for losses if the log is the site's.
 That is the oracle's largest gap. It also does not see a release that only the current shard keeps, because the audit reads it there.
 
-Two later corrections have had no independent check. The oracle kept its map from a shard's indexes to releases across a restore of that shard. A receipt for the restored branch
+One later correction has had no independent check. The oracle kept its map from a shard's indexes to releases across a restore of that shard. A receipt for the restored branch
 then made the shard a holder of a release that no disk had. A backup now includes that map.
-And a checkpoint of the model log got its holders when a witness replied, so a restore of both holders during the request went unseen. It now gets them when it is sent.
+
+A checkpoint of the model log got its holders when a witness replied, so a restore of both holders during the request went unseen. It now gets them when it is sent.
+An independent reviewer (a model) accepted that, because a loss still counts only once a witness has cosigned. It also accepted the exemptions for payloads that an erasure and a restore leave nowhere.
+One of them trusted the audit's own `vendor_copy`, and now also needs a command that the oracle saw.
 
 ## What the redesign removed
 

@@ -11,3 +11,6 @@ The shard, the registry and the model log are the same in both cases when the re
 and the last one's delivery equals the others'. Only the vendor can declare its plans, and `site_quota_mib` is that declaration.
 
 For the sites that a shard knows, [a rule exists](bugs/one_site_fills_shard_disk.md). A gate delivers its first entries when it starts, so those are all that are running.
+
+An independent reviewer (a model) agrees for sites that are enrolled later. The argument does not cover an enrolled site whose gate has not started, which the registry lists, so `test_disk_shares.py` now has that case too.
+The former expected failure would still fail: its small site needed about 5% of a disk of 256 KiB, and the rule promises 2%.

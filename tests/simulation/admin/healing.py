@@ -245,6 +245,7 @@ def _check_deliveries(simulation: Simulation, expected_digests: set[str]) -> Non
             for each in releases
             if simulation.counts["restores of gate"]
             and (each["delivery"], each["vendor_copy"]) == ("lost", "erased")
+            and (simulation.oracle.has_removal_command or simulation.oracle.may_erase(each["window"]))
         }
         if all(deliveries.get(digest) == "delivered" for digest in expected_digests - lost_digests):
             return

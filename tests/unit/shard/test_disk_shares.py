@@ -51,8 +51,14 @@ async def deliver_until_refused(vendor, site, dimension):
             start, site.time_seconds = head.size, site.time_seconds + 86_400
 
 
-@pytest.mark.parametrize(("dimension", "capacity_mib"), [(2048, 4), (4096, 8)], ids=["entries", "files"])
-def test_several_sites_leave_disk_space_for_another_and_for_a_merge(dimension, capacity_mib, monkeypatch):
+@pytest.mark.parametrize(
+    ("dimension", "capacity_mib", "started_site_count"),
+    [(2048, 4, 7), (4096, 8, 7), (2048, 4, 0)],
+    ids=["entries", "files", "gates-start-in-sequence"],
+)
+def test_several_sites_leave_disk_space_for_another_and_for_a_merge(
+    dimension, capacity_mib, started_site_count, monkeypatch
+):
     # A plan's minimum charge is negligible on a real disk, and would decide every refusal on these.
     monkeypatch.setattr("egressgate.shard.store.count_plan_charge", lambda _: 0)
 
@@ -62,7 +68,7 @@ def test_several_sites_leave_disk_space_for_another_and_for_a_merge(dimension, c
         for host in vendor.shards[0]:
             host.drive.capacity_bytes = capacity_mib << 20
         await restart_shard(vendor)
-        for site in vendor.sites:  # A gate delivers its first entries when it starts.
+        for site in vendor.sites[:started_site_count]:  # A gate delivers its first entries when it starts.
             await vendor.deliver_log(site)
         for site in large_sites:
             await deliver_until_refused(vendor, site, dimension)
