@@ -63,3 +63,17 @@ A value that it accepts is more probably large than others, so an observer of th
 For 16 sigmas up to 2^50, it puts U directly below and above p, at up to 212 digits and k up to 160, against a Taylor series in integers. `test_noise.py` compares the statistics with OpenDP and the exact probabilities.
 
 The first file detected each of 12 mutations, among them a narrower undecided range, a coefficient off by 2^-22, overlapping bit fields, a doubled zero, 0.693 for 0.694, and a fixed precision.
+
+## Independent check
+
+A reviewer (a model) who wrote none of the code compared the proof with it, and found no defect in the sampler or the block encoder.
+
+| Check | Result |
+| --- | --- |
+| A separate implementation, with its own ChaCha20 and 113-bit floats | The same 5.0 billion samples for 12 sigmas from 1 to 2^50, and for 9,000 random sigmas and lengths. Both streams match the first two vectors of RFC 8439, A.1 |
+| Those samples against the exact probabilities: histograms, low bytes, and correlations at 11 lags up to 16,384 | Each statistic was within 2.6 standard deviations |
+| Nine builds: GCC 12 and Clang 23, `-O0` to `-O3`, SSE2 to AVX-512, and UBSan | No wrong decision among 238,400 proposals beside their thresholds. The encoder matched rational arithmetic at each exponent's limit |
+| Two sites, seven nights and three encodings on a cluster, with ten leaders killed during a release | Standard deviations were 0.996 to 1.002 sigma, and no two payloads correlated. Every retry returned the same index and digest, and was charged once. No unlogged payload reached a shard, and no disk had the sampled totals or noise |
+| 38 million values from threads and forked processes | One repeated value, where 0.27 are expected |
+
+The ChaCha20 key is freed without being overwritten, and determines all the noise of its call. The threat model states that keys are not erased.

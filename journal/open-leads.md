@@ -71,6 +71,7 @@ manifests on a cluster, or `OutcomeWriter` on real NFS. The leads on overload an
 - `Owner.recover_gate` refuses a recovery that needs a new key; only the command writes one. Copying such keys to other machines, empty generations and the archive's repeated revocations ran only in the simulator.
 - After a restore loses a move, the model log still serves a reader's key that only the lost branch lists, because that branch's shard confirms it.
 - `admin` seed 5210967 fails: a former shard's branch and the gate's have each rotated the owner's key, so `gate recover` exits with 75 and asks for `--skip-former-shard`. It has no test.
+- The `admin` oracle wrongly reports `payload-omitted-without-command` for a declined payload that a restore lost: seed 5101661, `propose shard-1; backup b0; remove-site; release 0; restore b0 gate; accept`. Every other check passes.
 - Supersessions are untried with standard witnesses, payload files and a rolling upgrade. A former shard keeps a superseded branch, so it gets no later revocation.
 - On 0.4.0, the simulator rediscovered four of the eight scripted bugs. In about one seed in four, a log may have forked, and [its oracle checks less](admin-simulation.md).
 - The [roster's proof](roster-proof.md) adds a round trip to `release` and `submit_totals`, so they are slower than in 0.4.0. A run inside a witness outage commits nothing, and an upgraded releaser needs an upgraded gate. The vendor's operator has no such proof of the model log's replicas.
@@ -123,5 +124,5 @@ manifests on a cluster, or `OutcomeWriter` on real NFS. The leads on overload an
 - A site makes nine or more TLS handshakes with itself each night, of about 5 CPU ms each. A saturated releaser still hedges a release before its commit.
 - A struct of tensors in a Parquet or Arrow file is refused, although `write_table` accepts one. The error prints the whole type, about 19 kB for 192 tensors.
 - The Kubernetes manifests' spread over zones was not tried on a cluster.
-- The native sampler's [proof](native-sampler.md#why-it-is-exact) has had no independent check, and the sampler was built only with GCC 12 on x86-64. A leader still takes [about four times](site-cost.md) its sampling, hashing and TLS, and the command's imports take 0.4 CPU seconds.
+- The [native sampler](native-sampler.md#independent-check) has run only on x86-64. A leader still takes [about four times](site-cost.md) its sampling, hashing and TLS, and the command's imports take 0.4 CPU seconds.
 - At `6905ad57`, `test_upload_resumes_after_a_fault_at_nine_tenths` got no receipt in 300 s after a leader's crash, with a peer delay of 0.75 or 0.8 s. A shard probably forgets a search that ends between two probes, and answers each as busy. Forwarded chunks hide that in the test.
