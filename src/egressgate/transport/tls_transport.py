@@ -98,6 +98,8 @@ class TlsTransport(asyncio.Transport, asyncio.BufferedProtocol):
         self._partial_record = bytes(data[start:])
         if (plaintext := b"".join(parts)) and not self._is_closing:
             self._protocol.data_received(plaintext)
+        elif self._low_water_bytes > 1:  # `_partial_record` has grown, so fewer bytes are still to arrive.
+            self.expect_plaintext(self._read_size_bytes - _HEADER_BYTES - _MAX_CIPHERTEXT_BYTES)
         if has_ended:
             if not self._is_closing:
                 self._protocol.eof_received()
