@@ -54,3 +54,13 @@ A window of 1 s did not reduce those drops, and one of 0.5 s took 17 s.
 At most a quarter of a file is in flight, which for an adapter is two requests of one chunk. A link of 1 Gbit/s and 150 ms therefore takes 1.7 s, against 1.1 to 1.2 s for plain TCP and 1.6 s before the pacing.
 A shard also gets nine requests with chunks from each site. With a `TransferWindow()` in `upload_missing_files`, a burst of 340 scripted sites took 7.3 s instead of 10.5 s,
 and the shard 54 instead of 72 CPU ms for each. A reset could then repeat most of a file, so the limit stays.
+
+## Whole nights
+
+These are `benchmarks.adapter_night --sites 8`, with each night's maximum in seconds. The runs did not alternate, and the later ones include that day's gains in the gates and the shard.
+
+| Case | Before | After |
+| --- | --- | --- |
+| `releaser serve` on closed connections; the roofline is 3.03 s | 7.4, 6.7 | 4.6, 4.0, 4.1 |
+| Faults | 12.4, 8.7 | 6.3, 7.1 |
+| A lost zone | 10.4 | 5.6 |
