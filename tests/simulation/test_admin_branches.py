@@ -42,3 +42,10 @@ def test_lifetime_spend_counts_the_releases_of_a_later_generation_on_another_bra
         "rotate-auditor; release 1", f"release 6; {SUCCESSOR_STEPS}; skip-days 100; release 0; restore b gate"
     )
     assert run_steps(1, parse_steps(steps)).counts["successors"] == 2
+
+
+def test_recovery_reads_a_former_shard_after_both_branches_rotated_the_owner_key():
+    steps = format_fork_steps(
+        "release 4; rotate-owner; wait 1", "rotate-owner; propose shard-1; accept; restore b shard-0; recover"
+    )
+    assert run_steps(1, parse_steps(steps)).counts["successors"] == 1

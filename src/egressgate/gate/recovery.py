@@ -51,7 +51,7 @@ async def recover_from_chain(log: GateLog, request: ChainRecoveryRequest) -> Cha
     """Copy the missing leaves back from the shards, and report whether the log needs a successor."""
     await log.confirm_leadership()
     refiller, archived = log.refiller, _accept_archive(log, request.roster_notes)
-    refiller.skips_lost_witnesses = request.skips_lost_witnesses
+    refiller.skips_lost_witnesses, refiller.owner_keys = request.skips_lost_witnesses, request.owner_keys
     if request.acknowledged_checkpoint is not None:
         with refuse_invalid_entry():
             checkpoint = parse_checkpoint(parse_note(request.acknowledged_checkpoint).text)

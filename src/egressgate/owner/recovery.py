@@ -176,13 +176,15 @@ def _append_needed_link(session: LogSession, refill: gate.RecoveryReply) -> Rost
 async def _request_refill(
     session: LogSession, skips_former_shard: bool, skips_lost_witnesses: bool
 ) -> gate.RecoveryReply:
-    chain = session.archive.find_chain()
+    chain, owner_keys = session.archive.find_chain(), session.signer.list_verifier_keys()
     request = gate.ChainRecoveryRequest(
         roster_notes=chain.notes if chain else (),
         skips_former_shard=skips_former_shard,
         skips_lost_witnesses=skips_lost_witnesses,
         # Without witnesses, a gate that nothing else halts cannot finish its check.
         acknowledged_checkpoint=await _find_lost_checkpoint(session) if skips_lost_witnesses else None,
+        # A gate of 0.4.0 rejects the field, so it is omitted for a directory with only the current key.
+        owner_keys=() if chain is None or owner_keys == (chain.roster.owner_key,) else owner_keys,
     )
     reply = (await session.call_endpoint(gate.RECOVER_FROM_CHAIN, request)).recovery
     # If the witnesses and the mirror were restored too, only an archived acknowledgement proves the loss.

@@ -101,6 +101,14 @@ class Signer:
             logger.warning("a key file is ignored: %s", message)
         return None
 
+    def list_verifier_keys(self) -> tuple[str, ...]:
+        """Return the verifier key of each usable file in `key_directory`. `find_key` reports the others."""
+        keys = []
+        for path in list_key_files(self.key_directory):
+            with contextlib.suppress(InputError):
+                keys.append(load_message_signer(path).verifier.encode())
+        return tuple(dict.fromkeys(keys))
+
     def register_key(self, key: str | TokenKey) -> str:
         """Return the verifier key of an offline key, or of a token's key, which then signs commands."""
         if isinstance(key, str):

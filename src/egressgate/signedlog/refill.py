@@ -98,6 +98,7 @@ class Refiller:
         self._refill_publisher: Publisher[Any] | None = None  # Identifies the term of the last refill.
         self.archived_notes: RosterNotes = ()  # Of the last recovery. The owner logs the lost ones again.
         self.skips_lost_witnesses = False  # Of the last recovery.
+        self.owner_keys: tuple[str, ...] = ()  # Of the last recovery's request.
 
     def has_refilled(self) -> bool:
         """Return whether a refill has finished in this term of leadership."""
@@ -322,9 +323,15 @@ class Refiller:
         if has_left and epoch and branch.rosters[epoch - 1].owner_key != chain.roster.owner_key:
             # That key alone cannot obtain the cosignatures of the log's own witnesses.
             notes = await fetch_unlogged_checkpoints(replica, chain, mirror)
-            is_owner_known = any(each.owner_key == branch.roster.owner_key for each in chain.rosters)
-            if not (is_owner_known and any(has_quorum_cosignatures(chain, note) for note in notes)):
+            if not any(has_quorum_cosignatures(chain, note) for note in notes):
                 return False
+            # A kept branch halts the log until its newest owner key has signed a supersession.
+            if branch.roster.owner_key not in {*self.owner_keys, *(each.owner_key for each in chain.rosters)}:
+                raise VerificationError(
+                    "roster-fork",
+                    f"{mirror.shard} holds a roster branch that ends with the owner key "
+                    f"{branch.roster.owner_key}; if you have that key, add it to the owner's key_directory",
+                )
         return await self._keep_shard_chain(mirror, branch)
 
     async def _find_accepted_chain(
