@@ -49,3 +49,11 @@ def test_recovery_reads_a_former_shard_after_both_branches_rotated_the_owner_key
         "release 4; rotate-owner; wait 1", "rotate-owner; propose shard-1; accept; restore b shard-0; recover"
     )
     assert run_steps(1, parse_steps(steps)).counts["successors"] == 1
+
+
+def test_successor_keeps_a_lost_roster_that_only_the_witnesses_of_an_override_hold():
+    steps = (
+        "backup a; revoke-releaser; down witnesses 123; set-witnesses 1; destroy-witnesses; "
+        "restore a gate shard-0 owner"
+    )
+    assert run_steps(1, parse_steps(steps)).counts["successors"] == 1

@@ -45,6 +45,7 @@ from egressgate.signedlog.rollback_check import (
     describe_difference,
     drop_stale_reports,
     has_current_signatures,
+    list_unlisted_reports,
 )
 from egressgate.signedlog.shard_branches import fetch_shard_chain, fetch_unlogged_checkpoints
 from egressgate.tlog.checkpoint import Checkpoint
@@ -183,8 +184,14 @@ class Refiller:
 
     async def discard_abandoned_rosters(self, chain: RosterChain) -> None:
         """Truncate the log before its first roster that `chain` has replaced."""
-        store = self._replica.store
+        store, publisher = self._replica.store, self._get_publisher()
         while (epoch := find_fork_epoch(chain.notes, store.state.roster_notes)) is not None:
+            # No later round asks a witness that only a discarded roster lists.
+            for report in list_unlisted_reports(
+                chain, publisher.rollback.reports if publisher.rollback else []
+            ):
+                source = f"the {report.source.removeprefix('the ')}"
+                publisher.keep_report(dataclasses.replace(report, source=source))
             await self.copier.discard_leaves(store.generation, store.find_roster_index(epoch) or 0)
 
     async def discard_abandoned_successor(self, state: LogState) -> None:

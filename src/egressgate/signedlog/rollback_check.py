@@ -216,6 +216,16 @@ def find_forked_mirror(rollback: Rollback, store: LogView[Any]) -> Checkpoint | 
     return max(reports, key=lambda report: report.generation).checkpoint if reports else None
 
 
+def list_unlisted_reports(chain: RosterChain, reports: list[Report]) -> list[Report]:
+    """Return the reports that contain `chain`, from witnesses that no roster of `chain` lists."""
+    listed_keys = {key for roster in chain.rosters for key in roster.list_witness_keys()}
+    return [
+        report
+        for report in reports
+        if report.witness_key not in {None, *listed_keys} and chain.notes[-1] in report.chain.notes
+    ]
+
+
 def drop_stale_reports(store: LogStore[Any], reports: list[Report]) -> list[Report]:
     """Return `reports` without those of a superseded branch, or of a minority with an abandoned one."""
     reports = [report for report in reports if not store.state.chain.supersedes_branch(report.chain)]
@@ -227,6 +237,12 @@ def drop_stale_reports(store: LogStore[Any], reports: list[Report]) -> list[Repo
     later_chains = [each.chain for each in differing if each.chain.notes[: len(chain.notes)] == chain.notes]
     keys = [report.witness_key for report in differing]
     if any(intersects_every_quorum(each.roster, keys) for each in (chain, store.state.chain, *later_chains)):
+        return reports
+    # A roster change offers its new witnesses only a checkpoint that a quorum has cosigned.
+    if (
+        len({each.witness_key for each in list_unlisted_reports(store.state.chain, differing)})
+        >= MIN_CLAIM_COUNT
+    ):
         return reports
 
     def is_stale(report: Report) -> bool:
