@@ -56,8 +56,10 @@ The machine has 32 AMD EPYC cores and 128 GiB. The inputs are bfloat16 on tmpfs.
 | | `releaser serve` | 12.4, 9.9 | 13.9, 11.7 | 13.9, 12.0 |
 | | Faults | 14.5 | 18.3 | 18.7 |
 | | A lost zone | 13.9 | 17.1 | 17.2 |
+| `dda4de89` | API | 15.7, 12.4 | 16.8, 13.2 | 17.1, 13.6 |
 
-That run was stopped before its history check ended. A new virtual machine's first night is slow, probably because its host provides each page at the first access.
+The first run was stopped before its history check ended. The second had no violation, a roofline of 5.0 s, and at most 60 GiB in its processes.
+A new virtual machine's first night is slow, probably because its host provides each page at the first access.
 
 ### The same links without egressgate
 
