@@ -382,8 +382,9 @@ class SiteEndpoints:
     ) -> _AuthorizedRead:
         """Return the requested log as a majority holds it, if that state's roster admits `signer`."""
         request_chain = verify_chain(request.expand_notes(self._find_chain))
-        snapshot = await self._replica.confirm_state(request_chain.enrolment.origin)
-        chain = self._select_chain(request_chain.notes, snapshot, accepts_former_site, accepts_read_grant)
+        snapshot, chain = await self._confirm_site(
+            request_chain.notes, None, accepts_former_site, accepts_read_grant
+        )
         if not (is_replica := signer in chain.roster.list_replica_keys()):
             self._select_chain(chain.notes, snapshot)  # Only a recovery needs a former shard's copy.
         authorize_reader(chain, signer)
@@ -396,11 +397,15 @@ class SiteEndpoints:
         return self._store.get_snapshot(key).chain
 
     async def _confirm_site(
-        self, roster_notes: RosterNotes, record: bytes | None, accepts_former_site: bool = False
+        self,
+        roster_notes: RosterNotes,
+        record: bytes | None,
+        accepts_former_site: bool = False,
+        accepts_read_grant: bool = False,
     ) -> tuple[Snapshot, RosterChain]:
         key = verify_chain(roster_notes).enrolment.origin
         snapshot = await self._replica.confirm_state(key, record)
-        return snapshot, self._select_chain(roster_notes, snapshot, accepts_former_site)
+        return snapshot, self._select_chain(roster_notes, snapshot, accepts_former_site, accepts_read_grant)
 
     async def _require_loaded(self) -> None:
         self._replica.log.require_loaded()

@@ -71,12 +71,12 @@ def drop_any_diverged_branch(attempt: quorum._Round) -> bool:
 
 
 async def confirm_with_stale_chain(
-    endpoints: SiteEndpoints, notes: RosterNotes, record: bytes | None, accepts_former_site: bool = False
+    endpoints: SiteEndpoints, notes: RosterNotes, record: bytes | None, *args: bool, **kwargs: bool
 ) -> tuple[Snapshot, RosterChain]:
     chain = endpoints._select_chain(
-        notes, endpoints._store.get_snapshot(verify_chain(notes).enrolment.origin), accepts_former_site
+        notes, endpoints._store.get_snapshot(verify_chain(notes).enrolment.origin), *args, **kwargs
     )
-    return (await _confirm_site(endpoints, notes, record, accepts_former_site))[0], chain
+    return (await _confirm_site(endpoints, notes, record, *args, **kwargs))[0], chain
 
 
 def trust_first_listing(verification: Verification, peer_id: int, keys: list[str]) -> None:
