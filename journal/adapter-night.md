@@ -131,3 +131,6 @@ A site's inputs, link and checks depend only on its index and the seed, and `rep
 `benchmarks.adapter_night.hosts` has the steps, and `emulated_hosts/adapter-night` runs them on one machine. A site machine shapes its own links, and masquerades its sites. Nothing there limits the vendor's 1 Gbit/s.
 
 The machines share only a start time. Each triggers its faults by its own byte counters, and checks its own sites' history, which has 1.4 MB for each adapter. The roofline takes the compute of the busiest machine.
+
+**The question for them.** On 32 cores, the first 7 s of a night are CPU-bound, `serve` takes over twice as long as plain TCP, and float32 inputs do not fit in memory.
+How much of that remains when sites and the vendor share no cores, and is the shard's one core then the limit? Three vendor machines and twelve site machines, of eight cores each, leave under 2 s of CPU time for each core.
