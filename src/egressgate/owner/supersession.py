@@ -7,7 +7,7 @@ from typing import Literal
 from msgspec.structs import replace
 
 from egressgate.errors import InputError
-from egressgate.ledger.abandoned_branches import list_revoked_readers
+from egressgate.ledger.abandoned_branches import find_fork_epoch, list_revoked_readers
 from egressgate.ledger.canonical import compute_digest
 from egressgate.ledger.chain import RosterChain, RosterNotes, verify_chain
 from egressgate.ledger.revocation import (
@@ -25,6 +25,7 @@ KeyKind = Literal["replica", "log", "auditor", "owner"]
 # Returns the roster with a new key of that kind and member ID. Equal labels give the same key.
 ReplaceKey = Callable[[Roster, KeyKind, int, str], Roster]
 _KeyHolder = tuple[KeyKind, int]  # The member ID is 0 except for a replica.
+_MAX_UNAUTHORIZED_SERIAL = 2**52  # Later certificates need higher serials, of at most 18 digits.
 
 
 def refuse_new_key(_roster: Roster, kind: KeyKind, _member_id: int, _label: str) -> Roster:
@@ -42,7 +43,7 @@ def supersede_branches(
     lost_branches: Sequence[RosterNotes] = (),
 ) -> Roster:
     """Return `roster` with a supersession of each of `branches`, and the revocations of all branches."""
-    roster = repeat_revocations(signer, chain, roster, [*branches, *lost_branches], replace_key)
+    roster = repeat_revocations(signer, chain, roster, lost_branches, replace_key, reported_branches=branches)
     return add_supersessions(signer, chain, roster, list(map(verify_chain, branches)))
 
 
@@ -52,13 +53,51 @@ def repeat_revocations(
     roster: Roster,
     branches: Sequence[RosterNotes],
     replace_key: ReplaceKey,
+    *,
+    reported_branches: Sequence[RosterNotes] = (),
 ) -> Roster:
-    """Return `roster`, which follows `chain`, without any key or certificate that a branch has revoked."""
-    branch_chains = [verify_chain(notes).verify_anchor(chain.anchor) for notes in dict.fromkeys(branches)]
+    """Return `roster`, which follows `chain`, without any key or certificate that a branch has revoked.
+
+    `branches` are from the owner's archive. A stolen owner key may have signed any of `reported_branches`.
+    """
+    all_notes = dict.fromkeys((*reported_branches, *branches))
+    branch_chains = [verify_chain(notes).verify_anchor(chain.anchor) for notes in all_notes]
     roster = _repeat_rotations(signer, chain, roster, branch_chains, replace_key)
+    authorized_roster = roster
     for branch in branch_chains:
         roster = _keep_serials(chain, roster, branch)
-    return roster
+        if branch.notes in branches or _is_authorized(chain, branch):
+            authorized_roster = _keep_serials(chain, authorized_roster, branch)
+    if _can_reissue_certificates(authorized_roster, roster, branch_chains):
+        return roster
+    logger.warning(
+        "a former owner key signed another roster branch, whose certificate revocations would disable the "
+        "gate, so the successor omits them; if they are yours, repeat `egressgate roster replace-replica` "
+        "and `egressgate roster revoke-certificate`"
+    )
+    return authorized_roster
+
+
+def _is_authorized(chain: RosterChain, branch: RosterChain) -> bool:
+    """Return whether an owner key that `chain` has not revoked signs a link of `branch`, or must end it."""
+    if branch.roster.owner_key not in {each.owner_key for each in chain.rosters}:
+        return True
+    fork_epoch = find_fork_epoch(chain.notes, branch.notes)
+    signer_keys = [chain.anchor.owner_key, *(each.owner_key for each in branch.rosters[:-1])]
+    return fork_epoch is None or chain.roster.owner_key in signer_keys[fork_epoch:]
+
+
+def _can_reissue_certificates(
+    authorized_roster: Roster, roster: Roster, branches: Sequence[RosterChain]
+) -> bool:
+    """Return whether the serials that only `roster` has leave a replica majority, and higher serials."""
+    pairs = zip(authorized_roster.replicas, roster.replicas, strict=True)
+    serials = [each.serial for each in roster.replicas]
+    serials += (serial for each in branches for serial in compute_minimum_serials(each.notes).values())
+    return roster == authorized_roster or (
+        sum(own == other for own, other in pairs) >= roster.replica_majority
+        and max(serials) <= _MAX_UNAUTHORIZED_SERIAL
+    )
 
 
 def add_supersessions(

@@ -173,7 +173,6 @@ def test_successor_adopts_no_key_that_only_a_revoked_owner_key_authorized(
     assert roster.owner_key == chain.roster.owner_key
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a successor keeps the serials of every branch")
 def test_revoked_owner_key_cannot_revoke_the_certificate_of_every_replica(tmp_path: Path) -> None:
     """The gate refuses a successor that revokes a running replica, so no majority could start this one."""
     chain = sign_rotation(site := SiteLogBuilder())
@@ -184,6 +183,35 @@ def test_revoked_owner_key_cannot_revoke_the_certificate_of_every_replica(tmp_pa
         Signer(tmp_path, tmp_path), chain, build_next_roster(chain), branches, bind_key_files(tmp_path)
     )
     assert roster.replicas == chain.roster.replicas
+
+
+@pytest.mark.parametrize(
+    ("branch_serials", "owner_serial", "is_kept"),
+    [
+        ([(1, 0, 0)], 1, True),
+        ([(1, 1, 0)], 1, False),
+        ([(1, 0, 0), (0, 1, 0)], 1, False),
+        ([(2**53 - 1, 0, 0)], 1, False),
+        ([(0, 0, 0)], 2**53 - 1, False),
+    ],
+)
+def test_successor_keeps_serials_of_a_revoked_owner_key_only_if_certificates_can_be_reissued(
+    tmp_path: Path, branch_serials: list[tuple[int, ...]], owner_serial: int, is_kept: bool
+) -> None:
+    chain = sign_rotation(site := SiteLogBuilder())
+    write_key_file(tmp_path / "owner.key", NEXT_OWNER_KEY)
+    keys = [each.key for each in chain.roster.replicas]
+    auditor_keys = (*chain.roster.auditor_keys, encode_revocation("owner", owner_serial))
+    links = [
+        site.sign_roster(replicas=tuple(map(Replica, keys, serials)), auditor_keys=auditor_keys)
+        for serials in branch_serials
+    ]
+    branches = [(*site.ledger.chain.notes, link) for link in links]
+    roster = supersede_branches(
+        Signer(tmp_path, tmp_path), chain, build_next_roster(chain), branches, bind_key_files(tmp_path)
+    )
+    expected = verify_chain(branches[0]).roster if is_kept else chain.roster
+    assert (roster.replicas, roster.auditor_keys) == (expected.replicas, expected.auditor_keys)
 
 
 @simulate_vendor()
