@@ -41,10 +41,11 @@ If a revoked owner key had signed the rotation, the new key could be a thief's, 
 | **Generate a key for each holder whose newest key on the branch is unknown to the continuing chain** | Chosen. It needs no order and no trust in the branch, and covers the log key. The owner copies key files, as in any rotation |
 
 The file's name has a digest of the branches, so a repeated command builds the same roster, and detached signatures stay valid. One key is still adopted: the owner's,
-if only the other branch rotated it, because it signs the supersession. The test of who had authorized a branch is deleted.
+if only the other branch rotated it, because it signs the supersession.
 
 The gate starts the successor only once each running replica has its new keys and a certificate that stays valid. A thief's serials therefore lock no replica out.
-They do block the recovery if they cover a majority, which the deleted test of authorization prevented. That is an open bug.
+They could still block the recovery. So a branch that only a revoked owner key authorized keeps its serials only if they leave a replica majority, and are at most 2^52.
+Dropping all of them would also lose an honest replacement that preceded the rotation.
 
 A witnessed branch that only the archive held lost its revocations too, with advice to repeat them. The same rule now applies, in an ordinary roster if no successor starts.
 The branch stays in `lost-branches/` until then, because copying the keys always interrupts the command.
@@ -61,11 +62,14 @@ A successor needs an origin that the shard and the witnesses have not used. If t
 
 Another failure had the same symptom. Half of an override's witnesses held a lost branch, and the gate judged their reports by the former witnesses' quorum. It now also uses that of its newest roster.
 
+An override's witnesses can also hold a lost roster that never listed them, because an unlogged `set-witnesses` offered it. The recovery discarded the override and then ignored them, so each further override halted the log again.
+The reports of two such witnesses now keep it halted until a successor has that roster.
+
 ## Shards and keys
 
 **Each shard is read under its own branch,** with whichever replica key it accepts. A request that names only epoch 0 reveals that branch. This replaces one search for the present shard and another
 for former ones, which both failed if a branch had moved the site. A shard that the final rosters have left is not read if a rotated owner key signed its branch, which a thief could have done,
-unless the log's own witnesses cosigned entries of it that the log lacks. A former shard that refuses the gate always blocks the recovery: an earlier receipt says nothing about a restored disk.
+unless the log's own witnesses cosigned entries of it that the log lacks. Its newest owner key must also be one of the log's, or one that the request lists as the owner's, because nobody else could end the halt. A former shard that refuses the gate always blocks the recovery: an earlier receipt says nothing about a restored disk.
 
 | A needed key is deleted | Rule | Rejected on paper |
 | --- | --- | --- |
@@ -83,7 +87,7 @@ and every registered one binds. The site is deferred until its owner repeats it.
 ## What remains
 
 - If both branches rotated an owner key that is offline or in a token, the command cannot generate one. It needs both keys' signatures, and says which it keeps.
-- A former shard's branch is not read if both branches rotated the owner's key. `gate recover` exits with 75 until the owner skips that shard.
+- A former shard's branch that a rotated owner key began is not read if only its own new witnesses cosigned it, or if it has no lost entry. `gate recover` exits with 75 until the owner skips that shard.
 - If half of a new witness group holds a lost override, a move to that group needs an override and a successor. A plain `set-witnesses` exits with 75, and logs nothing.
 - A witness or a shard of 0.4.0 rejects a roster with a supersession.
 

@@ -4,6 +4,7 @@ import pytest
 
 from tests.simulation.admin.schedule import run_steps
 from tests.simulation.admin.steps import parse_steps
+from tests.simulation.outcome import ViolationError
 from tests.simulation.test_admin import format_fork_steps
 
 SUCCESSOR_STEPS = "backup s; down shard; release 5; restore s gate; up; recover; resume"
@@ -55,5 +56,13 @@ def test_successor_keeps_a_lost_roster_that_only_the_witnesses_of_an_override_ho
     steps = (
         "backup a; revoke-releaser; down witnesses 123; set-witnesses 1; destroy-witnesses; "
         "restore a gate shard-0 owner"
+    )
+    assert run_steps(1, parse_steps(steps)).counts["successors"] == 1
+
+
+@pytest.mark.xfail(strict=True, raises=ViolationError, reason="only the other branch lists its witnesses")
+def test_recovery_reads_a_former_shard_whose_branch_changed_the_witnesses():
+    steps = format_fork_steps(
+        "set-witnesses 1; release 4", "rotate-owner; propose shard-1; accept; restore b shard-0"
     )
     assert run_steps(1, parse_steps(steps)).counts["successors"] == 1
