@@ -9,6 +9,8 @@ restart of the model log. The roofline hashes the served items once, and sends t
 
 import argparse
 import asyncio
+import dataclasses
+import functools
 import json
 import signal
 import tempfile
@@ -29,6 +31,8 @@ ITEM_SIZE_BYTES = 1300  # An entry, its manifest, a usage record and its proof.
 
 
 async def add_versions(session: Session, version_count: int) -> None:
+    # Each version would verify every enrolment again.
+    session = dataclasses.replace(session, load_enrolments=functools.cache(session.load_enrolments))
     await merge_releases(session, "week-1")
     for version in range(2, version_count + 1):
         await revert_model(session, f"week-{version}", 1)

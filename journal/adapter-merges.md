@@ -26,6 +26,20 @@ A float32 state would save much of the difference, but would no longer match `to
 Rounding can lengthen a vector. With little noise, a site whose units all point one way at the clip norm would be absurd: 1,007 becomes 1,008 in int8.
 The bound therefore has a factor for each encoding. It is exactly 1 for int64, so no algorithm number changed.
 
+## Reading payload files
+
+`python -m benchmarks.weekly_merge --rank 8` merges 2.6 GB, with a roofline of 2.4 s on the five cores that the operator and the shard shared.
+The machine's load doubled CPU times: one unchanged dry run took between 17 and 69 s.
+
+| Change | Gain |
+| --- | --- |
+| A download keeps its window across files, so nine chunks take three requests, not nine. Each request is a majority read at the shard | The nodes' CPU time fell from 47 and 59 s to 21 and 31 s, in alternating runs |
+| With that, the sums are also compiled for AVX2. This was not timed by itself | The operator's fell from 62 and 74 s to 40 and 42 s, and the dry run from 54 and 69 s to 24 and 25 s |
+| The number of readers follows the size of the sites' plans too | Not timed against one reader. Ten sites of 4,190,208 int16 values merged with Adam in 13 s, and verified in 6.6 s |
+
+Dry runs with the default recipe, Adam, and algorithms 1 and 3 gave the earlier bytes, in 20 to 22 s and 380 MiB, or 717 MiB with algorithm 3. A merge with momentum took 23.6 s, and its `model verify` 22.5 s.
+Each byte is still hashed three times, and each value decoded six times.
+
 ## Where the optimizer's settings live
 
 | Place | Outcome |

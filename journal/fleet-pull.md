@@ -5,7 +5,7 @@ It must therefore get most of its link while the vendor's is full.
 
 `python -m benchmarks.fleet_pull` took 76 s with no failure, but on five cores, which the sites and the emulated links saturated. It showed that the model log's leader
 spent 37 CPU seconds, more than the roofline, and its two followers 13. A site now asks the replica that its slot selects. At a quarter of the size, the leader's share
-fell from 83% to between 35% and 48%.
+fell from 83% to between 35% and 53%.
 
 The other runs used `--sites 85 --vendor-mbit 250`, which keeps each site's share and the roofline. The machine was loaded. No pull failed, and the last site always had 4 Mbit/s.
 

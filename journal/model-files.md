@@ -101,3 +101,6 @@ Followers no longer stop an altered leader, which is outside the fault bound, an
 
 **Memory**, with three sites, 16,777,215 values and their count, and Adam: a releaser took 378 MiB for three units, the second merge 890, its dry run 918, `model verify` 893, a revert 810 and a site's pull 605.
 No node exceeded 425 MiB.
+
+**Large reports and orphans** ran once on real processes, with the real timers. A merge that deferred 2,500 sites stored a report of 1 MB, and its repeated label returned the same.
+An incompressible report of 3 MB came back equal. After 20 minutes, the leader had deleted both reports' files and an abandoned upload, and each shard replica a file that was put in its directory. Version 1 still verified.

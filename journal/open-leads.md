@@ -126,3 +126,9 @@ manifests on a cluster, or `OutcomeWriter` on real NFS. The leads on overload an
 - The Kubernetes manifests' spread over zones was not tried on a cluster.
 - The [native sampler](native-sampler.md#independent-check) has run only on x86-64. A leader still takes [about four times](site-cost.md) its sampling, hashing and TLS, and the command's imports take 0.4 CPU seconds.
 - At `6905ad57`, `test_upload_resumes_after_a_fault_at_nine_tenths` got no receipt in 300 s after a leader's crash, with a peer delay of 0.75 or 0.8 s. A shard probably forgets a search that ends between two probes, and answers each as busy. Forwarded chunks hide that in the test.
+
+## Merges, pulls and long model logs
+
+- The adapter week's merge and `model verify` took 23 s each on five loaded cores, ten times their roofline. They never ran on eight quiet ones, or with int64 at that size.
+- [A fleet's pull](fleet-pull.md) takes 1.40 to 1.53 times its roofline with 85 sites. With 340 it ran only before its changes, and short of CPU time.
+- A first audit still rebuilds the usage tree of each version that 0.4.0 wrote, at about 0.15 CPU seconds for 3,400 sites.
