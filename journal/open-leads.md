@@ -68,9 +68,10 @@ manifests on a cluster, or `OutcomeWriter` on real NFS. The leads on overload an
 - The `admin` oracle reports `spend-omitted` if a restore loses a move directly after a rotation, and not with `wait 1` between them. A reply in flight makes that shard a holder again, although only the model log names it.
 - Read grants are untried with an offline owner key, and audits may report the read of a shard that only the other branch names. The refusal to recover a format-2 successor with uncharged branches has no test.
 - A branch that witnesses regain after a successor is not charged if 0.4.0 started that successor. Otherwise its charge ignores a higher budget that only that branch had.
-- `Owner.recover_gate` refuses a recovery that needs a new key; only the command writes one. Copying such keys to other machines, empty generations and the archive's repeated revocations ran only in the simulator.
+- `Owner.recover_gate` refuses a recovery that needs a new key; only the command writes one. Empty generations ran only in the simulator.
 - After a restore loses a move, the model log still serves a reader's key that only the lost branch lists, because that branch's shard confirms it.
-- `admin` seed 5210967 fails: a former shard's branch and the gate's have each rotated the owner's key, so `gate recover` exits with 75 and asks for `--skip-former-shard`. It has no test.
+- After a successor superseded a shard's branch, one audit reported the fork as a `log-time` violation of that shard, and warned of an `unverifiable-send` to `/v1/mirror-head`. It has no test.
+- `gate recover` waits for its whole timeout before it reports a missing key file. It does not list an offline key among the owner's, and a gate of 0.4.0 should reject that list, which is sent if `key_directory` has a further key.
 - The `admin` oracle wrongly reports `payload-omitted-without-command` for a declined payload that a restore lost: seed 5101661, `propose shard-1; backup b0; remove-site; release 0; restore b0 gate; accept`. Every other check passes.
 - Supersessions are untried with standard witnesses, payload files and a rolling upgrade. A former shard keeps a superseded branch, so it gets no later revocation.
 - On 0.4.0, the simulator rediscovered four of the eight scripted bugs. In about one seed in four, a log may have forked, and [its oracle checks less](admin-simulation.md).
