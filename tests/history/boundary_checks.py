@@ -31,6 +31,7 @@ HEADER_PATTERNS = {
     "content-length": re.compile(r"0|[1-9][0-9]*"),
     "content-type": re.compile(r"application/(msgpack|octet-stream)|text/plain(; charset=utf-8)?"),
     "content-encoding": re.compile(r"deflate"),
+    "connection": re.compile(r"egressgate-duplex"),
     "egressgate-heartbeats": re.compile(r"1"),
     "egressgate-roster-epoch": re.compile(r"[0-9]{1,5}"),
     "egressgate-signer": re.compile(r"[A-Za-z0-9+/]+=*"),

@@ -16,6 +16,9 @@ from egressgate.transport.interfaces import Response
 
 HEARTBEATS_HEADER = "egressgate-heartbeats"  # Of a request: the version of this format that its client reads.
 HEARTBEATS_VERSION = "1"
+# A request's `connection` option, which a proxy removes. Its sender continues the body after the response's
+# head, as nginx does not.
+DUPLEX_OPTION = "egressgate-duplex"
 DEFERRED_CONTENT_TYPE = "application/vnd.egressgate.deferred"
 DEFERRED_HEADERS = {
     "content-type": DEFERRED_CONTENT_TYPE,

@@ -1,6 +1,6 @@
 """The HTTP/1.1 client. Each call sends at most one request, because the gate journals what it sends.
 
-A request holds only the caller's headers, `host`, `content-length` and the constant `egressgate-heartbeats`.
+A request holds only the caller's headers, `host`, `content-length` and the constants of `heartbeats`.
 Nothing is taken from the process environment, and there are no redirects or cookies.
 """
 
@@ -18,6 +18,7 @@ from egressgate.transport.connection_pool import ConnectionPool
 from egressgate.transport.http_connector import Connector, parse_route
 from egressgate.transport.http_message import encode_head
 from egressgate.transport.interfaces import Request, RequestMonitor, Response, StaleConnectionError
+from egressgate.transport.rpc import is_chunk_path
 from egressgate.transport.timing import MIN_OVERDUE_SECONDS
 from egressgate.transport.tls import ReloadableContext, create_client_context, create_outbound_context
 
@@ -46,6 +47,8 @@ class PooledHttpClient:
         if request.body or request.method != "GET":
             headers["content-length"] = str(len(request.body))
         headers[heartbeats.HEARTBEATS_HEADER] = heartbeats.HEARTBEATS_VERSION
+        if is_chunk_path(request.path):
+            headers["connection"] = heartbeats.DUPLEX_OPTION
         start_line = f"{request.method} {route.path_prefix}{request.path} HTTP/1.1"
         head = encode_head(start_line, headers)
         monitor = request.monitor or RequestMonitor()

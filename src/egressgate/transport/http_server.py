@@ -42,7 +42,7 @@ DRAIN_TIMEOUT_SECONDS = 0.5
 LINGER_SECONDS = 5.0
 # A request gets its first heartbeat after this time, or at once if its backlog usually takes longer.
 HEARTBEAT_DELAY_SECONDS = 0.05
-# The same for an upload whose body is not read yet. It is longer, because a reverse proxy may stop sending.
+# The same for an upload whose body is not read yet. A reverse proxy's body is read after this time.
 UPLOAD_HEARTBEAT_DELAY_SECONDS = 0.5
 USUAL_SERVICE_SECONDS = 0.001
 # A client that reads no heartbeats would time out, so its request is refused instead of waiting longer.
@@ -152,6 +152,7 @@ class _HttpConnection(MessageReader[HttpRequestParser]):
         self._timer: asyncio.TimerHandle | None = None
         self._retirement_timer: asyncio.TimerHandle | None = None
         self._is_receiving = False
+        self._has_bypassed_admission = False  # The current upload then waits in the request queue.
         self._url = b""
         self._head_without_upgrade: bytes | None = None  # Set until `feed_parser` has parsed it.
         self._request = Request("", "")  # The current request. It has its body only while it is queued.
@@ -222,8 +223,15 @@ class _HttpConnection(MessageReader[HttpRequestParser]):
             self._start_request_timer()
             return
         self.transport.pause_reading()
-        if self._is_http_1_1 and self._request.send_heartbeat is not None:
-            self._timer = server.loop.call_later(UPLOAD_HEARTBEAT_DELAY_SECONDS, self._start_heartbeats)
+        if self._request.send_heartbeat is not None:
+            is_duplex = self._request.headers.get("connection") == heartbeats.DUPLEX_OPTION
+            callback = self._start_heartbeats if is_duplex else self._bypass_admission
+            self._timer = server.loop.call_later(UPLOAD_HEARTBEAT_DELAY_SECONDS, callback)
+
+    def _bypass_admission(self) -> None:
+        self._has_bypassed_admission = True
+        self._server.uploads.remove_upload(self)
+        self.resume_upload()
 
     def _start_request_timer(self) -> None:
         self._cancel_timer()
@@ -255,7 +263,7 @@ class _HttpConnection(MessageReader[HttpRequestParser]):
     def on_message_begin(self) -> None:
         if self.has_request or self._writer.is_busy:
             raise FormatError("pipelined requests are not supported")
-        self._is_receiving = True
+        self._is_receiving, self._has_bypassed_admission = True, False
         self._url = b""
 
     def on_url(self, part: bytes) -> None:
@@ -332,7 +340,8 @@ class _HttpConnection(MessageReader[HttpRequestParser]):
             self._send_response(refusal)
             return
         self._request, self.has_request = replace(self._request, body=body), True
-        if len(body) >= SMALLEST_CLASS_BYTES and is_chunk_path(self._request.path):
+        is_upload = len(body) >= SMALLEST_CLASS_BYTES and is_chunk_path(self._request.path)
+        if is_upload and not self._has_bypassed_admission:
             server.uploads.record_complete_body(self, len(body))  # It has had its turn.
             self.start_handler()
         elif len(server.tasks) < MIN_BATCH_SIZE and not server.queue:

@@ -11,6 +11,7 @@ import uvloop
 
 from egressgate.transport import upload_admission
 from egressgate.transport.config import OutboundConfig
+from egressgate.transport.heartbeats import HEARTBEATS_HEADER, HEARTBEATS_VERSION
 from egressgate.transport.http_client import create_outbound_client
 from egressgate.transport.http_message import encode_head
 from egressgate.transport.http_server import serve_http
@@ -59,6 +60,26 @@ def test_waiting_uploads_are_not_read_get_heartbeats_and_let_a_small_request_pas
             assert {(each.status, each.body) for each in await asyncio.gather(*uploads)} == {
                 (200, b"524288.")
             }
+
+    uvloop.run(run())
+
+
+def test_waiting_upload_from_a_reverse_proxy_is_read_before_its_response_begins(tmp_path, monkeypatch):
+    """nginx removes the `connection` header, and stops sending a body at the response's head."""
+    monkeypatch.setattr(upload_admission, "MAX_UNANSWERED_BYTES", 0)
+
+    async def run():
+        async with serve_uploads(tmp_path) as (server, _, config), asyncio.timeout(WAIT_TIMEOUT_SECONDS):
+            context = create_outbound_context(config)
+            reader, writer = await asyncio.open_connection("127.0.0.1", server.port, ssl=context)
+            headers = {"content-length": str(len(UPLOAD.body)), HEARTBEATS_HEADER: HEARTBEATS_VERSION}
+            writer.write(encode_head(f"POST {UPLOAD.path} HTTP/1.1", headers) + UPLOAD.body[:-1])
+            status_line = asyncio.create_task(reader.readline())
+            await wait_until(lambda: status_line.done() or server.buffered_bytes > len(UPLOAD.body) / 2)
+            assert not status_line.done()
+            writer.write(UPLOAD.body[-1:])
+            assert await status_line == b"HTTP/1.1 200 OK\r\n"
+            writer.close()
 
     uvloop.run(run())
 
