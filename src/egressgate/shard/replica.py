@@ -311,7 +311,8 @@ class ShardReplica:
         if row is None or request.file not in row.files:
             raise UnavailableError(f"no leaf of this replica lacks payload {request.file.sha256}")
         self.quota.reserve_copy(request.key, request.position)
-        await self.file_repairer.write_verified_chunks(request)
+        # A disconnect cancels this handler but not its disk thread, whose lock and error must not be dropped.
+        await asyncio.shield(self.file_repairer.write_verified_chunks(request))
         return b""
 
     def _list_changes(self, cursor: ChangesRequest) -> Changes:

@@ -1,6 +1,7 @@
 """Payload files on a shard, and the merges that read them."""
 
 import asyncio
+import contextlib
 import datetime
 from unittest import mock
 
@@ -26,7 +27,9 @@ from egressgate.shard.segments import LoggedFile
 from egressgate.shard.site_endpoints import SiteEndpoints
 from egressgate.shard.site_status import build_window_status
 from egressgate.transport.chunk_transfer import upload_chunks
-from tests.simulation.runtime.disk import EMPTY_BACKUP
+from egressgate.transport.timing import CALL_TIMEOUT_SECONDS
+from tests.simulation.runtime.disk import EMPTY_BACKUP, FakeDirectory
+from tests.simulation.runtime.network import FakePeerNetwork
 from tests.support.site_log import PLAN_TOML, START_DATE
 from tests.unit.aggregator.vendor import run_scenario, simulate_vendor
 from tests.unit.shard.test_quota import restart_shard
@@ -388,3 +391,35 @@ async def test_file_does_not_fill_the_only_small_disk(vendor):
     await asyncio.sleep(5)
     assert host.is_running and host.program.collect_metrics()["shard_missing_files"] == 1
     assert sum(len(each.content) for each in host.drive.files.values()) < 2**20
+
+
+@simulate_vendor(site_count=1)
+async def test_replica_stops_if_a_forwarded_file_fails_to_sync_after_its_sender_disconnected(vendor):
+    index = append_wide_night(site := vendor.sites[0])
+    await vendor.deliver_log(site)
+    (file, payload), mirror, peer = get_payload(site, index), vendor.enrolments[0].mirror, vendor.shards[0][2]
+    serve_bulk, sync_file = FakePeerNetwork._serve_bulk, FakeDirectory.sync_file
+
+    async def serve_until_disconnect(*arguments):
+        """`BulkCalls` cancels a handler when its caller times out."""
+        with contextlib.suppress(TimeoutError):
+            return await asyncio.wait_for(serve_bulk(*arguments), CALL_TIMEOUT_SECONDS)
+
+    async def fail_sync_after_timeout(directory, *arguments):
+        if directory._drive is peer.drive:
+            await asyncio.sleep(2 * CALL_TIMEOUT_SECONDS)
+            peer.drive.is_sync_failing = True
+        await sync_file(directory, *arguments)
+
+    with (
+        mock.patch.object(FakePeerNetwork, "_serve_bulk", serve_until_disconnect),
+        mock.patch.object(FakeDirectory, "sync_file", fail_sync_after_timeout),
+        mock.patch.object(FileQuorum, "_start_copy", return_value=False),
+    ):
+        process = peer.process
+        for start in range(file.chunk_count):
+            chunk = payload[file.locate_chunks(range(start, start + 1))]
+            await send_chunks(vendor, site, index, start, chunk, mirror=replace(mirror, urls=mirror.urls[:1]))
+        assert process.is_alive
+        await asyncio.sleep(3 * CALL_TIMEOUT_SECONDS)
+    assert not process.is_alive
