@@ -57,6 +57,8 @@ Each bug that was found in or after 0.3.0 has its own `bugs/NAME.md`: how it sho
 - [abandoned-branches](abandoned-branches.md): Only what a quorum witnessed is history
 - [roster-branches](roster-branches.md): Which branch of a roster chain continues
 - [undecidable-later-sites](undecidable-later-sites.md): Disk space for sites that have not joined
+- [lost-moves](lost-moves.md): Finding a move that a restore has lost
+- [undecidable-lost-move](undecidable-lost-move.md): A move that only the new shard holds
 - [undecidable-late-entries](undecidable-late-entries.md): A delivery that only a stopped shard replica holds
 - [mirror-check](mirror-check.md): The mirror is evidence of a rollback, for gates and for the model log
 - [group-identity](group-identity.md): A node checks whose disk it has, and whose peer it is

@@ -66,7 +66,8 @@ manifests on a cluster, or `OutcomeWriter` on real NFS. The leads on overload an
 
 - No run of 20,000 new `admin` seeds has passed. 4,000 passed at `f8111ef9`. At `defe597d`, 3 of 10,000 failed, and their causes are fixed. Random pairs of roster branches with moves and rotations fail more often than the generator's seeds, which rarely draw them.
 - The `admin` oracle reports `spend-omitted` if a restore loses a move directly after a rotation, and not with `wait 1` between them. A reply in flight makes that shard a holder again, although only the model log names it.
-- Read grants are untried with an offline owner key, and audits may report the read of a shard that only the other branch names. The refusal to recover a format-2 successor with uncharged branches has no test.
+- A recovery finds [a lost move](lost-moves.md), but not a change of witnesses that the gate, the shard, the former witnesses and the archive have all lost. Lost moves were tested only in the simulator.
+- Audits may report the read of a shard that only the other branch names. The refusal to recover a format-2 successor with uncharged branches has no test.
 - A branch that witnesses regain after a successor is not charged if 0.4.0 started that successor. Otherwise its charge ignores a higher budget that only that branch had.
 - `Owner.recover_gate` refuses a recovery that needs a new key; only the command writes one. Empty generations ran only in the simulator.
 - After a restore loses a move, the model log still serves a reader's key that only the lost branch lists, because that branch's shard confirms it.

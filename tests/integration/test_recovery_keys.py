@@ -7,7 +7,7 @@ from pathlib import Path
 import pytest
 
 from egressgate.owner.client import Owner
-from tests.support.cluster import SITE, RunningCluster
+from tests.support.cluster import SITE, RunningCluster, run_cli
 
 
 def list_restorable_nodes(cluster: RunningCluster) -> list[str]:
@@ -36,8 +36,27 @@ def restore_backup(cluster: RunningCluster, backup_directory: Path) -> None:
     restore_nodes(cluster, backup_directory, list_restorable_nodes(cluster))
 
 
-@pytest.mark.parametrize("group", [f"{SITE}-gate", "shard-0"], ids=["key-adoption", "read-grant"])
-def test_successor_has_the_replica_keys_of_the_later_branch(cluster, tmp_path, group):
+def recover_with_offline_key(cluster: RunningCluster, offline_directory: Path) -> dict:
+    """The read grant and the successor each need a supersession, and then a roster that contains it."""
+    signer = Owner(cluster.get_config("owner")).signer
+    (key_file,) = signer.key_directory.glob("*.key")
+    offline_key_file = shutil.move(key_file, offline_directory)
+    for _ in range(4):
+        error = cluster.run_as("owner", "gate", "recover", expected_exit_code=2)["error"]
+        assert error["code"] == "signature-needed"
+        statement_files = [word.rstrip(";") for word in error["message"].split() if ".txt" in word]
+        run_cli("policy", "sign", *statement_files, "--key", offline_key_file)
+    recovery = cluster.run_as("owner", "gate", "recover")
+    shutil.move(offline_key_file, key_file)
+    return recovery
+
+
+@pytest.mark.parametrize(
+    ("group", "is_key_offline"),
+    [(f"{SITE}-gate", False), ("shard-0", False), ("shard-0", True)],
+    ids=["key-adoption", "read-grant", "offline-read-grant"],
+)
+def test_successor_has_the_replica_keys_of_the_later_branch(cluster, tmp_path, group, is_key_offline):
     common_backup = take_backup(cluster, tmp_path / "common")
     cluster.run_as("owner", "roster", "revoke-certificate", "releaser")
     cluster.run_release()
@@ -51,7 +70,11 @@ def test_successor_has_the_replica_keys_of_the_later_branch(cluster, tmp_path, g
     restore_nodes(cluster, branch_backup, cluster.list_members(group))
     cluster.start_nodes(gates)
 
-    assert cluster.run_as("owner", "gate", "recover")["successor"] is not None
+    if is_key_offline:
+        recovery = recover_with_offline_key(cluster, tmp_path)
+    else:
+        recovery = cluster.run_as("owner", "gate", "recover")
+    assert recovery["successor"] is not None
     *_, added_roster, successor_roster = archive.read_chain().rosters
     assert successor_roster.replicas == replicas
     assert bool(added_roster.supersessions) == (group == "shard-0")

@@ -1,17 +1,20 @@
-"""The lifetime spend covers each branch that only the witnesses' tree lists show."""
+"""The lifetime spend covers each branch that only a witness, an auditor or an unlisted shard shows."""
 
 import json
 
 import pytest
 
+from egressgate.admin.owner_audit import audit_earlier_rho
+from egressgate.cli import policy
 from egressgate.gate import branch_spend
 from egressgate.gate.returned_branches import list_returned_branch_charges
 from egressgate.ledger.commands import Forfeit
 from egressgate.owner import successor
 from egressgate.owner.forfeit import build_forfeit
 from tests.simulation.admin import healing
-from tests.simulation.admin.schedule import run_steps
+from tests.simulation.admin.schedule import run_admin_seed, run_steps
 from tests.simulation.admin.simulation import Simulation
+from tests.simulation.admin.spend_check import compute_known_rho
 from tests.simulation.admin.steps import parse_steps
 from tests.simulation.outcome import ViolationError
 
@@ -61,19 +64,52 @@ def test_branch_that_witnesses_regain_after_a_successor_is_charged_once(monkeypa
     assert len(charges) == 1
 
 
-@pytest.mark.xfail(strict=True, raises=ViolationError, reason="only the model log names the new shard")
-def test_lifetime_spend_counts_a_release_after_a_lost_move():
-    steps = (
-        "deploy format-1; release 6; backup b0; propose shard-1; accept; release 1; rotate-auditor; "
-        "restore b0 gate witnesses shard-0 owner; use-revoked"
-    )
+RESTORE_STEP = "restore a gate witnesses shard-0 owner"
+LOST_MOVE_STEPS = {
+    "model-log-chain": f"propose shard-0; {RESTORE_STEP}",
+    "later-rotation": f"rotate-auditor; {RESTORE_STEP}; use-revoked",
+    "proposal": f"{RESTORE_STEP} model-log",
+    "auditor-state": f"propose shard-0; audit; {RESTORE_STEP} model-log",
+    "later-release": f"{RESTORE_STEP}; release 2",
+    "other-roster-branch": f"{RESTORE_STEP}; rotate-auditor; release 2; recover; recover",
+    "archive-branch": "propose shard-0; backup b; "
+    f"{RESTORE_STEP} model-log; rotate-auditor; release 2; restore b owner",
+}
+
+
+@pytest.mark.parametrize("later_steps", LOST_MOVE_STEPS.values(), ids=LOST_MOVE_STEPS)
+def test_lifetime_spend_counts_a_release_after_a_lost_move(monkeypatch, later_steps):
+    def compute_checked_rho(simulation: Simulation) -> int:
+        assert compute_known_rho(simulation) == compute_sent_rho(simulation)
+        return compute_sent_rho(simulation)
+
+    monkeypatch.setattr(healing, "compute_known_rho", compute_checked_rho)
+    steps = f"deploy format-1; release 6; backup a; propose shard-1; accept; release 1; {later_steps}"
     assert run_steps(5205272, parse_steps(steps)).counts["restores of gate"] == 1
 
 
-@pytest.mark.xfail(strict=True, raises=ViolationError, reason="the auditor's copy stays on the lost branch")
-def test_lifetime_cap_changes_after_the_auditor_saw_another_roster_branch():
+def test_oracle_excuses_a_move_that_no_source_names(monkeypatch):
+    run_admin_seed(5205272)
+    monkeypatch.setattr(healing, "compute_known_rho", compute_sent_rho)
+    with pytest.raises(ViolationError, match="spend-omitted"):
+        run_admin_seed(5205272)
+
+
+@pytest.mark.parametrize("release_count", [0, 2])
+def test_lifetime_cap_changes_after_the_auditor_saw_another_roster_branch(monkeypatch, release_count):
+    increases = []
+
+    def record_increase(config_file, current_policy, timeout_seconds) -> int:
+        rho = audit_earlier_rho(config_file, current_policy, timeout_seconds)
+        if current_policy.lifetime_cap is not None:
+            increases.append(rho - current_policy.lifetime_cap.earlier_rho)
+        return rho
+
+    monkeypatch.setattr(policy, "audit_earlier_rho", record_increase)
+    release_steps = "".join(f"release {age_days}; " for age_days in range(release_count))
     steps = (
-        "lifetime-cap 8; backup a; rotate-auditor; withdraw 2 0; restore a gate witnesses shard-0 owner; "
+        f"lifetime-cap 80; backup a; rotate-auditor; {release_steps}withdraw 2 0; {RESTORE_STEP}; "
         "propose shard-1; accept; restore a gate"
     )
     assert run_steps(5205147, parse_steps(steps)).counts["successors"] == 1
+    assert (increases[-1] > 0) == (release_count > 0)  # Only the auditor's state has those releases.

@@ -1,14 +1,19 @@
 """Audits that an owner's command runs, with the auditor whose settings are beside the owner's."""
 
 import asyncio
+import logging
+import tempfile
 from pathlib import Path
+
+from msgspec.structs import replace
 
 from egressgate.audit.auditor import open_auditor
 from egressgate.audit.checks.log_copy import SiteHistory
 from egressgate.audit.checks.periods import list_lost_generations
 from egressgate.audit.config import AuditorConfig
-from egressgate.audit.reports.report import AuditReport
-from egressgate.errors import RefusedError, UnavailableError
+from egressgate.audit.reports.report import AuditReport, ReleaseRow
+from egressgate.errors import EgressGateError, RefusedError, UnavailableError
+from egressgate.ledger.chain import RosterNotes
 from egressgate.ledger.commands import SetBudget
 from egressgate.ledger.forfeit import list_lost_periods
 from egressgate.ledger.period import convert_to_date
@@ -20,13 +25,30 @@ from egressgate.privacy.accounting import compute_rho_cap
 from egressgate.provision.site import AUDITOR_CONFIG_FILE_NAME
 from egressgate.transport.config import load_config
 
+logger = logging.getLogger(__name__)
+
 
 def load_auditor_config(owner_config_file: Path) -> AuditorConfig:
     return load_config(owner_config_file.parent / AUDITOR_CONFIG_FILE_NAME, AuditorConfig)
 
 
 def run_owner_audit(owner_config_file: Path, timeout_seconds: float) -> AuditReport:
-    return _audit_history(owner_config_file, timeout_seconds)[0]
+    return _audit_history(load_auditor_config(owner_config_file), timeout_seconds)[0]
+
+
+def read_audited_rosters(owner_config_file: Path) -> RosterNotes:
+    """Return the site's roster chain in the auditor's state directory, if this machine has one."""
+
+    async def read_notes(config: AuditorConfig) -> RosterNotes:
+        async with open_auditor(config) as auditor:
+            return chain.notes if (chain := auditor.records.site.chain) else ()
+
+    try:
+        config = load_auditor_config(owner_config_file)
+        return asyncio.run(read_notes(config)) if config.state_directory.exists() else ()
+    except EgressGateError as error:
+        logger.warning("the auditor's state has not shown whether a restore lost a move: %s", error)
+        return ()
 
 
 def audit_earlier_rho(owner_config_file: Path, policy: Policy, timeout_seconds: float) -> int:
@@ -34,10 +56,19 @@ def audit_earlier_rho(owner_config_file: Path, policy: Policy, timeout_seconds: 
     stated_rho = policy.lifetime_cap.earlier_rho if policy.lifetime_cap else 0
     if policy.generation == 0:
         return stated_rho
-    report, history = _audit_history(owner_config_file, timeout_seconds)
+    config, branch_rho = load_auditor_config(owner_config_file), 0
+    report, history = _audit_history(config, timeout_seconds)
+    if report.violations and not _has_first_period(history, policy.generation):
+        # The stored copy is evidence of another branch, and never leaves it. Its own releases count too.
+        branch_rows = report.releases
+        with tempfile.TemporaryDirectory() as directory:
+            report, history = _audit_history(
+                replace(config, state_directory=Path(directory)), timeout_seconds
+            )
+        counted_keys = set(map(_get_release_key, report.releases))
+        branch_rho = sum(row.rho for row in branch_rows if _get_release_key(row) not in counted_keys)
     # No audit confirms a forked log as current, but the earlier spend ends at the newest log's first period.
-    copy = history.copies.get(policy.generation)
-    has_first_period = copy is not None and copy.state.period is not None
+    has_first_period = _has_first_period(history, policy.generation)
     if (
         not (report.is_site_log_current or (report.violations and has_first_period))
         or report.lifetime is None
@@ -54,14 +85,22 @@ def audit_earlier_rho(owner_config_file: Path, policy: Policy, timeout_seconds: 
                 "an auditor that saw those entries"
             )
         rho += uncounted_rho or 0
-    return max(rho, stated_rho)
+    return max(rho + branch_rho, stated_rho)
 
 
-def _audit_history(owner_config_file: Path, timeout_seconds: float) -> tuple[AuditReport, SiteHistory]:
+def _has_first_period(history: SiteHistory, generation: int) -> bool:
+    return (copy := history.copies.get(generation)) is not None and copy.state.period is not None
+
+
+def _get_release_key(row: ReleaseRow) -> tuple[object, ...]:
+    return row.generation, row.index, row.window, row.query, row.logged_at, row.payload_sha256
+
+
+def _audit_history(config: AuditorConfig, timeout_seconds: float) -> tuple[AuditReport, SiteHistory]:
     async def run_audit() -> tuple[AuditReport, SiteHistory]:
         async with (
             asyncio.timeout(timeout_seconds),
-            open_auditor(load_auditor_config(owner_config_file)) as auditor,
+            open_auditor(config) as auditor,
         ):
             return await auditor.run_audit(), auditor.records.site
 

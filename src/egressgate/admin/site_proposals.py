@@ -18,7 +18,7 @@ from egressgate.api import shard
 from egressgate.api.log import Empty
 from egressgate.api.model_log import READ_MODEL_HEAD, ModelHeadRequest
 from egressgate.api.proposals import PROBE_PROPOSAL, ProbeRequest
-from egressgate.api.rosters import call_with_chain
+from egressgate.api.rosters import ADD_ROSTER, add_rosters, call_with_chain
 from egressgate.api.witness import REPORT_LOG, LogQuery
 from egressgate.audit.config import AuditorConfig
 from egressgate.audit.findings import PendingProposal
@@ -163,7 +163,24 @@ def _accept_services(
     # 4. The gate has reached the shard itself.
     new_chain = editor.read_archived_chain()
     _call_vendor(config, lambda peers: _wait_for_mirror(peers, new_chain, result.index or 0, timeout_seconds))
+
+    # 5. The model log stores the roster, so that a recovery finds the new services after any other restore.
+    _call_vendor(config, lambda peers: _store_at_model_log(peers, proposal, new_chain, timeout_seconds))
     return AcceptedProposal(roster=result.roster, changes=changes, changed_files=changed_files)
+
+
+async def _store_at_model_log(
+    peers: Peers, proposal: ServiceProposal, chain: RosterChain, timeout_seconds: float
+) -> None:
+    client = GroupClient(peers.outbound_http, proposal.model_log_urls)
+    send_page = functools.partial(client.call, ADD_ROSTER, timeout_seconds=timeout_seconds)
+    try:
+        await add_rosters(send_page, chain.notes, chain.roster.epoch)
+    except EgressGateError as error:
+        raise UnavailableError(
+            f"roster {chain.roster.epoch} is in force, but the model log has not stored it; run this "
+            f"command again: {error}"
+        ) from error
 
 
 def require_shard_format(config_file: Path, chain: RosterChain) -> None:

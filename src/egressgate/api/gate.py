@@ -214,6 +214,7 @@ class ChainRecoveryRequest(Message, frozen=True, kw_only=True, omit_defaults=Tru
     skips_lost_witnesses: bool = False
     # The checkpoint that acknowledged a command which the log lacks. The owner has verified it.
     acknowledged_checkpoint: bytes | None = None
+    lost_chains: tuple[RosterNotes, ...] = ()  # Of the shards that neither the log nor `roster_notes` names.
     owner_keys: tuple[str, ...] = ()  # The verifier keys with which the owner can sign a supersession.
 
 

@@ -61,11 +61,14 @@ def recover_gate(
     diverged, a successor log starts. It forfeits the rest of the period's budget, and is paused until
     `egressgate policy resume`. A healthy gate is left unchanged.
     """
+    from egressgate.admin.owner_audit import read_audited_rosters  # A replica needs no auditor.
+
     owner = Owner(config, timeout_seconds)
     recovery = owner.recover_gate(
         skips_former_shard=skips_former_shard,
         skips_lost_witnesses=skips_lost_witnesses,
         replace_key=functools.partial(_write_successor_key, config),
+        audited_notes=read_audited_rosters(config),
     )
     if (config.parent / SITE_FILE_NAME).exists():  # The owner's files may be a copy outside the directory.
         site, chain = load_site(config), owner.archive.read_chain()

@@ -62,8 +62,10 @@ async def recover_from_chain(log: GateLog, request: ChainRecoveryRequest) -> Cha
     if are_witnesses_lost and archived.roster.generation > log.store.generation:
         # No witness can show that a successor replaced them.
         await refiller.discard_abandoned_rosters(archived)
+    with refuse_invalid_entry():
+        lost_chains = [verify_chain(notes).verify_anchor(archived.anchor) for notes in request.lost_chains]
     try:
-        refill = await refiller.refill_log(archived)
+        refill = await refiller.refill_log(archived, lost_chains)
     except (AuthorizationError, VerificationError) as error:
         if reply := await _report_needed_link(log, archived, request, 0):
             return reply

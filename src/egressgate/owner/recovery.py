@@ -85,19 +85,25 @@ async def recover_log(
     skips_former_shard: bool = False,
     skips_lost_witnesses: bool = False,
     replace_key: ReplaceKey = refuse_new_key,
+    lost_chains: tuple[RosterNotes, ...] = (),
 ) -> Recovery:
     """Refill the log from its mirror, and start a successor log if that leaves it halted."""
+    options = gate.ChainRecoveryRequest(
+        skips_former_shard=skips_former_shard,
+        skips_lost_witnesses=skips_lost_witnesses,
+        lost_chains=lost_chains,
+    )
     for _ in range(_MAX_RETRY_COUNT):
         # The leader, which alone knows why the log is halted, or its log can change between two requests.
         with contextlib.suppress(ConflictError, RefusedError):
-            return await _attempt_recovery(session, skips_former_shard, skips_lost_witnesses, replace_key)
-    return await _attempt_recovery(session, skips_former_shard, skips_lost_witnesses, replace_key)
+            return await _attempt_recovery(session, options, replace_key)
+    return await _attempt_recovery(session, options, replace_key)
 
 
 async def _attempt_recovery(
-    session: LogSession, skips_former_shard: bool, skips_lost_witnesses: bool, replace_key: ReplaceKey
+    session: LogSession, options: gate.ChainRecoveryRequest, replace_key: ReplaceKey
 ) -> Recovery:
-    refill = await _request_refill(session, skips_former_shard, skips_lost_witnesses)
+    refill = await _request_refill(session, options)
     abandoned_roster_count = 0
     for refill_index in range(_MAX_REFILL_COUNT):
         discarded_count = _archive_selected_chain(session, refill)
@@ -111,9 +117,9 @@ async def _attempt_recovery(
             )
         )
         # Without witnesses, the gate leaves its log unchecked until the archive has its branch.
-        if not (is_outgrown or refill.needs_link or (discarded_count and skips_lost_witnesses)):
+        if not (is_outgrown or refill.needs_link or (discarded_count and options.skips_lost_witnesses)):
             break
-        repeated = await _request_refill(session, skips_former_shard, skips_lost_witnesses)
+        repeated = await _request_refill(session, options)
         refill = msgspec.structs.replace(
             repeated, refilled_count=refill.refilled_count + repeated.refilled_count
         )
@@ -173,16 +179,15 @@ def _append_needed_link(session: LogSession, refill: gate.RecoveryReply) -> Rost
     return (*chain.notes, *session.signer.sign_statements([roster], chain.roster.owner_key))
 
 
-async def _request_refill(
-    session: LogSession, skips_former_shard: bool, skips_lost_witnesses: bool
-) -> gate.RecoveryReply:
+async def _request_refill(session: LogSession, options: gate.ChainRecoveryRequest) -> gate.RecoveryReply:
     chain, owner_keys = session.archive.find_chain(), session.signer.list_verifier_keys()
-    request = gate.ChainRecoveryRequest(
+    request = msgspec.structs.replace(
+        options,
         roster_notes=chain.notes if chain else (),
-        skips_former_shard=skips_former_shard,
-        skips_lost_witnesses=skips_lost_witnesses,
         # Without witnesses, a gate that nothing else halts cannot finish its check.
-        acknowledged_checkpoint=await _find_lost_checkpoint(session) if skips_lost_witnesses else None,
+        acknowledged_checkpoint=await _find_lost_checkpoint(session)
+        if options.skips_lost_witnesses
+        else None,
         # A gate of 0.4.0 rejects the field, so it is omitted for a directory with only the current key.
         owner_keys=() if chain is None or owner_keys == (chain.roster.owner_key,) else owner_keys,
     )

@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import dataclasses
 import itertools
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from typing import Any
 
 from egressgate.api.witness import CosignedTree, LogReport
@@ -243,10 +243,12 @@ class Refiller:
         log_key = replica.keyring.find_key(chain.roster.log_key)  # A lost roster may have rotated it.
         return note.add_signatures([sign_text(note.text, log_key)] if log_key else [])
 
-    async def refill_log(self, archived: RosterChain | None = None) -> Refill:
+    async def refill_log(
+        self, archived: RosterChain | None = None, lost_chains: Sequence[RosterChain] = ()
+    ) -> Refill:
         """Adopt the longest copy of each generation that any shard holds.
 
-        It needs no witness, so that it can also precede an override.
+        It needs no witness, so that it can also precede an override. `lost_chains` can name further shards.
         """
         publisher, store = self._get_publisher(), self._replica.store
         refill = Refill()
@@ -279,9 +281,24 @@ class Refiller:
                 if chains == (own_chain, selected_chain, branches):
                     if refusal is not None:
                         raise refusal
+                    if await self._keep_lost_chain(archived, lost_chains):
+                        continue
                     self.conflicting_branches = refill.conflicting_branches
                     self._refill_publisher = self._get_publisher()
                     return refill
+
+    async def _keep_lost_chain(
+        self, archived: RosterChain | None, lost_chains: Sequence[RosterChain]
+    ) -> bool:
+        """Keep the first of `lost_chains` with a shard that no known roster names, and return True if any."""
+        chain = self.select_chain(archived)
+        known_chains = (chain, *self._map_shard_branches(archived).values())
+        known_keys = {mirror.key for each in known_chains for mirror in each.list_mirrors()}
+        for branch in itertools.filterfalse(chain.supersedes_branch, lost_chains):
+            for mirror in list_shards(branch):
+                if mirror.key not in known_keys and await self._keep_shard_branch(chain, mirror, branch):
+                    return True
+        return False
 
     def _map_shard_branches(self, archived: RosterChain | None) -> dict[str, RosterChain]:
         """Return, by shard name, each chain that a successor must supersede. Its shard serves no other."""
@@ -318,11 +335,15 @@ class Refiller:
 
     async def _discover_shard_branch(self, chain: RosterChain, mirror: Mirror) -> bool:
         """Keep the branch for which `mirror` has refused `chain`, and return whether it was unknown."""
-        replica = self._replica
         try:
-            branch = await fetch_shard_chain(replica.outbound, chain, mirror)
+            branch = await fetch_shard_chain(self._replica.outbound, chain, mirror)
         except FormatError:  # The shard may be of 0.4.0.
             return False
+        return await self._keep_shard_branch(chain, mirror, branch)
+
+    async def _keep_shard_branch(self, chain: RosterChain, mirror: Mirror, branch: RosterChain) -> bool:
+        """Like `_keep_shard_chain`, unless a former owner key alone can have signed `branch`."""
+        replica = self._replica
         # A shard that the final rosters have left may lack a rotation, and so accept a stolen owner key.
         final_chain = read_final_chain(replica.store, None)
         has_left = all(each.key != mirror.key for each in chain.list_mirrors()[final_chain.roster.epoch :])

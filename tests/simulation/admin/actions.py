@@ -325,6 +325,7 @@ def set_witnesses(
 def propose_shard(simulation: Simulation, shard: str) -> None:
     result = simulation.run_as("operator", "vendor", "propose", "--site", SITE_NAME, "--shard", shard)
     if result.exit_code == 0:
+        simulation.oracle.add_fact("proposal", shard)
         simulation.proposal_sha256 = result.output["pending_sites"].get(SITE_NAME)
 
 

@@ -236,6 +236,9 @@ class Oracle(FactTable):
             self._record_checkpoint(request.body.split(b"\n\n")[1])
         elif group in SHARDS and request.path == "/v1/deliver":
             self._record_delivery(group, request, msgspec.msgpack.decode(response.body))
+        elif group == "model-log" and request.path == "/v1/add-roster":
+            if SHARDS[1].encode() in inflate_body(request.headers.items(), request.body):
+                self.add_fact("stored-move").confirm_holders(group)
         elif request.path == "/v1/release":
             for outcome in msgspec.msgpack.decode(response.body)["outcomes"]:
                 if outcome["entry"] and (payload := self._find_payload(outcome["entry"], outcome["payload"])):

@@ -6,6 +6,7 @@ import msgspec
 
 from tests.simulation.admin.facts import SHARDS
 from tests.simulation.admin.simulation import Simulation
+from tests.simulation.runtime.host import Host
 from tests.simulation.system.checks import require
 
 
@@ -14,12 +15,44 @@ def compute_known_rho(simulation: Simulation) -> int:
     oracle = simulation.oracle
     # Witnesses show a lost branch only to the recovery that ends its generation.
     has_successor = len({fact.value.origin for fact in oracle.list_facts("checkpoint")}) > 1
-    holders = ("gate", *SHARDS, *(() if has_successor else ("witnesses",)))
+    shards = SHARDS if _is_second_shard_named(simulation) else SHARDS[:1]
+    holders = ("gate", *shards, *(() if has_successor else ("witnesses",)))
     return sum(
         json.loads(entry)["rho"]
         for fact in oracle.list_facts("release")
-        if fact.holders.intersection(holders)  # It counts again if a backup brings it back.
         for entry in fact.value.sent_entries.values()
+        if fact.holders.intersection(holders)  # It counts again if a backup brings it back.
+        # After a lost move, no fact lists a shard as its holder.
+        or (oracle.list_facts("move") and any(_is_on_majority(simulation, each, entry) for each in shards))
+    )
+
+
+def _is_on_majority(simulation: Simulation, group: str, content: bytes) -> bool:
+    hosts = simulation.cluster.list_hosts(group)
+    return 2 * sum(_has_content(host, content) for host in hosts) > len(hosts)
+
+
+def _has_content(host: Host, content: bytes) -> bool:
+    return any(content in file.content for file in host.drive.files.values())
+
+
+def _is_second_shard_named(simulation: Simulation) -> bool:
+    """Return False only in the case of journal/undecidable-lost-move.md."""
+    oracle, cluster = simulation.oracle, simulation.cluster
+    is_proposed = [fact.value for fact in oracle.list_facts("proposal")][-1:] == [SHARDS[1]]
+    if not oracle.is_model_log_lost and (is_proposed or oracle.list_held_facts("stored-move", "model-log")):
+        return True
+    notes = (json.loads(entry).get("roster", "") for entry in oracle.sent_site_entries)
+    signatures = [note.split()[-1].encode() for note in notes if SHARDS[1] in note]
+    hosts = [host for group in ("gate", "witnesses", SHARDS[0]) for host in cluster.list_hosts(group)]
+    site_files = [
+        *cluster.site_directory.rglob("rosters.json"),
+        *cluster.site_directory.rglob("audit.sqlite3*"),
+    ]
+    return any(
+        any(_has_content(host, signature) for host in hosts)
+        or any(signature in file.read_bytes() for file in site_files)
+        for signature in signatures
     )
 
 

@@ -231,7 +231,11 @@ def test_owner_recovers_with_an_abandoned_roster_and_keeps_its_pause(tmp_path: P
             session.archive.extend_chain(
                 (expected_chain.notes[0], abandoned_roster.sign_note(site.keys.owner_key)), witnessed_count=1
             )
-        recovery = await Owner.recover_gate(mock.Mock(run_operation=lambda run: run(session)))
+        recovery = await Owner.recover_gate(
+            mock.Mock(
+                _fetch_lost_chains=mock.AsyncMock(return_value=()), run_operation=lambda run: run(session)
+            )
+        )
         assert (recovery.successor, recovery.abandoned_roster_count) == (None, holder == "archive")
         assert session.archive.read_chain() == expected_chain and (await site.fetch_ledger()).is_paused
 

@@ -378,7 +378,11 @@ async def test_recovery_reinstates_a_pause_that_only_the_archive_holds(site, ses
     backups = take_backups(hosts)
     await submit_action(session, await site.fetch_ledger(), Pause())
     restore_hosts(hosts, backups)
-    client = mock.Mock(config=mock.Mock(clock_file=None), run_operation=lambda operation: operation(session))
+    client = mock.Mock(
+        config=mock.Mock(clock_file=None),
+        _fetch_lost_chains=mock.AsyncMock(return_value=()),
+        run_operation=lambda operation: operation(session),
+    )
     assert (await Owner.recover_gate(client)).successor.lost_entry_count == 1
     assert list_statuses(await site.release_window()) == ["refused"] * 2
 
@@ -407,7 +411,11 @@ def test_acknowledged_command_that_only_the_archive_holds_causes_a_successor(
         for action in lost_actions:
             await submit_action(session, await site.fetch_ledger(), action)
         restore_hosts(site.gates + site.witnesses + site.shards, backups)
-        client = mock.Mock(config=mock.Mock(clock_file=None), run_operation=lambda run: run(session))
+        client = mock.Mock(
+            config=mock.Mock(clock_file=None),
+            _fetch_lost_chains=mock.AsyncMock(return_value=()),
+            run_operation=lambda run: run(session),
+        )
         for is_first in (True, False):
             assert ((await Owner.recover_gate(client)).successor is not None) == is_first
             ledger = await site.fetch_ledger()
@@ -464,7 +472,11 @@ def test_successor_repeats_a_command_whose_sequence_number_the_gate_reused(tmp_p
     @simulate_site()
     async def run_scenario(site: SimulatedSite) -> None:
         session = open_session(site, tmp_path)
-        client = mock.Mock(config=mock.Mock(clock_file=None), run_operation=lambda run: run(session))
+        client = mock.Mock(
+            config=mock.Mock(clock_file=None),
+            _fetch_lost_chains=mock.AsyncMock(return_value=()),
+            run_operation=lambda run: run(session),
+        )
         await site.release_window(1)
         older_backups, ledger = take_backups(site.gates), await site.fetch_ledger()
         kill_hosts(site.witnesses)
@@ -494,7 +506,11 @@ def test_detached_signature_of_a_lost_resume_does_not_end_a_later_stop(tmp_path:
         session = dataclasses.replace(
             open_session(site, tmp_path), signer=Signer(tmp_path / "keys", tmp_path)
         )
-        client = mock.Mock(config=mock.Mock(clock_file=None), run_operation=lambda run: run(session))
+        client = mock.Mock(
+            config=mock.Mock(clock_file=None),
+            _fetch_lost_chains=mock.AsyncMock(return_value=()),
+            run_operation=lambda run: run(session),
+        )
         hosts, signatures = site.gates + site.witnesses + site.shards, {}
         backups = take_backups(hosts)
         for action in (Pause(), Resume(), Pause()):
@@ -712,7 +728,11 @@ def test_successor_keeps_an_unwitnessed_restriction_before_a_lost_raise(
     @simulate_site()
     async def run_scenario(site: SimulatedSite) -> None:
         session = open_session(site, tmp_path)
-        client = mock.Mock(config=mock.Mock(clock_file=None), run_operation=lambda run: run(session))
+        client = mock.Mock(
+            config=mock.Mock(clock_file=None),
+            _fetch_lost_chains=mock.AsyncMock(return_value=()),
+            run_operation=lambda run: run(session),
+        )
         await site.release_window(1)
         ledger = await site.fetch_ledger()
         kill_hosts(site.shards + site.witnesses)

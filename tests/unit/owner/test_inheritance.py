@@ -115,7 +115,9 @@ async def test_earlier_rho_of_a_lost_cap_adds_to_the_spend_of_its_generation(sit
 @simulate_owner
 async def test_repeated_recovery_reports_that_the_successor_is_still_paused(site, session) -> None:
     await lose_release(site)
-    client = mock.Mock(run_operation=lambda run: run(session))
+    client = mock.Mock(
+        _fetch_lost_chains=mock.AsyncMock(return_value=()), run_operation=lambda run: run(session)
+    )
     await Owner.recover_gate(client)
     assert (await Owner.recover_gate(client)).is_stopped
     await submit_resume(session, None)
