@@ -20,11 +20,22 @@ def format_window(age_days: int) -> str:
     return str(TODAY - datetime.timedelta(days=age_days))
 
 
-def check_audits(fleet: Fleet, site: int, expected_warnings: frozenset[str] = frozenset()) -> None:
-    """Check that both versions accept the site's history, and report the same."""
+def check_audits(
+    fleet: Fleet, site: int, expected_warnings: frozenset[str] = frozenset(), *, is_recovered: bool = False
+) -> None:
+    """Check that both versions accept the site's history, and report the same.
+
+    With `is_recovered`, an upgraded gate has journalled requests that an auditor of 0.4.0 cannot check.
+    """
     old, new = (fleet.run_as(version, "auditor", site, "audit") for version in ("old", "new"))
     for report in (old, new):
-        warnings = {warning["check"] for warning in report.get("warnings", [])}
+        warnings = {
+            warning["check"]
+            for warning in report.get("warnings", [])
+            if not (
+                is_recovered and report is old and "needs an auditor of version 0.5.0" in warning["detail"]
+            )
+        }
         fleet.check(warnings <= expected_warnings, f"site {site} has the warnings {report.get('warnings')}")
     for name in ("periods", "releases", "versions"):
         for old_row, new_row in zip(old[name], new[name], strict=True):
