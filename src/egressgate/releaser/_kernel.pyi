@@ -36,6 +36,8 @@ def add_clipped_units(
     row_counts: bytes,
     workspace: bytearray | memoryview,
     clip_norm: float,
+    hashed_descriptor: int = ...,
+    sha256_state: bytearray = ...,
     /,
 ) -> bytes:
     """Like `add_vector` and `add_clipped_vector`, for units that have `row_counts` of `rows` each.
@@ -64,6 +66,8 @@ def index_compressed_blocks(
     content. Return None if they are malformed, or do not divide in that way.
     """
 
+def has_sha_extensions() -> bool: ...
+def update_sha256(state: bytearray, data: _Buffer, /) -> None: ...
 def add_totals(totals: bytearray | memoryview, other_totals: _Buffer, /) -> None:
     """Add int64 values in place."""
 

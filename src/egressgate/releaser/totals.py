@@ -243,13 +243,13 @@ def _compute_table_totals(
                 yield batch
 
     counts, pass_indexes, formats = _RowCounts(), count(), {file.format for file in files}
-    wide_lengths = [column.max_length for column in layout.value_columns if column.is_wide]
-    digests = create_part_digests(files, max(wide_lengths)) if wide_lengths else {}
+    is_wide = any(column.is_wide for column in layout.value_columns)
+    digests = create_part_digests(files) if is_wide else {}
     unit_index = index_units(read_units()) if digests else None
     if unit_index is not None and unit_index.is_scattered:
         digests = {}  # The parts will not be read in order.
     with verify_while_reading(attach_part_digests(files.checksums, digests), cancellation):
-        if wide_lengths:
+        if is_wide:
             # Hadoop's checksum file may be in a format that states nothing.
             verified_paths = {each.entry.path for each in files.checksums if each.algorithm != "crc"}
             cell_reader = CellReader(segments, layout, max(1, thread_count), budget)

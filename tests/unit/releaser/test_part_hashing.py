@@ -1,5 +1,6 @@
 """Local tensor parts are hashed from the buffers that are clipped."""
 
+import hashlib
 import os
 import random
 from collections.abc import Iterator
@@ -12,11 +13,14 @@ import pytest
 
 from egressgate.errors import InputError
 from egressgate.privacy.plan import Query
-from egressgate.releaser.sums.part_hashing import HashingReader
+from egressgate.releaser._kernel import add_clipped_units, has_sha_extensions, update_sha256
+from egressgate.releaser.sums.part_hashing import PartDigest
 from egressgate.releaser.totals import compute_totals
 from egressgate.releaser.writer import OutcomeWriter
 from tests.unit.releaser.outcomes import build_plan
 from tests.unit.releaser.test_wide_vectors import WINDOW, compute_expected_payload
+
+pytestmark = pytest.mark.skipif(not has_sha_extensions(), reason="the processor has no SHA extensions")
 
 LENGTH = 2**17 + 3
 PART_ROW_COUNT = 13
@@ -80,15 +84,9 @@ def test_irregular_rows_give_the_totals_of_separate_hashing(tmp_path: Path, seed
     options: dict[str, Any] = {"is_unattended": True, "row_id_column": ("id", None)[seed % 2]}
     with mock.patch("egressgate.releaser.totals.create_part_digests", return_value={}):
         expected = compute_totals(plan, day, **options)
-    for size_bytes in (2**20, 2**24):
-        with (
-            mock.patch("egressgate.releaser.sums.unit_sums.ROW_BUFFER_SIZE_BYTES", size_bytes),
-            mock.patch(
-                "egressgate.releaser.sums.unit_sums.HashingReader", wraps=HashingReader
-            ) as reader_class,
-        ):
-            assert compute_totals(plan, day, **options) == expected
-        assert reader_class.call_count == 3
+    with mock.patch("egressgate.releaser.sums.unit_sums.add_clipped_units", wraps=add_clipped_units) as spy:
+        assert compute_totals(plan, day, **options) == expected
+    assert len({id(sha256_state) for call in spy.call_args_list for sha256_state in call.args[6:]}) == 3
 
 
 @pytest.mark.parametrize("row_index", [0, 1, 5, PART_ROW_COUNT - 1])
@@ -104,13 +102,13 @@ def test_damage_is_detected_in_summed_and_skipped_rows(tmp_path: Path, row_index
 
 
 def test_part_that_is_truncated_during_its_read_is_refused(tmp_path: Path) -> None:
-    def create_reader(*arguments: Any) -> HashingReader:
-        os.truncate(arguments[0].path, 6 * LENGTH)
-        return HashingReader(*arguments)
+    def truncate_and_add_units(*arguments: Any) -> bytes:
+        os.truncate(f"/proc/self/fd/{arguments[5]}", 6 * LENGTH)
+        return add_clipped_units(*arguments)
 
     day = write_day(tmp_path, generate_rows(1))
     with (
-        mock.patch("egressgate.releaser.sums.unit_sums.HashingReader", create_reader),
+        mock.patch("egressgate.releaser.sums.unit_sums.add_clipped_units", truncate_and_add_units),
         pytest.raises(InputError, match="changed"),
     ):
         compute_totals(PLAN, day)
@@ -122,6 +120,21 @@ def test_separate_threads_hash_parts_that_one_thread_would_clip(tmp_path: Path, 
     day = write_day(tmp_path, rows[:row_count])
     with (
         mock.patch("egressgate.releaser.sums.part_hashing.count_hashing_threads", return_value=2),
-        mock.patch("egressgate.releaser.sums.unit_sums.HashingReader", side_effect=AssertionError),
+        mock.patch.object(PartDigest, "update_progress", side_effect=AssertionError),
     ):
         assert compute_totals(PLAN, day).diagnostics.queries["q"].used_row_count == row_count
+
+
+@pytest.mark.parametrize("range_size_bytes", [1, 63, 64, 65, 200])
+def test_digest_of_overlapping_ranges_equals_that_of_hashlib(range_size_bytes: int) -> None:
+    for size_bytes in range(260):
+        data, digest = random.Random(size_bytes).randbytes(size_bytes), PartDigest(size_bytes)
+        for offset in range(0, size_bytes, range_size_bytes):
+            assert digest.result is None
+            digest.add_range(offset // 2, data[offset // 2 : offset + range_size_bytes])
+        assert digest.get_result() == hashlib.sha256(data).hexdigest()
+
+
+def test_sha256_state_of_the_wrong_size_is_rejected() -> None:
+    with pytest.raises(ValueError, match="wrong size"):
+        update_sha256(bytearray(40), b"")

@@ -1,5 +1,7 @@
 """`add_clipped_units` gives the totals of the plain loops, bit for bit."""
 
+import hashlib
+import os
 import tempfile
 from typing import Any
 
@@ -8,7 +10,8 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from egressgate.releaser._kernel import add_clipped_units, add_clipped_vector, add_vector
+from egressgate.releaser._kernel import add_clipped_units, add_clipped_vector, add_vector, has_sha_extensions
+from egressgate.releaser.sums.part_hashing import PartDigest
 
 NOT_ADDED = 2
 # Tiles have 1,024 elements and reads 32,768. The remainder selects AVX-512, AVX2 or the portable loop.
@@ -33,13 +36,15 @@ def encode_row(values: Any, element_type: str) -> bytes:
     length=LENGTHS,
     units=st.lists(st.lists(ROWS, min_size=1, max_size=3), min_size=1, max_size=11),
     clip_norm=st.sampled_from([1e-3, 1, 1e4]),
-    workspace_bytes_per_value=st.sampled_from([8, 9, 100]),
+    workspace_bytes_per_value=st.sampled_from([8, 9, 17, 100]),
+    is_hashed=st.sampled_from([False, has_sha_extensions()]),
 )
 def test_totals_equal_those_of_the_plain_loops(
     length: int,
     units: list[list[tuple[str, str, float, float | None]]],
     clip_norm: float,
     workspace_bytes_per_value: int,
+    is_hashed: bool,
 ) -> None:
     generator, rows = np.random.default_rng(length), list[tuple[str, bytes | tuple[int, int, int]]]()
     expected_totals, expected_results = bytearray(8 * length), bytearray()
@@ -62,7 +67,19 @@ def test_totals_equal_those_of_the_plain_loops(
             result = add_clipped_vector(expected_totals, sums, "d", clip_norm, False) if is_finite else None
             expected_results.append(NOT_ADDED if result is None else result)
         totals, workspace = bytearray(8 * length), bytearray(workspace_bytes_per_value * length)
-        results = add_clipped_units(totals, tuple(rows), bytes(map(len, units)), workspace, clip_norm)
+        content = os.pread(file.fileno(), file.tell(), 0)
+        digest, arguments = (
+            PartDigest(len(content)),
+            (totals, tuple(rows), bytes(map(len, units)), workspace, clip_norm),
+        )
+        if is_hashed:
+            results = add_clipped_units(*arguments, file.fileno(), digest.state)
+            digest.update_progress()
+            assert (digest.offset > 0) == any(row[1] == "file" for unit in units for row in unit)
+            digest.add_range(0, content)
+            assert digest.get_result() == hashlib.sha256(content).hexdigest()
+        else:
+            results = add_clipped_units(*arguments)
     assert results == expected_results
     assert totals == expected_totals
 
@@ -74,6 +91,22 @@ def test_integer_check_shrinks_only_the_unit_that_is_outside_the_bound(length: i
     rows = tuple(("f", vector.data) for vector in vectors)
     assert add_clipped_units(totals, rows, b"\1\1", bytearray(64 * length), 1) == b"\0\0"
     assert memoryview(totals).cast("q").tolist() == [2**29, 2**28, *[0] * (length - 4), 1 - 2**30, 1]
+
+
+@pytest.mark.skipif(not has_sha_extensions(), reason="the processor has no SHA extensions")
+def test_integer_check_applies_to_units_that_are_added_during_hashing() -> None:
+    length, unit_count = 70_003, 7
+    vectors = np.zeros((unit_count, length), np.float32)
+    for index, vector in enumerate(vectors):
+        vector[2 * index : 2 * index + 2] = -1, 2**-29
+    totals, workspace, state = bytearray(8 * length), bytearray(17 * length), PartDigest(vectors.nbytes).state
+    with tempfile.TemporaryFile(buffering=0) as file:
+        file.write(vectors.tobytes())
+        rows = tuple(("f", (file.fileno(), 4 * length * index, -1)) for index in range(unit_count))
+        add_clipped_units(totals, rows, b"\1" * unit_count, workspace, 1, file.fileno(), state)
+    assert memoryview(totals).cast("q").tolist() == [1 - 2**30, 1] * unit_count + [0] * (
+        length - 2 * unit_count
+    )
 
 
 @pytest.mark.parametrize("offset", [4, -8, 2**63 - 1])

@@ -4,6 +4,7 @@
 #include "page_codecs.h"
 #include "part_io.h"
 #include "row_keys.h"
+#include "sha256.h"
 #include "text_functions.h"
 #include "unit_keys.h"
 #include "number_text.h"
@@ -247,6 +248,8 @@ static PyMethodDef module_functions[] = {
     {"add_vector", add_vector, METH_VARARGS, NULL},
     {"add_clipped_vector", add_clipped_vector, METH_VARARGS, NULL},
     {"add_clipped_units", add_clipped_units, METH_VARARGS, NULL},
+    {"has_sha_extensions", has_sha_extensions, METH_NOARGS, NULL},
+    {"update_sha256", update_sha256, METH_VARARGS, NULL},
     {"add_totals", add_totals, METH_VARARGS, NULL},
     {"hash_vector", hash_vector, METH_VARARGS, NULL},
     {"find_lower_levels", find_lower_levels, METH_VARARGS, NULL},

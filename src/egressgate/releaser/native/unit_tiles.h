@@ -2,6 +2,7 @@
 #pragma once
 
 #include "clip.h"
+#include "sha256.h"
 
 typedef enum { NOT_CLIPPED, CLIPPED, NOT_ADDED } ClipResult;
 
@@ -13,7 +14,13 @@ typedef struct {
     int64_t offset, block_offset; /* The latter is as in sums/vectors.py, or -1. */
 } UnitRow;
 
+/* Reads of `descriptor` extend `state`, the digest of a prefix of that file, unless it is NULL. */
+typedef struct {
+    int descriptor;
+    Sha256 *state;
+} FileDigest;
+
 /* Unit i has the next `row_counts[i]` rows, and at least one. `workspace` has at least `size` doubles. Write a
  * ClipResult for each unit, which is NOT_ADDED if a read is short or the squared norm is not finite. */
 void add_tiled_units(int64_t *totals, size_t size, const UnitRow *rows, const uint8_t *row_counts, size_t unit_count,
-                     char *workspace, size_t workspace_size_bytes, double clip_norm, char *results);
+                     char *workspace, size_t workspace_size_bytes, double clip_norm, FileDigest digest, char *results);

@@ -128,13 +128,14 @@ static bool check_row_counts(const uint8_t *row_counts, size_t unit_count, size_
 }
 
 PyObject *add_clipped_units(PyObject *Py_UNUSED(module), PyObject *arguments) {
-    Py_buffer totals, workspace;
+    Py_buffer totals, workspace, digest_state = {0};
+    FileDigest digest = {-1, NULL};
     const uint8_t *row_counts;
     Py_ssize_t unit_count;
     PyObject *items, *results = NULL;
     double clip_norm;
-    if (!PyArg_ParseTuple(arguments, "w*O!y#w*d", &totals, &PyTuple_Type, &items, &row_counts, &unit_count, &workspace,
-                          &clip_norm))
+    if (!PyArg_ParseTuple(arguments, "w*O!y#w*d|iw*", &totals, &PyTuple_Type, &items, &row_counts, &unit_count,
+                          &workspace, &clip_norm, &digest.descriptor, &digest_state))
         return NULL;
     size_t size = (size_t)totals.len / 8, row_count = (size_t)PyTuple_GET_SIZE(items);
     UnitRow *rows = PyMem_Calloc(row_count, sizeof *rows);
@@ -143,6 +144,7 @@ PyObject *add_clipped_units(PyObject *Py_UNUSED(module), PyObject *arguments) {
                     check_output(&totals, (Vector){.size = size}) &&
                     require((uintptr_t)workspace.buf % 8 == 0, "workspace is not aligned") &&
                     require(workspace.len >= totals.len, "workspace is smaller than totals") &&
+                    (digest_state.obj == NULL || (digest.state = parse_sha256(&digest_state)) != NULL) &&
                     check_row_counts(row_counts, (size_t)unit_count, row_count) &&
                     require(1e-100 < clip_norm && clip_norm < 1e100, "clip_norm is out of range");
     for (size_t row = 0; is_valid && row < row_count; row++)
@@ -150,7 +152,7 @@ PyObject *add_clipped_units(PyObject *Py_UNUSED(module), PyObject *arguments) {
     if (is_valid && (results = PyBytes_FromStringAndSize(NULL, unit_count)) != NULL) {
         Py_BEGIN_ALLOW_THREADS
         add_tiled_units(totals.buf, size, rows, row_counts, (size_t)unit_count, workspace.buf, (size_t)workspace.len,
-                        clip_norm, PyBytes_AS_STRING(results));
+                        clip_norm, digest, PyBytes_AS_STRING(results));
         Py_END_ALLOW_THREADS
     }
     for (size_t row = 0; views != NULL && row < row_count; row++) PyBuffer_Release(&views[row]);
@@ -158,6 +160,7 @@ PyObject *add_clipped_units(PyObject *Py_UNUSED(module), PyObject *arguments) {
     PyMem_Free(rows);
     PyBuffer_Release(&totals);
     PyBuffer_Release(&workspace);
+    PyBuffer_Release(&digest_state);
     return results;
 }
 

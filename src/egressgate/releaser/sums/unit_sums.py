@@ -15,10 +15,11 @@ from egressgate.privacy.plan import Query
 from egressgate.releaser._kernel import add_clipped_units, add_clipped_vector, add_totals, add_vector
 from egressgate.releaser.results import RowStatus
 from egressgate.releaser.sources.concurrency import check_cancellation
+from egressgate.releaser.sources.file_ranges import PREFETCH_SIZE_BYTES
 from egressgate.releaser.sources.local_store import open_listed_file
 from egressgate.releaser.sources.outcome_file import OutcomeFile
 from egressgate.releaser.sources.store import convert_file_errors
-from egressgate.releaser.sums.part_hashing import ROW_BUFFER_SIZE_BYTES, HashingReader, PartDigests
+from egressgate.releaser.sums.part_hashing import PartDigest, PartDigests
 from egressgate.releaser.sums.vectors import (
     ELEMENT_SIZES,
     EncodedVector,
@@ -29,7 +30,7 @@ from egressgate.releaser.sums.vectors import (
 )
 
 _TASK_VALUE_COUNT = 2**24
-_MIN_LOADED_SIZE_BYTES = 2**22  # Of hashed rows, whose units share a pass over the totals.
+_MAX_GROUP_VALUE_COUNT = 2**26  # A cancellation is detected between groups.
 _WORKSPACE_BYTES_PER_VALUE, _WORKSPACE_PADDING_BYTES = 8, 512
 # The limits of one call of `add_clipped_units`. A byte holds a unit's row count, with one for its sums.
 _MAX_OPEN_FILE_COUNT, _MAX_DECODED_BYTES_PER_VALUE, _MAX_UNIT_ROW_COUNT = 32, 16, 254
@@ -60,6 +61,11 @@ class WideTotals(NamedTuple):
     clipped_unit_count: int
 
 
+class _HashedPart(NamedTuple):
+    path: str
+    digest: PartDigest  # The current thread holds its `state_lock`.
+
+
 @dataclass(slots=True)
 class _UnitGroup:
     """Units of one query, within the limits of one call of `add_clipped_units`."""
@@ -67,6 +73,7 @@ class _UnitGroup:
     units: list[UnitSum] = field(default_factory=list)
     paths: frozenset[str] = frozenset()
     decoded_bytes_per_value: int = 0
+    value_count: int = 0
 
     def try_add_unit(self, unit: UnitSum) -> bool:
         paths = self.paths | {row.file.path for row in unit.vectors if isinstance(row, StoredVector)}
@@ -76,10 +83,12 @@ class _UnitGroup:
         if (
             len(paths) > _MAX_OPEN_FILE_COUNT
             or bytes_per_value > _MAX_DECODED_BYTES_PER_VALUE
+            or self.value_count >= _MAX_GROUP_VALUE_COUNT
             or len(unit.vectors) > _MAX_UNIT_ROW_COUNT
         ):
             return False
         self.units.append(unit)
+        self.value_count += sum(row.length for row in unit.vectors)
         self.paths, self.decoded_bytes_per_value = paths, bytes_per_value
         return True
 
@@ -91,7 +100,9 @@ class _PartialTotals:
         self.values = _map_memory(8 * query.size)
         self.non_finite_count = self.clipped_unit_count = 0
 
-    def add_group(self, units: list[UnitSum], workspace: memoryview) -> list[UnitSum]:
+    def add_group(
+        self, units: list[UnitSum], workspace: memoryview, hashed_part: _HashedPart | None
+    ) -> list[UnitSum]:
         """Add units without the GIL. Return those that need `add_unit` instead."""
 
         def open_row(vector: Vector) -> memoryview | tuple[int, int, int]:
@@ -108,9 +119,14 @@ class _PartialTotals:
             for unit in units:
                 rows += [("d", memoryview(unit.sums))] if unit.sums else []
                 rows += ((vector.element_type, open_row(vector)) for vector in unit.vectors)
-            results = add_clipped_units(
-                self.values, tuple(rows), row_counts, workspace, units[0].query.clip_norm
-            )
+            arguments = self.values, tuple(rows), row_counts, workspace, units[0].query.clip_norm
+            if hashed_part is not None and hashed_part.path in descriptors:
+                results = add_clipped_units(
+                    *arguments, descriptors[hashed_part.path], hashed_part.digest.state
+                )
+                hashed_part.digest.update_progress()
+            else:
+                results = add_clipped_units(*arguments)
         self.clipped_unit_count += results.count(1)
         for unit, result in zip(units, results, strict=True):
             if result != _NOT_ADDED:
@@ -151,13 +167,13 @@ class UnitClipper:
         self._started_paths: set[str] = set()
         self._has_ended = threading.Event()
         self._totals = [{query.name: _PartialTotals(query) for query in queries} for _ in range(thread_count)]
-        self._idle_totals = LifoQueue[tuple[dict[str, _PartialTotals], memoryview, memoryview]]()
+        self._idle_totals = LifoQueue[tuple[dict[str, _PartialTotals], memoryview]]()
         max_size = max((query.size for query in queries), default=0)
+        size_bytes = _WORKSPACE_BYTES_PER_VALUE * max_size + _WORKSPACE_PADDING_BYTES
+        # Hashed parts are local, so a second workspace can use the memory that is reserved for prefetching.
+        workspace_count = 2 if part_digests and size_bytes <= PREFETCH_SIZE_BYTES else 1
         for totals in self._totals:
-            workspace = _map_memory(_WORKSPACE_BYTES_PER_VALUE * max_size + _WORKSPACE_PADDING_BYTES)
-            self._idle_totals.put(
-                (totals, workspace, _map_memory(ROW_BUFFER_SIZE_BYTES if part_digests else 1))
-            )
+            self._idle_totals.put((totals, _map_memory(workspace_count * size_bytes)))
 
     def close(self) -> None:
         self._has_ended.set()
@@ -261,32 +277,30 @@ class UnitClipper:
                 other_units.append(unit)
         return groups, other_units
 
-    def _run_task(self, task: list[UnitSum], hashed_part: OutcomeFile | None) -> None:
-        totals, workspace, row_buffer = state = self._idle_totals.get()
-        try:
-            if hashed_part is None:
-                self._clip_units(task, totals, workspace)
-                return
-            with _open_file(hashed_part) as descriptor:
-                digest, units = self._part_digests[hashed_part.path], list[UnitSum]()
-                reader = HashingReader(hashed_part, descriptor, digest, row_buffer, self._check_stop)
-                for unit in task:
-                    unit.vectors = list(map(reader.load_row, unit.vectors))
-                    units.append(unit)
-                    if reader.used_size_bytes >= _MIN_LOADED_SIZE_BYTES or unit is task[-1]:
-                        self._clip_units(units, totals, workspace)
-                        units.clear()
-                        reader.clear_buffer()
-        finally:
-            self._idle_totals.put(state)
+    def _run_task(self, task: list[UnitSum], part: OutcomeFile | None) -> None:
+        with ExitStack() as stack:
+            totals, workspace = state = self._idle_totals.get()
+            stack.callback(self._idle_totals.put, state)
+            hashed_part = None
+            # If another task is hashing `part`, the bytes that remain are hashed after the last task.
+            if part is not None and (digest := self._part_digests[part.path]).state_lock.acquire(
+                blocking=False
+            ):
+                stack.callback(digest.state_lock.release)
+                hashed_part = _HashedPart(part.path, digest)
+            self._clip_units(task, totals, workspace, hashed_part)
 
     def _clip_units(
-        self, task: list[UnitSum], totals: dict[str, _PartialTotals], workspace: memoryview
+        self,
+        task: list[UnitSum],
+        totals: dict[str, _PartialTotals],
+        workspace: memoryview,
+        hashed_part: _HashedPart | None,
     ) -> None:
         groups, units = self._group_units(task)
         for group in groups:
-            check_cancellation(self._cancellation)
-            units += totals[group[0].query.name].add_group(group, workspace)
+            self._check_stop()
+            units += totals[group[0].query.name].add_group(group, workspace, hashed_part)
         vectors = self.load_vectors([vector for unit in units for vector in unit.vectors])
         for unit in units:
             totals[unit.query.name].add_unit(unit, islice(vectors, len(unit.vectors)))
