@@ -209,7 +209,12 @@ def check_mixed_faults(fleet: Fleet) -> None:
         fleet.upgrade_nodes(*fleet.cluster.list_members("site-0003-gate"))
         release_past_silent_nodes(fleet, 3, 5)
         for site in range(3):
-            check_audits(fleet, site, frozenset({"journal-gap", "successor-log", "budget-exhausted"}))
+            check_audits(
+                fleet,
+                site,
+                frozenset({"journal-gap", "successor-log", "budget-exhausted"}),
+                is_recovered=site == 0,
+            )
         fleet.run_as("new", "owner", 3, "policy", "set-budget", "--lifetime-epsilon", 50)
         fleet.release("old", 3, 9)
         fleet.release("old", 1, 9)
