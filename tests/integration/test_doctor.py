@@ -1,5 +1,6 @@
 """`site doctor` reports the live state of a site, and no command or file exposes a proxy's password."""
 
+import asyncio
 import datetime
 import http.server
 import itertools
@@ -17,18 +18,23 @@ from urllib.parse import urlsplit
 import pytest
 from msgspec.structs import replace
 
+from egressgate import __version__
+from egressgate.api.log import Empty
+from egressgate.api.node_status import CHECK_STOP, READ_BUILD_INFO
 from egressgate.cluster.local import DEFAULT_PLAN
 from egressgate.cluster.ports import allocate_ports
 from egressgate.cluster.provisioning import SiteDefinition, provision_cluster
 from egressgate.cluster.runtime import generate_runtime_root
-from egressgate.errors import InputError
+from egressgate.errors import AuthorizationError, InputError
 from egressgate.gate.config import GateConfig
 from egressgate.node.logs import JsonFormatter
 from egressgate.owner.policy import DEFAULT_BUDGET
 from egressgate.provision.layout import Address, NodeSettings, SiteLayout, VendorLayout
 from egressgate.transport.certificates import issue_tls_files, load_authority, read_identity
-from egressgate.transport.config import TlsConfig, load_config, write_config
+from egressgate.transport.config import OutboundConfig, TlsConfig, load_config, write_config
+from egressgate.transport.http_client import create_outbound_client
 from egressgate.transport.interfaces import PeerIdentity
+from egressgate.transport.rpc import call_endpoint
 from tests.support.cluster import SITE, RunningCluster, run_cli, wait_until
 
 HOST = "127.0.0.1"
@@ -96,6 +102,28 @@ def test_every_kind_of_configuration_passes_and_lists_its_connections(site: Runn
         assert (list_problems(diagnosis), len(rules)) == (set(), expected_rule_count)
         witness_destinations = {rule["destination"] for rule in rules if "site witness" in rule["source"]}
         assert witness_destinations == (destinations if has_witness_rules else set())
+        versions = [check["detail"] for check in diagnosis["checks"] if check["kind"] == "version"]
+        expected_node_count = 1 if name.endswith("node.toml") else 4 if name == "owner.toml" else 3
+        assert versions == [__version__] * expected_node_count
+
+
+def test_witness_refuses_its_version_and_stop_check_without_a_certificate(site: RunningCluster) -> None:
+    witness = site.get_node(f"{SITE}-witness")
+    config = OutboundConfig(ca_file=witness.config_file.parent / "tls" / "ca.pem")
+
+    async def check_refusals() -> None:
+        async with create_outbound_client(config) as client:
+            for endpoint in (READ_BUILD_INFO, CHECK_STOP):
+                with pytest.raises(AuthorizationError, match="needs a certificate"):
+                    await call_endpoint(client, witness.url, endpoint, Empty(), 60)
+
+    asyncio.run(check_refusals())
+
+
+def test_reboot_of_the_mandatory_witness_would_stop_its_site(site: RunningCluster) -> None:
+    config_file = site.get_node(f"{SITE}-witness").config_file
+    result = run_cli("node", "check-stop", "--config", config_file, expected_exit_code=3)
+    assert "mandatory witness" in result.stdout
 
 
 def test_expired_releaser_certificate_fails(site: RunningCluster) -> None:

@@ -99,6 +99,9 @@ class _Findings:
     def add_local_node(self, config: NodeConfig) -> None:
         self.checks += [doctor_checks.check_certificate_file(config.tls), *doctor_checks.check_disks(config)]
 
+    def add_versions(self, tls: TlsConfig, urls: Sequence[str]) -> None:
+        self.checks += asyncio.run(doctor_checks.check_versions(tls, urls))
+
     def complete_diagnosis(self) -> Diagnosis:
         """Probe every destination from this machine."""
         checks, proxy_url = self.checks, None
@@ -169,7 +172,9 @@ def _examine_site(owner_config_file: Path) -> _Findings:
     for source in ("replicas", "auditor"):
         findings.add_roster_destinations(source, chain)
     asyncio.run(_examine_model_log(findings, auditor))
-    for node in load_site_record(directory).layout.list_nodes():
+    nodes = list(load_site_record(directory).layout.list_nodes())
+    findings.add_versions(owner.config.tls, [node.address.url for node in nodes])
+    for node in nodes:
         config_name = f"{node.directory_name}/{NODE_CONFIG_FILE_NAME}"
         config = load_config(directory / config_name, GateConfig if node.role == "gate" else WitnessConfig)
         findings.checks.append(
@@ -208,6 +213,7 @@ def _examine_witness(config: WitnessConfig) -> _Findings:
     findings.checks.append(
         asyncio.run(doctor_checks.check_served_certificate(config.tls, f"https://{config.listen}"))
     )
+    findings.add_versions(config.tls, [f"https://{config.listen}"])
     findings.add_destinations(SITE_WITNESS_SOURCE, config.peer_urls, "witness")
     for record in read_stored_records(config.data_directory):
         if isinstance(record, ChainRecord):
@@ -260,6 +266,7 @@ def _fetch_chain(findings: _Findings, tls: TlsConfig, urls: Sequence[str]) -> Ro
             return await asyncio.gather(*(check_replica(http, url) for url in urls))
 
     findings.checks += [check for checks in asyncio.run(check_replicas()) for check in checks]
+    findings.add_versions(tls, urls)
     return max(chains, key=lambda chain: len(chain.notes), default=None)
 
 

@@ -14,6 +14,7 @@ from typing import Literal
 
 import msgspec
 
+from egressgate.admin.node_status import fetch_version
 from egressgate.errors import EgressGateError, NotFoundError
 from egressgate.ledger.roster import CLOCK_TOLERANCE_SECONDS
 from egressgate.node import disk
@@ -35,7 +36,7 @@ Status = Literal["ok", "warning", "failed"]
 
 
 class Check(msgspec.Struct, frozen=True):
-    kind: Literal["certificate", "disk", "name", "peer", "gate", "outbound", "clock"]
+    kind: Literal["certificate", "disk", "name", "peer", "gate", "outbound", "clock", "version"]
     subject: str
     status: Status
     detail: str
@@ -68,6 +69,17 @@ async def check_served_certificate(tls: TlsConfig, url: str) -> Check:
     certificate = writer.get_extra_info("peercert")
     writer.transport.abort()
     return _check_expiry(url, ssl.cert_time_to_seconds(certificate["notAfter"]))
+
+
+async def check_versions(tls: TlsConfig, urls: Iterable[str]) -> list[Check]:
+    """Leave out a node that gives no answer. Its certificate check or peer check reports the cause."""
+
+    async def check_version(url: str) -> Check | None:
+        with contextlib.suppress(EgressGateError):
+            return Check("version", url, "ok", await fetch_version(tls, url, PROBE_TIMEOUT_SECONDS))
+        return None
+
+    return [check for check in await asyncio.gather(*map(check_version, urls)) if check]
 
 
 def _check_expiry(subject: str, expiry_time_seconds: float) -> Check:

@@ -33,6 +33,7 @@ from egressgate.ledger.site_ledger import SiteLedger
 from egressgate.privacy.plan import Plan, encode_plan
 from egressgate.tlog.keys import MessageSigner
 from egressgate.transport.group_client import ShardClient
+from egressgate.transport.rpc import Call
 
 LATEST_SITE_COUNT = 5
 
@@ -54,7 +55,7 @@ class FleetSite(msgspec.Struct, frozen=True, kw_only=True):
     arrival_time: int | None = None  # When the shard stored the window's last release.
     missing_queries: list[str] = msgspec.field(default_factory=list)  # Neither released nor withdrawn.
     last_window: datetime.date | None = None  # The newest that has a release.
-    log_format: int | msgspec.UnsetType = msgspec.UNSET  # Omitted below 3.
+    log_format: int | msgspec.UnsetType = msgspec.UNSET  # Omitted unless the shard reports it.
     outstanding_queries: list[str] | msgspec.UnsetType = msgspec.UNSET  # They wait for a payload file.
     lost_queries: list[str] | msgspec.UnsetType = msgspec.UNSET
     undelivered_count: int = 0  # The witnessed entries of the newest generation that the mirror lacks.
@@ -101,13 +102,15 @@ async def fetch_fleet_status(session: Session, window: datetime.date) -> list[Fl
     async def fetch_batch(mirror: Mirror, slots: list[int]) -> list[FleetSite]:
         reads = [site_reads[slot] for slot in slots]
         request = vendor.StatusRequest(origins=[read.enrolment.origin for read in reads], window=window)
+        call = Call(vendor.READ_WINDOW_STATUS, request, None)
+        call.request = replace(call.request, headers={**call.request.headers, vendor.LOG_FORMATS_HEADER: "1"})
         try:
             if slots[0] in location_errors:  # So are the shard's other slots.
                 raise location_errors[slots[0]]
             group = ShardClient(session.http, session.get_shard_urls(mirror))
             head_reader = HeadReader(group, witnesses, timeout_seconds)
             await head_reader.fetch_heads(reads)
-            statuses = (await group.call(vendor.READ_WINDOW_STATUS, request, timeout_seconds)).sites
+            statuses = (await group.send_call(call, timeout_seconds)).sites
             # A restore between the two requests would make a delivered window appear incomplete.
             await head_reader.detect_lost_entries(
                 [read for index, read in enumerate(reads) if statuses[index].state != "delivered"]

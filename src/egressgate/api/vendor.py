@@ -32,6 +32,8 @@ from egressgate.transport.rpc import Endpoint
 
 OPERATOR_ROLES = ("operator",)
 MAX_BATCH_SITE_COUNT = 32
+# In `READ_WINDOW_STATUS`: the operator accepts `log_format` for every site.
+LOG_FORMATS_HEADER = "egressgate-log-formats"
 
 Origins = Annotated[list[str], msgspec.Meta(max_length=MAX_BATCH_SITE_COUNT)]  # Each is `Enrolment.origin`.
 WindowState = Literal[
@@ -128,7 +130,7 @@ class WindowStatus(Message, frozen=True, kw_only=True):
     missing_queries: list[str] = msgspec.field(default_factory=list)  # Neither released nor withdrawn.
     last_window: datetime.date | None = None  # The newest that has a release.
     # These are omitted below log format 3, because an operator of 0.4.0 rejects them.
-    log_format: int | msgspec.UnsetType = msgspec.UNSET
+    log_format: int | msgspec.UnsetType = msgspec.UNSET  # With `LOG_FORMATS_HEADER`, set in every format.
     outstanding_queries: list[str] | msgspec.UnsetType = msgspec.UNSET  # They wait for a payload file.
     lost_queries: list[str] | msgspec.UnsetType = msgspec.UNSET
     file_refusal: str | msgspec.UnsetType = msgspec.UNSET  # Why the shard refuses the site's next file.

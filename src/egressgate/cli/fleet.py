@@ -67,7 +67,7 @@ def show_status(
     )
     counts = Counter(site.state for site in sites)
     summary = ", ".join(f"{count} {state}" for state, count in counts.most_common()) or "no site is enrolled"
-    header = ("SITE", "SHARD", "STATE", "RELEASES", "ARRIVAL (UTC)", "LAST DELIVERY (UTC)")
+    header = ("SITE", "SHARD", "STATE", "RELEASES", "ARRIVAL (UTC)", "LAST DELIVERY (UTC)", "LOG FORMAT")
     arrivals = summarize_arrivals(sites)
     parts = [
         format_table(header, map(_format_row, sites)),
@@ -147,7 +147,8 @@ def _list_delay_causes(sites: list[FleetSite]) -> list[str]:
 
 def _format_row(site: FleetSite) -> tuple[object, ...]:
     times = map(_format_time, (site.arrival_time, site.last_delivery_time))
-    return site.site, site.shard, site.state, f"{site.delivered_count}/{site.query_count}", *times
+    releases = f"{site.delivered_count}/{site.query_count}"
+    return site.site, site.shard, site.state, releases, *times, site.log_format or None
 
 
 def _describe_arrivals(arrivals: ArrivalSummary) -> str:

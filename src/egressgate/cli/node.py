@@ -1,11 +1,11 @@
-"""`egressgate node`: moving a site's or the vendor's node to another machine."""
+"""`egressgate node`: checking a site's or the vendor's node before a reboot, and moving it."""
 
 from typing import Annotated
 
 import typer
-from msgspec.structs import replace
+from msgspec.structs import asdict, replace
 
-from egressgate.admin import moves, retirement, roster_urls
+from egressgate.admin import moves, node_status, retirement, roster_urls
 from egressgate.admin.roster_changes import RosterEditor
 from egressgate.cli.common import (
     ConfigOption,
@@ -16,13 +16,32 @@ from egressgate.cli.common import (
     print_progress,
     print_result,
 )
-from egressgate.errors import EgressGateError, InputError
+from egressgate.errors import EgressGateError, InputError, RefusedError
 from egressgate.provision.balancer import RELOAD_STEP
 from egressgate.provision.layout import Address
 from egressgate.transport.config import load_config
 from egressgate.transport.timing import DEFAULT_TIMEOUT_SECONDS
 
-app = create_app("Move a site's or the vendor's node to another machine: stop it, retire it, then move it.")
+app = create_app("Check a node before a reboot, or move it to another machine: stop, retire, then move it.")
+
+
+@app.command("check-stop", epilog=format_example("egressgate node check-stop --config gate-0/node.toml"))
+def check_stop(
+    config: ConfigOption,
+    timeout_seconds: TimeoutOption = DEFAULT_TIMEOUT_SECONDS,
+    is_json: JsonOption = False,
+) -> None:
+    """Check that a running node's group keeps its quorum if the node reboots now.
+
+    Exits with 0 if so, with 3 if the reboot would stop the group, and with 75 if that is unknown.
+    """
+    name, verdict = node_status.check_stop(config, timeout_seconds)
+    summary = f"{name} can reboot now" if verdict.is_safe else f"A reboot of {name} would stop its group"
+    lines = [f"  {each.peer}: {each.unavailable_reason or 'available'}" for each in verdict.peers]
+    print_result(
+        {"node": name} | asdict(verdict), "\n".join([f"{summary}: {verdict.reason}.", *lines]), is_json
+    )
+    raise typer.Exit(0 if verdict.is_safe else RefusedError.exit_code)
 
 
 @app.command("retire", epilog=format_example("egressgate node retire --config witness-0/node.toml"))

@@ -119,7 +119,7 @@ def diagnose_site(config: ConfigOption, is_json: JsonOption = False) -> None:
     """Check certificates, disks, peers, clocks and outbound connections, and print the firewall allow-list.
 
     Give it owner.toml for the whole site, or a node.toml, releaser.toml or auditor.toml on the machine that
-    uses it. It exits with 1 if a check fails.
+    uses it. It shows each running node's version, and exits with 1 if a check fails.
     """
     diagnosis = doctor.diagnose_config(config)
     checks = [(check.status, check.kind, check.subject, check.detail) for check in diagnosis.checks]

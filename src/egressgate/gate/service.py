@@ -5,11 +5,13 @@ from collections.abc import Mapping
 
 import msgspec
 
+from egressgate import __version__
 from egressgate.api import gate
 from egressgate.api.announcement import ANNOUNCE, CHECK_PATHS
 from egressgate.api.commands import GET_TIME, LIST_QUERY_NAMES, READ_COMMAND
 from egressgate.api.gate_files import UPLOAD_TOTALS
 from egressgate.api.log import CHANGE_ROSTER, Acknowledgement, Empty
+from egressgate.api.node_status import CHECK_STOP, READ_BUILD_INFO, BuildInfo
 from egressgate.api.policy_version import (
     NEW_WINDOW_HEADER,
     POLICY_VERSION_HEADER,
@@ -110,6 +112,8 @@ class GateService:
         site_roles, owner = ("releaser", "auditor", "owner"), ("owner",)
         router.add_endpoint(gate.GET_ROSTER, lambda *_: get_roster_view(log), (*site_roles, "gate"))
         router.add_endpoint(gate.GET_DELIVERY, self._get_delivery_state, (*site_roles, "gate"))
+        router.add_endpoint(READ_BUILD_INFO, self._get_build_info, (*site_roles, "gate"))
+        router.add_endpoint(CHECK_STOP, lambda *_: log.check_stop(), ("gate",))
         router.add_endpoint(gate.GET_PLAN, self._get_plan, site_roles)
         router.add_endpoint(gate.GET_POLICY, self._get_policy, site_roles)
         router.add_endpoint(
@@ -239,6 +243,9 @@ class GateService:
             version,
             self._deliverer,
         )
+
+    async def _get_build_info(self, _message: Empty, _: Request) -> BuildInfo:
+        return BuildInfo(version=__version__)
 
     async def _get_delivery_state(self, message: Empty, _: Request) -> gate.DeliveryState:
         return gate.DeliveryState(delay_reason=self.log.delay_reason or self._deliverer.delay_reason)

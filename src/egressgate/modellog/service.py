@@ -16,6 +16,7 @@ from egressgate.api.merge_state import (
     STORE_MERGE_REPORT,
     STORE_MERGE_REPORT_FILE,
 )
+from egressgate.api.node_status import CHECK_STOP
 from egressgate.api.payloads import Chunks
 from egressgate.api.proposals import CONFIRM_PROPOSALS, RAISE_PROPOSAL_SERIALS, UPDATE_PROPOSAL_PAGE
 from egressgate.api.rosters import ADD_ROSTER, ADD_VENDOR_ROSTER
@@ -152,6 +153,7 @@ class ModelLogService:
 
     def _build_routes(self, log_key: str) -> _Routes:
         router, roles = Router(), vendor.OPERATOR_ROLES
+        router.add_endpoint(CHECK_STOP, lambda *_: self.log.check_stop(), ("model-log",))
         router.add_endpoint(vendor.LIST_VERSIONS, self._list_versions, roles)
         router.add_endpoint(vendor.LIST_VERSIONS_PAGE, self._read_version_page, roles)
         router.add_endpoint(vendor.READ_COMMITTED_CHAIN, self._read_committed_chain, roles)

@@ -12,6 +12,7 @@ import threading
 import traceback
 from datetime import UTC, datetime
 
+from egressgate import __version__
 from egressgate.errors import EgressGateError
 from egressgate.transport.redaction import redact_credentials
 
@@ -101,6 +102,10 @@ def configure_logging(node_name: str) -> None:
     handler.setFormatter(JsonFormatter(node_name))
     logging.basicConfig(level=logging.INFO, handlers=[handler], force=True)
     logging.captureWarnings(True)
+
+
+def log_version() -> None:
+    logging.getLogger(__name__).info("starting egressgate %s", __version__, extra={"version": __version__})
 
 
 def _describe_exception(error: BaseException, max_depth: int) -> dict[str, object]:

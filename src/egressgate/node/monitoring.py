@@ -2,10 +2,11 @@
 
 from collections.abc import Callable, Iterator, Mapping
 
-from prometheus_client import CONTENT_TYPE_LATEST, CollectorRegistry, ProcessCollector, generate_latest
+from prometheus_client import CONTENT_TYPE_LATEST, CollectorRegistry, Info, ProcessCollector, generate_latest
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
 from prometheus_client.registry import Collector
 
+from egressgate import __version__
 from egressgate.transport.interfaces import Request, Response
 from egressgate.transport.router import Router
 
@@ -32,6 +33,7 @@ def create_monitoring_router(
     for collector in (_NodeCollector(collect_metrics), *collectors):
         registry.register(collector)
     ProcessCollector(registry=registry)
+    Info(f"{METRIC_PREFIX}build", "the running version", registry=registry).info({"version": __version__})
 
     async def get_liveness(request: Request) -> Response:
         return Response(200, b"alive\n", _TEXT_HEADERS)

@@ -23,7 +23,7 @@ from egressgate.errors import EgressGateError, InputError
 from egressgate.node.core_dumps import disable_core_dumps
 from egressgate.node.disk import open_disk
 from egressgate.node.environment import Environment, Service
-from egressgate.node.logs import configure_logging, get_log_stream
+from egressgate.node.logs import configure_logging, get_log_stream, log_version
 from egressgate.node.monitoring import create_monitoring_router
 from egressgate.node.revocations import RevocationsReader, get_revocations_file
 from egressgate.node.thread_pool import ThreadPool
@@ -57,6 +57,7 @@ def run_node(
     Raises `InputError` if the node cannot start, and `SystemExit` with a non-zero code if the service fails.
     """
     configure_logging(config.name)
+    log_version()
     disable_core_dumps()
     _, max_open_files = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (max_open_files, max_open_files))

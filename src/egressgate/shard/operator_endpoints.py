@@ -5,6 +5,7 @@ import logging
 from collections.abc import Awaitable, Iterable
 from typing import TypeVar
 
+import msgspec
 from msgspec.structs import replace
 
 from egressgate.api import vendor
@@ -164,7 +165,9 @@ class OperatorEndpoints:
             raise UnavailableError(f"no mirror of this replica holds the plan {request.plan_sha256}")
         return vendor.StoredPlan(plan=plan)
 
-    async def _read_window_status(self, request: vendor.StatusRequest, _: Request) -> vendor.WindowStatuses:
+    async def _read_window_status(
+        self, request: vendor.StatusRequest, http_request: Request
+    ) -> vendor.WindowStatuses:
         snapshots = await self.confirm_sites(request.origins)
         rebuild_count = self._replica.log.derived.rebuild_count
 
@@ -178,6 +181,8 @@ class OperatorEndpoints:
                 status = vendor.WindowStatus(state="missing")
             if find_site_removal(self._replica, origin):
                 status = replace(status, state="removed")
+            if status.log_format in (1, 2) and vendor.LOG_FORMATS_HEADER not in http_request.headers:
+                status = replace(status, log_format=msgspec.UNSET)
             conflicts = [conflict for mirror in mirrors for conflict in self._list_conflicts(mirror.origin)]
             return replace(status, conflicts=conflicts[-MAX_CONFLICT_COUNT:])
 

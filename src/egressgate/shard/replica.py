@@ -9,6 +9,7 @@ from typing import Any
 
 import msgspec
 
+from egressgate.api.node_status import StopVerdict
 from egressgate.errors import EgressGateError, FormatError, UnavailableError, VerificationError
 from egressgate.ledger.erasure import MAX_ERASURE_RULE_COUNT
 from egressgate.node.environment import Environment
@@ -49,6 +50,7 @@ from egressgate.shard.record_log import RecordLog
 from egressgate.shard.records import Record, StoreErasure
 from egressgate.shard.repair import MAX_CALL_TIMEOUT_SECONDS, REPAIR_INTERVAL_SECONDS, Repairer
 from egressgate.shard.snapshot import Snapshot
+from egressgate.shard.stop_check import check_stop
 from egressgate.shard.store import Replay, ShardStore
 from egressgate.shard.verification import Verification
 from egressgate.tlog.keys import SigningKey
@@ -199,6 +201,9 @@ class ShardReplica:
     def _has_peer_records(self) -> bool:
         member_count = 1 + sum(repairer.has_exchanged for repairer in self._repairers)
         return self.verification.is_caught_up() and member_count >= self._group.majority
+
+    async def check_stop(self) -> StopVerdict:
+        return await check_stop(self._group)
 
     def is_ready(self) -> bool:
         is_quorum = 1 + self._count_reachable_peers() >= self._group.majority

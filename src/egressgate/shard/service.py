@@ -2,6 +2,7 @@
 
 from collections.abc import Mapping
 
+from egressgate.api.node_status import CHECK_STOP
 from egressgate.errors import EgressGateError
 from egressgate.node.environment import Environment
 from egressgate.node.waiting import open_task_scope
@@ -23,6 +24,7 @@ class ShardService:
     def __init__(self, settings: ShardSettings, environment: Environment, peers: PeerNetwork) -> None:
         self.replica = ShardReplica(settings, environment, peers)
         self._router = Router()
+        self._router.add_endpoint(CHECK_STOP, lambda *_: self.replica.check_stop(), ("shard",))
         self._sites = SiteEndpoints(self.replica)
         self._sites.add_routes(self._router)
         self._missing_sites = MissingSiteCounter(self.replica)

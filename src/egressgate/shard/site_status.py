@@ -19,7 +19,6 @@ from egressgate.ledger.cadence import compute_first_window, list_due_names
 from egressgate.ledger.canonical import compute_digest
 from egressgate.ledger.commands import Withdraw
 from egressgate.ledger.entries import ReleaseEntry
-from egressgate.ledger.formats import LogFeature
 from egressgate.ledger.log_state import Leaf
 from egressgate.ledger.period import SECONDS_PER_DAY, convert_to_date
 from egressgate.ledger.site_ledger import SiteLedger
@@ -108,7 +107,7 @@ async def build_window_status(
         lost_queries=lost_queries or msgspec.UNSET,
         file_refusal=next(filter(None, file_refusals), msgspec.UNSET),
         last_window=datetime.date.fromordinal(max(ordinals)) if ordinals else None,
-        log_format=ledger.log_format if ledger.supports_feature(LogFeature.PLAN_VERSION_2) else msgspec.UNSET,
+        log_format=ledger.log_format,
     )
 
 

@@ -7,6 +7,7 @@ from typing import Any
 
 import msgspec
 
+from egressgate.api.node_status import StopVerdict, build_replica_verdict
 from egressgate.errors import InputError, UnavailableError
 from egressgate.ledger.roster import Roster
 from egressgate.raft.node import RaftNode
@@ -15,7 +16,7 @@ from egressgate.signedlog.member_calls import CallDispatcher
 from egressgate.signedlog.store import LogStore
 from egressgate.tlog.keys import parse_verifier_key
 from egressgate.transport.interfaces import PeerNetwork
-from egressgate.transport.timing import PEER_TIMEOUT_SECONDS
+from egressgate.transport.timing import CALL_TIMEOUT_SECONDS, PEER_TIMEOUT_SECONDS
 
 _CATCHING_UP = b"catching up"
 
@@ -64,6 +65,23 @@ class KeyCheck:
         vkey, rosters = self.find_missing_key(), self._store.state.chain.rosters
         own_keys = {roster.replicas[self._node.member_id].key for roster in rosters}
         return vkey is not None and (vkey not in own_keys or any(map(self._keyring.find_key, own_keys)))
+
+    async def check_stop(self) -> StopVerdict:
+        """Return whether the other members that are verified and have their keys are a majority."""
+        node, request = self._node, msgspec.msgpack.encode(_MissingKeyRequest())
+
+        async def fetch_unavailable_reason(member_id: int) -> str | None:
+            try:
+                reply = await node.call_member(member_id, request, CALL_TIMEOUT_SECONDS)
+            except UnavailableError as error:
+                return str(error)
+            if reply == _CATCHING_UP:
+                return "unverified"
+            return f"key_directory lacks {reply.decode()}" if reply else None
+
+        member_ids = [each for each in range(node.member_count) if each != node.member_id]
+        reasons = await asyncio.gather(*map(fetch_unavailable_reason, member_ids))
+        return build_replica_verdict(dict(zip(member_ids, reasons, strict=True)))
 
     async def transfer_if_key_is_missing(self) -> None:
         if (vkey := self.find_missing_key()) is None:

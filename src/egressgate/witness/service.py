@@ -8,8 +8,10 @@ from collections.abc import Mapping
 import msgspec
 from msgspec.structs import replace
 
+from egressgate import __version__
 from egressgate.api import witness as messages
 from egressgate.api.log import Empty
+from egressgate.api.node_status import CHECK_STOP, READ_BUILD_INFO, BuildInfo, StopVerdict
 from egressgate.api.proposals import LIST_OUTBOUND_AUTHORITIES, OutboundAuthorities
 from egressgate.errors import AuthorizationError, FormatError, InputError, NotFoundError, VerificationError
 from egressgate.ledger.chain import RosterChain
@@ -33,6 +35,7 @@ from egressgate.transport.timing import MIN_OVERDUE_SECONDS
 from egressgate.witness import rules
 from egressgate.witness.config import WitnessConfig
 from egressgate.witness.registry import LogRegistry
+from egressgate.witness.stop_check import WitnessStopCheck
 from egressgate.witness.store import LogRecord
 
 _TEXT_HEADERS = {"content-type": "text/plain; charset=utf-8", "cache-control": "no-cache"}
@@ -50,6 +53,7 @@ class WitnessService:
         self._loaded = asyncio.Event()
         self._cosignature_count = 0
         self._environment = environment
+        self._stop_check = WitnessStopCheck(config.peer_urls, key, environment)
         self._router = router = Router()
         router.add_raw(
             "POST", messages.ADD_CHECKPOINT_PATH, self._add_checkpoint, None, MAX_ADD_CHECKPOINT_BYTES
@@ -60,6 +64,8 @@ class WitnessService:
         router.add_endpoint(messages.READ_KNOWN_CHECKPOINTS_BATCH, self._read_known_batch, None)
         router.add_endpoint(messages.FIND_LONGER_LOGS, self._find_longer_logs, None)
         router.add_endpoint(LIST_OUTBOUND_AUTHORITIES, self._list_authorities, frozenset({"owner"}))
+        router.add_endpoint(READ_BUILD_INFO, self._get_build_info, ("owner", "witness"))
+        router.add_endpoint(CHECK_STOP, self._check_stop, ("witness",))
         router.add_signed(messages.REPORT_LOG, self._report_log, key.verifier.name, key)
 
     async def run(self) -> None:
@@ -191,6 +197,12 @@ class WitnessService:
         if record.cosigned is None:
             raise NotFoundError("the witness has not cosigned this log")
         return Response(200, record.cosigned.encode(), _TEXT_HEADERS)
+
+    async def _get_build_info(self, _message: Empty, _: Request) -> BuildInfo:
+        return BuildInfo(version=__version__)
+
+    async def _check_stop(self, _message: Empty, _: Request) -> StopVerdict:
+        return await self._stop_check.check_stop([site.chain.roster for site in self._logs.sites.values()])
 
     async def _list_authorities(self, _message: Empty, _: Request) -> OutboundAuthorities:
         return OutboundAuthorities(certificates=self._environment.list_outbound_authorities())

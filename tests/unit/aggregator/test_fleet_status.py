@@ -6,15 +6,18 @@ import datetime
 import random
 from unittest import mock
 
+import msgspec
 import pytest
 
 from egressgate.aggregator.fleet import FleetSite, fetch_fleet_status, summarize_arrivals
 from egressgate.aggregator.mirror_heads import HeadReader, SiteRead
+from egressgate.api.vendor import READ_WINDOW_STATUS, StatusRequest
 from egressgate.errors import ExhaustedError, VerificationError
 from egressgate.ledger.commands import Close, Pause, Resume, SetBudget, Withdraw
 from egressgate.ledger.period import SECONDS_PER_DAY
 from egressgate.ledger.site_ledger import SiteLedger
 from egressgate.shard.missing_sites import COUNT_INTERVAL_SECONDS
+from egressgate.transport.group_client import ShardClient
 from tests.support.site_log import PLAN_TOML, START_DATE, START_TIME_SECONDS, SiteLogBuilder
 from tests.unit.aggregator.vendor import SimulatedVendor, run_scenario, simulate_vendor
 
@@ -122,6 +125,20 @@ async def test_arrival_is_that_of_the_window_and_a_missing_site_shows_what_is_kn
     delivered, behind = await fetch_fleet_status(vendor.session, get_window(1))
     assert delivered.arrival_time == pytest.approx(START_TIME_SECONDS + 2 * SECONDS_PER_DAY, abs=5)
     assert (behind.state, behind.undelivered_count, behind.last_window) == ("behind", 4, START_DATE)
+
+
+@simulate_vendor(site_count=3)
+async def test_log_format_is_shown_and_omitted_below_3_without_the_header(vendor: SimulatedVendor) -> None:
+    await vendor.deliver_log(vendor.sites[0])
+    await vendor.deliver_log(vendor.sites[1].activate_format())
+    sites = await fetch_fleet_status(vendor.session, START_DATE)
+    assert [site.log_format for site in sites] == [1, 3, msgspec.UNSET]
+    enrolment = vendor.sites[0].ledger.chain.enrolment
+    shard = ShardClient(vendor.session.http, vendor.session.get_shard_urls(enrolment.mirror))
+    reply = await shard.call(
+        READ_WINDOW_STATUS, StatusRequest(origins=[enrolment.origin], window=START_DATE), 60
+    )
+    assert reply.sites[0].log_format is msgspec.UNSET
 
 
 def test_arrival_percentiles_cover_only_complete_nights() -> None:

@@ -12,7 +12,7 @@ import uvloop
 
 from egressgate.api.replica_serials import get_serials_file
 from egressgate.errors import InputError
-from egressgate.node.logs import configure_logging
+from egressgate.node.logs import configure_logging, log_version
 from egressgate.node.monitoring import create_monitoring_router
 from egressgate.releaser.client import ReleaseClient
 from egressgate.releaser.config import ReleaserConfig, ScheduleConfig
@@ -38,6 +38,7 @@ def serve_releaser(config_path: Path, state_directory: Path | None = None) -> No
         state_directory or get_serials_file(config.tls).parent, config.site
     )
     configure_logging(f"{config.site}-releaser")
+    log_version()
     uvloop.run(_run_schedule(config, config.schedule, sent_days_file))
 
 

@@ -1,0 +1,78 @@
+"""Requests to one running node of the caller's own organisation: its version, and `node check-stop`."""
+
+import asyncio
+import functools
+from pathlib import Path
+
+import msgspec
+from msgspec.structs import replace
+
+from egressgate.api.log import Empty
+from egressgate.api.node_status import CHECK_STOP, READ_BUILD_INFO, StopVerdict
+from egressgate.errors import InputError, NotFoundError, UnavailableError
+from egressgate.provision.layout import Address
+from egressgate.transport.certificates import read_identity
+from egressgate.transport.config import TlsConfig, load_config, parse_address
+from egressgate.transport.http_client import PooledHttpClient
+from egressgate.transport.interfaces import CheckServer, PeerIdentity
+from egressgate.transport.rpc import Call, Endpoint, Reply
+from egressgate.transport.tls import ReloadableContext, create_client_context
+
+_UNREPORTED_VERSION = "0.4.0 or earlier"  # These versions have neither endpoint.
+_LOOPBACK_BY_WILDCARD = {"0.0.0.0": "127.0.0.1", "::": "::1"}
+
+
+class _ListeningNodeConfig(msgspec.Struct, frozen=True, kw_only=True):
+    """The keys that the check needs from any role's `node.toml`."""
+
+    name: str
+    listen: str
+    tls: TlsConfig
+
+    def __post_init__(self) -> None:
+        parse_address(self.listen)
+
+
+def check_stop(config_file: Path, timeout_seconds: float) -> tuple[str, StopVerdict]:
+    """Return the node's name and verdict, or raise `UnavailableError` if the verdict is unknown."""
+    config = load_config(config_file, _ListeningNodeConfig)
+    host, port = parse_address(config.listen)
+    url = Address(_LOOPBACK_BY_WILDCARD.get(host, host), port).url
+    if (expected := read_identity(config.tls.certificate_file)) is None:
+        raise InputError(f"certificate_file {config.tls.certificate_file} names no node")
+
+    def check_server(identity: PeerIdentity | None) -> None:
+        if identity is None or (identity.role, identity.name) != (expected.role, expected.name):
+            raise InputError(f"the server at {url} is not {config.name}; run the command on its machine")
+
+    try:
+        return config.name, asyncio.run(
+            _call_node(config.tls, url, CHECK_STOP, timeout_seconds, check_server)
+        )
+    except (NotFoundError, UnavailableError) as error:
+        cause = f"it runs version {_UNREPORTED_VERSION}" if isinstance(error, NotFoundError) else error
+        raise UnavailableError(f"it is unknown whether {config.name} can reboot: {cause}") from error
+
+
+async def fetch_version(tls: TlsConfig, url: str, timeout_seconds: float) -> str:
+    try:
+        return (await _call_node(tls, url, READ_BUILD_INFO, timeout_seconds)).version
+    except NotFoundError:
+        return _UNREPORTED_VERSION
+
+
+async def _call_node(
+    tls: TlsConfig,
+    url: str,
+    endpoint: Endpoint[Empty, Reply],
+    timeout_seconds: float,
+    check_server: CheckServer | None = None,
+) -> Reply:
+    """The host name is not checked, because a certificate need not list the node's `listen` address."""
+    context = ReloadableContext(functools.partial(create_client_context, tls, check_hostname=False))
+    http, call = PooledHttpClient(context, tls), Call(endpoint, Empty(), None)
+    try:
+        request = replace(call.request, check_server=check_server)
+        return call.decode_reply(await http.send_request(url, request, timeout_seconds))
+    finally:
+        http.close_connections()
