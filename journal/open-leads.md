@@ -49,6 +49,7 @@ manifests on a cluster, or `OutcomeWriter` on real NFS. The leads on overload an
 
 ## Payload files on shards
 
+- A cancelled copy from a peer releases its file's lock while its disk thread runs, and drops that thread's error. That was only read. A burst of adapters [behind nginx](bulk-path-check.md) was not measured.
 - The final bundle of `site close`, and probably a change of witnesses, wait for a receipt, and so for a file that the quota refuses. A shard's full disk was tried only in the simulator.
 - A shard replica without space for a file does not answer that it lacks it, so no loss is logged until it has space. The files of a dropped branch are never deleted.
 - A merge of files was not timed beside one of inline payloads on a quiet machine. It also downloads the files of sites that `--max-input-bytes` then defers.
