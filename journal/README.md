@@ -169,3 +169,4 @@ Each bug that was found in or after 0.3.0 has its own `bugs/NAME.md`: how it sho
 - [wide-payloads](wide-payloads.md): The path of a wide payload
 - [vendor-credential-tests](vendor-credential-tests.md): An independent test of the vendor's credential changes
 - [vendor-credentials](vendor-credentials.md): The vendor's credentials are revoked in the model log's roster chain
+- [stop-check](stop-check.md): The running node answers `node check-stop`

@@ -5,6 +5,7 @@ Independent testers (models) read these in the code, or saw them once, and had n
 | Part | Lead |
 | --- | --- |
 | Raft | Beyond the fault bound, a rebooted intact member beside an old backup and an empty disk has its log overwritten without a copy. That was seen only in the simulator |
+| `node check-stop` | It does not test links between peers, their clocks or their disks. A witness queries one log for each distinct quorum, and after a lost disk covers only the logs that it has learned again. Groups of five, a peer without its key and a real load balancer were not run |
 | Releaser | A releaser of 0.3.0 that has no request at the gate at any time during a pause may send its old totals afterwards, as with gates of 0.3.0 |
 | Keys | The hint to copy a key also appears if `key_file` wrongly names another role's key |
 | Recovery | `policy show` may miss a lost command whose sequence number the gate has reused. Only `gate recover` compares them |
