@@ -38,6 +38,7 @@ from egressgate.releaser.sums.layout import LabelColumn, Layout
 from egressgate.releaser.sums.rows import build_text_array, view_texts
 
 LINE_ROW, _LINE_BLANK, _LINE_MALFORMED, _LINE_OVERSIZED = range(4)  # As in native/json_scan.h.
+_MAX_SCALAR_KEY_COUNT = 128  # Python converts such a batch about as fast as `pyarrow.compute`.
 _MAX_KEY_SIZE_BYTES = 2**14  # A column's name has at most 256 characters, before any escapes.
 # How a JSON document starts if it is an array of rows, or is indented.
 _DOCUMENT_PATTERN = re.compile(rb"\s*(?:[\[{][ \t]*[\r\n]|\[\s*\{)")
@@ -183,13 +184,10 @@ def _find_column(column_names: tuple[str, ...], quoted_key: bytes) -> int:
 
 def convert_column(cells: pa.Array, name: str, layout: Layout) -> pa.Array | dict[LabelColumn, pa.Array]:
     """Convert `cells`, which are JSON text."""
-    import pyarrow.compute as pc  # It takes 30 ms to import, and typed files do not need it.
-
     data = view_texts(cells).elements
     columns = [column for column in layout.label_columns if column.name == name]
     if name == layout.unit_column or (name == layout.row_id_column and not columns):
-        is_irregular = pc.invert(pc.match_substring_regex(cells, PLAIN_KEY_PATTERN.pattern))
-        return _replace_cells(pc.ascii_trim(cells, '"'), cells, is_irregular, format_json_unit)
+        return _convert_keys(cells)
     if columns:
         labels = cells.dictionary_encode()
         return {
@@ -199,8 +197,19 @@ def convert_column(cells: pa.Array, name: str, layout: Layout) -> pa.Array | dic
             for column in columns
         }
     if count_byte(data, b"\\"):
+        import pyarrow.compute as pc
+
         cells = _replace_cells(cells, cells, pc.match_substring(cells, "\\"), format_json_scalar)
     return cells
+
+
+def _convert_keys(cells: pa.Array) -> pa.Array:
+    if len(cells) <= _MAX_SCALAR_KEY_COUNT:
+        return _format_cells(cells, format_json_unit)
+    import pyarrow.compute as pc  # It takes 30 ms to import, and typed files do not need it.
+
+    is_irregular = pc.invert(pc.match_substring_regex(cells, PLAIN_KEY_PATTERN.pattern))
+    return _replace_cells(pc.ascii_trim(cells, '"'), cells, is_irregular, format_json_unit)
 
 
 def _replace_cells(

@@ -33,7 +33,7 @@ from egressgate.releaser.sources.outcome_file import OutcomeFile
 from egressgate.releaser.sums.batches import EncodedBatch, StoredCells, encode_anomalies, encode_batch
 from egressgate.releaser.sums.layout import LabelColumn, Layout
 from egressgate.releaser.sums.numbers import NumberTexts
-from egressgate.releaser.sums.rows import view_values
+from egressgate.releaser.sums.rows import view_texts, view_values
 
 
 def list_segments(file: OutcomeFile, layout: Layout) -> list[Segment]:
@@ -116,10 +116,13 @@ def _encode_cells(
     stored_cells: StoredCells | None = None,
 ) -> EncodedBatch:
     """`table` has cells of JSON text: `row_counts[i]` rows from `frames[i]`."""
-    import pyarrow.compute as pc  # It takes 30 ms to import, and typed files do not need it.
-
     columns: dict[str, pa.Array | NumberTexts | dict[LabelColumn, pa.Array]] = {}
     for name, scanned_cells in get_columns(table).items():
+        if not count_byte(view_texts(scanned_cells).elements, VECTOR_REFERENCE_PREFIX[-1].encode()):
+            columns[name] = convert_column(scanned_cells, name, layout)
+            continue
+        import pyarrow.compute as pc  # It takes 30 ms to import, and tensor parts do not need it.
+
         cells, is_reference = scanned_cells, pc.starts_with(scanned_cells, VECTOR_REFERENCE_PREFIX)
         if is_reference.true_count:
             vectors = _resolve_references(cells, is_reference, buffer, frames, row_counts)

@@ -4,6 +4,8 @@ import msgspec
 import pyarrow as pa
 
 from egressgate.privacy.plan import Query
+from egressgate.releaser._kernel import count_byte
+from egressgate.releaser.sums.rows import view_texts
 
 _DECODER = msgspec.json.Decoder(dict[str, msgspec.Raw])
 _NON_STRUCTURAL_BYTES = bytes(set(range(256)) - set(b"[,]"))
@@ -11,6 +13,8 @@ _NON_STRUCTURAL_BYTES = bytes(set(range(256)) - set(b"[,]"))
 
 def flatten_tensor_texts(cells: pa.Array, query: Query) -> pa.Array:
     """An object with other names or shapes than `query.tensors` becomes a list of a wrong length."""
+    if not count_byte(view_texts(cells).elements, b"{"):
+        return cells
     import pyarrow.compute as pc  # It takes 30 ms to import, and typed files do not need it.
 
     if not pc.starts_with(cells, "{").true_count:
