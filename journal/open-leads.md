@@ -58,7 +58,7 @@ manifests on a cluster, or `OutcomeWriter` on real NFS. The leads on overload an
 
 ## What adapters still lack
 
-- Reading misses [half of NumPy's CPU time](wide-vectors.md#what-misses-the-target) for parts of up to 300,000 values, units of many rows, uncompressed Arrow, and values that compress well. No figure is from a quiet machine, or from more than four cores.
+- Reading misses [half of NumPy's CPU time](wide-vectors.md#what-misses-the-target) for uncompressed Arrow and values that compress well. A part of one or two rows costs about 4 ms. Scattered units in one fully compressed Arrow batch take quadratic time. Hashing inside the clipping loop needs x86's SHA extensions, and no processor without them was tested. No figure is from a quiet machine, or from more than four cores.
   Scattered units in one large compressed text file, main-table part, or Arrow batch that Zstandard or LZ4 compresses throughout are still quadratic.
 - `plan simulate` takes one `--units` for daily and weekly releases alike. After a change of cadence in mid-week, a merge uses both a week and its days.
 - No stored fixture has a tensor part, log format 3 or an optimiser's state.

@@ -70,11 +70,12 @@ Each later change by itself, at a load average of 25 to 60. Differences under 20
 
 ## Hashing the buffer that is clipped
 
-Separate hashing threads copy each part from the page cache a second time. So one task reads a local tensor part in order, hashes each row and the gap before it, and clips every 4 MiB.
-For those rows, the verified bytes are the summed bytes. A row is still read twice if its unit ends in a later part or exceeds the buffer of 16 MiB. What no task hashed is hashed at the end.
+Separate hashing threads copy each part from the page cache a second time. So one task reads a local tensor part in order, and hashes each row and the gap before it.
+For those rows, the verified bytes are the summed bytes. A row is still read twice if its unit ends in a later part, or for a second wide query. What no task hashed is hashed at the end.
 
-SHA-256 is sequential, so separate threads remain if a part exceeds one thread's share of the table, or if units are scattered over parts. They also remain outside 2^17 to 2^20 values,
-the range that was measured. Cells are medians of alternating runs on four shared cores, in CPU seconds, at a load average of 50 to 70.
+SHA-256 is sequential, so separate threads remain if a part exceeds one thread's share of the table, or if units are scattered over parts.
+
+The first design called `hashlib` for each row, and clipped every 4 MiB, for 2^17 to 2^20 values. Cells are medians of alternating runs on four shared cores, in CPU seconds, at a load average of 50 to 70.
 
 | Parts | Runs | Before | After | Hashing alone | NumPy | Ratio before and after |
 | --- | --- | --- | --- | --- | --- | --- |
@@ -93,14 +94,33 @@ wall time may be a fifth longer, because the eight hashing threads also clip.
 | Clip after each row, or after 2, 4 or 8 MiB | Clipping takes 0.31, 0.25, 0.22 and 0.21 of the time of SHA-256 |
 | Reduce the cost of starting | Not changed. Four rows take 0.06 CPU s, mostly to import `pyarrow.compute`, which decodes the units |
 
+## Hashing inside the clipping loop
+
+That design still waited for memory: adding a row cost 0.7 ns a value, because 4 MiB exceed the L2 cache. It also took the GIL for each row, and excluded adapters of 1,081,344 values.
+
+`add_clipped_units` now reads 32,768 values, hashes them in the cache, and adds their squares. SHA-256 is latency-bound, so its loop also prefetches the next range of the totals and of the previous units,
+which is then truncated and added. Two workspaces alternate, because the integer norm check needs the previous units whole. OpenSSL cannot prefetch for its caller, so `native/sha256.c` uses x86's SHA extensions.
+Its digests are only compared with the manifest's, so a defect refuses a day. Other processors use separate threads, and lose the saved copy.
+
+Medians of three alternating runs on three shared cores, at a load average of about 40. The totals of both designs are identical.
+
+| Parts | CPU s, before and after | Wall s | Hashing alone | NumPy | Ratio |
+| --- | --- | --- | --- | --- | --- |
+| 1,500 rows of 300,000 float32 | 2.48, 2.04 | 1.43, 0.97 | 1.64 | 1.70 | 0.50, 0.24 |
+| 125 units of eight such rows | 1.85, 1.31 | 1.16, 0.67 | 1.13 | 0.51 (0.32 to 0.60) | 1.4, 0.37 |
+| 3,200 rows of 2^17 bfloat16 | 1.66, 1.13 | 1.23, 0.48 | 0.77 | 1.41 | 0.63, 0.25 |
+| 300 rows of 1,081,344 float32, in 12 parts | 1.97, 1.41 | 1.03, 0.63 | 1.07 | 1.42 | 0.63, 0.24 |
+
+The last input takes 1.42, 0.97 and 0.72 s on one, two and three cores. More were not measured.
+The figures include a second change: batches of up to 128 rows no longer import `pyarrow.compute`, which saves 10 MiB. The loop alone saved 7 to 26% of the CPU time in single pairs of smaller runs.
+Prefetching was not timed separately. Zeroing new huge pages is 4 to 11% of these short runs.
+
 ## What misses the target
 
 The target is half of NumPy's CPU time.
 
 | Case | Ratio | Cause |
 | --- | --- | --- |
-| float32 parts of 300,000 values | 0.52 | NumPy's arrays fit the cache. Clipping is about half of the rest, and starting and Python's work for each row are the other half |
-| bfloat16 parts of 131,072 values | 0.59 | Not profiled. Python's work for each row is a larger share |
-| Eight rows for each unit | 1.1 | NumPy clips once for eight rows |
+| Parts of one or two rows | Not compared | About 4 ms for each part. Not profiled |
 | Uncompressed Arrow | 0.52 | NumPy maps the file, and copies nothing |
-| Compressible values | 0.69 to 1.3 | Both programs use the same codec. Indexing a compressible Snappy page adds 7 ns a value, about what skipping pyarrow saves |
+| Compressible values | 0.69 to 1.3 | Both programs use the same codec. Indexing a compressible Snappy page adds 7 ns a value, about what skipping pyarrow saves. LZ4 in Arrow gave 2.0 for 300 rows, a third of it to zero new pages |
