@@ -60,7 +60,7 @@ from egressgate.releaser.sending.roster_confirmation import RosterConfirmation
 from egressgate.releaser.sending.totals_sender import TotalsSender
 from egressgate.releaser.sending.verification import verify_reply
 from egressgate.releaser.sources.client_calls import ClientCalls
-from egressgate.releaser.sources.files import FileListing, Location, find_outcome_files
+from egressgate.releaser.sources.files import FileListing, Outcomes, find_outcome_files
 from egressgate.releaser.sources.marker import check_base_version
 from egressgate.releaser.sources.store import FileEntry
 from egressgate.releaser.totals import compute_totals_in_thread
@@ -266,7 +266,7 @@ class ReleaseClient:
 
     async def release(
         self,
-        outcomes: Location | Iterable[Location],
+        outcomes: Outcomes,
         window: datetime.date,
         *,
         query_names: Collection[str] = (),
@@ -275,7 +275,7 @@ class ReleaseClient:
         wait_for: WaitFor = "delivered",
         timeout_seconds: float = DEFAULT_TIMEOUT_SECONDS,
     ) -> ReleaseReport:
-        """Release the named queries (default: all that are due) over outcome files or directories.
+        """Release the named queries (default: all that are due) over files, directories or a table.
 
         `base_version` defaults to that of the files' completion marker. `allow_partial` permits a subset of
         the files that it lists. A directory of days stands for that of `window`.
@@ -414,7 +414,7 @@ class ReleaseClient:
 
     async def dry_run(
         self,
-        outcomes: Location | Iterable[Location],
+        outcomes: Outcomes,
         window: datetime.date,
         *,
         query_names: Collection[str] = (),
@@ -547,7 +547,7 @@ class ReleaseClient:
 
 def release_outcomes(
     config_file: str | PathLike[str],
-    outcomes: Location | Iterable[Location],
+    outcomes: Outcomes,
     window: datetime.date,
     *,
     query_names: Collection[str] = (),
@@ -576,7 +576,7 @@ async def _fetch_roster_view(http: HttpClient, url: str, timeout_seconds: float)
 
 
 async def _find_files(
-    outcomes: Location | Iterable[Location], window: datetime.date, allow_partial: bool, calls: ClientCalls
+    outcomes: Outcomes, window: datetime.date, allow_partial: bool, calls: ClientCalls
 ) -> FileListing:
     _check_window(window)
     return await calls.close_if_cancelled(

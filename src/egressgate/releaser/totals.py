@@ -32,6 +32,7 @@ from egressgate.releaser.sources.files import (
     FileListing,
     Location,
     OutcomeFile,
+    Outcomes,
     convert_file_errors,
     find_outcome_files,
 )
@@ -60,7 +61,7 @@ _TABLE_COUNT_FIELDS = (
 
 def compute_totals(
     plan: Plan,
-    outcomes: Location | Iterable[Location],
+    outcomes: Outcomes,
     query_names: Iterable[str] = (),
     thread_count: int | None = None,
     *,
@@ -75,7 +76,7 @@ def compute_totals(
     is_unattended: bool = False,
     allow_partial: bool = False,
 ) -> Totals:
-    """Compute the totals of the named queries (default: all) from outcome files and directories.
+    """Compute the totals of the named queries (default: all) from files and directories, or from a table.
 
     The result does not depend on `thread_count`, which defaults to the available cores. Raises InputError for
     an unreadable file or a missing column and, unless `is_unattended`, for any `causes.Cause`.

@@ -4,7 +4,7 @@ import datetime
 import os
 import re
 import uuid
-from collections.abc import Callable, Iterable, Iterator, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sized
 from functools import partial
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, BinaryIO, cast
@@ -35,8 +35,7 @@ from egressgate.releaser.sources.marker import (
 from egressgate.releaser.sources.table_paths import TABLES_DIRECTORY_NAME, normalize_table_name
 
 if TYPE_CHECKING:
-    import pyarrow as pa
-
+    from egressgate.releaser.sources.arrow_data import ArrowData
     from egressgate.releaser.sources.object_store import ObjectStore
 
 _PART_NAME_PATTERN = re.compile(r"[A-Za-z0-9][A-Za-z0-9_-]{0,127}")
@@ -90,22 +89,35 @@ class OutcomeWriter:
         )
 
     def write_table(
-        self, table: "pa.Table | Mapping[str, Any]", name: str | None = None, *, table_name: str | None = None
+        self,
+        table: "ArrowData | Mapping[str, Any]",
+        name: str | None = None,
+        *,
+        table_name: str | None = None,
     ) -> OutcomePath:
         """Like `write_rows`, for an Arrow table, which keeps its column types. A struct holds named tensors.
 
+        That is any object with `__arrow_c_stream__`, such as a Polars DataFrame or a DuckDB relation.
         A pandas DataFrame, or a mapping from column names to sequences, is written as rows.
         """
-        if hasattr(table, "items"):
-            return self.write_rows(_transpose_columns(dict(table.items())), name, table_name=table_name)
+        if hasattr(type(table), "items"):  # A DuckDB relation has an attribute for each column.
+            columns = dict(cast("Mapping[str, Any]", table).items())
+            return self.write_rows(_transpose_columns(columns), name, table_name=table_name)
         # An agent that writes only rows need not load pyarrow.
         from egressgate.releaser.parts.table_encoding import encode_table_frames
+        from egressgate.releaser.sources.arrow_data import is_arrow_data, read_arrow_table
 
         _check_part_name(name)
+        self._get_schema(table_name)
+        if not is_arrow_data(table):
+            raise InputError(
+                "table must be a mapping of columns, or have __arrow_c_stream__ (pyarrow, pandas, Polars or "
+                f"DuckDB), not {type(table).__name__}; pass rows to write_rows"
+            )
+        table = read_arrow_table(table)
         if table_name is not None:
             from egressgate.releaser.parts.tensor_columns import write_tensor_table
 
-            self._get_schema(table_name)
             return self._publish_part(name, TABLE_PART_SUFFIX, partial(write_tensor_table, table), table_name)
         if self._has_part(name, ".parquet"):
             import pyarrow.parquet as pq
@@ -166,6 +178,9 @@ def _check_part_name(name: str | None) -> None:
 
 
 def _transpose_columns(columns: dict[str, Any]) -> Iterator[dict[str, Any]]:
+    for name, column in columns.items():
+        if not isinstance(column, Sized):
+            raise InputError(f"column {name!r} of table must be a sequence, not {type(column).__name__}")
     lengths = {name: len(column) for name, column in columns.items()}
     if len(set(lengths.values())) > 1:
         raise InputError(f"the columns of table differ in length: {lengths}")

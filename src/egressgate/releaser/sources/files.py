@@ -4,13 +4,15 @@ Every file in a directory is read exactly once, listed as ignored, or refused.
 """
 
 import datetime
+import io
 import os
 import posixpath
-from collections.abc import Hashable, Iterable
+from collections.abc import Hashable, Iterable, Mapping
 from typing import NamedTuple
 
 from egressgate.errors import InputError
 from egressgate.releaser.sources import file_names
+from egressgate.releaser.sources.arrow_data import ArrowData, create_memory_file, is_arrow_data
 from egressgate.releaser.sources.checksums import Checksum
 from egressgate.releaser.sources.client_calls import ClientCalls
 from egressgate.releaser.sources.concurrency import map_requests
@@ -31,11 +33,14 @@ __all__ = [
     "FileListing",
     "Location",
     "OutcomeFile",
+    "Outcomes",
     "build_listing",
     "convert_file_errors",
     "find_outcome_files",
     "list_outcome_files",
 ]
+
+Outcomes = Location | Iterable[Location] | ArrowData
 
 _FORMATS_BY_MAGIC: dict[bytes, FileFormat] = {b"PAR1": "parquet", b"ARRO": "arrow"}
 
@@ -90,7 +95,7 @@ class _SelectedFile(NamedTuple):
 
 
 def find_outcome_files(
-    locations: Location | Iterable[Location],
+    outcomes: Outcomes,
     calls: ClientCalls | None = None,
     *,
     window: datetime.date | None = None,
@@ -100,8 +105,14 @@ def find_outcome_files(
 
     With `window`, a directory of days stands for that day's, and a file of any other day is refused.
     Without `allow_partial`, so is a subset of the files that a marker or a producer's list has.
+    A table is listed as one named Arrow file.
     """
-    lookups = create_lookups(locations, calls)
+    if is_arrow_data(outcomes):
+        listing = FileListing()
+        listing.append(create_memory_file(outcomes))
+        listing.has_only_named_files = True
+        return listing
+    lookups = create_lookups(_list_locations(outcomes), calls)
     if window is not None and len(lookups) == 1:
         lookups = [select_day_directory(lookups[0], window)]
     run_lookups(lookups)
@@ -120,6 +131,20 @@ def find_outcome_files(
         )
         raise InputError(f"{lookups[0].name}: {cause}; name the day's directory")
     return listing
+
+
+def _list_locations(outcomes: object) -> list[Location]:
+    locations: list[Location] = []
+    is_single = isinstance(outcomes, str | bytes | os.PathLike | Mapping | io.IOBase)
+    for item in outcomes if isinstance(outcomes, Iterable) and not is_single else [outcomes]:
+        if not isinstance(item, str | os.PathLike):
+            container = "" if item is outcomes else f"{type(outcomes).__name__} of "
+            raise InputError(
+                "outcomes must be a path, a URL, an iterable of those, or one table with __arrow_c_stream__ "
+                f"(pyarrow, pandas, Polars or DuckDB), not {container}{type(item).__name__}"
+            )
+        locations.append(item)
+    return locations
 
 
 def list_outcome_files(store: Store, directory: str) -> FileListing:

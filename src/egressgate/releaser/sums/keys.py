@@ -215,7 +215,8 @@ def _format_cells(array: pa.Array, name: str) -> list[bytes | None]:
     if pa.types.is_dictionary(array.type):
         return _format_cells(take_values(array.dictionary, array.indices), name)
     if pa.types.is_nested(array.type):
-        raise InputError(f"column {name!r} has type {array.type}; a label must be a single value")
+        type_name = "struct" if pa.types.is_struct(array.type) else array.type  # Its fields can fill pages.
+        raise InputError(f"column {name!r} has type {type_name}; a label must be a single value")
     if is_counted_time(array.type):
         counts = array.view(pa.int32() if array.type.bit_width == 32 else pa.int64()).to_pylist()
         return [None if count is None else _format_time(count, array.type) for count in counts]

@@ -155,6 +155,11 @@ def _cast_numbers(elements: pa.Array, name: str) -> pa.Array:
         pa.types.is_boolean,
         pa.types.is_null,
     )
+    if pa.types.is_struct(elements.type):
+        raise InputError(
+            f"column {name!r} holds structs, which cannot be summed; write named tensors with "
+            "OutcomeWriter.write_table and a table_name, or as one flat list, sorted by tensor name"
+        )
     if not any(is_kind(elements.type) for is_kind in kinds):
         raise InputError(f"column {name!r} holds values of type {elements.type}, which cannot be summed")
     return elements.cast(pa.float64(), safe=False)
