@@ -253,6 +253,21 @@ async def test_only_copy_that_is_deleted_after_its_upload_is_requested_again_bef
 
 
 @simulate_vendor(site_count=1)
+async def test_file_on_one_replica_gets_no_receipt_until_a_peer_copies_it(vendor):
+    index = append_wide_night(site := vendor.sites[0])
+    await vendor.deliver_log(site)
+    with (
+        mock.patch.object(ChunkForwarder, "start_calls", return_value=[]),
+        mock.patch.object(PeerFiles, "fetch_file", side_effect=UnavailableError("the copy failed")),
+    ):
+        await upload_file(vendor, site, index)
+        receipted_size = (await vendor.deliver_log(site)).receipted_size
+        assert len(list_holders(vendor, get_payload(site, index)[1])) == 1
+        assert receipted_size is not None and receipted_size <= index
+    assert (await vendor.deliver_log(site)).receipted_size is None
+
+
+@simulate_vendor(site_count=1)
 async def test_upload_continues_at_a_peer_after_the_loss_of_its_receiver_and_no_file_is_copied(vendor):
     index = append_wide_night(site := vendor.sites[0])
     await vendor.deliver_log(site)
