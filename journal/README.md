@@ -144,6 +144,7 @@ Each bug that was found in or after 0.3.0 has its own `bugs/NAME.md`: how it sho
 - [recovery-leads](recovery-leads.md): Recoveries behind a lost roster
 - [load-check-0.4.0](load-check-0.4.0.md): The load check of 0.4.0
 - [payload-files-check](payload-files-check.md): An independent check of payload files
+- [part-hashing-check](part-hashing-check.md): An independent check of part hashing, and of replaced tests
 - [bulk-path-check](bulk-path-check.md): An independent check of the bulk path
 - [open-leads](open-leads.md): Leads that nobody has reproduced
 

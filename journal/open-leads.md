@@ -69,6 +69,7 @@ manifests on a cluster, or `OutcomeWriter` on real NFS. The leads on overload an
 - No run of 20,000 new `admin` seeds has passed. 4,000 passed at `f8111ef9`. At `defe597d`, 3 of 10,000 failed, and their causes are fixed. Random pairs of roster branches with moves and rotations fail more often than the generator's seeds, which rarely draw them.
 - The `admin` oracle reports `spend-omitted` if a restore loses a move directly after a rotation, and not with `wait 1` between them. A reply in flight makes that shard a holder again, although only the model log names it.
 - A recovery finds [a lost move](lost-moves.md), but not a change of witnesses that the gate, the shard, the former witnesses and the archive have all lost. Lost moves were tested only in the simulator.
+- If the model log is unreachable, or the owner's machine lacks the auditor's settings, `gate recover` only warns, and can omit a lost move's spend. In the second case it also ignores a shard that only the archive's lost branches name.
 - Audits may report the read of a shard that only the other branch names. The refusal to recover a format-2 successor with uncharged branches has no test.
 - A branch that witnesses regain after a successor is not charged if 0.4.0 started that successor. Otherwise its charge ignores a higher budget that only that branch had.
 - `Owner.recover_gate` refuses a recovery that needs a new key; only the command writes one. Empty generations ran only in the simulator.
@@ -81,7 +82,7 @@ manifests on a cluster, or `OutcomeWriter` on real NFS. The leads on overload an
 - The [roster's proof](roster-proof.md) adds a round trip to `release` and `submit_totals`, so they are slower than in 0.4.0. A run inside a witness outage commits nothing, and an upgraded releaser needs an upgraded gate. The vendor's operator has no such proof of the model log's replicas.
 - Only [the load with files](payload-files-check.md) was checked independently after these redesigns. It has one site, and no move, successor or erasure.
 - At `f8111ef9`, the small night of 40 sites had a p99 of 0.224 s (0.219 to 0.248), against 0.204 s (0.197 to 0.216) with 0.4.0. [The roster proof causes that](site-cost.md#the-small-night-is-still-slower-than-in-040).
-- Single-pass hashing and the spend of abandoned branches have had no independent tester, and the parametrisation of `test_stop.py` by log format no independent review.
+- The spend of abandoned branches and the single-pass hashing of objects have had no independent tester, and the parametrisation of `test_stop.py` by log format no independent review.
 - `.ci/run` takes 1,415 s, close to its aim of 25 minutes.
 - Deduplication in an object store can take a second pass at the default memory limit, and was not timed there. Large Parquet objects are downloaded again for their digest.
 - A successor log does not check the shard's version, and `policy activate-format` skips a replica that is down. Releases then stay `logged` until every shard replica is upgraded, and an audit probably waits its whole timeout for a statement of erasure.
