@@ -61,12 +61,13 @@ manifests on a cluster, or `OutcomeWriter` on real NFS. The leads on overload an
 - Reading misses [half of NumPy's CPU time](wide-vectors.md#what-misses-the-target) for uncompressed Arrow and values that compress well. A part of one or two rows costs about 4 ms. Scattered units in one fully compressed Arrow batch take quadratic time. Hashing inside the clipping loop needs x86's SHA extensions, and no processor without them was tested. No figure is from a quiet machine, or from more than four cores.
   Scattered units in one large compressed text file, main-table part, or Arrow batch that Zstandard or LZ4 compresses throughout are still quadratic.
 - `plan simulate` takes one `--units` for daily and weekly releases alike. After a change of cadence in mid-week, a merge uses both a week and its days.
+- [A table in the Python API](arrow-data.md) is copied with its unused columns. pandas, Polars, DuckDB and a release from a table were run by hand; the tests use only pyarrow.
 - No stored fixture has a tensor part, log format 3 or an optimiser's state.
 - Untried: a part near 5,000 MiB in an object store, and the example's download from GitHub itself. A local server stands in for it.
 
 ## What remains of inputs, reports and recovery
 
-- No run of 20,000 new `admin` seeds has passed. 4,000 passed at `f8111ef9`. At `defe597d`, 3 of 10,000 failed, and their causes are fixed. Random pairs of roster branches with moves and rotations fail more often than the generator's seeds, which rarely draw them.
+- No run of 20,000 new `admin` seeds has passed. At `7354948a`, 7 of 20,000 failed: six causes are fixed, and one is [undecidable](undecidable-lost-move.md). Of 2,000 `admin-erasure` seeds 5 failed, and only 60 have run since their fixes. Random pairs of roster branches with moves and rotations fail more often than the generator's seeds, which rarely draw them.
 - The `admin` oracle reports `spend-omitted` if a restore loses a move directly after a rotation, and not with `wait 1` between them. A reply in flight makes that shard a holder again, although only the model log names it.
 - A recovery finds [a lost move](lost-moves.md), but not a change of witnesses that the gate, the shard, the former witnesses and the archive have all lost. Lost moves were tested only in the simulator.
 - If the model log is unreachable, or the owner's machine lacks the auditor's settings, `gate recover` only warns, and can omit a lost move's spend. In the second case it also ignores a shard that only the archive's lost branches name.
@@ -83,7 +84,7 @@ manifests on a cluster, or `OutcomeWriter` on real NFS. The leads on overload an
 - Only [the load with files](payload-files-check.md) was checked independently after these redesigns. It has one site, and no move, successor or erasure.
 - At `f8111ef9`, the small night of 40 sites had a p99 of 0.224 s (0.219 to 0.248), against 0.204 s (0.197 to 0.216) with 0.4.0. [The roster proof causes that](site-cost.md#the-small-night-is-still-slower-than-in-040).
 - The spend of abandoned branches and the single-pass hashing of objects have had no independent tester, and the parametrisation of `test_stop.py` by log format no independent review.
-- `.ci/run` takes 1,415 s, close to its aim of 25 minutes.
+- `.ci/run` took 1,321 s on a loaded machine, close to its aim of 25 minutes.
 - Deduplication in an object store can take a second pass at the default memory limit, and was not timed there. Large Parquet objects are downloaded again for their digest.
 - A successor log does not check the shard's version, and `policy activate-format` skips a replica that is down. Releases then stay `logged` until every shard replica is upgraded, and an audit probably waits its whole timeout for a statement of erasure.
 - Discarding a stale tail replays its generation on the event loop.
@@ -125,12 +126,14 @@ manifests on a cluster, or `OutcomeWriter` on real NFS. The leads on overload an
 ## The adapter night
 
 - [At 340 sites](adapter-night.md), `releaser serve` is the furthest from its target. It uploads its totals to the gate only after the send time, which is perhaps a quarter of the fleet's CPU time until the commit.
-- `benchmarks.adapter_night.hosts` ran only on emulated hosts. The baseline, other seeds, widths and formats, and the command never ran with 340 sites. A command's own CPU time and memory are not measured.
+- On separate machines, three of seven nights without faults ended within 0.2 s on most machines, two of them about 3 s late. That suggests a stall or a shared timer at the shard. It is untraced.
+- The baseline, several shards, other seeds, widths and formats, closed connections, a host without BBR, and the command never ran with 340 sites. A command's own CPU time and memory are not measured.
+- With 340 sites the uplinks carried 1.05 to 1.07 times the payloads' bytes, including packet headers, entries and audits. The payloads' own share was not separated.
 - A site makes nine or more TLS handshakes with itself each night, of about 5 CPU ms each. A saturated releaser still hedges a release before its commit.
-- A struct of tensors in a Parquet or Arrow file is refused, although `write_table` accepts one. The error prints the whole type, about 19 kB for 192 tensors.
+- A struct of tensors in a Parquet or Arrow file is refused, although `write_table` accepts one.
 - The Kubernetes manifests' spread over zones was not tried on a cluster.
 - The [native sampler](native-sampler.md#independent-check) has run only on x86-64. A leader still takes [about four times](site-cost.md) its sampling, hashing and TLS, and the command's imports take 0.4 CPU seconds.
-- At `6905ad57`, `test_upload_resumes_after_a_fault_at_nine_tenths` got no receipt in 300 s after a leader's crash, with a peer delay of 0.75 or 0.8 s. A shard probably forgets a search that ends between two probes, and answers each as busy. Forwarded chunks hide that in the test.
+- [A shard replica](shard-cost.md) takes 45 MB/s for each core against a target of 250, and 535 MiB against 300; a small release beside the burst takes 1.0 s against 0.25. That was on a loaded machine. Whether one throttled site can fill the admission's 16 MiB is untried.
 
 ## Merges, pulls and long model logs
 
