@@ -10,11 +10,12 @@ from egressgate.gate import branch_spend
 from egressgate.gate.returned_branches import list_returned_branch_charges
 from egressgate.ledger.commands import Forfeit
 from egressgate.owner import successor
+from egressgate.owner.config import AUDITOR_CONFIG_FILE_NAME
 from egressgate.owner.forfeit import build_forfeit
-from tests.simulation.admin import healing
+from tests.simulation.admin import actions, healing
 from tests.simulation.admin.schedule import run_admin_seed, run_steps
 from tests.simulation.admin.simulation import Simulation
-from tests.simulation.admin.spend_check import compute_known_rho
+from tests.simulation.admin.spend_check import check_lifetime_spend, compute_known_rho
 from tests.simulation.admin.steps import parse_steps
 from tests.simulation.outcome import ViolationError
 
@@ -65,6 +66,7 @@ def test_branch_that_witnesses_regain_after_a_successor_is_charged_once(monkeypa
 
 
 RESTORE_STEP = "restore a gate witnesses shard-0 owner"
+MOVE_STEPS = "deploy format-1; release 6; backup a; propose shard-1; accept; release 1"
 LOST_MOVE_STEPS = {
     "model-log-chain": f"propose shard-0; {RESTORE_STEP}",
     "later-rotation": f"rotate-auditor; {RESTORE_STEP}; use-revoked",
@@ -84,8 +86,42 @@ def test_lifetime_spend_counts_a_release_after_a_lost_move(monkeypatch, later_st
         return compute_sent_rho(simulation)
 
     monkeypatch.setattr(healing, "compute_known_rho", compute_checked_rho)
-    steps = f"deploy format-1; release 6; backup a; propose shard-1; accept; release 1; {later_steps}"
+    steps = f"{MOVE_STEPS}; {later_steps}"
     assert run_steps(5205272, parse_steps(steps)).counts["restores of gate"] == 1
+
+
+def run_checked_recovery(monkeypatch, later_steps: str, *, has_auditor_config: bool) -> None:
+    """Run `gate recover` after `later_steps`. It must exit with 75, or count every sent release."""
+
+    def recover_and_check(simulation: Simulation) -> None:
+        config_file = simulation.cluster.site_directory / AUDITOR_CONFIG_FILE_NAME
+        config_bytes = config_file.read_bytes()
+        if not has_auditor_config:
+            config_file.unlink()
+        result = actions.recover_gate(simulation)
+        config_file.write_bytes(config_bytes)
+        assert result.exit_code in (0, 75), str(result)
+        if result.exit_code == 0:
+            check_lifetime_spend(simulation, compute_sent_rho(simulation))
+
+    action = actions.ACTIONS["recover"]._replace(run=recover_and_check)
+    monkeypatch.setitem(actions.ACTIONS, "recover-and-check", action)
+    run_steps(5205272, parse_steps(f"{MOVE_STEPS}; {later_steps}; recover-and-check"))
+
+
+@pytest.mark.xfail(strict=True, raises=ViolationError, reason="`gate recover` only warns")
+@pytest.mark.parametrize(
+    "loss_steps", ["wait 1", "release 2; release 3; restore a gate shard-0"], ids=["refill", "successor"]
+)
+def test_recovery_counts_a_lost_move_or_waits_for_the_model_log(monkeypatch, loss_steps):
+    steps = f"{RESTORE_STEP}; {loss_steps}; down model-log"
+    run_checked_recovery(monkeypatch, steps, has_auditor_config=True)
+
+
+@pytest.mark.xfail(strict=True, raises=ViolationError, reason="`gate recover` only warns")
+@pytest.mark.parametrize("source", ["model-log-chain", "archive-branch"])
+def test_recovery_without_auditor_config_counts_a_lost_move(monkeypatch, source):
+    run_checked_recovery(monkeypatch, LOST_MOVE_STEPS[source], has_auditor_config=False)
 
 
 def test_oracle_excuses_a_move_that_no_source_names(monkeypatch):
