@@ -17,7 +17,9 @@ were never counted. The `admin` seed 5205272 found that.
 other branches. It asks each unlisted one for the site's chain, so the gate contacts no shard that was only proposed. The gate uses such a chain last, once
 no other source has named the shard, and with its usual check against a stolen former owner key.
 
-A shard that a roster names must answer, or be skipped. The model log need not: it can be lost permanently, and the site must still recover. The command then warns.
+A shard that a roster names must answer, or be skipped. So must the model log before a successor starts. It has its own option, `--skip-model-log`, so that skipping it skips no shard.
+A refill only warns, because an outage of the model log must not block it. That can omit a lost move's spend, and is a known issue.
+Without the auditor's settings the command has no address of the model log, and warns too. It still asks the shards of the archive's branches, with the default outbound settings.
 [One case remains](undecidable-lost-move.md).
 
 ## An auditor on the lost branch

@@ -90,6 +90,9 @@ def test_lifetime_spend_counts_a_release_after_a_lost_move(monkeypatch, later_st
     assert run_steps(5205272, parse_steps(steps)).counts["restores of gate"] == 1
 
 
+OMITS_SPEND = pytest.mark.xfail(strict=True, raises=ViolationError, reason="`gate recover` only warns")
+
+
 def run_checked_recovery(monkeypatch, later_steps: str, *, has_auditor_config: bool) -> None:
     """Run `gate recover` after `later_steps`. It must exit with 75, or count every sent release."""
 
@@ -100,7 +103,7 @@ def run_checked_recovery(monkeypatch, later_steps: str, *, has_auditor_config: b
             config_file.unlink()
         result = actions.recover_gate(simulation)
         config_file.write_bytes(config_bytes)
-        assert result.exit_code in (0, 75), str(result)
+        assert result.exit_code == 0 or (result.exit_code == 75 and "--skip-model-log" in str(result))
         if result.exit_code == 0:
             check_lifetime_spend(simulation, compute_sent_rho(simulation))
 
@@ -109,19 +112,37 @@ def run_checked_recovery(monkeypatch, later_steps: str, *, has_auditor_config: b
     run_steps(5205272, parse_steps(f"{MOVE_STEPS}; {later_steps}; recover-and-check"))
 
 
-@pytest.mark.xfail(strict=True, raises=ViolationError, reason="`gate recover` only warns")
 @pytest.mark.parametrize(
-    "loss_steps", ["wait 1", "release 2; release 3; restore a gate shard-0"], ids=["refill", "successor"]
+    "loss_steps",
+    [pytest.param("wait 1", marks=OMITS_SPEND), "release 2; release 3; restore a gate shard-0"],
+    ids=["refill", "successor"],
 )
 def test_recovery_counts_a_lost_move_or_waits_for_the_model_log(monkeypatch, loss_steps):
     steps = f"{RESTORE_STEP}; {loss_steps}; down model-log"
     run_checked_recovery(monkeypatch, steps, has_auditor_config=True)
 
 
-@pytest.mark.xfail(strict=True, raises=ViolationError, reason="`gate recover` only warns")
-@pytest.mark.parametrize("source", ["model-log-chain", "archive-branch"])
+@pytest.mark.parametrize("source", [pytest.param("model-log-chain", marks=OMITS_SPEND), "archive-branch"])
 def test_recovery_without_auditor_config_counts_a_lost_move(monkeypatch, source):
     run_checked_recovery(monkeypatch, LOST_MOVE_STEPS[source], has_auditor_config=False)
+
+
+def test_only_a_successor_waits_for_the_model_log_unless_skipped(monkeypatch):
+    outcomes = []
+
+    def record_recovery(simulation: Simulation, option: str = "") -> None:
+        result = actions.recover_gate(simulation, option)
+        outcomes.append((result.exit_code, simulation.counts["successors"]))
+        assert result.exit_code == 0 or "--skip-model-log" in str(result)
+
+    action = actions.ACTIONS["recover"]._replace(run=record_recovery)
+    monkeypatch.setitem(actions.ACTIONS, "recover", action)
+    steps = (
+        "backup a; release 1; down model-log; restore a gate; recover; "
+        "restore a gate shard-0; recover; recover skip-model-log"
+    )
+    run_steps(0, parse_steps(steps))
+    assert outcomes == [(0, 0), (75, 0), (0, 1)]
 
 
 def test_oracle_excuses_a_move_that_no_source_names(monkeypatch):

@@ -52,6 +52,13 @@ def recover_gate(
             help="Start a successor without a witness quorum. Audits that saw later entries then fail.",
         ),
     ] = False,
+    skips_model_log: Annotated[
+        bool,
+        typer.Option(
+            "--skip-model-log",
+            help="Start a successor although the model log is down. A lost move's spend can be omitted.",
+        ),
+    ] = False,
     timeout_seconds: TimeoutOption = DEFAULT_TIMEOUT_SECONDS,
     is_json: JsonOption = False,
 ) -> None:
@@ -67,6 +74,7 @@ def recover_gate(
     recovery = owner.recover_gate(
         skips_former_shard=skips_former_shard,
         skips_lost_witnesses=skips_lost_witnesses,
+        skips_model_log=skips_model_log,
         replace_key=functools.partial(_write_successor_key, config),
         audited_notes=read_audited_rosters(config),
     )

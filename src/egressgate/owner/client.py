@@ -30,7 +30,7 @@ from egressgate.owner.config import OwnerConfig
 from egressgate.owner.erasure import build_retention, submit_retention
 from egressgate.owner.files import hold_lock
 from egressgate.owner.limits import BuildChange, LimitChange, submit_activation, submit_limits
-from egressgate.owner.lost_moves import fetch_lost_chains
+from egressgate.owner.lost_moves import LostMoves, fetch_lost_chains
 from egressgate.owner.lost_rotation import restore_owner_rotation
 from egressgate.owner.policy import Policy, summarize_policy
 from egressgate.owner.recovery import Recovery, recover_log, restore_stop_before_refill
@@ -203,6 +203,7 @@ class Owner(LogClient):
         *,
         skips_former_shard: bool = False,
         skips_lost_witnesses: bool = False,
+        skips_model_log: bool = False,
         replace_key: ReplaceKey = refuse_new_key,
         audited_notes: RosterNotes = (),
     ) -> Recovery:
@@ -213,10 +214,11 @@ class Owner(LogClient):
 
         async def recover_stop_and_log(session: LogSession) -> Recovery:
             is_stopped = await restore_stop_before_refill(session)  # A recovered gate admits releases.
-            lost_chains = await self._fetch_lost_chains(session, audited_notes, skips_former_shard)
+            lost_moves = await self._fetch_lost_chains(session, audited_notes, skips_former_shard)
             recovery = await recover_log(
                 session,
-                lost_chains=lost_chains,
+                lost_chains=lost_moves.chains,
+                model_log_error=None if skips_model_log else lost_moves.model_log_error,
                 skips_former_shard=skips_former_shard,
                 skips_lost_witnesses=skips_lost_witnesses,
                 replace_key=replace_key,
@@ -237,7 +239,7 @@ class Owner(LogClient):
 
     async def _fetch_lost_chains(
         self, session: LogSession, audited_notes: RosterNotes, skips_former_shard: bool
-    ) -> tuple[RosterNotes, ...]:
+    ) -> LostMoves:
         gate_notes = (await session.call_endpoint(GET_POLICY, Empty())).ledger.roster_notes
         # An outage at the vendor must leave most of the session's time for the refill.
         timeout_seconds = min(CALL_TIMEOUT_SECONDS, self._timeout_seconds / 6)

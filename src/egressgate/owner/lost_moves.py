@@ -1,9 +1,11 @@
 """Finds a shard that the site moved to, after a restore has lost that move (journal/lost-moves.md)."""
 
 import asyncio
+import contextlib
 import logging
 from collections.abc import Sequence
 from pathlib import Path
+from typing import NamedTuple
 
 from egressgate.api.proposals import READ_SERVICE_PROPOSAL, SiteProposalRequest
 from egressgate.api.witness import READ_KNOWN_CHECKPOINTS, LogQuery
@@ -17,7 +19,7 @@ from egressgate.ledger.vendor_trust import list_vendor_keys
 from egressgate.owner.archive import Archive
 from egressgate.owner.config import AUDITOR_CONFIG_FILE_NAME
 from egressgate.owner.lost_rotation import AuditorRouteConfig
-from egressgate.transport.config import load_config
+from egressgate.transport.config import OutboundConfig, load_config
 from egressgate.transport.group_client import GroupClient
 from egressgate.transport.http_client import create_outbound_client
 from egressgate.transport.interfaces import HttpClient
@@ -31,6 +33,17 @@ _UNCHECKED_WARNING = (
 logger = logging.getLogger(__name__)
 
 
+class LostMoves(NamedTuple):
+    chains: tuple[RosterNotes, ...] = ()
+    model_log_error: UnavailableError | None = None  # If it is set, `chains` may be incomplete.
+
+
+class _VendorMirrors(NamedTuple):
+    used: Sequence[Mirror] = ()
+    proposed: Sequence[Mirror] = ()
+    outage_error: UnavailableError | None = None
+
+
 async def fetch_lost_chains(
     owner_config_file: Path,
     archive: Archive,
@@ -39,7 +52,7 @@ async def fetch_lost_chains(
     *,
     skips_former_shard: bool,
     timeout_seconds: float,
-) -> tuple[RosterNotes, ...]:
+) -> LostMoves:
     """Return the site's chain on each shard that the gate would not read, but that another source names.
 
     The sources are the archive's other branches, the auditor's copy, and the model log's chain and proposal.
@@ -52,36 +65,38 @@ async def fetch_lost_chains(
     else:
         branches.append(archived_notes[: archive.count_witnessed_links()])
     if not gate_notes:
-        return ()
+        return LostMoves()
     chain = verify_chain(gate_notes).verify_anchor(archive.anchor)
-    try:
-        config = load_config(owner_config_file.parent / AUDITOR_CONFIG_FILE_NAME, AuditorRouteConfig)
-        async with create_outbound_client(config.outbound) as http:
-            used_mirrors, proposed_mirrors = await _fetch_vendor_mirrors(
-                http, config.model_log_urls, chain, timeout_seconds
+    async with contextlib.AsyncExitStack() as stack:
+        try:
+            config = load_config(owner_config_file.parent / AUDITOR_CONFIG_FILE_NAME, AuditorRouteConfig)
+            http = await stack.enter_async_context(create_outbound_client(config.outbound))
+        except InputError as error:  # This machine lacks the auditor's settings. `branches` still count.
+            logger.warning(_UNCHECKED_WARNING, error)
+            http = await stack.enter_async_context(create_outbound_client(OutboundConfig()))
+            vendor_mirrors = _VendorMirrors()
+        else:
+            vendor_mirrors = await _fetch_vendor_mirrors(http, config.model_log_urls, chain, timeout_seconds)
+        used_mirrors = [
+            *vendor_mirrors.used,
+            *(each for notes in branches if notes for each in verify_chain(notes).list_mirrors()),
+        ]
+        # A firewall may block a shard that was only proposed.
+        required_keys = set() if skips_former_shard else {each.key for each in used_mirrors}
+        mirrors = {each.key: each for each in (*used_mirrors, *vendor_mirrors.proposed)}
+        keys = sorted(mirrors.keys() - {each.key for each in chain.list_mirrors()})
+        lost_chains = await asyncio.gather(
+            *(
+                _fetch_shard_notes(http, chain, mirrors[key], key in required_keys, timeout_seconds)
+                for key in keys
             )
-            used_mirrors += (
-                each for notes in branches if notes for each in verify_chain(notes).list_mirrors()
-            )
-            # A firewall may block a shard that was only proposed.
-            required_keys = set() if skips_former_shard else {each.key for each in used_mirrors}
-            mirrors = {each.key: each for each in (*used_mirrors, *proposed_mirrors)}
-            keys = sorted(mirrors.keys() - {each.key for each in chain.list_mirrors()})
-            lost_chains = await asyncio.gather(
-                *(
-                    _fetch_shard_notes(http, chain, mirrors[key], key in required_keys, timeout_seconds)
-                    for key in keys
-                )
-            )
-    except InputError as error:  # This machine lacks the auditor's settings.
-        logger.warning(_UNCHECKED_WARNING, error)
-        return ()
-    return tuple(dict.fromkeys(filter(None, lost_chains)))
+        )
+    return LostMoves(tuple(dict.fromkeys(filter(None, lost_chains))), vendor_mirrors.outage_error)
 
 
 async def _fetch_vendor_mirrors(
     http: HttpClient, model_log_urls: Sequence[str], chain: RosterChain, timeout_seconds: float
-) -> tuple[list[Mirror], list[Mirror]]:
+) -> _VendorMirrors:
     """Return the shards of the site's rosters at the model log, and that of the vendor's proposal."""
     client, origin = GroupClient(http, model_log_urls), chain.enrolment.origin
     used_mirrors: list[Mirror] = []
@@ -93,10 +108,12 @@ async def _fetch_vendor_mirrors(
         request = SiteProposalRequest(slot=chain.enrolment.slot or 0, origin=origin)
         note = (await client.call(READ_SERVICE_PROPOSAL, request, timeout_seconds)).proposal
         if note and (note := select_signature(note, list_vendor_keys(chain)[-1])):
-            return used_mirrors, [verify_service_proposal(note, chain).parse_mirror()]
+            return _VendorMirrors(used_mirrors, [verify_service_proposal(note, chain).parse_mirror()])
     except EgressGateError as error:
         logger.warning(_UNCHECKED_WARNING, error)
-    return used_mirrors, []
+        if isinstance(error, UnavailableError):
+            return _VendorMirrors(used_mirrors, outage_error=error)
+    return _VendorMirrors(used_mirrors)
 
 
 async def _fetch_shard_notes(

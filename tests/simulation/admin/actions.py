@@ -351,6 +351,8 @@ def recover_gate(simulation: Simulation, option: str = "") -> CommandResult:
     arguments = ("gate", "recover", *([f"--{option}"] if option else []))
     key_files = set(simulation.cluster.site_directory.glob("gate-*/keys/*"))
     result = simulation.run_as("owner", *arguments)
+    if oracle.is_model_log_lost and "--skip-model-log" in str(result):
+        result = simulation.run_as("owner", *(arguments := (*arguments, "--skip-model-log")))
     is_waiting = any(text in str(result) for text in ("successor's new keys", "because key_directory"))
     if is_waiting or not key_files.issuperset(simulation.cluster.site_directory.glob("gate-*/keys/*")):
         simulation.cluster.copy_gate_keys()  # The command has named the new files.
