@@ -134,3 +134,17 @@ The machines share only a start time. Each triggers its faults by its own byte c
 
 **The question for them.** On 32 cores, the first 7 s of a night are CPU-bound, `serve` takes over twice as long as plain TCP, and float32 inputs do not fit in memory.
 How much of that remains when sites and the vendor share no cores, and is the shard's one core then the limit? Three vendor machines and twelve site machines, of eight cores each, leave under 2 s of CPU time for each core.
+
+**The answer,** at `318c38ca`, with the nights in [the manual](../docs/performance.md#the-adapter-night): the shard's one core. The median site commits after 1 to 3 s, and then spends about 6 s on its chunks, whatever its link.
+The three replicas use 27 to 32 CPU seconds, so one replica's share is about the night's length. The largest site reads for 5.6 s, which predates [hashing inside the clipping loop](wide-vectors.md).
+
+| Target | Result |
+| --- | --- |
+| API within 2 times the roofline, maximum 15 s | 2.0 to 2.9 times, so missed; the maximum is met. The faster sampler lowered the roofline from 7.5 to 4.8 s, together with the further cores |
+| `serve` within 1.5 times | 2.7 to 4.0 times. Plain TCP takes 1.7 to 2.6 times |
+| Flower at least 2 times slower | 1.9 times, by the medians |
+| Faults: p99 15 s, maximum 30 s | Missed in one night of two, by 0.4 s |
+| A lost zone | Met |
+
+The three fault nights without a power loss were an accident: that machine needed 47 s to move its data to a loop device, and missed the start time.
+The next experiment is `--shards 4` on the same machines. It should remove the shard's limit without any code, and would then be the better default for `vendor init`.

@@ -84,6 +84,7 @@ manifests on a cluster, or `OutcomeWriter` on real NFS. The leads on overload an
 - Only [the load with files](payload-files-check.md) was checked independently after these redesigns. It has one site, and no move, successor or erasure.
 - At `f8111ef9`, the small night of 40 sites had a p99 of 0.224 s (0.219 to 0.248), against 0.204 s (0.197 to 0.216) with 0.4.0. [The roster proof causes that](site-cost.md#the-small-night-is-still-slower-than-in-040).
 - The spend of abandoned branches and the single-pass hashing of objects have had no independent tester, and the parametrisation of `test_stop.py` by log format no independent review.
+- The faster refill and merge, the spread of pulls, proofs from a usage page, disk shares, lost moves, `node check-stop` and tables in the Python API have had no independent tester on real processes.
 - `.ci/run` took 1,321 s on a loaded machine, close to its aim of 25 minutes.
 - Deduplication in an object store can take a second pass at the default memory limit, and was not timed there. Large Parquet objects are downloaded again for their digest.
 - A successor log does not check the shard's version, and `policy activate-format` skips a replica that is down. Releases then stay `logged` until every shard replica is upgraded, and an audit probably waits its whole timeout for a statement of erasure.
@@ -119,13 +120,13 @@ manifests on a cluster, or `OutcomeWriter` on real NFS. The leads on overload an
 - `vendor remove-site` is untried with an offline owner key and with many removed sites.
 - A releaser learns of its site's removal only in format 3, and `releaser serve` a night late, which no test covers. An audit without gates needs its earlier state directory.
 - The history checker does not accept a gate's log without small payloads, as after a refill from a shard that erased them, or payloads that the vendor expired.
-- A shard replica without the space for a second `mirrors.log` cannot remove small payloads, and each erasure rewrites the whole log. That was timed at up to 693 MiB, on a loaded machine; a year of 340 sites is 2.3 GiB.
+- A shard replica without the space for a second `mirrors.log` cannot remove small payloads, and each erasure rewrites the whole log. At 693 MiB on a quiet machine, one small night of six was 27% slower, against a limit of 20%; a year of 340 sites is 2.3 GiB.
 - A [refill](shard-refill.md) of small payloads takes six times a plain copy. Only its own tests and its benchmark have logs that are long enough for a transfer. A merge probably waits 5 s for a stopped shard that has no site.
 - An emptied shard expires payloads again only after the next merge. No test erases the payloads of a dropped branch. Erasure beside a shard replica of 0.4.0 was run once, and has no test.
 
 ## The adapter night
 
-- [At 340 sites](adapter-night.md), `releaser serve` is the furthest from its target. It uploads its totals to the gate only after the send time, which is perhaps a quarter of the fleet's CPU time until the commit.
+- [At 340 sites](adapter-night.md), the shard's single core limits the night, so try `--shards 4` first. `releaser serve` is the furthest from its target. It uploads its totals to the gate only after the send time, which is perhaps a quarter of the fleet's CPU time until the commit.
 - On separate machines, three of seven nights without faults ended within 0.2 s on most machines, two of them about 3 s late. That suggests a stall or a shared timer at the shard. It is untraced.
 - The baseline, several shards, other seeds, widths and formats, closed connections, a host without BBR, and the command never ran with 340 sites. A command's own CPU time and memory are not measured.
 - With 340 sites the uplinks carried 1.05 to 1.07 times the payloads' bytes, including packet headers, entries and audits. The payloads' own share was not separated.
@@ -137,6 +138,6 @@ manifests on a cluster, or `OutcomeWriter` on real NFS. The leads on overload an
 
 ## Merges, pulls and long model logs
 
-- The adapter week's merge and `model verify` took 23 s each on five loaded cores, ten times their roofline. They never ran on eight quiet ones, or with int64 at that size.
-- [A fleet's pull](fleet-pull.md) takes 1.40 to 1.53 times its roofline with 85 sites. With 340 it ran only before its changes, and short of CPU time.
+- The adapter week's merge and `model verify` ran once on eight quiet cores, at about nine times their roofline, and never with int64 at that size.
+- [A fleet's pull](fleet-pull.md) of 340 sites exceeded 1.5 times its roofline in one run of three, at 1.58.
 - A first audit still rebuilds the usage tree of each version that 0.4.0 wrote, at about 0.15 CPU seconds for 3,400 sites.
