@@ -70,7 +70,7 @@ manifests on a cluster, or `OutcomeWriter` on real NFS. The leads on overload an
 - No run of 20,000 new `admin` seeds has passed. At `7354948a`, 7 of 20,000 failed: six causes are fixed, and one is [undecidable](undecidable-lost-move.md). Of 2,000 `admin-erasure` seeds 5 failed, and only 60 have run since their fixes. Random pairs of roster branches with moves and rotations fail more often than the generator's seeds, which rarely draw them.
 - The `admin` oracle reports `spend-omitted` if a restore loses a move directly after a rotation, and not with `wait 1` between them. A reply in flight makes that shard a holder again, although only the model log names it.
 - A recovery finds [a lost move](lost-moves.md), but not a change of witnesses that the gate, the shard, the former witnesses and the archive have all lost. Lost moves were tested only in the simulator.
-- If the model log is unreachable, or the owner's machine lacks the auditor's settings, `gate recover` only warns, and can omit a lost move's spend. In the second case it also ignores a shard that only the archive's lost branches name.
+- `gate recover` only warns, and can omit a lost move's spend, if the owner's machine lacks the auditor's settings, or if the model log is unreachable and no successor is needed. `--skip-model-log` ran only in the simulator.
 - Audits may report the read of a shard that only the other branch names. The refusal to recover a format-2 successor with uncharged branches has no test.
 - A branch that witnesses regain after a successor is not charged if 0.4.0 started that successor. Otherwise its charge ignores a higher budget that only that branch had.
 - `Owner.recover_gate` refuses a recovery that needs a new key; only the command writes one. Empty generations ran only in the simulator.
