@@ -155,6 +155,7 @@ def test_permanent_violation_does_not_prevent_a_first_lifetime_cap(site, tmp_pat
             "egressgate.admin.owner_audit._audit_history", return_value=(report, auditor.records.site)
         ),
         mock.patch("egressgate.admin.owner_audit.Owner", return_value=owner),
+        mock.patch("egressgate.admin.owner_audit.load_auditor_config"),
     ):
         earlier_rho = audit_earlier_rho(tmp_path, mock.Mock(generation=1, lifetime_cap=None), TIMEOUT_SECONDS)
     assert report.violations and earlier_rho == 2 * site.log.ledger.period.rho_cap
