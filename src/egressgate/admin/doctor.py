@@ -100,6 +100,11 @@ class _Findings:
         self.checks += [doctor_checks.check_certificate_file(config.tls), *doctor_checks.check_disks(config)]
 
     def add_versions(self, tls: TlsConfig, urls: Sequence[str]) -> None:
+        """Skip a server that failed its peer check, because it may be a replaced replica."""
+        failed_urls = {
+            each.subject for each in self.checks if each.kind == "peer" and each.status == "failed"
+        }
+        urls = [url for url in urls if url not in failed_urls]
         self.checks += asyncio.run(doctor_checks.check_versions(tls, urls))
 
     def complete_diagnosis(self) -> Diagnosis:
