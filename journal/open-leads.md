@@ -67,7 +67,7 @@ manifests on a cluster, or `OutcomeWriter` on real NFS. The leads on overload an
 
 ## What remains of inputs, reports and recovery
 
-- No run of 20,000 new `admin` seeds has passed. At `7354948a`, 7 of 20,000 failed: six causes are fixed, and one is [undecidable](undecidable-lost-move.md). Of 2,000 `admin-erasure` seeds 5 failed, and only 60 have run since their fixes. Random pairs of roster branches with moves and rotations fail more often than the generator's seeds, which rarely draw them.
+- No run of 20,000 new `admin` seeds has passed. 13,000 from 5,500,000 on passed before the last change to `gate recover`. At `7354948a`, 7 of 20,000 failed: six causes are fixed, and one is [undecidable](undecidable-lost-move.md). Of 2,000 `admin-erasure` seeds 5 failed, and only 60 have run since their fixes. Random pairs of roster branches with moves and rotations fail more often than the generator's seeds, which rarely draw them.
 - The `admin` oracle reports `spend-omitted` if a restore loses a move directly after a rotation, and not with `wait 1` between them. A reply in flight makes that shard a holder again, although only the model log names it.
 - A recovery finds [a lost move](lost-moves.md), but not a change of witnesses that the gate, the shard, the former witnesses and the archive have all lost. Lost moves were tested only in the simulator.
 - `gate recover` only warns, and can omit a lost move's spend, if the owner's machine lacks the auditor's settings, or if the model log is unreachable and no successor is needed. `--skip-model-log` ran only in the simulator.
@@ -121,7 +121,7 @@ manifests on a cluster, or `OutcomeWriter` on real NFS. The leads on overload an
 - A releaser learns of its site's removal only in format 3, and `releaser serve` a night late, which no test covers. An audit without gates needs its earlier state directory.
 - The history checker does not accept a gate's log without small payloads, as after a refill from a shard that erased them, or payloads that the vendor expired.
 - A shard replica without the space for a second `mirrors.log` cannot remove small payloads, and each erasure rewrites the whole log. At 693 MiB on a quiet machine, one small night of six was 27% slower, against a limit of 20%; a year of 340 sites is 2.3 GiB.
-- A [refill](shard-refill.md) of small payloads takes six times a plain copy. Only its own tests and its benchmark have logs that are long enough for a transfer. A merge probably waits 5 s for a stopped shard that has no site.
+- A [refill](shard-refill.md) of small payloads takes four times a plain copy, against a target of three. Only its own tests and its benchmark have logs that are long enough for a transfer. A merge probably waits 5 s for a stopped shard that has no site.
 - An emptied shard expires payloads again only after the next merge. No test erases the payloads of a dropped branch. Erasure beside a shard replica of 0.4.0 was run once, and has no test.
 
 ## The adapter night
@@ -134,7 +134,7 @@ manifests on a cluster, or `OutcomeWriter` on real NFS. The leads on overload an
 - A struct of tensors in a Parquet or Arrow file is refused, although `write_table` accepts one.
 - The Kubernetes manifests' spread over zones was not tried on a cluster.
 - The [native sampler](native-sampler.md#independent-check) has run only on x86-64. A leader still takes [about four times](site-cost.md) its sampling, hashing and TLS, and the command's imports take 0.4 CPU seconds.
-- [A shard replica](shard-cost.md) takes 45 MB/s for each core against a target of 250, and 535 MiB against 300; a small release beside the burst takes 1.0 s against 0.25. That was on a loaded machine. Whether one throttled site can fill the admission's 16 MiB is untried.
+- With 3,400 sites, [a shard replica](shard-cost.md) takes 39 MB/s for each core against a target of 250, and 619 MiB against 300; a small release beside the burst has a p99 of 1.1 s against 0.25. Whether one throttled site can fill the admission's 16 MiB is untried.
 
 ## Merges, pulls and long model logs
 
