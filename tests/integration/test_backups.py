@@ -1,4 +1,4 @@
-"""The commands under "Backups" in docs/operations.md, run as written."""
+"""The commands in docs/backups.md, run as written."""
 
 import os
 import re
@@ -9,7 +9,7 @@ from pathlib import Path
 
 from tests.support.cluster import SITE, wait_until
 
-MANUAL = Path(__file__).parents[2] / "docs" / "operations.md"
+MANUAL = Path(__file__).parents[2] / "docs" / "backups.md"
 # The manual's paths, which are relative to each machine's own directory, in a local cluster.
 PATH_PATTERNS = {
     r"acme(?!\.tar)": f"sites/{SITE}",
@@ -19,7 +19,7 @@ PATH_PATTERNS = {
 
 
 def test_backups_restore_a_fleet_that_lost_every_log_mirror_and_key(cluster):
-    section = MANUAL.read_text().split("\n## Backups\n")[1].split("\n## ")[0]
+    section = MANUAL.read_text()
     save_keys, save_data, restore_data, recover_logs, restore_keys = re.findall(
         r"```sh\n(.*?)```", section, re.S
     )
