@@ -140,6 +140,7 @@ Each bug that was found in or after 0.3.0 has its own `bugs/NAME.md`: how it sho
 - [neighbouring-exports](neighbouring-exports.md): Neighbouring tables from real exporters
 - [design-review](design-review.md): Design review
 - [upgrade-check](upgrade-check.md): Upgrades, checked with the released program
+- [stored-records](stored-records.md): Every stored and signed format, with its internal names
 - [overload-leads](overload-leads.md): Leads on overload and timing, tried on real processes
 - [recovery-leads](recovery-leads.md): Recoveries behind a lost roster
 - [load-check-0.4.0](load-check-0.4.0.md): The load check of 0.4.0

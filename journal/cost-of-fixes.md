@@ -63,4 +63,37 @@ undelayed pair's CPU time were both 12% above those of 0.3.0. These fixes were n
 | An audit | A backlog that leaves with a move, and sometimes [a release just before one](bugs/return_to_shard_postdates_backlog.md), has no `delivered_at` |
 
 **Not measured again.** Every other benchmark. Each `bugs/NAME.md` has its own cost, and the
-[changelog](../CHANGELOG.md#what-the-fixes-cost) lists the largest.
+table below lists the largest.
+
+## Every cost, as listed at the release of 0.4.0
+
+| Situation | Cost |
+| --- | --- |
+| One shard replica is down and another has rebooted | Deliveries wait until the first returns or is replaced |
+| A new site, or most gate replicas have rebooted | Releases stay `pending` until the shard has answered once, also during a stop |
+| Most model log replicas have rebooted | Commands that read versions as the operator, or service proposals, including `vendor enrol`, `propose`, `rebuild-registry` and `roster accept-proposal`, exit with 75 until a witness quorum has answered |
+| Any shard is down | Merges defer each unchecked site that has moved or has a service proposal |
+| The owner signs a command just before a day's commit | `releaser serve` sends the day at its next attempt. With a `unit_register`, `release` reads again |
+| The gate is down | `release` reports a wrong path only after `--timeout` |
+| The last command of a restored gate is undelivered or unacknowledged, or a lifetime cap is set | Before a successor log, `gate recover` downloads the delivered log up to three times, which can need a larger `--timeout` |
+| A first audit, or a gate replica has restarted | An unsent release is `no-receipt`, not `not-sent` |
+| Round trips between replicas exceed 50 ms | A hung leader is replaced up to 0.6 s later |
+| No witnesses for twice the recheck interval | A command that exits with 75 is not committed, and must be repeated. A stop still takes effect at once |
+| The clocks disagree | A withdrawal beyond the log's date exits with 75, and names a `--to` that works |
+| A site has 4 of 6 witnesses, two of them its own | Merges defer it while one of the vendor's four is down |
+| A gate's leader is cut off from the vendor | A release waits 0.7 to 1.2 s more, against 0.3 s |
+| One site has a backlog | It gets at most a quarter of a core of each shard replica. Five years took 4.8 s against 2.6 s |
+| One site pulls many models at once | 48 pulls of 30 MiB took 28 s against 9 s |
+| Reading | Parquet, and Arrow in small batches, take up to 45% longer, and wide sparse text 50%. DuckDB's large pages take up to 3.5 times as long, in half the memory |
+| A file has a checksum, such as Spark's `.crc` | It is read once more, and whole, even if the plan reads few of its columns. In a store, 200 MB of Parquet took 0.8 s against 0.3 s |
+| The checks of unit types and shared cells | Reading takes a further 1 to 2% more instructions for text, 3 to 9% for Parquet, and 13 to 15% for Arrow with views or dictionaries |
+| A nested unit, or one that is the text of a JSON object or array | With two members, about 21 microseconds for each distinct label of a batch, unless `unit_matching` is `"exact"` |
+| An S3 listing | One more round trip |
+| A `chmod`, `chown` or new hard link while a file is read | One attempt |
+| Just after midnight, one signer hangs and another's clock is slow | A release waits about 2 s more |
+| A merge | It reads one earlier night of each site again |
+| A site reads its lineage or a model | The model log makes two requests to the site's shard, and waits up to 1 s for them |
+| The send journal | It grows by one note for each checkpoint, and one roster for each start and change |
+
+A night of 340 sites takes up to about 12% more CPU time than with 0.3.0, and its p99 is about 0.1 s higher.
+

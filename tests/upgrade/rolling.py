@@ -1,4 +1,4 @@
-"""Upgrades a cluster of 0.4.0 under load, node by node, as CHANGELOG.md says.
+"""Upgrades a cluster of 0.4.0 under load, node by node, as docs/upgrading.md says.
 
 Site 0 is upgraded whole, site 1 stays on 0.4.0, and site 2 keeps one replica of 0.4.0. The released
 releaser, `releaser serve` and `audit --watch` run against every site throughout.
