@@ -103,6 +103,9 @@ class FrameEcho:
     def __init__(self, network: TlsPeerNetwork) -> None:
         self.receive_frame = network.send_frame
 
+    def handle_partial_frame(self, member_id: int) -> None:
+        """Do nothing: only complete frames are echoed."""
+
     def handle_disconnect(self, member_id: int) -> None:
         """The benchmark's client disconnects when it finishes."""
 

@@ -34,7 +34,7 @@ class PipeClient:
         self._connection = connection
 
     async def send_request(self, base_url: str, request: Request, timeout_seconds: float) -> Response:
-        self._connection.send((base_url, replace(request, check_server=None)))
+        self._connection.send((base_url, replace(request, check_server=None, monitor=None)))
         response: Response = self._connection.recv()
         return response
 
@@ -70,6 +70,7 @@ async def measure_memory(directory: Path, release_count: int, nights_per_step: i
         target=run_watcher, args=(config, child_connection), daemon=True
     )
     process.start()
+    child_connection.close()  # Otherwise `recv` would block forever after the watcher has failed.
     start_time = time.monotonic()
     for count in log_releases(site, release_count, nights_per_step):
         head_count = 0
