@@ -1,8 +1,6 @@
-# Guarantees
+# How each promise is tested
 
-Each promise below has its mechanism, the faults under which it holds, and the tests that check it. The
-[threat model](threat-model.md) says who is trusted for what. The README's [known issues](../README.md#known-issues) are exceptions to these promises.
-Test paths are relative to `tests/`.
+The mechanism, fault bound and tests of each promise in `docs/security.md`, as of 0.5.0. Test paths are relative to `tests/`.
 
 ## P1. Nothing leaves unlogged
 
@@ -10,7 +8,7 @@ A release has left only if a majority of its site's gate replicas acknowledged i
 
 | | |
 | --- | --- |
-| Mechanism | Charge, entry and noised payload are one Raft record, which names a large payload's [file](architecture.md#payload-files). Replicas cosign only committed entries. One module sends, and only leaves that it verified against a witnessed checkpoint. The shard verifies them again. |
+| Mechanism | Charge, entry and noised payload are one Raft record, which names a large payload's file. Replicas cosign only committed entries. One module sends, and only leaves that it verified against a witnessed checkpoint. The shard verifies them again. |
 | Fault bound | Any crashes, pauses, partitions and power losses. Against a gate whose keys are all stolen, it holds for what an honest shard accepts. |
 | Checker | `UNLOGGED`, `UNAUTHORISED` |
 | Tests | `faults/test_crash_steps.py`, `unit/shard/test_endpoints.py`, `integration/test_audit_dishonest_logs.py` |
@@ -65,7 +63,7 @@ Every outbound byte that derives from data is budgeted, signed and logged. All o
 
 | | |
 | --- | --- |
-| Mechanism | The releaser reads rows and has no credential for the vendor's services. It connects only to the gate and to any [object store](outcome-files.md#object-stores) of the site. Replicas reach the outside and never see a row. Entries and payloads have a size that the plan fixes. Each request is journalled before it is sent. Totals go only to a replica for which a current majority [vouches](threat-model.md#replaced-replicas). |
+| Mechanism | The releaser reads rows and has no credential for the vendor's services. It connects only to the gate and to any object store of the site. Replicas reach the outside and never see a row. Entries and payloads have a size that the plan fixes. Each request is journalled before it is sent. Totals go only to a replica for which a current majority vouches. |
 | Fault bound | Any faults and any input, with an honest releaser and gate leader. Timing is outside the promise. |
 | Checker | `OPEN_SCHEMA`, `LEAK`. Each fault test also searches every node's disk and log for the planted secrets. |
 | Tests | `faults/test_neighbouring_inputs.py`, `unit/releaser/test_sensitivity.py`, `unit/audit/test_journal.py`, `integration/test_roles.py`, `integration/test_replaced_replicas.py`, `integration/test_certificate_revocation.py`, `unit/transport/test_vouching.py` |
@@ -76,15 +74,15 @@ Killing, pausing, cutting off or restarting a node, even with an old or empty di
 
 | | |
 | --- | --- |
-| Mechanism | The [restart rule](architecture.md#old-and-empty-disks). Checksums on every record and derived row, with repair from peers. A failed write or sync stops the node. A new leader resumes signing and delivery with no client. |
+| Mechanism | The restart rule. Checksums on every record and derived row, with repair from peers. A failed write or sync stops the node. A new leader resumes signing and delivery with no client. |
 | Fault bound | Unlimited reboots. Fewer than half of a group may have lost data and not be verified again. Progress needs a verified majority or all members, and a quorum of witnesses whose clocks are within 300 s of the replicas'. |
 | Checker | `UNDELIVERED`, `STALLED`, and every other check |
 | Tests | All of `faults/` and `simulation/` |
 
 ## The history checker
 
-`tests/history` judges a recorded run. It was written from [protocol.md](protocol.md) and
-[lineage-protocol.md](lineage-protocol.md), and imports nothing from the product. `tests/unit/history` doctors a valid
+`tests/history` judges a recorded run. It was written from protocol.md and
+lineage-protocol.md, and imports nothing from the product. `tests/unit/history` doctors a valid
 history once for each check.
 
 | Recorded | By |
@@ -177,7 +175,7 @@ synced contents with a torn tail.
 
 With a development version between 0.3.0 and 0.4.0, `tests.load` ran 104 sites for 420 s on 13 virtual machines with 82 cores. Five held the gates, four held the clients and
 proxies, and four held two witness groups, three shards and the model log. Their network is tunnelled, and their speed varies. The
-[journal](../journal/separate-machines.md) has the method and the earlier runs, and [Simulation](simulation.md#results) has the seeds.
+journal has the method and the earlier runs, and Simulation has the seeds.
 
 | Subject | Result |
 | --- | --- |

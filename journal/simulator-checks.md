@@ -1,26 +1,16 @@
-# Simulation
+# The faults and checks of the simulators
 
-`tests/simulation` runs the production code on a virtual clock, network and disk. A seed fixes every fault, delay and
-noise value, so a seed and a commit replay a failure exactly.
-
-```sh
-python -m tests.simulation run 0 1000 --jobs 8   # seeds 0 to 999; prints each failing seed, and exits 1 if any fails
-python -m tests.simulation replay 17             # one seed, with its faults and logs in virtual time
-python -m tests.simulation run 0 20 --mutation re-noising-on-retry   # a planted defect, which must be caught
-```
-
-The auditor and the owner keep real temporary files, so `TMPDIR=/dev/shm` makes a long run faster. Even seeds have three
-replicas, and odd seeds five.
+As of 0.5.0. `tests/README.md` has the commands, and [simulation](simulation.md) the design.
 
 | `--simulator` | Runs | CPU per seed | Seeds in `make test` |
 | --- | --- | --- | --- |
 | `system` (default) | Gates, four witnesses, a shard and the model log, with the release, merge and audit clients | 0.6 s | 300 |
 | `format-3` | The same as `system`, with site logs in format 3 in place of format 1 | 0.6 s | 50 |
-| `paths` | The same services, with two releases under [combined path faults](#combined-path-faults) | 0.4 s | 100 |
-| `files` | The same as `format-3`, with totals and [payload files](architecture.md#payload-files) in chunks of 12 bytes. Uploads abort, and faults delete a file from every replica | 1.5 s | 50 |
+| `paths` | The same services, with two releases under combined path faults | 0.4 s | 100 |
+| `files` | The same as `format-3`, with totals and payload files in chunks of 12 bytes. Uploads abort, and faults delete a file from every replica | 1.5 s | 50 |
 | `restore-files`, `admin-files` | `restore` and `admin` with such files | 2.5 s | 12 each |
 | `restore` | The same services beyond the fault bound: all replicas of a site are restored, and the owner recovers it | 0.8 s | 50 |
-| `admin` | The real command line against a provisioned site and vendor, in [sequences](#administrative-sequences) with outages and restores | 1.2 s | 32 |
+| `admin` | The real command line against a provisioned site and vendor, in sequences with outages and restores | 1.2 s | 32 |
 | `admin-erasure` | The same with erasures and retention periods, and a search of deliveries and shard disks for erased payloads | 2.2 s | 8 |
 | `admin-vendor` | The same, while the vendor revokes the operator's certificate and rotates its key | 2 s | 8 |
 | `shard-erasure` | A shard with random erasures and a retention period, and a search of its disks | 0.5 s | 12 |
@@ -71,7 +61,7 @@ and spend itself. An exception or an error log from any node also fails the seed
 | P3 | Every signed tree and receipt is a prefix of the final log. No acknowledged entry is lost. No witness sees the model log beyond its mirror. No audit is `violated`, and a `proven` one covers every entry and version acknowledged before it began. |
 | P4 | The versions list each release exactly once, and only after the shard stored it. A merge covers all earlier receipts. |
 | P5 | No replica serves a smaller checkpoint than it served before, across restarts. |
-| Files | Each [rule for payload files](architecture.md#payload-files) holds. Every version can be recomputed, unless a payload that it needs was lost later. |
+| Files | Each rule for payload files holds. Every version can be recomputed, unless a payload that it needs was lost later. |
 | Stop | No release commits after an acknowledged stop, until a resume that was signed after the stop is logged. |
 | P7 | After healing, every committed entry is delivered with no client. A new release, a merge and an audit then succeed. |
 
@@ -83,7 +73,7 @@ its log, and no second payload may reach the shard.
 ## Administrative sequences
 
 `admin` draws about 20 steps: the owner's and the vendor's commands, releases, outages, wrong clocks, backups, and restores of any groups
-or of the owner's directory. It then repairs every fault, and follows the [runbooks](runbooks.md).
+or of the owner's directory. It then repairs every fault, and follows the runbooks.
 
 ```sh
 python -m tests.simulation run 0 1000 --simulator admin
@@ -113,7 +103,7 @@ or start in format 1. Offline keys, standard witnesses and `node move` are not c
 ## Mutations
 
 Tests plant each defect by patching, and require a violation. `--help` lists them: 15 weakened forms of the restart rule,
-one for each of 12 rules of the [shard](shards.md), five of them under scripted schedules,
+one for each of 12 rules of the shard, five of them under scripted schedules,
 and totals without noise, re-noising on retry, a draw of noise used twice, signing before commit, sending before quorum, a cursor that moves back,
 an earlier resume that ends a stop, a witness quorum of two, witnessing the model log before mirroring it, and, for `restore`,
 taking any mirror for a prefix. Eleven for `files` break the rules for payload files. Those for `admin` break each of its properties.
@@ -121,10 +111,10 @@ taking any mirror for a prefix. Eleven for `files` break the rules for payload f
 ## Results
 
 With a development version between 0.3.0 and 0.4.0, and new seeds from 6,000,000, all of 100,000 `shard`, 100,000 `node`, 100,000 `core`, 29,000 `system` and 17,500 `restore` seeds passed.
-Of 35,000 `paths` seeds, one failed, because of a [defect that is now fixed](../journal/bugs/slow_follower_delays_partitioned_leader.md).
-About one new `admin` seed in 1,000 fails, because of [known issues](../README.md#known-issues).
+Of 35,000 `paths` seeds, one failed, because of a defect that is now fixed.
+About one new `admin` seed in 1,000 fails, because of known issues.
 `make test` requires every mutation to be caught.
-Some defects fail only one seed in 100,000, so a few thousand passing seeds prove little. The [journal](../journal/separate-machines.md) lists
+Some defects fail only one seed in 100,000, so a few thousand passing seeds prove little. The journal lists
 what long runs have found.
 
 ## Limits

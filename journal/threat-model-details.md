@@ -1,31 +1,6 @@
-# Threat model
+# Details of the threat model
 
-egressgate protects each **privacy unit** of a site, such as one contract, from the vendor and from anyone who sees the vendor's data or
-models. In each budget period, all that the site releases is (epsilon, delta)-differentially private with respect to adding or removing
-all rows of one unit. The site can also prove what it released, and which model versions list it.
-
-## Who is trusted for what
-
-| Party | Trusted for | If it is dishonest or compromised |
-| --- | --- | --- |
-| The vendor's agent, which writes the rows | Honest unit labels. It holds no credential. | It can label one contract as many, or [signal through releases](#limits). The budget and byte caps still hold. |
-| The releaser | Clipping. It reads raw rows, and has no credential for the vendor's services. | It chooses the totals, so it can pass arbitrary data through the noise, up to the byte cap. All of it is logged. |
-| The gate's leader | Drawing the noise, and keeping the un-noised totals secret. It never sees a row. | It can leak the totals or add no noise. No audit can tell: noise is not verifiable. |
-| Other gate replicas | A majority keeps its disks and follows the protocol. Any of them can become the leader, or forward to it. | One can leak the totals that it receives, or pose as a client. A minority cannot sign a checkpoint or an owner's command, or lose an entry. Replication tolerates crashes and lost disks, not lies. |
-| A replaced replica, or a revoked client certificate | Nothing. | Clients [send it nothing](#replaced-replicas) but a request for its roster, and the gate refuses a revoked client. |
-| All gate keys together | Nothing about history. | Honest witnesses and shards refuse a second history, and a witnessed entry that breaks the budget is a violation. A gate that can reach a colluding server can still send it anything, unjournalled. |
-| Witnesses | At most one of any quorum lies or has forgotten. | Two that collude with the gate can cosign a fork. An audit that sees both branches saves evidence. They cannot open a budget period without the replicas. |
-| The aggregator's shards | Nothing for privacy. Their mirror is the source for `gate recover` and `model recover`. | They can refuse or lose deliveries, and state a wrong time in a receipt. They see only what is logged, and cannot halt a log without its current keys. |
-| The model log | Nothing, given honest witnesses. | It can stall, or exclude releases with a stated reason. It cannot list a release twice or before it was logged, or give one site a private version. |
-| The owner's key | The policy and the roster. It is the site's root of trust. | Its holder can raise the cap, approve any plan, or replace the witnesses. Each change is a log entry that audits list. |
-| The auditor's machine | Its `trust.toml`, its stored copy and its reports. | It can lie to its user, and read noised releases. It cannot release, or forge an entry. |
-| The network, and any inspecting proxy or load balancer | Nothing. | It can delay or drop messages. A proxy that ends TLS also reads them, noised payloads included. Signatures expose any alteration. |
-
-By default the vendor operates all witnesses. That guards against the gate and against accidents, but not against the vendor forking
-its own model log. A site that runs [its own witness](witness.md) and makes it mandatory needs no vendor's witness to be honest about the
-site's log. The model log's roster is the vendor's choice, so compare bundles with another customer to detect a fork of it.
-
-`trust.toml` must reach the auditor, and any third party, by a trusted route. The cryptography is SHA-256, Ed25519 and TLS.
+What `docs/security.md` summarises, with each request and the reasons, as of 0.5.0.
 
 ## Noise
 
@@ -35,7 +10,7 @@ The log does not record which implementation it used. The default, `"auto"`, use
 | `noise_sampler` | Code | Random source | Evidence |
 | --- | --- | --- | --- |
 | `"opendp"` | OpenDP's `make_gaussian`, after Canonne, Kamath and Steinke | OpenSSL | The library's proofs and outside review |
-| `"native"` | `privacy/gaussian.py` and `privacy/_sampler.c`, 300 lines | ChaCha20, with a new key from the kernel for each draw | This project's [proof](../journal/native-sampler.md#why-it-is-exact) and tests: enumeration at small sigma, and comparison with OpenDP and the exact probabilities up to the largest sigma |
+| `"native"` | `privacy/gaussian.py` and `privacy/_sampler.c`, 300 lines | ChaCha20, with a new key from the kernel for each draw | This project's proof and tests: enumeration at small sigma, and comparison with OpenDP and the exact probabilities up to the largest sigma |
 
 The native sampler omits values beyond 4,096 sigma, whose total probability is below exp(-8,000,000). If the random source fails, the replica
 exits and releases nothing.
@@ -91,18 +66,18 @@ The certificates of several replaced replicas can pose as a majority to a releas
 replica is only slower than they are. So the releaser tells the gate which serials it has stored, and the operator tells the model log at each merge.
 `replace-replica` revokes at once, but exits with 75 while the unreported replacements form a majority.
 Before it sends totals, a releaser also needs a witness quorum's signed reports of the roster, requested at most 2 s before the totals were ready, which the gate relays. So even a stale file
-or altered replicas leak nothing, within [two limits](../README.md#limits).
+or altered replicas leak nothing, within two limits.
 
 ## What crosses the boundary
 
-Every connection is opened from inside the site. [Protocol](protocol.md#messages-across-the-boundary) and
-[Lineage protocol](lineage-protocol.md#endpoints) give each schema.
+Every connection is opened from inside the site. Protocol and
+Lineage protocol give each schema.
 
 ### From the gate
 
-Each of these requests is in the sending replica's journal before it is sent, and [audits](auditing.md) reconcile the journals with the log.
+Each of these requests is in the sending replica's journal before it is sent, and audits reconcile the journals with the log.
 A verified follower can send one for its leader, and only to a witness or shard of its own roster. To block a gate, block all of its replicas.
-Identical requests [share a record](protocol.md#reading-a-log-inside-the-site), which states their maximum count.
+Identical requests share a record, which states their maximum count.
 
 | Bytes | To | Derived from rows? | Control |
 | --- | --- | --- | --- |
@@ -117,7 +92,7 @@ Identical requests [share a record](protocol.md#reading-a-log-inside-the-site), 
 | Queries: an origin, a generation, an index, or a range of chunks for a repair (`/v1/mirror-chunks`) | Shard, witnesses | No | Closed schema. |
 | HTTP headers: host, content type, length and encoding, roster epoch, a constant heartbeat version, signer's key, a random 16-byte nonce, signature | Shard, witnesses | No | Fixed set. The journal does not cover headers. |
 
-The [path checks](failover.md#before-a-release) of `releaser serve` are ordinary rechecks at fixed offsets from a send time. They show the vendor
+The path checks of `releaser serve` are ordinary rechecks at fixed offsets from a send time. They show the vendor
 that a completed day is due, and do not wait for reading to end. A day that is held back is checked only until its fault is found.
 
 A replica that has just started, or has no leader, also queries the witnesses or the shard when an auditor or the owner reads from it, so they see the time of that read.
@@ -125,7 +100,7 @@ Before a roster change is logged, replicas send each new witness that the owner 
 They first open a TLS connection to each new witness URL. For `roster accept-proposal`,
 the leader opens one to each new witness and shard URL that the vendor has signed. These connections carry no request, and are not journalled.
 
-The size of a [deflated delivery](protocol.md#deflated-deliveries) is a function of logged, noised bytes, so it costs no budget and tells the vendor
+The size of a deflated delivery is a function of logged, noised bytes, so it costs no budget and tells the vendor
 nothing. The body holds no secret that compression could expose. An observer of the encrypted traffic can estimate the mean number of digits of a
 night's noised values from it. Audits check that the deflated size does not exceed the plain one.
 
@@ -139,11 +114,11 @@ These are not journalled. Only the releaser and the agent have access to rows.
 | A version and a range of chunks (`/v1/model-file`, `/v1/model-chunks`) | `model pull` | Model log |
 | Witnessed links of the roster chain | `roster rotate-key`, `revoke-certificate` and `replace-replica` | Shard, model log |
 | A witnessed checkpoint | The auditor | Standard witnesses |
-| Requests for outcome files and for credentials, and for a bucket's region unless its URL gives that or an endpoint. `OutcomeWriter` also uploads rows | The releaser and the agent, if the site uses an [object store](outcome-files.md#object-stores) | That store and its cloud's services |
+| Requests for outcome files and for credentials, and for a bucket's region unless its URL gives that or an endpoint. `OutcomeWriter` also uploads rows | The releaser and the agent, if the site uses an object store | That store and its cloud's services |
 | A logged withdrawal with its inclusion proof, checkpoint and roster chain, all of which the shard has too | `policy withdraw`, `policy erase` | Model log |
 | The log's origin, in a `/v1/known-checkpoints` or `/v1/known-checkpoints-batch` request, for a new log and after a reboot or a lost disk | The site's own witness | Its `peer_urls` (the vendor's witnesses), and the shard |
 | The log's origin, in a `/v1/report` request, after it is offered a roster chain that diverges from its own, or for `node check-stop` if it is not mandatory | The site's own witness | Its `peer_urls` |
-| A `/v1/fencing-tokens` request, [on a fixed schedule and with each catch-up until the peer has answered one](witness.md#a-copy-that-returns), with 32 fixed bytes for each of its copies that was declared destroyed, and 32 that state when the last one was | The site's own witness | Its `peer_urls` |
+| A `/v1/fencing-tokens` request, on a fixed schedule and with each catch-up until the peer has answered one, with 32 fixed bytes for each of its copies that was declared destroyed, and 32 that state when the last one was | The site's own witness | Its `peer_urls` |
 | An empty `GET /` | `site doctor` | Each outside URL |
 | An empty request to `/v1/log-format` | The owner's commands, before the log changes its format | Shard |
 | An empty request to `/v1/report`, signed by a random key | `roster set-witnesses` and `node update-roster` | Each new witness URL |
@@ -168,46 +143,5 @@ Inside the vendor, `/v1/add-merged-heads`, `/v1/confirm-usage`, `/v1/site-chunks
 | A new key or certificate authority of the vendor | The model log's roster chain has it, and the owner accepts it. A key must also equal the published one. |
 | Model-log entries, manifests, usage records and models | A witnessed checkpoint commits to them. A model is a safetensors file, which holds no code. |
 
-[Lineage protocol](lineage-protocol.md#what-a-site-learns-about-the-others) says what a site learns of other customers.
+Lineage protocol says what a site learns of other customers.
 
-## Limits
-
-- **The guarantee assumes honest privacy-unit labels.** A contract whose rows carry k different labels is protected only as a group of k
-  units, which costs k squared times the rho. A writer that neither quotes nor escapes line breaks lets one cell
-  [pose as other rows](outcome-files.md). In CSV, a unit that is labelled with a column's name can
-  [pose as a header](outcome-files.md#rejected-files), and so hold a day back.
-- **Exporters that write one unit in two ways exceed its bound even with honest labels,** unless the site [declares the unit's form](outcome-files.md#units).
-- **The unit is a contract, not a counterparty or the company.** Releases are meant to reveal what holds across many contracts. A
-  counterparty with many contracts is a group, and the site's overall statistics are not protected at all.
-- **A malicious producer of rows could signal through releases,** up to the byte cap. By inventing many units it makes totals far larger
-  than the noise, and can encode data in them. A [register of units](outcome-files.md#a-register-of-units) limits it to the site's real units. Choose
-  the plan's size and `payload_cap_bytes` with that in mind.
-- **Send time depends on table size** unless the schedule hides it. `releaser serve` sends at a fixed time while reading fits its lead time, and
-  an honestly labelled row holds a day back only in [a few cases](releasing.md#what-can-change-a-release). A manual `release` sends when it has read its files, and
-  refuses ambiguous rows.
-- **Loss adds up across periods.** Only a [lifetime cap](policy.md#a-lifetime-cap) bounds the loss of a unit that stays in the data for years.
-- **A manifest proves what was listed.** Only recomputing the merge, which needs every site's releases, proves what was used. Nothing
-  proves that the vendor made no other use of a delivered release, and a withdrawal does not delete it.
-- **Deletion cannot be proven.** A [statement of erasure](policy.md#erasure-and-retention) is the vendor's signed claim. It covers neither backups nor models, and refunds no budget.
-- **The vendor can [remove a site](leaving.md) and delete its payloads without the owner.** That needs the model log's owner key, so the operator's certificate alone cannot. Other sites see only a digest.
-- **A restored memory snapshot defeats the marker.** A replica or witness recognises a restored disk because a reboot erases its marker. A
-  virtual machine that is resumed from an old snapshot keeps it, and is one of the faults that the quorums must absorb. Do not restore
-  memory snapshots.
-- **A stop is only as durable as the gate's disks** until its entry is witnessed, or a releaser has stored it. After restoring most replicas from a backup,
-  [run `gate recover`](policy.md#stopping-releases) before starting the releaser.
-- **The send journal is the gate's own record.** It exposes a faulty gate, not one that an attacker controls. Allow the replicas to reach
-  only the URLs that `site doctor` lists, and give the releaser and the agent no route to the outside but to the site's object store.
-- **A release's time is the gate's claim.** It lies in a period whose opening both quorums timestamped, and never decreases. A dishonest
-  gate could backdate releases into the unspent part of its last period.
-- **Revoked keys can still sign the past.** A thief of the log key and a majority of former replica keys can fabricate fork evidence for
-  the time when they were valid. Rotate the log key when a replica's disk is lost.
-- **A replica enforces a revocation once it has that entry.** After a start, and while it has no leader, it also asks the witnesses, or else the mirror,
-  before it serves a reader. They see when. It waits at most 1 s, or 0.25 s for its send journal, because audits must work in an outage. Until it has an answer, a replica
-  that missed a revocation lets that auditor or owner certificate read its send journal and the older part of the log. It cannot release or log anything.
-- **The vendor enforces a revocation once it has that roster.** A former shard that the gate cannot reach serves its copy to a replica key that was revoked after the move.
-  The shard signs its confirmation, but a proxy that ends TLS could forge that of the model log.
-- **Revoking the operator's certificate removes no version.** A revert restores the weights, but releases that a thief's version listed stay used.
-- **Hiding entries looks like an outage.** The [verdict](auditing.md#verdicts) is `incomplete`, never `proven` and never `violated`. The alert
-  `EntriesUnreadable` fires after 10 minutes.
-- **Availability is not promised.** Without a gate quorum and a witness quorum, releases wait. The vendor can therefore stop releases, but
-  never cause one.
