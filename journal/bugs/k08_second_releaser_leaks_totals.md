@@ -18,7 +18,7 @@ in the expected failure `test_running_copy_of_a_gate_gets_no_totals_after_its_re
 as an idle gate, so any fix needs a witness round before each run's totals. There are two points for it:
 
 - At the request for the plan, or the announcement. That is ruled out: the vendor would see when reading starts and ends, and so learn about the table's size.
-  The [threat model](../../docs/threat-model.md#noise-in-advance) promises that an announcement causes no request outside the site.
+  The [threat model](../../docs/security.md#noise-in-advance) promises that an announcement causes no request outside the site.
 - After reading: the releaser sends empty totals first, and real ones once the leader has had a new round. It would not bind a copy that runs 0.3.0 or altered code.
 
 **The second was built in four variants, and none was kept.** In each, the releaser always sends empty totals first, and the leader asks the witnesses before it answers.
@@ -38,7 +38,7 @@ The test gives the witnesses the new roster but no larger checkpoint, so they st
 So a fix is possible, and the third variant is one. But a cut-off copy cannot tell its state from an outage of the witnesses, so whatever protects it also stops an
 ordinary gate from committing during one. The fourth keeps that availability, and misses a copy that is cut off. All four make
 [two round trips to the vendor](../../docs/failover.md#before-a-release) three, in every release. They also show the vendor each refused run, for example
-during a pause, although [refusals must not reach it](../../docs/threat-model.md#what-crosses-the-boundary). Deciding the refusals before the round should avoid that, and was not built.
+during a pause, although [refusals must not reach it](../../docs/security.md#what-crosses-the-boundary). Deciding the refusals before the round should avoid that, and was not built.
 
 The script takes a queued request as a leak, so it first failed on the empty ones. Only those now wait outside the queue; real totals still
 show there. An independent tester (a model) agreed that it passes for a real reason: with a releaser of 0.3.0 it still reports 3 leaks in

@@ -1,4 +1,4 @@
-"""Judges a recorded history against promises P1 to P7, as docs/guarantees.md lists them.
+"""Judges a recorded history against promises P1 to P7, as docs/security.md lists them.
 
 Nothing in this package imports `egressgate`. The gate's final log is the reference: it is replayed first,
 and every other record must agree with it. Sites are checked in parallel, then the model versions.
