@@ -12,6 +12,7 @@ from tests.upgrade.mixed_faults import check_mixed_faults
 from tests.upgrade.mixed_gates import check_mixed_gates
 from tests.upgrade.model_files import check_model_files
 from tests.upgrade.payload_files import check_payload_files
+from tests.upgrade.plan_rollout import check_plan_rollout
 from tests.upgrade.rolling import RollingUpgrade
 
 parser = argparse.ArgumentParser(prog="python -m tests.upgrade", description=__doc__)
@@ -25,6 +26,7 @@ parser.add_argument(
         "payload-files",
         "model-files",
         "erasure",
+        "plan-rollout",
         "interface",
     ],
 )
@@ -48,6 +50,8 @@ elif options.check == "credentials":
     check_vendor_credentials(fleet)
 elif options.check == "erasure":
     check_erasure(fleet)
+elif options.check == "plan-rollout":
+    check_plan_rollout(fleet)
 else:
     RollingUpgrade(fleet).run()
 print(f"{fleet.command_count} commands, {len(fleet.failures)} failed checks", *fleet.failures, sep="\n")

@@ -65,7 +65,7 @@ def select_change(
 def require_no_other_change(request: ChangeRequest, pending: PendingChange, chain: RosterChain) -> None:
     """Raise if `request` would discard another change that the log lacks."""
     if pending.description.startswith("announce "):
-        return  # The vendor's command builds that roster again from its own files.
+        return  # Its command builds that roster again from its own files.
     if pending.description != request.description and pending.has_free_epoch(chain):
         raise ConflictError(
             f"`roster {pending.description}` is unfinished; repeat it with --resume, or run `roster cancel`"

@@ -21,12 +21,15 @@ async def fetch_shard_plans(
     for origins in origin_batches:
         request = vendor.StatusRequest(origins=origins, window=today)
         for status in (await group.call(vendor.READ_WINDOW_STATUS, request, timeout_seconds)).sites:
-            if (digest := status.plan_sha256) is None or digest in plans:
-                continue
-            reply = await group.call(
-                vendor.READ_PLAN, vendor.PlanRequest(plan_sha256=digest), timeout_seconds
-            )
-            if compute_digest(reply.plan) != digest:
-                raise VerificationError("plan", f"{mirror.shard} returned another plan than {digest}")
-            plans[digest] = decode_plan(reply.plan)
+            if (digest := status.plan_sha256) is not None and digest not in plans:
+                plans[digest] = await fetch_plan(session, mirror, digest)
     return list(plans.values())
+
+
+async def fetch_plan(session: Session, mirror: Mirror, plan_sha256: str) -> Plan:
+    group = ShardClient(session.http, session.get_shard_urls(mirror))
+    request = vendor.PlanRequest(plan_sha256=plan_sha256)
+    reply = await group.call(vendor.READ_PLAN, request, session.shard_timeout_seconds)
+    if compute_digest(reply.plan) != plan_sha256:
+        raise VerificationError("plan", f"{mirror.shard} returned another plan than {plan_sha256}")
+    return decode_plan(reply.plan)

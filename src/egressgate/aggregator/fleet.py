@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import datetime
 import math
-from collections.abc import Iterable, Sequence
+from collections.abc import Collection, Iterable, Mapping, Sequence
 from typing import Literal
 
 import msgspec
@@ -12,10 +12,11 @@ from msgspec.structs import asdict, replace
 
 from egressgate.aggregator.inventory import (
     fetch_reachable_inventories,
-    find_newest_proposal,
-    get_proposal_time,
+    find_targeted_proposals,
     locate_sites,
     publish_proposal,
+    publish_targeted_proposals,
+    restore_targeted_proposals,
 )
 from egressgate.aggregator.mirror_heads import HeadReader, SiteRead, batch_by_shard
 from egressgate.aggregator.model_log_client import History
@@ -23,12 +24,20 @@ from egressgate.aggregator.proposal_archive import ProposalArchive
 from egressgate.aggregator.removed_sites import select_removed_sites
 from egressgate.aggregator.session import Session
 from egressgate.api import vendor
-from egressgate.errors import InputError, RefusedError, UnavailableError
+from egressgate.api.targeted_proposals import TargetedProposal
+from egressgate.errors import (
+    ConflictError,
+    InputError,
+    NotFoundError,
+    RefusedError,
+    UnavailableError,
+    UpgradeNeededError,
+)
 from egressgate.ledger.canonical import compute_digest
 from egressgate.ledger.commands import PlanProposal
 from egressgate.ledger.entries import ReleaseEntry
 from egressgate.ledger.formats import find_plan_format_error
-from egressgate.ledger.roster import Mirror
+from egressgate.ledger.roster import Enrolment, Mirror
 from egressgate.ledger.site_ledger import SiteLedger
 from egressgate.privacy.plan import Plan, encode_plan
 from egressgate.tlog.keys import MessageSigner
@@ -208,12 +217,19 @@ async def _fetch_releases(
     return releases
 
 
-async def check_log_formats(session: Session, plan: Plan, today: datetime.date) -> list[str]:
-    """Return a warning that names the sites which cannot approve `plan`. Raise if no open site can."""
+async def check_log_formats(
+    session: Session, plan: Plan, today: datetime.date, site_names: Collection[str] | None = None
+) -> list[str]:
+    """Return a warning that names the sites which cannot approve `plan`. Raise if no open site can.
+
+    With `site_names`, only those sites count.
+    """
     if plan.format_version == 1:
         return []
     sites = [
-        site for site in await fetch_fleet_status(session, today) if site.state not in ("closed", "removed")
+        site
+        for site in await fetch_fleet_status(session, today)
+        if site.state not in ("closed", "removed") and (site_names is None or site.site in site_names)
     ]
     reasons = {
         site.site: reason
@@ -224,7 +240,8 @@ async def check_log_formats(session: Session, plan: Plan, today: datetime.date) 
     if not (names := list(reasons)):
         return []
     if len(names) == len(sites):
-        raise RefusedError(f"nothing was proposed, because no site can approve it: {reasons[names[0]]}")
+        subject = "no site" if site_names is None else "no named site"
+        raise RefusedError(f"nothing was proposed, because {subject} can approve it: {reasons[names[0]]}")
     more = f" and {len(names) - 5} more sites" if len(names) > 5 else ""
     return [f"{', '.join(names[:5])}{more} cannot approve it yet: {reasons[names[0]]}."]
 
@@ -236,20 +253,65 @@ async def propose_plan(
     vendor_key: MessageSigner,
     time_seconds: int,
     former_keys: Sequence[MessageSigner] = (),
+    *,
+    sites: Collection[str] | None = None,
 ) -> PlanProposal:
-    """Publish `plan` on every shard, in place of any earlier proposal. It waits there for each owner.
+    """Offer `plan` to the named `sites`, or to every site, in place of any earlier proposal to them.
 
     Times order proposals, so this one's is later than any earlier one's, even if `time_seconds` is not.
     `former_keys` sign it for the sites that have not accepted `vendor_key`.
     """
     if not shards:
         raise InputError("the operator's configuration lists no shard")
+    enrolments = None if sites is None else await _resolve_sites(session, sites)
     plan_bytes, archive = encode_plan(plan), ProposalArchive(session.config)
     inventories = await fetch_reachable_inventories(session, shards, session.shard_timeout_seconds)
-    if (newest := find_newest_proposal(inventories, archive.read_plan())) is not None:
-        time_seconds = max(time_seconds, get_proposal_time(newest) + 1)
+    earlier = find_targeted_proposals(inventories.values(), archive)
+    time_seconds = max(time_seconds, earlier.fleet_time + 1, *(each.time + 1 for each in earlier.proposals))
     proposal = PlanProposal(plan_sha256=compute_digest(plan_bytes), time=time_seconds)
-    request = vendor.ProposalRequest(proposal=proposal.sign_note(vendor_key, *former_keys), plan=plan_bytes)
-    await publish_proposal(session, shards, request)
-    archive.write_plan(request)
+    note = proposal.sign_note(vendor_key, *former_keys)
+    if enrolments is None:
+        request = vendor.ProposalRequest(proposal=note, plan=plan_bytes)
+        await publish_proposal(session, shards, request)
+        archive.write_plan(request)
+        return proposal
+    origins = tuple(each.origin for each in enrolments)
+    replies = await publish_targeted_proposals(
+        session,
+        _select_target_shards(shards, inventories, enrolments),
+        (TargetedProposal(time=time_seconds, proposal=note, plan=plan_bytes, origins=origins),),
+    )
+    archive.write_targeted_plans(stored := earlier.merge_proposals(*replies))
+    await restore_targeted_proposals(session, inventories)
+    for enrolment in enrolments:
+        if (newest := stored.find_proposal(enrolment.origin)) is None or newest.plan != plan_bytes:
+            raise ConflictError(f"a concurrent proposal has replaced this one for {enrolment.site}")
     return proposal
+
+
+async def _resolve_sites(session: Session, sites: Collection[str]) -> list[Enrolment]:
+    """Return the current enrolment of each name in `sites`."""
+    if isinstance(sites, str) or not (names := list(sites)):
+        raise InputError(f"sites must list at least one site name, or be None for every site: {sites!r:.80}")
+    enrolments = {each.site: each for each in (await locate_sites(session)).enrolments.values()}
+    if unknown_names := [f"{name!r:.80}" for name in names if name not in enrolments]:
+        raise NotFoundError(f"nothing was proposed: the registry has no site {', '.join(unknown_names)}")
+    selected = [enrolments[name] for name in names]
+    if removed_names := select_removed_sites(await session.model_log_client.fetch_chain(), selected):
+        raise InputError(f"nothing was proposed: the vendor has removed {', '.join(sorted(removed_names))}")
+    return selected
+
+
+def _select_target_shards(
+    shards: Sequence[Mirror], inventories: Mapping[str, vendor.Inventory], enrolments: Iterable[Enrolment]
+) -> list[Mirror]:
+    """Return the shards of `enrolments`. Raise unless each can store a targeted proposal."""
+    sites_by_shard = {each.mirror.shard: each.site for each in enrolments if each.mirror}
+    for name, site in sites_by_shard.items():
+        if name not in inventories:
+            raise UnavailableError(f"nothing was proposed: {name}, the shard of {site}, is unreachable")
+        if not inventories[name].targeted:
+            raise UpgradeNeededError(
+                f"nothing was proposed: naming {site} needs every replica of {name} to be upgraded"
+            )
+    return [each for each in shards if each.shard in sites_by_shard]

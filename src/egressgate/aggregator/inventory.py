@@ -1,16 +1,26 @@
-"""What the shards hold apart from leaves: the enrolments of the sites that have joined, and the proposal."""
+"""What the shards hold apart from leaves: the enrolments of joined sites, and plan proposals."""
 
 import asyncio
 import contextlib
 import random
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Collection, Iterable, Mapping, Sequence
 from typing import NamedTuple
+
+import msgspec
+from msgspec.structs import replace
 
 from egressgate.aggregator.mirror_heads import fetch_site_logs
 from egressgate.aggregator.proposal_archive import ProposalArchive
 from egressgate.aggregator.session import Session
 from egressgate.api import vendor
 from egressgate.api.log import Empty
+from egressgate.api.targeted_proposals import (
+    PUBLISH_TARGETED_PROPOSALS,
+    TARGETED_PROPOSALS_HEADER,
+    TargetedProposal,
+    TargetedProposals,
+    TargetedProposalsRequest,
+)
 from egressgate.errors import AuthorizationError, EgressGateError, UnavailableError
 from egressgate.ledger.chain import RosterChain, verify_chain
 from egressgate.ledger.commands import PlanProposal
@@ -20,16 +30,18 @@ from egressgate.tlog.note import parse_note
 from egressgate.transport.call_history import CallHistory, Candidate
 from egressgate.transport.calls import Answers, Attempt, run_call
 from egressgate.transport.group_client import ShardClient
-from egressgate.transport.rpc import call_endpoint
+from egressgate.transport.rpc import Call
 
 
 async def fetch_inventory(session: Session, shard: Mirror, timeout_seconds: float) -> vendor.Inventory:
     """Return the union of a replica majority's inventories, which has every site that holds a receipt."""
+    call = Call(vendor.READ_INVENTORY, Empty(), None)
+    call.request = replace(call.request, headers={**call.request.headers, TARGETED_PROPOSALS_HEADER: "1"})
 
     async def ask_replica(attempt: Attempt[str]) -> vendor.Inventory:
         http = attempt.bind_client(session.http)
-        return await call_endpoint(
-            http, attempt.target, vendor.READ_INVENTORY, Empty(), attempt.timeout_seconds
+        return call.decode_reply(
+            await http.send_request(attempt.target, call.request, attempt.timeout_seconds)
         )
 
     candidates, majority_count = [Candidate(url) for url in shard.urls], len(shard.urls) // 2 + 1
@@ -53,17 +65,21 @@ async def fetch_inventory(session: Session, shard: Mirror, timeout_seconds: floa
     return vendor.Inventory(
         enrolments=merge_epochs(replies),
         proposal=find_newest_proposal(replies),
+        targeted=_merge_targeted_proposals(replies)
+        if all(each.targeted for each in replies)
+        else msgspec.UNSET,
     )
 
 
 async def fetch_reachable_inventories(
     session: Session, shards: Iterable[Mirror], timeout_seconds: float
-) -> list[vendor.Inventory]:
-    inventories = []
+) -> dict[str, vendor.Inventory]:
+    """Return them by shard name."""
+    inventories = {}
 
     async def fetch_from_shard(shard: Mirror) -> None:
         with contextlib.suppress(UnavailableError):
-            inventories.append(await fetch_inventory(session, shard, timeout_seconds))
+            inventories[shard.shard] = await fetch_inventory(session, shard, timeout_seconds)
 
     await asyncio.gather(*map(fetch_from_shard, shards))
     return inventories
@@ -86,7 +102,7 @@ class SiteLocations(NamedTuple):
 async def locate_sites(session: Session, registry: Mapping[int, Enrolment] | None = None) -> SiteLocations:
     """Ask every shard. A former one knows where a site has moved, and still serves its outdated mirror.
 
-    A shard that turns out to have lost the plan proposal gets it again.
+    A shard that turns out to have lost a plan proposal gets it again.
     """
     enrolments = dict(session.load_enrolments() if registry is None else registry)
     inventories: dict[str, vendor.Inventory] = {}  # By shard name, like `failures`.
@@ -100,6 +116,7 @@ async def locate_sites(session: Session, registry: Mapping[int, Enrolment] | Non
 
     await asyncio.gather(*map(fetch_from_shard, session.config.shards if session.config else ()))
     await _restore_proposal(session, inventories)
+    await restore_targeted_proposals(session, inventories)
     epochs = merge_epochs(inventories.values())
     mirrored_sites, registered_sites = set(), set()
     for note in sorted(epochs, key=epochs.__getitem__):
@@ -158,6 +175,44 @@ async def _restore_proposal(session: Session, inventories: Mapping[str, vendor.I
             await publish_proposal(
                 session, [each for each in session.config.shards if each.shard in names], proposal
             )
+
+
+def _merge_targeted_proposals(inventories: Iterable[vendor.Inventory]) -> TargetedProposals:
+    return TargetedProposals().merge_proposals(*(each.targeted for each in inventories if each.targeted))
+
+
+def find_targeted_proposals(
+    inventories: Collection[vendor.Inventory], archive: ProposalArchive
+) -> TargetedProposals:
+    """Return those that no proposal to every site has replaced."""
+    fleet = find_newest_proposal(inventories, archive.read_plan())
+    return TargetedProposals(fleet_time=get_proposal_time(fleet) if fleet else 0).merge_proposals(
+        archive.read_targeted_plans(), _merge_targeted_proposals(inventories)
+    )
+
+
+async def restore_targeted_proposals(session: Session, inventories: Mapping[str, vendor.Inventory]) -> None:
+    """Like `_restore_proposal`. Every shard gets all of them, so a site that moves keeps its proposal."""
+    with contextlib.suppress(EgressGateError, OSError):
+        proposals = find_targeted_proposals(inventories.values(), ProposalArchive(session.config)).proposals
+        names = {
+            name
+            for name, each in inventories.items()
+            if each.targeted and not set(proposals) <= set(each.targeted.proposals)
+        }
+        shards = [each for each in session.config.shards if each.shard in names] if session.config else []
+        async with asyncio.timeout(session.witness_timeout_seconds):
+            await publish_targeted_proposals(session, shards, proposals)
+
+
+async def publish_targeted_proposals(
+    session: Session, shards: Iterable[Mirror], proposals: tuple[TargetedProposal, ...]
+) -> list[TargetedProposals]:
+    request = TargetedProposalsRequest(proposals=proposals)
+    groups = [ShardClient(session.http, shard.urls) for shard in shards]
+    return await asyncio.gather(
+        *(group.call(PUBLISH_TARGETED_PROPOSALS, request, session.timeout_seconds) for group in groups)
+    )
 
 
 async def publish_proposal(

@@ -5,6 +5,7 @@ from typing import TypeVar
 import msgspec
 
 from egressgate.aggregator.config import OperatorConfig
+from egressgate.api.targeted_proposals import TargetedProposals
 from egressgate.api.vendor import ProposalRequest
 from egressgate.errors import InputError, UpgradeNeededError
 from egressgate.ledger.service_proposal import ServiceProposal
@@ -13,6 +14,7 @@ from egressgate.storage.files import write_file
 
 _FORMAT = 1
 _PLAN_FILE_NAME = "plan.json"
+_TARGETED_FILE_NAME = "targeted-plans.json"
 _PAGE_FILE_NAME = "services-{}.json"
 
 
@@ -36,11 +38,15 @@ class _PlanProposalFile(_ArchiveFile, frozen=True):
     proposal: ProposalRequest | None = None
 
 
+class _TargetedFile(_ArchiveFile, frozen=True):
+    targeted: TargetedProposals = TargetedProposals()
+
+
 class _PageFile(_ArchiveFile, frozen=True):
     proposals: dict[int, ArchivedServiceProposal] = {}  # By slot.
 
 
-Contents = TypeVar("Contents", _PlanProposalFile, _PageFile)
+Contents = TypeVar("Contents", _PlanProposalFile, _TargetedFile, _PageFile)
 
 
 class ProposalArchive:
@@ -54,6 +60,12 @@ class ProposalArchive:
 
     def write_plan(self, proposal: ProposalRequest) -> None:
         self._write_file(_PLAN_FILE_NAME, _PlanProposalFile(proposal))
+
+    def read_targeted_plans(self) -> TargetedProposals:
+        return self._read_file(_TARGETED_FILE_NAME, _TargetedFile).targeted
+
+    def write_targeted_plans(self, targeted: TargetedProposals) -> None:
+        self._write_file(_TARGETED_FILE_NAME, _TargetedFile(targeted))
 
     def read_page(self, index: int) -> dict[int, ArchivedServiceProposal]:
         return self._read_file(_PAGE_FILE_NAME.format(index), _PageFile).proposals
@@ -77,6 +89,6 @@ class ProposalArchive:
         except (msgspec.DecodeError, UnicodeDecodeError) as error:
             raise InputError(f"{path} is invalid: {error}; delete it, and propose again") from error
 
-    def _write_file(self, name: str, contents: _PlanProposalFile | _PageFile) -> None:
+    def _write_file(self, name: str, contents: _ArchiveFile) -> None:
         if self._directory is not None:
             write_file(self._directory / name, msgspec.json.encode(contents))

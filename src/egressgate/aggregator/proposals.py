@@ -11,11 +11,13 @@ from urllib.parse import urlsplit
 import msgspec
 from msgspec.structs import replace
 
-from egressgate.aggregator.fleet import fetch_fleet_status
+from egressgate.aggregator.approved_plans import fetch_plan
+from egressgate.aggregator.fleet import FleetSite, fetch_fleet_status
 from egressgate.aggregator.inventory import (
     fetch_chains,
     fetch_reachable_inventories,
     find_newest_proposal,
+    find_targeted_proposals,
     locate_sites,
 )
 from egressgate.aggregator.mirror_heads import batch_by_shard
@@ -26,13 +28,16 @@ from egressgate.api import proposals
 from egressgate.errors import UnavailableError, VerificationError
 from egressgate.ledger.canonical import compute_digest
 from egressgate.ledger.chain import RosterChain
+from egressgate.ledger.partial_approval import is_partial_approval, list_removed_queries
 from egressgate.ledger.roster import Enrolment, Mirror
 from egressgate.ledger.service_proposal import ServiceProposal, describe_roster_changes
 from egressgate.ledger.site_removal import find_removal
 from egressgate.ledger.statement import select_signature
 from egressgate.ledger.vendor_trust import find_pending_authority, list_authorities, list_vendor_keys
+from egressgate.privacy.plan import decode_plan
 
 AcceptanceState = Literal["accepted", "pending", "not-proposed", "unknown"]
+PlanAcceptanceState = AcceptanceState | Literal["accepted-with-exceptions"]
 
 
 class SiteAcceptance(msgspec.Struct, frozen=True, kw_only=True):
@@ -43,10 +48,12 @@ class SiteAcceptance(msgspec.Struct, frozen=True, kw_only=True):
 
     site: str
     shard: str
-    plan: AcceptanceState
+    plan: PlanAcceptanceState
     services: AcceptanceState
     vendor_key: AcceptanceState = "not-proposed"
     authority: AcceptanceState = "not-proposed"
+    proposed_plan_sha256: str | None = None  # Of the newest proposal to this site.
+    excepted_queries: list[str] = []
 
 
 async def fetch_site_chains(session: Session, enrolments: Mapping[int, Enrolment]) -> dict[int, RosterChain]:
@@ -154,19 +161,18 @@ async def fetch_acceptances(
         fetch_reachable_inventories(session, shards, session.shard_timeout_seconds),
         session.model_log_client.fetch_chain(),
     )
-    plan_proposal = find_newest_proposal(inventories, ProposalArchive(session.config).read_plan())
-    plan_sha256 = plan_proposal and compute_digest(plan_proposal.plan)
+    archive = ProposalArchive(session.config)
+    fleet_proposal = find_newest_proposal(inventories.values(), archive.read_plan())
+    targeted = find_targeted_proposals(inventories.values(), archive)
     slots = {
         each.site: slot for slot, each in enrolments.items() if not find_removal(model_chain, each.origin)
     }
     acceptances = []
     for status in statuses:
-        plan: AcceptanceState = "accepted" if status.plan_sha256 == plan_sha256 else "pending"
-        if status.state in ("unknown", "not-joined", "behind"):
-            plan = "unknown"
-        elif plan_proposal is None:
-            plan = "not-proposed"
         if (slot := slots.get(status.site)) is not None:
+            proposal = targeted.find_proposal(enrolments[slot].origin) or fleet_proposal
+            proposed_plan = proposal.plan if proposal else None
+            plan, excepted_queries = await _judge_plan(session, proposed_plan, status, chains.get(slot))
             services = judge_services(service_proposals.get(slot), chains.get(slot), unchanged_model_log_urls)
             acceptances.append(
                 SiteAcceptance(
@@ -176,9 +182,33 @@ async def fetch_acceptances(
                     services=services,
                     vendor_key=_judge_vendor_key(model_chain, chains.get(slot)),
                     authority=judge_authority(model_chain, slot, chains.get(slot)),
+                    proposed_plan_sha256=compute_digest(proposed_plan) if proposed_plan else None,
+                    excepted_queries=excepted_queries,
                 )
             )
     return acceptances
+
+
+async def _judge_plan(
+    session: Session, proposed_plan: bytes | None, status: FleetSite, chain: RosterChain | None
+) -> tuple[PlanAcceptanceState, list[str]]:
+    """Return the state and the excepted queries."""
+    if status.state in ("unknown", "not-joined", "behind"):
+        return "unknown", []
+    if proposed_plan is None:
+        return "not-proposed", []
+    if status.plan_sha256 == (proposal_sha256 := compute_digest(proposed_plan)):
+        return "accepted", []
+    if chain is None:
+        return "unknown", []
+    if status.plan_sha256 and is_partial_approval(chain, proposal_sha256, status.plan_sha256):
+        try:
+            plan = await fetch_plan(session, chain.list_mirrors()[-1], status.plan_sha256)
+        except UnavailableError:
+            return "unknown", []
+        if names := list_removed_queries(decode_plan(proposed_plan), plan):
+            return "accepted-with-exceptions", names
+    return "pending", []
 
 
 def _judge_vendor_key(model_chain: RosterChain, chain: RosterChain | None) -> AcceptanceState:

@@ -11,6 +11,7 @@ from egressgate.aggregator.inventory import (
     find_newest_proposal,
     merge_epochs,
     publish_proposal,
+    restore_targeted_proposals,
 )
 from egressgate.aggregator.proposal_archive import ProposalArchive
 from egressgate.aggregator.registry import get_enrolment_path, read_verified_files
@@ -40,7 +41,7 @@ class RegistryRepair(msgspec.Struct, frozen=True, kw_only=True):
 async def rebuild_registry(
     session: Session, config: OperatorConfig, *, requires_unused_shards: bool = True
 ) -> RegistryRepair:
-    """Write the enrolments that the registry lacks, and give every shard the newest plan proposal.
+    """Write the enrolments that the registry lacks, and give every shard the newest plan proposals.
 
     Without `requires_unused_shards`, an added shard on which the registry has no site need not reply.
     """
@@ -88,6 +89,7 @@ async def rebuild_registry(
     if (proposal := find_newest_proposal(inventories, ProposalArchive(config).read_plan())) is not None:
         shards = [shard for shard, item in pairs if item is not _NO_REPLY and item.proposal != proposal]
         await publish_proposal(session, shards, proposal)
+    await restore_targeted_proposals(session, {shard.shard: item for shard, item in pairs})
     slots = [*(enrolment.slot or 0 for enrolment in candidates), *(usage.slot for usage in usages)]
     assigned = vendor.AssignedSlots(next_slot=max(slots, default=-1) + 1)
     await session.model_log_client.call_leader(vendor.RECORD_SLOTS, assigned)

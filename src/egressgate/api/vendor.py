@@ -17,6 +17,7 @@ from egressgate.api.log import (
     RosterView,
 )
 from egressgate.api.payloads import ChunkData, ChunkIndex, Chunks, MissingChunks
+from egressgate.api.targeted_proposals import TargetedProposals
 from egressgate.api.usage_evidence import UsageEvidence
 from egressgate.ledger.canonical import Count, Digest
 from egressgate.ledger.chain import MAX_CHAIN_BYTES, RosterNotes
@@ -149,6 +150,8 @@ class Inventory(Message, frozen=True, kw_only=True):
     # For each site that this replica mirrors, its newest roster's signed enrolment, with that roster's epoch.
     enrolments: dict[str, Count]
     proposal: ProposalRequest | None
+    # Set with `TARGETED_PROPOSALS_HEADER`, unless a replica of the shard needs an upgrade to store them.
+    targeted: TargetedProposals | msgspec.UnsetType = msgspec.UNSET
 
 
 class SlotReservation(Message, frozen=True, kw_only=True):

@@ -11,7 +11,7 @@ from egressgate.admin.public_url import find_unchanged_model_log_urls
 from egressgate.aggregator.config import OperatorConfig
 from egressgate.aggregator.fleet import ArrivalSummary, FleetSite, fetch_fleet_status, summarize_arrivals
 from egressgate.aggregator.inventory import locate_sites
-from egressgate.aggregator.proposals import fetch_acceptances
+from egressgate.aggregator.proposals import SiteAcceptance, fetch_acceptances
 from egressgate.aggregator.registry import REBUILD_ADVICE
 from egressgate.aggregator.session import run_operation
 from egressgate.cli.common import (
@@ -116,11 +116,14 @@ def show_proposals(
         lambda session: fetch_acceptances(session, operator_config.shards, today, unchanged_urls),
         timeout_seconds,
     )
-    rows = [
-        (site.site, site.shard, site.plan, site.services, site.vendor_key, site.authority) for site in sites
-    ]
-    header = ("SITE", "SHARD", "PLAN", "SERVICES", "VENDOR KEY", "AUTHORITY")
-    print_result({"sites": sites}, format_table(header, rows), is_json)
+    header = ("SITE", "SHARD", "PLAN", "SERVICES", "VENDOR KEY", "AUTHORITY", "PROPOSED PLAN")
+    print_result({"sites": sites}, format_table(header, map(_format_acceptance, sites)), is_json)
+
+
+def _format_acceptance(site: SiteAcceptance) -> tuple[object, ...]:
+    plan = f"accepted except {', '.join(site.excepted_queries)}" if site.excepted_queries else site.plan
+    digest_prefix = site.proposed_plan_sha256 and site.proposed_plan_sha256[:12]
+    return site.site, site.shard, plan, site.services, site.vendor_key, site.authority, digest_prefix
 
 
 def warn_unchecked_sites(sites: list[str]) -> None:

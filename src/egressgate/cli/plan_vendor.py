@@ -126,11 +126,19 @@ def _format_forecast(item: "QueryForecast") -> tuple[object, ...]:
 def publish_proposal(
     plan_file: PlanArgument,
     config: ConfigOption,
+    sites: Annotated[
+        list[str] | None,
+        typer.Option("--site", metavar="SITE", help="Offer it only to this site. Repeatable."),
+    ] = None,
     max_query_count: MaxQueryCountOption = DEFAULT_MAX_QUERY_COUNT,
     timeout_seconds: TimeoutOption = DEFAULT_TIMEOUT_SECONDS,
     is_json: JsonOption = False,
 ) -> None:
-    """Sign a plan with the vendor's key and offer it to every site, whose owner may then approve it."""
+    """Sign a plan with the vendor's key and offer it to every site, whose owner may then approve it.
+
+    With --site, every other site keeps its proposal. Without it, the plan replaces all earlier proposals.
+    """
+    sites = sorted(set(sites)) if sites else None
     plan = read_plan_file(plan_file, max_query_count)
     operator = load_config(config, OperatorConfig)
     key, time_seconds = (
@@ -142,12 +150,15 @@ def publish_proposal(
 
     async def check_and_propose(session: Session) -> tuple[str, list[str]]:
         await check_credentials_if_reachable(operator, session)
-        warnings = await check_log_formats(session, plan, convert_to_date(time_seconds))
-        proposal = await propose_plan(session, operator.shards, plan, key, time_seconds, former_keys)
+        warnings = await check_log_formats(session, plan, convert_to_date(time_seconds), sites)
+        proposal = await propose_plan(
+            session, operator.shards, plan, key, time_seconds, former_keys, sites=sites
+        )
         return proposal.plan_sha256, warnings
 
     plan_sha256, warnings = run_operation(config, check_and_propose, timeout_seconds)
     shards = [shard.shard for shard in operator.shards]
-    text = f"Plan {plan_sha256} is proposed on {', '.join(shards)}, and waits for each site's owner."
-    result = {"plan_sha256": plan_sha256, "shards": shards, "warnings": warnings}
+    scope = f"to {', '.join(sites)}" if sites else f"on {', '.join(shards)}"
+    text = f"Plan {plan_sha256} is proposed {scope}, and waits for each site's owner."
+    result = {"plan_sha256": plan_sha256, "shards": shards, "sites": sites, "warnings": warnings}
     print_result(result, "\nWarning: ".join([text, *warnings]), is_json)

@@ -1,5 +1,6 @@
 """`egressgate policy`: the owner's budget and plan. Its other commands are in `policy_*.py`."""
 
+from collections.abc import Callable
 from dataclasses import asdict
 from pathlib import Path
 from typing import Annotated
@@ -8,6 +9,7 @@ import msgspec
 import typer
 
 from egressgate.admin.owner_audit import audit_earlier_rho
+from egressgate.admin.roster_changes import RosterEditor
 from egressgate.admin.site_proposals import fetch_pending_proposals, require_shard_format
 from egressgate.api.log import Acknowledgement
 from egressgate.cli import policy_erasure, policy_keys, policy_releases
@@ -32,9 +34,15 @@ from egressgate.cli.policy_text import (
 from egressgate.errors import ConflictError, EgressGateError, InputError
 from egressgate.ledger import plan_text
 from egressgate.ledger.formats import LOG_FORMAT, find_plan_format_error
+from egressgate.ledger.partial_approval import (
+    encode_partial_approval,
+    is_partial_approval,
+    list_removed_queries,
+    remove_queries,
+)
 from egressgate.ledger.weakening import list_weakenings
 from egressgate.owner.client import Owner
-from egressgate.owner.limits import BuildChange, LimitChange
+from egressgate.owner.limits import BuildChange, LimitChange, require_plan_format
 from egressgate.owner.plan_file import read_plan_file
 from egressgate.owner.policy import (
     DEFAULT_BUDGET,
@@ -45,7 +53,7 @@ from egressgate.owner.policy import (
     explain_site_plan,
     find_period_days,
 )
-from egressgate.privacy.plan import DEFAULT_MAX_QUERY_COUNT
+from egressgate.privacy.plan import DEFAULT_MAX_QUERY_COUNT, Plan
 from egressgate.transport.site_config import read_time_seconds
 from egressgate.transport.timing import DEFAULT_TIMEOUT_SECONDS
 
@@ -55,6 +63,10 @@ _ACTIVATION_TEXT = (
     "The log now has format {}. An auditor that lacks this format stops there until it is upgraded."
 )
 _YesOption = Annotated[bool, typer.Option("--yes", help="Confirm a change that weakens the policy.")]
+_ExceptOption = Annotated[
+    list[str] | None,
+    typer.Option("--except", metavar="QUERY", help="Omit this query of the proposal. Repeatable."),
+]
 
 
 @app.command("show", epilog=format_example(f"egressgate policy show {EXAMPLE_CONFIG}"))
@@ -147,12 +159,19 @@ def activate_format(
 @app.command("review-proposal", epilog=format_example(f"egressgate policy review-proposal {EXAMPLE_CONFIG}"))
 def review_proposal(
     config: ConfigOption,
+    excepted_names: _ExceptOption = None,
     timeout_seconds: TimeoutOption = DEFAULT_TIMEOUT_SECONDS,
     is_json: JsonOption = False,
 ) -> None:
-    """Explain the plan that the vendor proposes, and how it differs from the approved one."""
+    """Explain the plan that the vendor proposes, and how it differs from the approved one.
+
+    With --except, explain it without those queries.
+    """
     owner = Owner(config, timeout_seconds).share_timeout()
-    plan, policy = owner.get_proposal(), owner.get_policy()
+    proposal, policy = owner.get_proposal(), owner.get_policy()
+    plan = remove_queries(proposal, excepted_names or ())
+    excepted_names, effects = _explain_exceptions(owner, policy, proposal, plan)
+    approved_exceptions = _list_approved_exceptions(owner, policy, proposal)
     time_seconds = read_time_seconds(owner.config.clock_file)
     budget = policy.get_budget(time_seconds)
     period_days = find_period_days(budget, time_seconds, policy)
@@ -161,20 +180,32 @@ def review_proposal(
     changes = plan_text.list_plan_changes(limits.plan, plan, budget, period_days) if limits.plan else []
     weakenings = list_weakenings(limits, time_seconds, plan=plan)
     lines = [plan_text.format_explanation(explanation), ""]
-    if explanation.plan_sha256 in (policy.plan_sha256, policy.next_plan_sha256):
+    if effects:
+        lines += [*effects, ""]
+    is_approved = explanation.plan_sha256 in (policy.plan_sha256, policy.next_plan_sha256)
+    if is_approved and excepted_names in ([], approved_exceptions):
         lines.append("This plan is already approved.")
     else:
+        if approved_exceptions:
+            lines.append(f"The proposal is already approved, except {', '.join(approved_exceptions)}.")
+        options = " --except ".join([build_approval(proposal)[0].plan_sha256, *excepted_names])
         if reason := find_plan_format_error(plan.format_version, policy.log_format):
             lines.append(f"It cannot be approved yet: {reason}.")
         lines += [
             *changes,
             *(f"Needs confirmation: {sentence}" for sentence in weakenings),
             "",
-            f"To approve it: egressgate policy approve-plan --proposal {explanation.plan_sha256}",
+            f"To approve it: egressgate policy approve-plan --proposal {options}",
         ]
-    print_result(
-        {"proposal": explanation, "changes": changes, "weakenings": weakenings}, "\n".join(lines), is_json
-    )
+    result = {
+        "proposal": explanation,
+        "changes": changes,
+        "weakenings": weakenings,
+        "proposed_plan_sha256": build_approval(proposal)[0].plan_sha256,
+        "excepted_queries": excepted_names,
+        "exception_effects": effects,
+    }
+    print_result(result, "\n".join(lines), is_json)
 
 
 @app.command(
@@ -189,23 +220,44 @@ def approve_plan(
     proposal_sha256: Annotated[
         str | None, typer.Option("--proposal", metavar="SHA256", help="The digest from review-proposal.")
     ] = None,
+    excepted_names: _ExceptOption = None,
     max_query_count: MaxQueryCountOption = DEFAULT_MAX_QUERY_COUNT,
     is_confirmed: _YesOption = False,
     timeout_seconds: TimeoutOption = DEFAULT_TIMEOUT_SECONDS,
     is_json: JsonOption = False,
 ) -> None:
-    """Approve a plan file, or the vendor's proposal if it is still the one that was reviewed."""
+    """Approve a plan file, or the vendor's proposal if it is still the one that was reviewed.
+
+    With --except, the remaining queries share the whole budget. `review-proposal --except` previews that.
+    """
     if (plan_file, plan_option, proposal_sha256).count(None) != 2:
         raise InputError("give either one plan file or --proposal")
+    if excepted_names and proposal_sha256 is None:
+        raise InputError("--except needs --proposal; to omit a query of a plan file, delete it there")
     plan_file = plan_file or plan_option
     owner = Owner(config, timeout_seconds).share_timeout()
     plan = read_plan_file(plan_file, max_query_count) if plan_file else owner.get_proposal()
     if proposal_sha256 not in (None, build_approval(plan)[0].plan_sha256):
         raise ConflictError(f"the vendor's newest proposal is not {proposal_sha256}; review it again")
+    proposal, plan, policy = plan, remove_queries(plan, excepted_names or ()), owner.get_policy()
+
+    def log_exceptions() -> None:
+        """It precedes the approval, without which it has no effect, and a repeated command skips it."""
+        if proposal_sha256 and excepted_names:
+            require_plan_format(plan, policy.log_format)
+            plan_sha256 = build_approval(plan)[0].plan_sha256
+            RosterEditor(config, timeout_seconds).add_annotations(
+                encode_partial_approval(proposal_sha256, plan_sha256),
+                f"announce {proposal_sha256} {plan_sha256}",
+            )
+
     acknowledgement, policy = _submit_change(
-        owner, owner.get_policy(), is_confirmed, lambda _: LimitChange(plan=plan)
+        owner, policy, is_confirmed, lambda _: LimitChange(plan=plan), log_exceptions
     )
-    print_change(owner, acknowledgement, "The plan", is_json, policy.next_plan_sha256 is not None)
+    result, text = describe_change(owner, acknowledgement, "The plan", policy.next_plan_sha256 is not None)
+    names, effects = _explain_exceptions(owner, policy, proposal, plan)
+    result |= {"excepted_queries": names, "exception_effects": effects}
+    print_result(result, "\n".join([text, *effects]), is_json)
 
 
 app.add_typer(policy_releases.app)
@@ -213,8 +265,37 @@ app.add_typer(policy_erasure.app)
 app.add_typer(policy_keys.app)
 
 
+def _explain_exceptions(
+    owner: Owner, policy: Policy, proposal: Plan, plan: Plan
+) -> tuple[list[str], list[str]]:
+    """Return the queries of `proposal` that `plan` omits, and the effects on the others."""
+    if not (names := list_removed_queries(proposal, plan)):
+        return [], []
+    time_seconds = read_time_seconds(owner.config.clock_file)
+    budget = policy.get_budget(time_seconds)
+    old, new = (explain_site_plan(each, budget, time_seconds, policy) for each in (proposal, plan))
+    return names, plan_text.list_exception_effects(old, new)
+
+
+def _list_approved_exceptions(owner: Owner, policy: Policy, proposal: Plan) -> list[str]:
+    """Return the queries that the owner excepted, if the newest approved plan answers `proposal`."""
+    limits = policy.get_limits(read_time_seconds(owner.config.clock_file))
+    if (plan := limits.next_plan or limits.plan) is None:
+        return []
+    digests = (build_approval(each)[0].plan_sha256 for each in (proposal, plan))
+    return (
+        list_removed_queries(proposal, plan)
+        if is_partial_approval(owner.archive.read_chain(), *digests)
+        else []
+    )
+
+
 def _submit_change(
-    owner: Owner, policy: Policy, is_confirmed: bool, build_change: BuildChange
+    owner: Owner,
+    policy: Policy,
+    is_confirmed: bool,
+    build_change: BuildChange,
+    prepare_change: Callable[[], None] = lambda: None,
 ) -> tuple[Acknowledgement, Policy]:
     """Have the owner confirm how the change weakens `policy`, and log it unless it then weakens more."""
 
@@ -231,4 +312,5 @@ def _submit_change(
 
     if sentences := list_sentences(policy):
         confirm_change(owner, sentences, is_confirmed, "weaken the policy in this way")
+    prepare_change()
     return owner.change_limits(build_confirmed_change)

@@ -233,6 +233,26 @@ def list_plan_changes(old: Plan, new: Plan, budget: SetBudget, period_days: rang
     return changes
 
 
+def list_exception_effects(proposal: PlanExplanation, plan: PlanExplanation) -> list[str]:
+    """Describe the budget and the noise of `plan`, which is `proposal` without some queries."""
+    excepted, sentences = {query.name: query for query in proposal.queries}, []
+    for query in plan.queries:
+        proposed = excepted.pop(query.name)
+        proposed_sigma = "no budget" if proposed.sigma is None else f"{proposed.sigma:.4g}"
+        sentences.append(
+            f"{query.name} gets {query.budget_share:.1%} of the budget instead of the proposed "
+            f"{proposed.budget_share:.1%}, and {_describe_noise(query)} instead of {proposed_sigma}."
+        )
+    if not excepted:
+        return []
+    share = math.fsum(query.budget_share for query in excepted.values())
+    summary = (
+        f"Without {', '.join(excepted)}, the remaining queries share another {share:.1%} of the budget. "
+        f"Each {plan.budget.period_length} is still limited to epsilon {plan.budget.epsilon}."
+    )
+    return [summary, *sentences]
+
+
 def _compute_week_bytes(plan: Plan) -> int:
     run_counts = RunCounts(daily=WEEK_DAY_COUNT, weekly=1)
     return sum(run_counts.get_count(query.cadence) * query.payload_size_bytes for query in plan.queries)

@@ -13,7 +13,7 @@ from egressgate.ledger.chain import RosterChain
 from egressgate.ledger.revocation import encode_annotation, parse_annotation
 from egressgate.ledger.roster import Roster
 
-ValueKind = Literal["vendor-key", "vendor-authority", "accepted-authority"]
+ValueKind = Literal["vendor-key", "vendor-authority", "accepted-authority", "partial-approval"]
 
 _PART_LENGTH = 200  # A name has at most 255 characters.
 _SLOT_SIZE_BYTES = 4
@@ -47,21 +47,21 @@ def parse_value(roster: Roster, kind: ValueKind) -> bytes:
     return b""
 
 
-def _list_values(chain: RosterChain, kind: ValueKind) -> list[bytes]:
+def list_values(chain: RosterChain, kind: ValueKind) -> list[bytes]:
     """A link may repeat the annotations of the previous one."""
     return list(dict.fromkeys(value for roster in chain.rosters if (value := parse_value(roster, kind))))
 
 
 def list_vendor_keys(chain: RosterChain) -> list[str]:
     """Return the key of the enrolment, and each later one. A site trusts only the last for proposals."""
-    later_keys = [value.decode(errors="replace") for value in _list_values(chain, "vendor-key")]
+    later_keys = [value.decode(errors="replace") for value in list_values(chain, "vendor-key")]
     return [chain.enrolment.vendor_key, *later_keys]
 
 
 def list_authorities(model_chain: RosterChain) -> list[AuthorityAnnouncement]:
     return [
         AuthorityAnnouncement(int.from_bytes(value[:_SLOT_SIZE_BYTES]), value[_SLOT_SIZE_BYTES:])
-        for value in _list_values(model_chain, "vendor-authority")
+        for value in list_values(model_chain, "vendor-authority")
     ]
 
 
@@ -73,7 +73,7 @@ def find_pending_key(model_chain: RosterChain, site_chain: RosterChain) -> str |
 
 def find_accepted_authority(site_chain: RosterChain) -> bytes | None:
     """Return the DER certificate of the vendor's authority that the owner accepted last."""
-    return next(reversed(_list_values(site_chain, "accepted-authority")), None)
+    return next(reversed(list_values(site_chain, "accepted-authority")), None)
 
 
 def find_pending_authority(model_chain: RosterChain, site_chain: RosterChain) -> AuthorityAnnouncement | None:

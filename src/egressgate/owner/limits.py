@@ -75,10 +75,15 @@ async def submit_limits(
     return acknowledgement, summarize_policy(await fetch_policy(session))
 
 
+def require_plan_format(plan: Plan, log_format: int) -> None:
+    if reason := find_plan_format_error(plan.format_version, log_format):
+        raise RefusedError(f"nothing was changed, because the log has format {log_format}: {reason}")
+
+
 def _list_actions(ledger: SiteLedger, change: LimitChange, time_seconds: int) -> list[tuple[Action, bytes]]:
     budget, cap, plan = change
-    if plan and (reason := find_plan_format_error(plan.format_version, ledger.log_format)):
-        raise RefusedError(f"nothing was changed, because the log has format {ledger.log_format}: {reason}")
+    if plan:
+        require_plan_format(plan, ledger.log_format)
     actions: list[Action] = [budget] if budget else []
     if cap is not None:
         try:  # No command is logged if a later one would be refused.

@@ -22,6 +22,7 @@ from egressgate.shard.records import (
     StoreErasure,
     StoreProposalRevision,
     StoreRosters,
+    StoreTargetedProposals,
     decode_record,
     encode_record,
 )
@@ -29,6 +30,7 @@ from egressgate.shard.snapshot import (
     ERASURE_KEY_PREFIX,
     REVISION_KEY,
     ROSTERS_ORIGIN,
+    TARGETED_KEY,
     Heads,
     MirrorState,
     Snapshot,
@@ -190,6 +192,8 @@ class Exchanger:
         if key.startswith(ERASURE_KEY_PREFIX) and snapshot.heads:
             site_key = key.removeprefix(ERASURE_KEY_PREFIX)
             return [encode_record(StoreErasure(site_key, self._store.erasures.get_facts(site_key)))], []
+        if key == TARGETED_KEY and snapshot.heads:
+            return [encode_record(StoreTargetedProposals(snapshot.targeted))], []
         if snapshot.proposal is not None:
             return ([encode_record(snapshot.proposal)] if snapshot.heads > peer_heads else []), []
         records: list[bytes] = []

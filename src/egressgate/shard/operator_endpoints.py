@@ -12,20 +12,34 @@ from egressgate.api import vendor
 from egressgate.api.log import PAGE_SIZE_BYTES, Empty
 from egressgate.api.payloads import Chunks
 from egressgate.api.site_removal import READ_REMOVAL_STATUS, RemovalStatus, RemovalStatusRequest
-from egressgate.errors import ConflictError, UnavailableError, VerificationError
+from egressgate.api.targeted_proposals import (
+    MAX_TARGETED_SIZE_BYTES,
+    PUBLISH_TARGETED_PROPOSALS,
+    TARGETED_PROPOSALS_HEADER,
+    TargetedProposals,
+    TargetedProposalsRequest,
+)
+from egressgate.errors import ConflictError, InputError, UnavailableError, VerificationError
 from egressgate.ledger.canonical import compute_digest
 from egressgate.ledger.commands import PlanProposal
 from egressgate.ledger.log_state import Leaf
 from egressgate.ledger.statement import verify_any_signer
 from egressgate.privacy.plan import decode_plan
+from egressgate.shard.peer_messages import TARGETED_FEATURE
 from egressgate.shard.quorum import DIVERGENCE_REASON, DivergedError
 from egressgate.shard.receipts import find_receipted_prefix
-from egressgate.shard.records import StoreProposal
+from egressgate.shard.records import StoreProposal, StoreTargetedProposals, encode_record
 from egressgate.shard.removed_sites import enforce_removal, find_site_removal
 from egressgate.shard.replica import ShardReplica
 from egressgate.shard.retention import RetentionClock
 from egressgate.shard.site_status import build_window_status
-from egressgate.shard.snapshot import ERASURE_KEY_PREFIX, MAX_PROPOSAL_SEQUENCE, PROPOSAL_KEY, Snapshot
+from egressgate.shard.snapshot import (
+    ERASURE_KEY_PREFIX,
+    MAX_PROPOSAL_SEQUENCE,
+    PROPOSAL_KEY,
+    TARGETED_KEY,
+    Snapshot,
+)
 from egressgate.shard.store import MAX_CONFLICT_COUNT
 from egressgate.transport.interfaces import Request
 from egressgate.transport.router import Router
@@ -51,6 +65,9 @@ class OperatorEndpoints:
         router.add_endpoint(vendor.READ_PLAN, self._read_plan, vendor.OPERATOR_ROLES)
         router.add_endpoint(vendor.READ_WINDOW_STATUS, self._read_window_status, vendor.OPERATOR_ROLES)
         router.add_endpoint(vendor.PUBLISH_PROPOSAL, self._publish_proposal, vendor.OPERATOR_ROLES)
+        router.add_endpoint(
+            PUBLISH_TARGETED_PROPOSALS, self._publish_targeted_proposals, vendor.OPERATOR_ROLES
+        )
         router.add_endpoint(vendor.READ_INVENTORY, self._read_inventory, vendor.OPERATOR_ROLES)
         router.add_endpoint(READ_REMOVAL_STATUS, self._read_removal_status, vendor.OPERATOR_ROLES)
 
@@ -65,7 +82,10 @@ class OperatorEndpoints:
         )
         return RemovalStatus(log_format=ledgers[max(ledgers)].log_format, is_erased=is_erased)
 
-    async def _read_inventory(self, request: Empty, _: Request) -> vendor.Inventory:
+    async def _read_inventory(self, _message: Empty, request: Request) -> vendor.Inventory:
+        targeted: TargetedProposals | msgspec.UnsetType = msgspec.UNSET
+        if TARGETED_PROPOSALS_HEADER in request.headers and not self._replica.lacks_feature(TARGETED_FEATURE):
+            targeted = (await self._replica.confirm_state(TARGETED_KEY)).targeted
         stored = (await self._replica.confirm_state(PROPOSAL_KEY)).proposal
         self._replica.log.require_loaded()
         if not self._replica.verification.is_caught_up():
@@ -80,6 +100,7 @@ class OperatorEndpoints:
         return vendor.Inventory(
             enrolments={roster.enrolment: roster.epoch for roster in rosters},
             proposal=vendor.ProposalRequest(proposal=stored.proposal, plan=stored.plan) if stored else None,
+            targeted=targeted,
         )
 
     async def _read_logs(self, message: vendor.SitesRequest, request: Request) -> vendor.MirroredLogs:
@@ -213,12 +234,35 @@ class OperatorEndpoints:
             for note in self._store.segments.list_conflicts(mirror)
         ]
 
-    async def _publish_proposal(self, request: vendor.ProposalRequest, _: Request) -> Empty:
+    def _verify_proposal(self, note: str, plan: bytes) -> PlanProposal:
         keys = self._replica.environment.get_revocations().list_vendor_keys(self._replica.settings.vendor_key)
-        proposal = verify_any_signer(request.proposal, PlanProposal, keys)
-        if proposal.plan_sha256 != compute_digest(request.plan):
+        proposal = verify_any_signer(note, PlanProposal, keys)
+        if proposal.plan_sha256 != compute_digest(plan):
             raise VerificationError("plan", "the plan is not the one that the proposal names")
-        decode_plan(request.plan)
+        decode_plan(plan)
+        return proposal
+
+    async def _publish_targeted_proposals(
+        self, request: TargetedProposalsRequest, _: Request
+    ) -> TargetedProposals:
+        for item in request.proposals:
+            if self._verify_proposal(item.proposal, item.plan).time != item.time:
+                raise VerificationError("plan-proposal", f"the signed proposal's time is not {item.time}")
+        self._replica.require_feature(TARGETED_FEATURE)
+        fleet = (await self._replica.confirm_state(PROPOSAL_KEY)).proposal
+        await self._replica.confirm_state(TARGETED_KEY)
+        targeted = TargetedProposals(fleet_time=fleet.time if fleet else 0, proposals=request.proposals)
+        merged = StoreTargetedProposals(self._store.totals.targeted.merge_proposals(targeted))
+        if (size_bytes := len(encode_record(merged))) > MAX_TARGETED_SIZE_BYTES:
+            raise InputError(
+                f"the plans that are proposed to single sites would have {size_bytes} bytes; the limit is "
+                f"{MAX_TARGETED_SIZE_BYTES}. Propose each plan to all of its sites in one command"
+            )
+        record = self._replica.store_record(StoreTargetedProposals(targeted))
+        return (await self._replica.confirm_state(TARGETED_KEY, record)).targeted
+
+    async def _publish_proposal(self, request: vendor.ProposalRequest, _: Request) -> Empty:
+        proposal = self._verify_proposal(request.proposal, request.plan)
         stored = (await self._replica.confirm_state(PROPOSAL_KEY)).proposal
         if stored is None or (stored.time <= proposal.time and stored.proposal != request.proposal):
             sequence = stored.sequence + 1 if stored and stored.time == proposal.time else 0

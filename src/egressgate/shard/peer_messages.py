@@ -135,8 +135,9 @@ REVISION_FEATURE = "proposal-revision"  # The record `StoreProposalRevision`.
 FILES_FEATURE = "payload-files"  # `FilesOffer`, `MissingFilesRequest` and `CopyRequest`.
 ERASURE_FEATURE = "erasure"  # The record `StoreErasure`, and `RemovalRequest`.
 TRANSFER_FEATURE = "transfer/1"  # `TransferPageRequest`. New fields of `SiteLedger` need another name.
+TARGETED_FEATURE = "targeted-proposals"  # The record `StoreTargetedProposals`.
 OWN_FEATURES = PeerFeatures(
-    (ROSTERS_FEATURE, REVISION_FEATURE, FILES_FEATURE, ERASURE_FEATURE, TRANSFER_FEATURE)
+    (ROSTERS_FEATURE, REVISION_FEATURE, FILES_FEATURE, ERASURE_FEATURE, TRANSFER_FEATURE, TARGETED_FEATURE)
 )
 
 PeerRequest = (

@@ -5,6 +5,7 @@ from typing import ClassVar
 
 import msgspec
 
+from egressgate.api.targeted_proposals import TargetedProposals
 from egressgate.ledger.chain import RosterNotes
 from egressgate.ledger.log_state import Leaf
 from egressgate.ledger.site_ledger import SiteLedger
@@ -68,6 +69,12 @@ class StoreProposal(msgspec.Struct, frozen=True, array_like=True, tag="proposal/
     sequence: int = 0  # Orders proposals that have the same time.
 
 
+class StoreTargetedProposals(msgspec.Struct, frozen=True, array_like=True, tag="targeted-proposals/1"):
+    """A replica merges `targeted` with those that it holds."""
+
+    targeted: TargetedProposals
+
+
 class StoreProposalRevision(msgspec.Struct, frozen=True, array_like=True, tag="proposal-revision/1"):
     """The revision of the model log's service proposals. The highest one wins."""
 
@@ -105,6 +112,7 @@ Record = (
     | StoreRosters
     | DropRosters
     | StoreProposal
+    | StoreTargetedProposals
     | StoreProposalRevision
     | StoreErasure
     | FinishCompaction

@@ -156,6 +156,9 @@ class ShardReplica:
         if not self.verification.is_verified(key) and key not in self.verification.diverged_keys:
             raise UnavailableError("this replica is catching up and serves nothing yet")
 
+    def lacks_feature(self, name: str) -> bool:
+        return self._group.lacks_feature(name)
+
     def require_feature(self, name: str) -> None:
         self._group.require_feature(name)
 

@@ -53,7 +53,7 @@ from egressgate.shard.records import (
 from egressgate.shard.removed_sites import decline_payloads, enforce_removal
 from egressgate.shard.replica import ShardReplica
 from egressgate.shard.segments import LoggedFile
-from egressgate.shard.snapshot import PROPOSAL_KEY, REVISION_KEY, MirrorState, Snapshot
+from egressgate.shard.snapshot import PROPOSAL_KEY, REVISION_KEY, TARGETED_KEY, MirrorState, Snapshot
 from egressgate.shard.store import is_replay_costly
 from egressgate.tlog.checkpoint import Checkpoint, parse_checkpoint
 from egressgate.tlog.keys import VerifierKey
@@ -325,9 +325,12 @@ class SiteEndpoints:
         )
 
     async def _read_proposal(self, request: shard.MirrorRequest, signer: VerifierKey) -> shard.Proposal:
-        """The site gets only the signature of the vendor key that it trusts."""
-        vendor_key = list_vendor_keys((await self._read_mirror(request, signer)).request_chain)[-1]
-        record = (await self._replica.confirm_state(PROPOSAL_KEY)).proposal
+        """Return the newest proposal to the site, with only the signature of the key that it trusts."""
+        chain = (await self._read_mirror(request, signer)).request_chain
+        fleet = (await self._replica.confirm_state(PROPOSAL_KEY)).proposal
+        own = (await self._replica.confirm_state(TARGETED_KEY)).targeted.find_proposal(chain.enrolment.origin)
+        record = own if own and (fleet is None or fleet.time < own.time) else fleet
+        vendor_key = list_vendor_keys(chain)[-1]
         if record is None or (note := select_signature(record.proposal, vendor_key)) is None:
             return shard.Proposal(proposal=None, plan=None)
         return shard.Proposal(proposal=note, plan=record.plan)

@@ -10,6 +10,7 @@ from typing import Any, Generic, TypeVar
 import msgspec
 
 from egressgate.api.rosters import MAX_SUFFIX_LINK_COUNT
+from egressgate.api.targeted_proposals import TargetedProposals
 from egressgate.errors import VerificationError
 from egressgate.ledger.chain import RosterChain, verify_chain
 from egressgate.ledger.log_state import LogState
@@ -18,6 +19,7 @@ from egressgate.shard.log_kinds import MirroredLedger
 from egressgate.shard.records import StoreConflict, StoreProposal, StoreRosters, encode_record
 
 PROPOSAL_KEY = ""
+TARGETED_KEY = "targeted proposals"  # Its one head has the digest of the `TargetedProposals`.
 REVISION_KEY = "proposal revision"  # Its one head has the revision of the service proposals as its size.
 ERASURE_KEY_PREFIX = "erasure "  # Before a site's key. Its one head has the digest of its `ErasureFacts`.
 ROSTERS_ORIGIN = "advance chain"  # In the head of `advance_chain`. No log's origin contains a space.
@@ -71,6 +73,7 @@ class Snapshot(msgspec.Struct, frozen=True, gc=False):
     record_index: int = 0  # The state is durable once the log is synced up to this record.
     change_count: int = 0  # Of the whole store, after the change that produced this state.
     advance_chain: RosterChain | None = None  # From `StoreRosters`, while it is longer than `mirrored_chain`.
+    targeted: TargetedProposals = TargetedProposals()
 
     @property
     def chain(self) -> RosterChain | None:

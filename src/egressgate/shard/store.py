@@ -15,6 +15,7 @@ from typing import Any
 import msgspec
 from msgspec.structs import asdict, replace
 
+from egressgate.api.targeted_proposals import TargetedProposals
 from egressgate.errors import CorruptStateError, UnavailableError, VerificationError
 from egressgate.ledger.canonical import compute_digest
 from egressgate.ledger.chain import RosterChain, RosterNotes, verify_chain
@@ -40,6 +41,7 @@ from egressgate.shard.records import (
     StoreProposal,
     StoreProposalRevision,
     StoreRosters,
+    StoreTargetedProposals,
     decode_record,
     encode_record,
 )
@@ -49,6 +51,7 @@ from egressgate.shard.snapshot import (
     PROPOSAL_KEY,
     REVISION_KEY,
     ROSTERS_ORIGIN,
+    TARGETED_KEY,
     MirrorState,
     Snapshot,
     SnapshotHead,
@@ -103,6 +106,7 @@ class _Totals(msgspec.Struct):
     advance_link_counts: dict[str, int] = {}  # By the key of each `advance_chain`.
     proposal_revision: int = 0
     erasures: StoredErasures = msgspec.field(default_factory=StoredErasures)
+    targeted: TargetedProposals = TargetedProposals()
 
 
 class ShardStore:
@@ -160,6 +164,8 @@ class ShardStore:
             self._set_erasure_facts(key, facts, record_index=0)
         if totals.proposal is not None:
             self._set_proposal(totals.proposal, record_index=0)
+        if totals.targeted != TargetedProposals():
+            self._set_targeted_proposals(totals.targeted, record_index=0)
         if totals.proposal_revision:
             self._set_revision(totals.proposal_revision, record_index=0)
         self._changed_mirrors.clear()
@@ -187,6 +193,8 @@ class ShardStore:
             # Of two proposals with the same rank, release 0.1.0 kept the later one.
             if self.totals.proposal is None or self.totals.proposal.time <= record.time:
                 self._set_proposal(record, index)
+        elif isinstance(record, StoreTargetedProposals):
+            self._set_targeted_proposals(self.totals.targeted.merge_proposals(record.targeted), index)
         elif isinstance(record, StoreProposalRevision):
             self._set_revision(max(record.revision, self.totals.proposal_revision), index)
         elif isinstance(record, StoreErasure):
@@ -233,6 +241,8 @@ class ShardStore:
             return facts.merge_facts(record.facts) != facts
         if isinstance(record, StoreProposal):
             return (build_proposal_head(record),) > self.get_snapshot(PROPOSAL_KEY).heads
+        if isinstance(record, StoreTargetedProposals):
+            return self.totals.targeted.merge_proposals(record.targeted) != self.totals.targeted
         if isinstance(record, StoreProposalRevision):
             return record.revision > self.totals.proposal_revision
         if isinstance(record, StoreRosters):
@@ -438,6 +448,14 @@ class ShardStore:
         self.totals.proposal = record
         heads = (build_proposal_head(record),)
         self._set_snapshot(Snapshot(PROPOSAL_KEY, heads, (), record, record_index, self._change_count + 1))
+
+    def _set_targeted_proposals(self, targeted: TargetedProposals, record_index: int) -> None:
+        self.totals.targeted = targeted
+        digest = hashlib.sha256(encode_record(StoreTargetedProposals(targeted))).digest()
+        heads, change_count = (SnapshotHead(TARGETED_KEY, 0, digest),), self._change_count + 1
+        self._set_snapshot(
+            Snapshot(TARGETED_KEY, heads, (), None, record_index, change_count, None, targeted)
+        )
 
     def _set_revision(self, revision: int, record_index: int) -> None:
         self.totals.proposal_revision = revision

@@ -279,6 +279,8 @@ def _describe_roster(chain: RosterChain) -> tuple[str, str]:
         changes.append(f"Accepted the vendor key {_format_key(vendor_key.decode(errors='replace'))!r}")
     if digest := parse_value(roster, "accepted-authority"):
         changes.append(f"Accepted the vendor's certificate authority {digest.hex()[:12]}")
+    if digests := parse_value(roster, "partial-approval"):
+        changes.append(f"Recorded exceptions to the vendor's proposed plan {digests.hex()[:12]}")
     description = "; ".join(changes) or "Changed no key"
     if roster.last_witnessed is not None:
         return "override", f"{description}, without the previous quorums"

@@ -16,6 +16,7 @@ from egressgate.errors import EgressGateError, VerificationError
 from egressgate.ledger.canonical import compute_digest
 from egressgate.ledger.chain import RosterChain, TrustAnchor, verify_chain
 from egressgate.ledger.commands import PlanProposal
+from egressgate.ledger.partial_approval import is_partial_approval
 from egressgate.ledger.service_proposal import ServiceProposal, describe_changes, verify_service_proposal
 from egressgate.ledger.statement import parse_statement, select_signature
 from egressgate.ledger.vendor_trust import find_pending_authority, find_pending_key, list_vendor_keys
@@ -138,7 +139,10 @@ def list_pending_proposals(
     model_log_urls: tuple[str, ...],
 ) -> list[PendingProposal]:
     (plan, services), pending = proposals, []
-    if plan is not None and plan.plan_sha256 not in approved_plan_digests:
+    if plan is not None and not any(
+        digest == plan.plan_sha256 or is_partial_approval(chain, plan.plan_sha256, digest)
+        for digest in filter(None, approved_plan_digests)
+    ):
         changes = ["The vendor proposes another plan."]
         pending.append(
             PendingProposal("plan", plan.plan_sha256, changes, "egressgate policy review-proposal")
