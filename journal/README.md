@@ -98,6 +98,7 @@ Each bug that was found in or after 0.3.0 has its own `bugs/NAME.md`: how it sho
 - [older-programs](older-programs.md): Programs of 0.3.0 and older no longer interoperate
 - [public-url-and-moves](public-url-and-moves.md): One public URL, and moving nodes
 - [service-proposals](service-proposals.md): Proposing another shard, other witnesses or other URLs
+- [plan-rollout](plan-rollout.md): Proposing a plan to some sites first, and approving it with exceptions
 - [local-cluster](local-cluster.md): The local cluster
 
 ## Audits

@@ -276,13 +276,13 @@ async def propose_plan(
         archive.write_plan(request)
         return proposal
     origins = tuple(each.origin for each in enrolments)
-    replies = await publish_targeted_proposals(
-        session,
-        _select_target_shards(shards, inventories, enrolments),
-        (TargetedProposal(time=time_seconds, proposal=note, plan=plan_bytes, origins=origins),),
-    )
+    targeted = TargetedProposal(time=time_seconds, proposal=note, plan=plan_bytes, origins=origins)
+    target_shards = _select_target_shards(shards, inventories, enrolments)
+    replies = await publish_targeted_proposals(session, target_shards, (targeted,))
+    for shard, reply in zip(target_shards, replies, strict=True):
+        inventories[shard.shard] = replace(inventories[shard.shard], targeted=reply)
     archive.write_targeted_plans(stored := earlier.merge_proposals(*replies))
-    await restore_targeted_proposals(session, inventories)
+    await restore_targeted_proposals(session, shards, inventories)
     for enrolment in enrolments:
         if (newest := stored.find_proposal(enrolment.origin)) is None or newest.plan != plan_bytes:
             raise ConflictError(f"a concurrent proposal has replaced this one for {enrolment.site}")

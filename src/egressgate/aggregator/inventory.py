@@ -114,9 +114,10 @@ async def locate_sites(session: Session, registry: Mapping[int, Enrolment] | Non
         except UnavailableError as error:
             failures[shard.shard] = UnavailableError(f"{shard.shard} is unreachable: {error}")
 
-    await asyncio.gather(*map(fetch_from_shard, session.config.shards if session.config else ()))
+    shards = session.config.shards if session.config else ()
+    await asyncio.gather(*map(fetch_from_shard, shards))
     await _restore_proposal(session, inventories)
-    await restore_targeted_proposals(session, inventories)
+    await restore_targeted_proposals(session, shards, inventories)
     epochs = merge_epochs(inventories.values())
     mirrored_sites, registered_sites = set(), set()
     for note in sorted(epochs, key=epochs.__getitem__):
@@ -191,7 +192,9 @@ def find_targeted_proposals(
     )
 
 
-async def restore_targeted_proposals(session: Session, inventories: Mapping[str, vendor.Inventory]) -> None:
+async def restore_targeted_proposals(
+    session: Session, shards: Iterable[Mirror], inventories: Mapping[str, vendor.Inventory]
+) -> None:
     """Like `_restore_proposal`. Every shard gets all of them, so a site that moves keeps its proposal."""
     with contextlib.suppress(EgressGateError, OSError):
         proposals = find_targeted_proposals(inventories.values(), ProposalArchive(session.config)).proposals
@@ -200,7 +203,7 @@ async def restore_targeted_proposals(session: Session, inventories: Mapping[str,
             for name, each in inventories.items()
             if each.targeted and not set(proposals) <= set(each.targeted.proposals)
         }
-        shards = [each for each in session.config.shards if each.shard in names] if session.config else []
+        shards = [each for each in shards if each.shard in names]
         async with asyncio.timeout(session.witness_timeout_seconds):
             await publish_targeted_proposals(session, shards, proposals)
 

@@ -89,7 +89,7 @@ async def rebuild_registry(
     if (proposal := find_newest_proposal(inventories, ProposalArchive(config).read_plan())) is not None:
         shards = [shard for shard, item in pairs if item is not _NO_REPLY and item.proposal != proposal]
         await publish_proposal(session, shards, proposal)
-    await restore_targeted_proposals(session, {shard.shard: item for shard, item in pairs})
+    await restore_targeted_proposals(session, config.shards, {shard.shard: item for shard, item in pairs})
     slots = [*(enrolment.slot or 0 for enrolment in candidates), *(usage.slot for usage in usages)]
     assigned = vendor.AssignedSlots(next_slot=max(slots, default=-1) + 1)
     await session.model_log_client.call_leader(vendor.RECORD_SLOTS, assigned)
