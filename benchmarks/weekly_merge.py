@@ -217,7 +217,7 @@ def deliver_fleet(directory: Path, plan_toml: bytes, slots: range) -> Sums:
 def compute_reference_step(
     query: Query, sums: Sums, site_counts: Counter[int], sigmas: dict[str, float], recipe: Recipe
 ) -> NDArray[np.float64]:
-    """The formulas of docs/models.md, for sites that need no clipping. Equal sites share a row."""
+    """The formulas of docs/merge-algorithm.md, for sites that need no clipping. Equal sites share a row."""
     nights, multiplicities = np.array(list(site_counts), float), np.array(list(site_counts.values()))
     variances, counts = nights * sigmas[query.name] ** 2, nights * (UNIT_COUNT if query.denominator else 1)
     sizes = counts

@@ -2,7 +2,7 @@
 
     python examples/agent.py OUTCOME_DIRECTORY YYYY-MM-DD
 
-`egressgate releaser serve` then releases the day under examples/plan.toml; see docs/releasing.md.
+`egressgate releaser serve` then releases the day under examples/plan.toml; see docs/sealing.md.
 """
 
 import datetime

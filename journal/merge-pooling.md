@@ -102,3 +102,17 @@ shares and one row for all others: 52 MB at 100,000 values, for any fleet. On th
 0.0525 with 65 rows and with 340. The cost is that 33 colluding sites, instead of half the fleet, can move the median.
 
 The pinned digests were the same with NumPy's AVX2 and AVX-512 paths disabled. No second architecture was available.
+
+## Accuracy on the demo's task
+
+`python -m benchmarks.merge_accuracy` trains the demo's 32-feature logistic regression on synthetic clauses. Its 24 sites
+release nightly, and site *i* has 1,000 / *i* contracts a night. Every third site has a quarter of the stated epsilon, and
+the last has a hundredth. Figures are held-out accuracy in percent, the mean of 3 runs. The true weights score 90.5.
+
+| After week | 1 | 2 | 3 | 4 | 6 | 8 | 10 | 12 | Range of the runs at week 12 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Without noise | 76.0 | 81.4 | 83.5 | 85.0 | 86.8 | 87.7 | 88.4 | 88.9 | |
+| Epsilon 8 | 75.4 | 81.1 | 83.1 | 84.8 | 86.5 | 87.5 | 88.2 | 88.7 | 88.7 to 88.8 |
+| Epsilon 1 | 74.1 | 77.9 | 79.9 | 82.1 | 83.9 | 84.9 | 85.8 | 86.3 | 85.2 to 86.9 |
+
+The task is small, with 3 queries. Noise grows with the square root of the dimension and of the number of queries.

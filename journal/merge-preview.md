@@ -32,3 +32,31 @@ argument of the pinned merge. Neither option stops a vendor who saves the tensor
 Released auditors refuse a new `kind`, and accept any `algorithm`. A published version is thus a merge with empty ranges, whose parent has to be
 the previous version. Adding a revert automatically for an older `--parent` would take two versions and discard a concurrent merge in silence, so
 that is refused. A released operator counts a published version as a merge when it computes staleness, so algorithm 1 still does.
+
+## The rules for deferring a site
+
+A site waits for the next version, and is listed under `deferred_sites`, if:
+
+- its shard is unreachable, or its mirror fails verification;
+- it would be listed under `unchecked_sites`, and may have moved unseen. Either its service proposal names a new shard that `operator.toml` lacks, or it
+  has a proposal or an earlier move and any shard in that file is unreachable. Delete a retired shard from that file, and cancel each proposal of it;
+- its mirror is **behind**: after a wait of 3 s, it lacks entries that an earlier version read, that a witness quorum may hold, or that end with a
+  withdrawal which the model log knows. That happens after a shard is restored or emptied, or while a gate cannot reach it;
+- one of the vendor's witnesses is silent, and those that did not reply, with any one that did, are a quorum of its roster;
+- a restore has removed from its log a withdrawal that the model log registered. The reason names the `policy withdraw` that its owner must repeat;
+- it withdraws during two attempts of one merge;
+- the registry lacks the enrolment of its mirrored log. `vendor rebuild-registry` restores it.
+
+A site is also listed if its mirror lacks a payload file. The releases before that file are then merged, and the others wait.
+Otherwise the whole site waits, because the missing entries may include a withdrawal. So, except as stated below, a withdrawal binds every merge that starts after
+`policy withdraw` has succeeded, even if the shard was restored since. That command also registers the withdrawal with the model log,
+which from then on refuses a version that has not read it. A merge that was running starts again.
+
+If sites are unreachable or behind and no other has a new release, the merge
+exits with 75 and the label stays unused. The first shard also mirrors the model log, so no version can be logged while it is down.
+
+The operator asks the model log's present and former witnesses, and those in `other_witness_urls`, over `[outbound]`, and applies the quorum rule of each site's
+roster. A witness that is silent or is not the vendor's may hold anything, and so may any one that replied, because it may have lost its disk.
+If a site's roster has a quorum with fewer than two of the vendor's witnesses, their replies cannot prove its mirror complete. That site is merged with a warning,
+and listed under `unchecked_sites`. Its withdrawals still bind, because the model log holds them. If a restore of the model log loses one, a merge depends on the site's mirror,
+which a restored or former shard can hide. Owners should then repeat their recent withdrawals. The same holds for a site whose mirror predates a witness override.

@@ -72,3 +72,28 @@ At 340 sites the merge is at about 3 times the floor. In one process under a pro
 start-up. With readers, 0.3 to 0.5 s is their imports, and 0.3 s the main process's serial work.
 
 A model log follower still validates a version on its event loop, which includes building the usage tree: nearly 1 s at 34,000 sites.
+
+## Resources and limits in detail
+
+A merge, a dry run, `model verify` and `stats export` read each leaf once, and defer no site for its size. They download no payload file that is withdrawn, stale or of an excluded site. No release counts until its
+site's leaves have hashed to the witnessed root, and the result does not depend on the order in which shards answer.
+
+| Resource | Need |
+| --- | --- |
+| Memory | 40 bytes for each release, a few times over; about seven times the model, or 1 GiB for 16,777,216 values with Adam; three 4 MiB pages for each shard |
+| `TMPDIR` | The merged payloads, in files without a name, from 32 MiB or 250 sites. Use a disk, not tmpfs. If it is full, the exit code is 2 |
+| Cores | From 250 sites (400 on two cores), one reader process for each 50 sites, up to 8 or the number of cores. Each 512 KiB of a week's payloads counts as a site. As many threads share an update of more than 65,536 values |
+| Time | A shard has 20 s to answer, and 60 s for each page, and a version's transfer 60 s for each chunk; the whole has no limit. `--timeout` sets one, of which a page gets half, and an answer at most a third |
+| Disk at each replica of the model log and of its mirror | For each version, 8 bytes a value; 16 with momentum, and 24 with Adam |
+| The version's usage records | At most 60 MiB: about 600 bytes for each site, and 23 to 38 for each excluded release |
+
+A week of 340 sites with a million int8 values a night took 24 s and 390 MiB, on five busy cores that also ran the shard
+(`python -m benchmarks.weekly_merge --rank 8`).
+
+`--max-input-bytes N` limits the entries and payloads that one version uses; by default there is no limit. Sites are taken by slot, and excluded ones do not count. One that
+does not fit is deferred whole and listed under `deferred_sites`, so merge again under another label. If every site is deferred, the exit code
+is 2 and the label stays unused. Each part is a full step and counts toward `max_staleness`. So sites whose updates the next merge would find stale
+are taken first, and if they do not all fit, the exit code is 2 too.
+
+If a million or more exclusions would overflow the usage records, the sites with the most are deferred in the same way, and those of
+`--exclude-site` last; repeat that option for a deferred site. If they are still too large, the exit code is 2.

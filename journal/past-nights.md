@@ -16,3 +16,12 @@ found by an exponential search from the log's end, and the shard serves other re
 
 The alert cannot use a fixed hour, because each site sets its own send time. It counts from the site's previous delivery, and reads leaves only for
 a site that is overdue or lacks two windows, so midnight does not start a scan of the whole fleet.
+
+## Which policy judges a window, and when a site is overdue
+
+`fleet status` reads the mirrors for one window of the last 366 days, by default yesterday's. It judges the window by the plan of its releases, and
+otherwise by the policy at the end of its *night*, the UTC day after it. So a later plan, pause or budget does not change a past night.
+If that policy has `lookback_days = 0`, a refusal is judged at the end of the window itself.
+
+The alert `EgressgateSitesMissing` needs no command. Each shard counts the sites for which yesterday is `missing`, once their last delivery is 26 hours
+old or the day before is `missing` too.

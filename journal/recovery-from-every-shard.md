@@ -56,3 +56,39 @@ An independent tester (a model) ran each sequence on real processes.
 | A key rotation, a replacement and a move back; then the gate and its shard are restored from before them | The former shard's entries were copied, a successor started, and the rotated key stayed refused |
 
 In the first sequence, the backlog still stays if the witnesses list no trees, as standard, replaced and moved ones do. Nothing then excludes that the first recovery had found another branch.
+
+## The refill and the ended log in detail
+
+The gate asks the witnesses of the newest roster that it, the owner's archive, a witness or a shard shows. It reads every shard that any roster names,
+takes the longest copy of each generation, and delivers that to the current shard.
+If all of those have lost a move, the command finds the shard in the model log, the vendor's current proposal or the auditor's state. It needs `auditor.toml` beside `owner.toml` for that, and warns without it.
+If the model log does not answer, a refill only warns, so repeat it later. A successor waits (exit code 75), unless you pass `--skip-model-log`.
+
+If a former shard does not answer, the command exits with 75, unless the gate has a receipt for every entry up to the move. So it does if that shard refuses the gate. `--skip-former-shard` goes on without it.
+
+The command returns once the entries are copied. Payload files follow, and `egressgate_log_missing_payloads` counts the rest.
+One that no shard has is logged as lost, but only once each former shard has answered or been skipped. Later receipts wait until then. A skip lasts until the site returns to that shard.
+
+A backup can end in entries that no witness quorum cosigned, and that the log later replaced. The refill discards those at no cost.
+Rosters that only the owner's archive has are logged again, and policy commands exit with 75 until then.
+If the replicas no longer have the keys for that, or for a restored handover, a successor starts. If a successor needs a deleted owner key, the command asks the model log for the later rotation.
+
+A gate also halts when no replica has an intact copy of an entry. Each replica then ends its log before the damage, and keeps the
+previous files as `raft.log.damaged-N` and `raft.index.damaged-N`. Delete them once the gate is recovered.
+
+| What the recovery finds | The releases |
+| --- | --- |
+| A shard holds another branch | Stay |
+| A member of every witness quorum has them in its last 32 trees | Leave |
+| Fewer witnesses do, and one has followed another branch or a shard was skipped | Stay |
+| Fewer witnesses do, for example because they are standard ones, and nothing contradicts the releases | Leave |
+| The refill finds an existing successor | Leave only if a member of every witness quorum lists them before the checkpoint that it names, or if the backup reaches that checkpoint and no shard was skipped |
+
+A skipped shard, or a shard replica that was down, can bring back lost entries later. The gate copies them, and delivers them to the current shard.
+It asks a missing replica every 3 s, and a silent former shard at each recheck, by default hourly.
+
+A successor needs a witness quorum to report the last checkpoint. With `--skip-lost-witnesses`, the command starts it without one, and exits with 75.
+Override the witnesses, and repeat it. An auditor that saw later entries then reports a violation.
+
+Standard witnesses report only a size, so a successor names no root for a checkpoint that only they hold. To ask one, the gate offers it a checkpoint.
+So it counts as lost if the gate and the mirror have none of the newest generation, unless the gate can still sign that of the first entry.

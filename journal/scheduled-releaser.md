@@ -29,3 +29,19 @@ with `is_unattended`, so such causes are counted, and it had to report them with
 | Alerts for nulls and unlisted categories | Alert; count only | Count only. Clean data has both every day, and a query with nothing else gives a warning |
 
 A withdrawn day is remembered in memory only. After a restart it is read and offered once more, and the gate refuses it again.
+
+## The timeline of an attempt, and the records of sent days
+
+The day is listed again 5 s before the send time, or earlier by twice the time that listing takes, and once more if the owner has
+signed a command meanwhile. The refresh precedes that listing by 5 s and twice the time that reading took. `egressgate release` has no such delay.
+With a `unit_register`, it reads its files again if the owner signs a command before its totals are committed.
+
+Digests of each sent day's file names, sizes and versions are in `sent-days-SITE.json`, beside `tls.ca_file` or in `--state-directory`.
+Without that file, a change that happened while the process was stopped is not reported, and a query that a new plan added is reported as missing.
+With a `[schedule]` table, `egressgate release` records its files in `manual-days-SITE.json`, beside `tls.ca_file`, before it sends their totals.
+Once the day's first release is logged, `releaser serve` asks the gate which run made it, and compares the day with that run's files.
+A refilled gate does not know, so a run that gets a `logged` or `delivered` reply adds its release to the record. Without such a record,
+a day that was released by hand is compared with its listing at the next attempt. A file in that listing is reported if the manifest lacks it, or if it was modified more than 300 s
+after its release.
+
+A changed register, or a new change time alone, makes the refresh read the day again, and the day is sent on time. After the refresh, a new change time drops the totals.

@@ -57,3 +57,9 @@ from a removal. Recovery therefore fails until that shard answers, or the owner 
 The previous chain does not authorise a replica key that is newer than the move. After such a refusal the gate sends its newest witnessed chain, which a shard
 accepts until it has stored the move. Keeping the retired keys was rejected, because a rotation is meant to destroy them. A shard of 0.2.0 refuses that chain,
 so the gate retries until the shard is upgraded.
+
+## Proposals after a restore
+
+The first shard holds the revision of the newest proposal. If the model log is behind it, proposals are unknown to sites, and commands that read them exit with 75, until
+`model recover` has restored them from their copies in `registry/`. It keeps any later one. After most of the model log's replicas reboot, proposals are unknown until that shard answers.
+If the shard loses its data at the same time, nothing shows the loss, so run `model recover` after every restore.

@@ -25,3 +25,12 @@ once each, on a busy machine.
 
 A single audit needs every row for its report, and would decode evicted tiles twice. So its cache holds five years, and only the watch has
 a small one.
+
+## What stays in memory
+
+The watch keeps its newest 4,096 entries in memory, and other audits 81,920. Older ones are read again from the state directory when needed,
+and checked against a hash that stays in memory. What still grows is each model version and policy change. `--html`, `--csv` and the final
+report list every release, so they need memory in proportion while they are written.
+
+A watch of version 0.2.0 used 49 MiB at 200,000 releases and 51 MiB at 1,000,000 (`python -m benchmarks.watch_memory`, with 1,000 deliveries and 142 versions,
+on a 32-core machine).

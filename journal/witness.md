@@ -57,3 +57,19 @@ shared with other work. One Ed25519 verification takes 120 us there, a signature
 
 A night's 340 checkpoints thus cost a witness about 0.2 s, two thirds of it in Ed25519, so nothing else was tuned.
 Those figures are with OpenSSL. With libsodium (49 us and 18 us) the three requests cost 400 to 450, 370 and 720 us.
+
+## Catch-up and returning copies in detail
+
+To catch up, the witness asks its peers and the log's shard. It adopts the longest valid roster chain, unless two witnesses show that no quorum had it, and the
+largest checkpoint that has a full witness quorum if that is ahead of its own. It answers 503 for the log until
+half of `peer_urls` have replied. A server that stayed silent is left out for 5 s, or until it answers a background request.
+Peers reply even while they are catching up themselves.
+Concurrent catch-ups share one request. If a server refuses it, each log is requested by itself.
+
+`node move --disk-destroyed` sets the witness's `minimum_serial`, and lists the old TLS key in `keys/destroyed-copies`. The new copy gives its peers a token for each, which
+only the signing key can produce. A copy with a lower serial or a listed key that gets such a token from a peer exits with 2, and a file in its `data/` keeps it from starting again.
+
+A witness exchanges tokens with each peer at its start, and then at intervals that double from 1 s to a minute, or to an hour for a site's own witness that
+has none to give. Its catch-up also includes an exchange with each peer that has answered none, so a rebooted copy stops before it cosigns if those peers had the token at its start.
+Otherwise the old copy cosigns until an exchange succeeds with a peer that has the token. Peers keep the
+newest 256 tokens in memory, and anyone can displace them. Two running copies are the one faulty witness that every roster must tolerate.

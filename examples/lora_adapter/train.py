@@ -3,7 +3,7 @@
     python examples/lora_adapter/train.py DIRECTORY
 
 Every step is a command or an API call that a site or the vendor would use; see "A worked example" in
-docs/models.md.
+docs/adapters.md.
 """
 
 import argparse

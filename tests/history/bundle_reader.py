@@ -1,4 +1,4 @@
-"""Replays the site log of an evidence bundle with its payload files, by docs/auditing.md."""
+"""Replays the site log of an evidence bundle with its payload files, by docs/audit-formats.md."""
 
 import base64
 import json

@@ -1,4 +1,4 @@
-"""The joining steps of docs/operations.md, run as written, with each party in its own directory."""
+"""The steps of docs/vendor-setup.md and docs/site-setup.md, run as written, in a directory for each party."""
 
 import contextlib
 import datetime
@@ -24,16 +24,16 @@ from tests.support import inspecting_proxy
 from tests.support.cluster import wait_until, write_outcomes
 from tests.support.soft_hsm import SoftToken
 
-MANUAL = Path(__file__).parents[2] / "docs" / "operations.md"
+DOCS_DIRECTORY = Path(__file__).parents[2] / "docs"
 PLAN = 'privacy_unit = "contract_id"\n[[query]]\nname = "tasks"\nkind = "count"\nclip_norm = 1\n'
 # From the range that RFC 5737 reserves for examples. They exist only inside the test's namespaces.
 VENDOR_HOST, PROXY_OUTER_HOST = "192.0.2.2", "192.0.2.1"
 SITE_HOST, PROXY_INNER_HOST = "198.51.100.2", "198.51.100.1"
 
 
-def read_steps() -> list[list[str]]:
-    """Return the commands of each numbered step."""
-    section = MANUAL.read_text().split("\n## Joining\n")[1].split("\n## ")[0]
+def read_steps(page_name: str, heading: str) -> list[list[str]]:
+    """Return the commands of each shell block in the section `heading`."""
+    section = (DOCS_DIRECTORY / page_name).read_text().split(f"\n## {heading}\n")[1].split("\n## ")[0]
     return [block.replace("\\\n", "").splitlines() for block in re.findall(r"```sh\n(.*?)```", section, re.S)]
 
 
@@ -85,7 +85,9 @@ def read_secrets(directory: Path) -> set[bytes]:
 
 
 def follow_manual(vendor: Party, site: Party, start_proxy=lambda: None) -> None:
-    vendor_init, vendor_serve, site_init, enrol, join, site_serve, (doctor, release, audit) = read_steps()
+    vendor_init, vendor_serve = read_steps("vendor-setup.md", "Creating the services")
+    (enrol,) = read_steps("vendor-setup.md", "Enrolling a site")
+    site_init, join, site_serve, (doctor, release, audit) = read_steps("site-setup.md", "Joining")
     created = json.loads(vendor.run_command(*vendor_init).stdout)
     vendor.start_nodes(list(created["nodes"].values()), vendor_serve)
     start_proxy()

@@ -1,4 +1,4 @@
-"""The JSON events of `audit --watch`, for a SIEM. `docs/auditing.md` specifies them.
+"""The JSON events of `audit --watch`, for a SIEM. `docs/audit-formats.md` specifies them.
 
 Events are derived from the verified logs, so none is lost while the watch is down. A cursor is stored only
 after its events are durable: a crash repeats at most one batch, with the same IDs, and never skips one.

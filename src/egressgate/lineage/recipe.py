@@ -50,7 +50,7 @@ class ManifestRecipe(_AggregationSettings, frozen=True, kw_only=True):
 
 
 class Recipe(_AggregationSettings, frozen=True, kw_only=True):
-    """`docs/models.md` gives the arithmetic. A change to it needs a new algorithm number."""
+    """`docs/merge-algorithm.md` gives the arithmetic. A change to it needs a new algorithm number."""
 
     optimizer: OptimizerName = _PLAIN_SGD.optimizer
     momentum: DecayRate = _PLAIN_SGD.momentum

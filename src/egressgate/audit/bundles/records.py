@@ -1,4 +1,4 @@
-"""The evidence bundle: one JSON record on each line. `docs/auditing.md` specifies it."""
+"""The evidence bundle: one JSON record on each line. `docs/audit-formats.md` specifies it."""
 
 from typing import Self
 
