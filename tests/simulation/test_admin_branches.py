@@ -1,11 +1,22 @@
 """Recoveries after two restores, which leave the parties on different branches of the roster chain."""
 
+import re
+
 import pytest
 
+from egressgate.admin.owner_audit import load_auditor_config
+from egressgate.admin.revocation import send_to_vendor
+from egressgate.ledger.chain import verify_chain
+from egressgate.owner.client import Owner
+from egressgate.owner.recovery import build_next_roster
+from egressgate.tlog.keys import KeyType, generate_signing_key
+from tests.simulation.admin import actions, schedule
 from tests.simulation.admin.schedule import run_steps
+from tests.simulation.admin.simulation import Simulation
+from tests.simulation.admin.spend_check import check_lifetime_spend
 from tests.simulation.admin.steps import parse_steps
-from tests.simulation.outcome import ViolationError
 from tests.simulation.test_admin import format_fork_steps
+from tests.simulation.test_lost_branches import compute_sent_rho
 
 SUCCESSOR_STEPS = "backup s; down shard; release 5; restore s gate; up; recover; resume"
 
@@ -60,9 +71,72 @@ def test_successor_keeps_a_lost_roster_that_only_the_witnesses_of_an_override_ho
     assert run_steps(1, parse_steps(steps)).counts["successors"] == 1
 
 
-@pytest.mark.xfail(strict=True, raises=ViolationError, reason="only the other branch lists its witnesses")
-def test_recovery_reads_a_former_shard_whose_branch_changed_the_witnesses():
-    steps = format_fork_steps(
-        "set-witnesses 1; release 4", "rotate-owner; propose shard-1; accept; restore b shard-0"
-    )
-    assert run_steps(1, parse_steps(steps)).counts["successors"] == 1
+def add_action(monkeypatch, name: str, run) -> None:
+    monkeypatch.setitem(actions.ACTIONS, name, actions.ACTIONS["recover"]._replace(run=run))
+
+
+LEAVING_STEPS = "rotate-owner; propose shard-1; accept; restore b shard-0"
+LOST_MOVE_STEPS = "propose shard-1; accept; set-witnesses 1"
+
+
+@pytest.mark.parametrize(
+    ("first_branch", "second_branch", "needs_acceptance"),
+    [
+        ("set-witnesses 1; release 4", LEAVING_STEPS, False),
+        ("set-witnesses 1; rotate-replicas 01; release 4; withdraw 5 3", LEAVING_STEPS, True),
+        (f"{LOST_MOVE_STEPS}; release 4", "rotate-owner; release 2", False),
+        (f"{LOST_MOVE_STEPS}; rotate-replicas 01; release 4", "rotate-owner; release 2", True),
+    ],
+    ids=["former-shard", "former-shard-without-proof", "lost-move", "lost-move-without-proof"],
+)
+def test_recovery_counts_a_branch_that_a_rotated_owner_key_began(
+    monkeypatch, first_branch, second_branch, needs_acceptance
+):
+    def recover_and_check(simulation: Simulation) -> None:
+        result = simulation.run_as("owner", "gate", "recover")
+        assert result.exit_code == (75 if needs_acceptance else 0)
+        assert ("--accept-branch" in str(result)) == needs_acceptance
+        assert actions.recover_gate(simulation).exit_code == 0
+        check_lifetime_spend(simulation, compute_sent_rho(simulation))
+        assert simulation.run_as("owner", "gate", "recover").exit_code == 0
+        chain = Owner(simulation.cluster.site_directory / "owner.toml").archive.read_chain()
+        assert (chain.roster.generation, bool(chain.roster.supersessions)) == (1, True)
+
+    add_action(monkeypatch, "recover-and-check", recover_and_check)
+    run_steps(1, parse_steps(f"{format_fork_steps(first_branch, second_branch)}; recover-and-check"))
+
+
+@pytest.mark.parametrize("rotates_key", [False, True])
+def test_branch_of_a_stolen_former_owner_key_changes_nothing(monkeypatch, rotates_key):
+    forged_chains = []
+
+    def sign_branch(simulation: Simulation) -> None:
+        owner = Owner(simulation.cluster.site_directory / "owner.toml")
+        chain, key = (
+            owner.archive.read_chain(),
+            generate_signing_key("thief", KeyType.ED25519).verifier.encode(),
+        )
+        roster = build_next_roster(chain, **{"owner_key": key} if rotates_key else {"auditor_keys": (key,)})
+        notes = owner.signer.sign_statements([roster], chain.roster.owner_key)
+        forged_chains.append(verify_chain((*chain.notes, *notes)))
+
+    def store_branch_and_recover(simulation: Simulation) -> None:
+        archive = Owner(simulation.cluster.site_directory / "owner.toml").archive
+        expected_notes, http = archive.read_chain().notes, simulation.world.create_client("thief")
+        deadline = simulation.runner.loop.time() + 3
+        urls = load_auditor_config(simulation.cluster.site_directory / "owner.toml").model_log_urls
+        simulation.runner.run_coroutine(send_to_vendor(http, urls, forged_chains[0], deadline))
+        for options in ((), ("--accept-branch", "0" * 64)):
+            result = simulation.run_as("owner", "gate", "recover", *options)
+            assert result.exit_code == 75
+            assert set(re.findall(r"--accept-branch (\w+)", str(result))) == {forged_chains[0].head_sha256}
+        assert actions.release_window(simulation, "1").exit_code == 0
+        result = simulation.run_as("owner", "gate", "recover", "--skip-former-shard")
+        assert (result.exit_code, result.output["successor"]) == (0, None)
+        assert archive.read_chain().notes == expected_notes
+        assert actions.release_window(simulation, "0").exit_code == 0
+
+    add_action(monkeypatch, "sign-branch", sign_branch)
+    add_action(monkeypatch, "store-branch-and-recover", store_branch_and_recover)
+    monkeypatch.setattr(schedule, "heal_and_check", lambda _: None)  # It would accept the branch.
+    run_steps(1, parse_steps(f"release 4; sign-branch; backup b; {LEAVING_STEPS}; store-branch-and-recover"))

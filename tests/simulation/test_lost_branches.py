@@ -90,9 +90,6 @@ def test_lifetime_spend_counts_a_release_after_a_lost_move(monkeypatch, later_st
     assert run_steps(5205272, parse_steps(steps)).counts["restores of gate"] == 1
 
 
-OMITS_SPEND = pytest.mark.xfail(strict=True, raises=ViolationError, reason="`gate recover` only warns")
-
-
 def run_checked_recovery(monkeypatch, later_steps: str, *, has_auditor_config: bool) -> None:
     """Run `gate recover` after `later_steps`. It must exit with 75, or count every sent release."""
 
@@ -114,7 +111,7 @@ def run_checked_recovery(monkeypatch, later_steps: str, *, has_auditor_config: b
 
 @pytest.mark.parametrize(
     "loss_steps",
-    [pytest.param("wait 1", marks=OMITS_SPEND), "release 2; release 3; restore a gate shard-0"],
+    ["wait 1", "release 2; release 3; restore a gate shard-0"],
     ids=["refill", "successor"],
 )
 def test_recovery_counts_a_lost_move_or_waits_for_the_model_log(monkeypatch, loss_steps):
@@ -122,27 +119,28 @@ def test_recovery_counts_a_lost_move_or_waits_for_the_model_log(monkeypatch, los
     run_checked_recovery(monkeypatch, steps, has_auditor_config=True)
 
 
-@pytest.mark.parametrize("source", [pytest.param("model-log-chain", marks=OMITS_SPEND), "archive-branch"])
+@pytest.mark.parametrize("source", ["model-log-chain", "archive-branch"])
 def test_recovery_without_auditor_config_counts_a_lost_move(monkeypatch, source):
     run_checked_recovery(monkeypatch, LOST_MOVE_STEPS[source], has_auditor_config=False)
 
 
-def test_only_a_successor_waits_for_the_model_log_unless_skipped(monkeypatch):
+def test_refill_and_successor_wait_for_the_model_log_unless_skipped(monkeypatch):
     outcomes = []
 
-    def record_recovery(simulation: Simulation, option: str = "") -> None:
-        result = actions.recover_gate(simulation, option)
-        outcomes.append((result.exit_code, simulation.counts["successors"]))
+    def record_recovery(simulation: Simulation, *options: str) -> None:
+        result = simulation.run_as("owner", "gate", "recover", *(f"--{each}" for each in options))
+        is_halted = bool(simulation.run_as("owner", "policy", "show").output.get("halt_reason"))
+        outcomes.append((result.exit_code, bool(result.output.get("successor")), is_halted))
         assert result.exit_code == 0 or "--skip-model-log" in str(result)
 
     action = actions.ACTIONS["recover"]._replace(run=record_recovery)
     monkeypatch.setitem(actions.ACTIONS, "recover", action)
     steps = (
-        "backup a; release 1; down model-log; restore a gate; recover; "
+        "backup a; release 1; down model-log; restore a gate; recover; recover skip-model-log; "
         "restore a gate shard-0; recover; recover skip-model-log"
     )
     run_steps(0, parse_steps(steps))
-    assert outcomes == [(0, 0), (75, 0), (0, 1)]
+    assert outcomes == [(75, False, True), (0, False, False), (75, False, True), (0, True, False)]
 
 
 def test_oracle_excuses_a_move_that_no_source_names(monkeypatch):

@@ -216,6 +216,7 @@ class ChainRecoveryRequest(Message, frozen=True, kw_only=True, omit_defaults=Tru
     acknowledged_checkpoint: bytes | None = None
     lost_chains: tuple[RosterNotes, ...] = ()  # Of the shards that neither the log nor `roster_notes` names.
     owner_keys: tuple[str, ...] = ()  # The verifier keys with which the owner can sign a supersession.
+    accepted_branches: tuple[str, ...] = ()  # The last link's digest of each branch that the owner confirms.
 
 
 class ChainRecoveryReply(Message, frozen=True, kw_only=True):

@@ -56,9 +56,17 @@ def recover_gate(
         bool,
         typer.Option(
             "--skip-model-log",
-            help="Start a successor although the model log is down. A lost move's spend can be omitted.",
+            help="Do not wait for the model log. A lost move's spend can be omitted.",
         ),
     ] = False,
+    accepted_branches: Annotated[
+        list[str] | None,
+        typer.Option(
+            "--accept-branch",
+            metavar="SHA256",
+            help="Confirm that you, and no thief of a former owner key, signed this branch of the rosters.",
+        ),
+    ] = None,
     timeout_seconds: TimeoutOption = DEFAULT_TIMEOUT_SECONDS,
     is_json: JsonOption = False,
 ) -> None:
@@ -75,6 +83,7 @@ def recover_gate(
         skips_former_shard=skips_former_shard,
         skips_lost_witnesses=skips_lost_witnesses,
         skips_model_log=skips_model_log,
+        accepted_branches=tuple(accepted_branches or ()),
         replace_key=functools.partial(_write_successor_key, config),
         audited_notes=read_audited_rosters(config),
     )

@@ -6,7 +6,6 @@ from egressgate.api.gate import ChainRecoveryReply, ChainRecoveryRequest, Recove
 from egressgate.errors import (
     AuthorizationError,
     ConflictError,
-    EgressGateError,
     RefusedError,
     UnavailableError,
     VerificationError,
@@ -26,7 +25,7 @@ from egressgate.ledger.log_state import format_roster_key
 from egressgate.ledger.roster import UNKNOWN_ROOT, Mirror, TreeHead
 from egressgate.signedlog.file_search import SKIPPED_SHARD_SETTING
 from egressgate.signedlog.log import refuse_invalid_entry
-from egressgate.signedlog.refill import SURVEYED_SIZE_SETTING
+from egressgate.signedlog.refill import SURVEYED_SIZE_SETTING, ShardFailure
 from egressgate.signedlog.replaced_branch import REPLACED_BRANCH_SOURCE
 from egressgate.signedlog.rollback_check import (
     ARCHIVE_SOURCE,
@@ -52,6 +51,7 @@ async def recover_from_chain(log: GateLog, request: ChainRecoveryRequest) -> Cha
     await log.confirm_leadership()
     refiller, archived = log.refiller, _accept_archive(log, request.roster_notes)
     refiller.skips_lost_witnesses, refiller.owner_keys = request.skips_lost_witnesses, request.owner_keys
+    refiller.accepted_branches = request.accepted_branches
     if request.acknowledged_checkpoint is not None:
         with refuse_invalid_entry():
             checkpoint = parse_checkpoint(parse_note(request.acknowledged_checkpoint).text)
@@ -74,16 +74,16 @@ async def recover_from_chain(log: GateLog, request: ChainRecoveryRequest) -> Cha
         raise
     if reply := await _report_needed_link(log, archived, request, refill.refilled_count):
         return reply
-    needed_shards = _list_needed_shards(log, refiller.select_chain(archived), refill.shard_errors)
+    needed_shards = _list_needed_shards(log, refiller.select_chain(archived), refill.shard_failures)
     if needed_shards and not request.skips_former_shard:
         raise UnavailableError(
             f"{needed_shards[0].shard}, a shard that the site left, may hold lost entries; retry when it "
             "answers, or pass --skip-former-shard if the vendor has removed it. A lifetime cap then omits "
-            f"any forked branch that only it holds: {refill.shard_errors[needed_shards[0].key]}"
+            f"any forked branch that only it holds: {refill.shard_failures[needed_shards[0].key].error}"
         )
     if request.skips_former_shard and log.store.state.supports_feature(LogFeature.PAYLOAD_FILES):
         epoch = refiller.select_chain(archived).roster.epoch
-        for key in refill.shard_errors:
+        for key in refill.shard_failures:
             await log.commit_setting(SKIPPED_SHARD_SETTING.format(key), b"%d" % epoch)
     own_notes = log.store.state.roster_notes
     if are_witnesses_lost and log.halt_reason is None and find_fork_epoch(own_notes, request.roster_notes):
@@ -206,11 +206,12 @@ def _can_override_follow(log: GateLog, archived: RosterChain) -> bool:
 
 
 def _list_needed_shards(
-    log: GateLog, chain: RosterChain, errors: Mapping[str, EgressGateError]
+    log: GateLog, chain: RosterChain, failures: Mapping[str, ShardFailure]
 ) -> list[Mirror]:
     """Return the unread former shards that may hold an entry for which the log has no receipt.
 
-    A shard that refuses the request may hold another branch, whatever receipts it has signed.
+    A shard that refuses the request may hold another branch, whatever receipts it has signed. So may one
+    that only another branch names.
     """
     store, mirrors = log.store, chain.list_mirrors()
 
@@ -222,11 +223,15 @@ def _list_needed_shards(
         has_receipt = index is not None and index < store.heads[generation].delivered_size
         return has_receipt and not list_incomplete_generations(log, verify_chain(chain.notes[:epoch]))
 
-    move_epochs = {mirror.key: epoch for epoch, mirror in enumerate(mirrors, 1) if mirror.key in errors}
+    move_epochs = {mirror.key: epoch for epoch, mirror in enumerate(mirrors, 1)}
     return [
-        mirrors[epoch - 1]
-        for key, epoch in move_epochs.items()
-        if not (isinstance(errors[key], UnavailableError) and is_delivered_through(epoch))
+        mirror
+        for key, (mirror, error) in failures.items()
+        if not (
+            isinstance(error, UnavailableError)
+            and key in move_epochs
+            and is_delivered_through(move_epochs[key])
+        )
     ]
 
 

@@ -30,7 +30,7 @@ from egressgate.owner.config import OwnerConfig
 from egressgate.owner.erasure import build_retention, submit_retention
 from egressgate.owner.files import hold_lock
 from egressgate.owner.limits import BuildChange, LimitChange, submit_activation, submit_limits
-from egressgate.owner.lost_moves import LostMoves, fetch_lost_chains
+from egressgate.owner.lost_moves import fetch_lost_chains
 from egressgate.owner.lost_rotation import restore_owner_rotation
 from egressgate.owner.policy import Policy, summarize_policy
 from egressgate.owner.recovery import Recovery, recover_log, restore_stop_before_refill
@@ -204,21 +204,25 @@ class Owner(LogClient):
         skips_former_shard: bool = False,
         skips_lost_witnesses: bool = False,
         skips_model_log: bool = False,
+        accepted_branches: tuple[str, ...] = (),
         replace_key: ReplaceKey = refuse_new_key,
         audited_notes: RosterNotes = (),
     ) -> Recovery:
         """`replace_key` writes a successor's new key, if it must repeat a rotation of another branch.
 
         `audited_notes` is the auditor's copy of the roster chain, which can show a lost move.
+        `accepted_branches` has the digests of `--accept-branch`.
         """
 
         async def recover_stop_and_log(session: LogSession) -> Recovery:
             is_stopped = await restore_stop_before_refill(session)  # A recovered gate admits releases.
-            lost_moves = await self._fetch_lost_chains(session, audited_notes, skips_former_shard)
+            lost_chains = await self._fetch_lost_chains(
+                session, audited_notes, skips_former_shard=skips_former_shard, skips_model_log=skips_model_log
+            )
             recovery = await recover_log(
                 session,
-                lost_chains=lost_moves.chains,
-                model_log_error=None if skips_model_log else lost_moves.model_log_error,
+                lost_chains=lost_chains,
+                accepted_branches=accepted_branches,
                 skips_former_shard=skips_former_shard,
                 skips_lost_witnesses=skips_lost_witnesses,
                 replace_key=replace_key,
@@ -238,18 +242,22 @@ class Owner(LogClient):
         return self.run_operation(recover_stop_and_log)
 
     async def _fetch_lost_chains(
-        self, session: LogSession, audited_notes: RosterNotes, skips_former_shard: bool
-    ) -> LostMoves:
+        self,
+        session: LogSession,
+        audited_notes: RosterNotes,
+        *,
+        skips_former_shard: bool,
+        skips_model_log: bool,
+    ) -> tuple[RosterNotes, ...]:
         gate_notes = (await session.call_endpoint(GET_POLICY, Empty())).ledger.roster_notes
-        # An outage at the vendor must leave most of the session's time for the refill.
-        timeout_seconds = min(CALL_TIMEOUT_SECONDS, self._timeout_seconds / 6)
         return await fetch_lost_chains(
             self._config_file,
             self.archive,
             gate_notes,
             audited_notes,
             skips_former_shard=skips_former_shard,
-            timeout_seconds=timeout_seconds,
+            skips_model_log=skips_model_log,
+            timeout_seconds=max(0.0, session.deadline - asyncio.get_running_loop().time()),
         )
 
     def _stop_releases(self) -> StopReply | None:

@@ -3,13 +3,13 @@
 import asyncio
 import contextlib
 import logging
-from collections.abc import Sequence
+from collections.abc import AsyncIterator
 from pathlib import Path
 from typing import NamedTuple
 
 from egressgate.api.proposals import READ_SERVICE_PROPOSAL, SiteProposalRequest
 from egressgate.api.witness import READ_KNOWN_CHECKPOINTS, LogQuery
-from egressgate.errors import EgressGateError, InputError, UnavailableError
+from egressgate.errors import EgressGateError, UnavailableError
 from egressgate.ledger.abandoned_branches import find_fork_epoch
 from egressgate.ledger.chain import RosterChain, RosterNotes, verify_chain
 from egressgate.ledger.roster import Mirror
@@ -24,24 +24,14 @@ from egressgate.transport.group_client import GroupClient
 from egressgate.transport.http_client import create_outbound_client
 from egressgate.transport.interfaces import HttpClient
 from egressgate.transport.rpc import call_endpoint
-
-_UNCHECKED_WARNING = (
-    "the vendor has not shown whether a restore lost a move to another shard; if the witnesses and the "
-    "shard were restored too, repeat `egressgate gate recover` before any release: %s"
-)
+from egressgate.transport.timing import CALL_TIMEOUT_SECONDS
 
 logger = logging.getLogger(__name__)
 
 
-class LostMoves(NamedTuple):
-    chains: tuple[RosterNotes, ...] = ()
-    model_log_error: UnavailableError | None = None  # If it is set, `chains` may be incomplete.
-
-
-class _VendorMirrors(NamedTuple):
-    used: Sequence[Mirror] = ()
-    proposed: Sequence[Mirror] = ()
-    outage_error: UnavailableError | None = None
+class _NamedMirror(NamedTuple):
+    mirror: Mirror
+    is_used: bool  # A roster names it. Otherwise it was only proposed, and a firewall may block it.
 
 
 async def fetch_lost_chains(
@@ -51,12 +41,14 @@ async def fetch_lost_chains(
     audited_notes: RosterNotes,
     *,
     skips_former_shard: bool,
+    skips_model_log: bool,
     timeout_seconds: float,
-) -> LostMoves:
+) -> tuple[RosterNotes, ...]:
     """Return the site's chain on each shard that the gate would not read, but that another source names.
 
     The sources are the archive's other branches, the auditor's copy, and the model log's chain and proposal.
-    `timeout_seconds` applies to each request.
+    Raise `UnavailableError` if a source that is not skipped cannot be read. `timeout_seconds` is the time
+    that remains for the whole recovery.
     """
     archived_notes = archived.notes if (archived := archive.find_chain()) else ()
     branches = [audited_notes, *archive.list_lost_branches()]
@@ -65,55 +57,65 @@ async def fetch_lost_chains(
     else:
         branches.append(archived_notes[: archive.count_witnessed_links()])
     if not gate_notes:
-        return LostMoves()
+        raise UnavailableError("the gate has not logged its first roster yet; repeat the command")
     chain = verify_chain(gate_notes).verify_anchor(archive.anchor)
+    # A source whose failure is tolerated must leave most of the time for the refill.
+    short_timeout_seconds = min(CALL_TIMEOUT_SECONDS, timeout_seconds / 6)
+    model_log_timeout_seconds = short_timeout_seconds if skips_model_log else timeout_seconds / 2
+    named_mirrors = [
+        _NamedMirror(each, is_used=True)
+        for notes in filter(None, branches)
+        for each in verify_chain(notes).list_mirrors()
+    ]
     async with contextlib.AsyncExitStack() as stack:
+        http = None
         try:
             config = load_config(owner_config_file.parent / AUDITOR_CONFIG_FILE_NAME, AuditorRouteConfig)
             http = await stack.enter_async_context(create_outbound_client(config.outbound))
-        except InputError as error:  # This machine lacks the auditor's settings. `branches` still count.
-            logger.warning(_UNCHECKED_WARNING, error)
-            http = await stack.enter_async_context(create_outbound_client(OutboundConfig()))
-            vendor_mirrors = _VendorMirrors()
-        else:
-            vendor_mirrors = await _fetch_vendor_mirrors(http, config.model_log_urls, chain, timeout_seconds)
-        used_mirrors = [
-            *vendor_mirrors.used,
-            *(each for notes in branches if notes for each in verify_chain(notes).list_mirrors()),
-        ]
-        # A firewall may block a shard that was only proposed.
-        required_keys = set() if skips_former_shard else {each.key for each in used_mirrors}
-        mirrors = {each.key: each for each in (*used_mirrors, *vendor_mirrors.proposed)}
+            client = GroupClient(http, config.model_log_urls)
+            async for each in _iterate_vendor_mirrors(client, chain, model_log_timeout_seconds):
+                named_mirrors.append(each)
+        except EgressGateError as error:
+            if not skips_model_log:
+                raise UnavailableError(_describe_unread_model_log(error, has_route=bool(http))) from error
+            logger.warning("the model log is skipped, so a lost move's spend can be omitted: %s", error)
+        http = http or await stack.enter_async_context(create_outbound_client(OutboundConfig()))
+        required_keys = {each.mirror.key for each in named_mirrors if each.is_used and not skips_former_shard}
+        mirrors = {each.mirror.key: each.mirror for each in named_mirrors}
         keys = sorted(mirrors.keys() - {each.key for each in chain.list_mirrors()})
         lost_chains = await asyncio.gather(
             *(
-                _fetch_shard_notes(http, chain, mirrors[key], key in required_keys, timeout_seconds)
+                _fetch_shard_notes(http, chain, mirrors[key], key in required_keys, short_timeout_seconds)
                 for key in keys
             )
         )
-    return LostMoves(tuple(dict.fromkeys(filter(None, lost_chains))), vendor_mirrors.outage_error)
+    return tuple(dict.fromkeys(filter(None, lost_chains)))
 
 
-async def _fetch_vendor_mirrors(
-    http: HttpClient, model_log_urls: Sequence[str], chain: RosterChain, timeout_seconds: float
-) -> _VendorMirrors:
-    """Return the shards of the site's rosters at the model log, and that of the vendor's proposal."""
-    client, origin = GroupClient(http, model_log_urls), chain.enrolment.origin
-    used_mirrors: list[Mirror] = []
-    try:
-        reply = await client.call(READ_KNOWN_CHECKPOINTS, LogQuery(origin=origin), timeout_seconds)
-        used_mirrors += (
-            verify_chain(reply.roster_notes or chain.notes).verify_anchor(chain.anchor).list_mirrors()
-        )
-        request = SiteProposalRequest(slot=chain.enrolment.slot or 0, origin=origin)
-        note = (await client.call(READ_SERVICE_PROPOSAL, request, timeout_seconds)).proposal
-        if note and (note := select_signature(note, list_vendor_keys(chain)[-1])):
-            return _VendorMirrors(used_mirrors, [verify_service_proposal(note, chain).parse_mirror()])
-    except EgressGateError as error:
-        logger.warning(_UNCHECKED_WARNING, error)
-        if isinstance(error, UnavailableError):
-            return _VendorMirrors(used_mirrors, outage_error=error)
-    return _VendorMirrors(used_mirrors)
+def _describe_unread_model_log(error: EgressGateError, *, has_route: bool) -> str:
+    remedy = (
+        "retry when it answers"
+        if has_route
+        else f"put {AUDITOR_CONFIG_FILE_NAME}, which has its address, beside the owner's configuration file"
+    )
+    return (
+        f"the model log has not shown whether a restore lost a move to another shard; {remedy}, or pass "
+        f"--skip-model-log. The budget and a lifetime cap can then omit the releases on that shard: {error}"
+    )
+
+
+async def _iterate_vendor_mirrors(
+    client: GroupClient, chain: RosterChain, timeout_seconds: float
+) -> AsyncIterator[_NamedMirror]:
+    """Yield the shards of the site's rosters at the model log, and then that of the vendor's proposal."""
+    origin = chain.enrolment.origin
+    reply = await client.call(READ_KNOWN_CHECKPOINTS, LogQuery(origin=origin), timeout_seconds)
+    for mirror in verify_chain(reply.roster_notes or chain.notes).verify_anchor(chain.anchor).list_mirrors():
+        yield _NamedMirror(mirror, is_used=True)
+    request = SiteProposalRequest(slot=chain.enrolment.slot or 0, origin=origin)
+    note = (await client.call(READ_SERVICE_PROPOSAL, request, timeout_seconds)).proposal
+    if note and (note := select_signature(note, list_vendor_keys(chain)[-1])):
+        yield _NamedMirror(verify_service_proposal(note, chain).parse_mirror(), is_used=False)
 
 
 async def _fetch_shard_notes(

@@ -86,29 +86,24 @@ async def recover_log(
     skips_lost_witnesses: bool = False,
     replace_key: ReplaceKey = refuse_new_key,
     lost_chains: tuple[RosterNotes, ...] = (),
-    model_log_error: UnavailableError | None = None,
+    accepted_branches: tuple[str, ...] = (),
 ) -> Recovery:
-    """Refill the log from its mirror, and start a successor log if that leaves it halted.
-
-    With `model_log_error`, `lost_chains` may be incomplete, so no successor starts.
-    """
+    """Refill the log from its mirror, and start a successor log if that leaves it halted."""
     options = gate.ChainRecoveryRequest(
         skips_former_shard=skips_former_shard,
         skips_lost_witnesses=skips_lost_witnesses,
         lost_chains=lost_chains,
+        accepted_branches=accepted_branches,
     )
     for _ in range(_MAX_RETRY_COUNT):
         # The leader, which alone knows why the log is halted, or its log can change between two requests.
         with contextlib.suppress(ConflictError, RefusedError):
-            return await _attempt_recovery(session, options, replace_key, model_log_error)
-    return await _attempt_recovery(session, options, replace_key, model_log_error)
+            return await _attempt_recovery(session, options, replace_key)
+    return await _attempt_recovery(session, options, replace_key)
 
 
 async def _attempt_recovery(
-    session: LogSession,
-    options: gate.ChainRecoveryRequest,
-    replace_key: ReplaceKey,
-    model_log_error: UnavailableError | None,
+    session: LogSession, options: gate.ChainRecoveryRequest, replace_key: ReplaceKey
 ) -> Recovery:
     refill = await _request_refill(session, options)
     abandoned_roster_count = 0
@@ -141,12 +136,6 @@ async def _attempt_recovery(
         for roster_note in chain.notes[len(refill.roster_notes) :]:
             await session.submit_roster(roster_note)
         await _repeat_lost_revocations(session, chain, replace_key)
-    elif model_log_error is not None:
-        raise UnavailableError(
-            "a successor log must count the releases after any lost move to another shard, and the model "
-            "log has not shown whether there is one; retry when it answers, or pass --skip-model-log. The "
-            f"budget and a lifetime cap can then omit those releases: {model_log_error}"
-        )
     else:
         started = await _start_successor(session, refill, replace_key)
     session.archive.remove_lost_branches()  # After a crash before this, the next run rotates once more.

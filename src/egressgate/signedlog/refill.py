@@ -5,7 +5,7 @@ import contextlib
 import dataclasses
 import itertools
 from collections.abc import Callable, Iterator, Mapping, Sequence
-from typing import Any
+from typing import Any, NamedTuple
 
 from egressgate.api.witness import CosignedTree, LogReport
 from egressgate.errors import (
@@ -17,11 +17,7 @@ from egressgate.errors import (
     UnavailableError,
     VerificationError,
 )
-from egressgate.ledger.abandoned_branches import (
-    find_fork_epoch,
-    has_quorum_cosignatures,
-    intersects_every_quorum,
-)
+from egressgate.ledger.abandoned_branches import find_fork_epoch, intersects_every_quorum
 from egressgate.ledger.canonical import MAX_COUNT
 from egressgate.ledger.chain import RosterChain, RosterNotes, verify_chain
 from egressgate.ledger.log_state import LogState
@@ -47,7 +43,7 @@ from egressgate.signedlog.rollback_check import (
     has_current_signatures,
     list_unlisted_reports,
 )
-from egressgate.signedlog.shard_branches import fetch_shard_chain, fetch_unlogged_checkpoints
+from egressgate.signedlog.shard_branches import fetch_shard_chain, verify_branch_provenance
 from egressgate.tlog.checkpoint import Checkpoint
 from egressgate.tlog.keys import VerifierKey, parse_verifier_key
 from egressgate.tlog.note import Note, parse_note, sign_text
@@ -55,6 +51,11 @@ from egressgate.transport.timing import STRAGGLER_SECONDS
 
 # By a successor's generation: the largest size of its predecessor that witnesses reported at its start.
 SURVEYED_SIZE_SETTING = "surveyed-size/1/{}"
+
+
+class ShardFailure(NamedTuple):
+    mirror: Mirror
+    error: EgressGateError
 
 
 @dataclasses.dataclass(slots=True)
@@ -67,7 +68,7 @@ class Refill:
     )  # By generation, as in `CopyResult`.
     conflicting_branches: list[Branch] = dataclasses.field(default_factory=list)
     # By the key of each former shard that was not read to its end.
-    shard_errors: dict[str, EgressGateError] = dataclasses.field(default_factory=dict)
+    shard_failures: dict[str, ShardFailure] = dataclasses.field(default_factory=dict)
 
 
 def list_shards(chain: RosterChain) -> list[Mirror]:
@@ -100,6 +101,7 @@ class Refiller:
         self.archived_notes: RosterNotes = ()  # Of the last recovery. The owner logs the lost ones again.
         self.skips_lost_witnesses = False  # Of the last recovery.
         self.owner_keys: tuple[str, ...] = ()  # Of the last recovery's request.
+        self.accepted_branches: tuple[str, ...] = ()  # Of the last recovery's request.
 
     def has_refilled(self) -> bool:
         """Return whether a refill has finished in this term of leadership."""
@@ -281,14 +283,14 @@ class Refiller:
                 if chains == (own_chain, selected_chain, branches):
                     if refusal is not None:
                         raise refusal
-                    if await self._keep_lost_chain(archived, lost_chains):
+                    if await self._keep_lost_chain(archived, lost_chains, refill):
                         continue
                     self.conflicting_branches = refill.conflicting_branches
                     self._refill_publisher = self._get_publisher()
                     return refill
 
     async def _keep_lost_chain(
-        self, archived: RosterChain | None, lost_chains: Sequence[RosterChain]
+        self, archived: RosterChain | None, lost_chains: Sequence[RosterChain], refill: Refill
     ) -> bool:
         """Keep the first of `lost_chains` with a shard that no known roster names, and return True if any."""
         chain = self.select_chain(archived)
@@ -296,8 +298,9 @@ class Refiller:
         known_keys = {mirror.key for each in known_chains for mirror in each.list_mirrors()}
         for branch in itertools.filterfalse(chain.supersedes_branch, lost_chains):
             for mirror in list_shards(branch):
-                if mirror.key not in known_keys and await self._keep_shard_branch(chain, mirror, branch):
-                    return True
+                with _record_shard_error(chain, mirror, refill):
+                    if mirror.key not in known_keys and await self._keep_shard_branch(chain, mirror, branch):
+                        return True
         return False
 
     def _map_shard_branches(self, archived: RosterChain | None) -> dict[str, RosterChain]:
@@ -342,24 +345,19 @@ class Refiller:
         return await self._keep_shard_branch(chain, mirror, branch)
 
     async def _keep_shard_branch(self, chain: RosterChain, mirror: Mirror, branch: RosterChain) -> bool:
-        """Like `_keep_shard_chain`, unless a former owner key alone can have signed `branch`."""
-        replica = self._replica
+        """Like `_keep_shard_chain`, but raise if a former owner key alone can have signed `branch`."""
         # A shard that the final rosters have left may lack a rotation, and so accept a stolen owner key.
-        final_chain = read_final_chain(replica.store, None)
+        final_chain = read_final_chain(self._replica.store, None)
         has_left = all(each.key != mirror.key for each in chain.list_mirrors()[final_chain.roster.epoch :])
         epoch = find_fork_epoch(final_chain.notes, branch.notes)
-        if has_left and epoch and branch.rosters[epoch - 1].owner_key != chain.roster.owner_key:
-            # That key alone cannot obtain the cosignatures of the log's own witnesses.
-            notes = await fetch_unlogged_checkpoints(replica, chain, mirror)
-            if not any(has_quorum_cosignatures(chain, note) for note in notes):
-                return False
-            # A kept branch halts the log until its newest owner key has signed a supersession.
-            if branch.roster.owner_key not in {*self.owner_keys, *(each.owner_key for each in chain.rosters)}:
-                raise VerificationError(
-                    "roster-fork",
-                    f"{mirror.shard} holds a roster branch that ends with the owner key "
-                    f"{branch.roster.owner_key}; if you have that key, add it to the owner's key_directory",
-                )
+        is_accepted = (
+            branch.head_sha256 in self.accepted_branches
+            or chain.may_read_branch(branch)
+            or chain.supersedes_branch(branch)
+        )
+        has_former_signer = epoch and branch.rosters[epoch - 1].owner_key != chain.roster.owner_key
+        if has_left and has_former_signer and not is_accepted:
+            await verify_branch_provenance(self._replica, chain, mirror, branch, self.owner_keys)
         return await self._keep_shard_chain(mirror, branch)
 
     async def _find_accepted_chain(
@@ -443,7 +441,7 @@ class Refiller:
                             await self._keep_shard_chain(mirror, mirrored)
 
         def list_readable_shards() -> list[Mirror]:
-            return [mirror for mirror in mirrors if mirror.key not in refill.shard_errors]
+            return [mirror for mirror in mirrors if mirror.key not in refill.shard_failures]
 
         # Any number of silent former shards then costs one timeout.
         for error in await asyncio.gather(*map(probe_shard, list_readable_shards()), return_exceptions=True):
@@ -522,4 +520,4 @@ def _record_shard_error(chain: RosterChain, mirror: Mirror, refill: Refill) -> I
     except (AuthorizationError, UnavailableError, VerificationError) as error:
         if mirror == chain.enrolment.mirror:
             raise
-        refill.shard_errors[mirror.key] = error
+        refill.shard_failures[mirror.key] = ShardFailure(mirror, error)

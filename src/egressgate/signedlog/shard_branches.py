@@ -1,16 +1,17 @@
 """Finds what a shard holds after it has refused a log's roster chain (journal/roster-branches.md)."""
 
+from collections.abc import Collection
 from typing import Any
 
-from egressgate.errors import AuthorizationError
-from egressgate.ledger.abandoned_branches import find_fork_epoch
+from egressgate.errors import AuthorizationError, VerificationError
+from egressgate.ledger.abandoned_branches import find_fork_epoch, has_quorum_cosignatures
 from egressgate.ledger.chain import RosterChain, verify_chain
 from egressgate.ledger.roster import Mirror
 from egressgate.signedlog.outbound import Outbound
 from egressgate.signedlog.replica import LogReplica
 from egressgate.tlog.checkpoint import parse_checkpoint
 from egressgate.tlog.merkle import compute_root
-from egressgate.tlog.note import Note, parse_note
+from egressgate.tlog.note import Note, parse_note, verify_signatures
 
 
 async def fetch_shard_chain(outbound: Outbound, chain: RosterChain, mirror: Mirror) -> RosterChain:
@@ -27,7 +28,50 @@ async def fetch_shard_chain(outbound: Outbound, chain: RosterChain, mirror: Mirr
         return verify_chain(max(branches, key=len)).verify_anchor(chain.anchor)
 
 
-async def fetch_unlogged_checkpoints(
+async def verify_branch_provenance(
+    replica: LogReplica[Any],
+    chain: RosterChain,
+    mirror: Mirror,
+    branch: RosterChain,
+    owner_keys: Collection[str],
+) -> None:
+    """Raise `VerificationError` if the thief of an owner key that `chain` revoked can have made `branch`."""
+    notes = await _fetch_unlogged_checkpoints(replica, chain, mirror)
+    # 1. That key alone obtains the cosignatures of neither the log's witnesses nor its current replicas.
+    if not any(has_quorum_cosignatures(chain, note) or _has_replica_quorum(chain, note) for note in notes):
+        reason = "has no lost entry that the log's witnesses or current replica keys cosigned"
+    # 2. A kept branch halts the log until its newest owner key has signed a supersession.
+    elif branch.roster.owner_key not in {*owner_keys, *(each.owner_key for each in chain.rosters)}:
+        reason = "ends with an owner key that the owner's key_directory lacks"
+    else:
+        return
+    raise VerificationError(
+        "roster-fork",
+        f"{mirror.shard} holds a roster branch that a former owner key began, and that {reason}. "
+        f"{_describe_branch(chain, branch)} If you made those changes, pass --accept-branch "
+        f"{branch.head_sha256} instead, which counts its spend, withdrawals and revocations. Otherwise that "
+        "former key is stolen",
+    )
+
+
+def _has_replica_quorum(chain: RosterChain, note: Note) -> bool:
+    return chain.roster.has_replica_quorum(verify_signatures(note, chain.roster.list_replica_keys()))
+
+
+def _describe_branch(chain: RosterChain, branch: RosterChain) -> str:
+    shared_roster = branch.rosters[(find_fork_epoch(chain.notes, branch.notes) or 1) - 1]
+    changed_names = [
+        name
+        for name in ("owner_key", "log_key", "replicas", "auditor_keys", "witnesses", "enrolment")
+        if getattr(branch.roster, name) != getattr(shared_roster, name)
+    ]
+    return (
+        f"Its epochs {shared_roster.epoch + 1} to {branch.roster.epoch} change "
+        f"{', '.join(changed_names) or 'no key'}, and its last owner key is {branch.roster.owner_key}."
+    )
+
+
+async def _fetch_unlogged_checkpoints(
     replica: LogReplica[Any], chain: RosterChain, mirror: Mirror
 ) -> list[Note]:
     """Return the unverified checkpoints of `mirror` that are no prefix of the log."""

@@ -5,6 +5,7 @@ Every step is valid in every state, so any subsequence of a sequence can run.
 
 import datetime
 import json
+import re
 from collections.abc import Callable, Sequence
 from pathlib import Path
 from typing import NamedTuple
@@ -351,8 +352,12 @@ def recover_gate(simulation: Simulation, option: str = "") -> CommandResult:
     arguments = ("gate", "recover", *([f"--{option}"] if option else []))
     key_files = set(simulation.cluster.site_directory.glob("gate-*/keys/*"))
     result = simulation.run_as("owner", *arguments)
-    if oracle.is_model_log_lost and "--skip-model-log" in str(result):
+    # The runbook permits the option in these two cases.
+    if (oracle.is_model_log_lost or not oracle.list_facts("move")) and "--skip-model-log" in str(result):
         result = simulation.run_as("owner", *(arguments := (*arguments, "--skip-model-log")))
+    while (match := re.search(r"--accept-branch (\w+)", str(result))) and match[1] not in arguments:
+        arguments = (*arguments, "--accept-branch", match[1])  # No owner key is stolen here.
+        result = simulation.run_as("owner", *arguments)
     is_waiting = any(text in str(result) for text in ("successor's new keys", "because key_directory"))
     if is_waiting or not key_files.issuperset(simulation.cluster.site_directory.glob("gate-*/keys/*")):
         simulation.cluster.copy_gate_keys()  # The command has named the new files.

@@ -19,7 +19,6 @@ from egressgate.ledger.entries import format_release_key
 from egressgate.ledger.roster import Replica
 from egressgate.ledger.site_ledger import SiteLedger
 from egressgate.owner.client import Owner
-from egressgate.owner.lost_moves import LostMoves
 from egressgate.owner.recovery import build_next_roster
 from egressgate.owner.session import LogSession, fetch_current_ledger, submit_action
 from egressgate.signedlog.store import LogStore
@@ -234,7 +233,7 @@ def test_owner_recovers_with_an_abandoned_roster_and_keeps_its_pause(tmp_path: P
             )
         recovery = await Owner.recover_gate(
             mock.Mock(
-                _fetch_lost_chains=mock.AsyncMock(return_value=LostMoves()),
+                _fetch_lost_chains=mock.AsyncMock(return_value=()),
                 run_operation=lambda run: run(session),
             )
         )

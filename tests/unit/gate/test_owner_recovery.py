@@ -22,7 +22,6 @@ from egressgate.ledger.roster import Mirror
 from egressgate.owner.archive import Archive, CommandCopy
 from egressgate.owner.client import Owner
 from egressgate.owner.limits import LimitChange, submit_limits
-from egressgate.owner.lost_moves import LostMoves
 from egressgate.owner.recovery import Recovery, build_next_roster, recover_log
 from egressgate.owner.session import LogSession, submit_action
 from egressgate.owner.signer import (
@@ -381,7 +380,7 @@ async def test_recovery_reinstates_a_pause_that_only_the_archive_holds(site, ses
     restore_hosts(hosts, backups)
     client = mock.Mock(
         config=mock.Mock(clock_file=None),
-        _fetch_lost_chains=mock.AsyncMock(return_value=LostMoves()),
+        _fetch_lost_chains=mock.AsyncMock(return_value=()),
         run_operation=lambda operation: operation(session),
     )
     assert (await Owner.recover_gate(client)).successor.lost_entry_count == 1
@@ -414,7 +413,7 @@ def test_acknowledged_command_that_only_the_archive_holds_causes_a_successor(
         restore_hosts(site.gates + site.witnesses + site.shards, backups)
         client = mock.Mock(
             config=mock.Mock(clock_file=None),
-            _fetch_lost_chains=mock.AsyncMock(return_value=LostMoves()),
+            _fetch_lost_chains=mock.AsyncMock(return_value=()),
             run_operation=lambda run: run(session),
         )
         for is_first in (True, False):
@@ -475,7 +474,7 @@ def test_successor_repeats_a_command_whose_sequence_number_the_gate_reused(tmp_p
         session = open_session(site, tmp_path)
         client = mock.Mock(
             config=mock.Mock(clock_file=None),
-            _fetch_lost_chains=mock.AsyncMock(return_value=LostMoves()),
+            _fetch_lost_chains=mock.AsyncMock(return_value=()),
             run_operation=lambda run: run(session),
         )
         await site.release_window(1)
@@ -509,7 +508,7 @@ def test_detached_signature_of_a_lost_resume_does_not_end_a_later_stop(tmp_path:
         )
         client = mock.Mock(
             config=mock.Mock(clock_file=None),
-            _fetch_lost_chains=mock.AsyncMock(return_value=LostMoves()),
+            _fetch_lost_chains=mock.AsyncMock(return_value=()),
             run_operation=lambda run: run(session),
         )
         hosts, signatures = site.gates + site.witnesses + site.shards, {}
@@ -731,7 +730,7 @@ def test_successor_keeps_an_unwitnessed_restriction_before_a_lost_raise(
         session = open_session(site, tmp_path)
         client = mock.Mock(
             config=mock.Mock(clock_file=None),
-            _fetch_lost_chains=mock.AsyncMock(return_value=LostMoves()),
+            _fetch_lost_chains=mock.AsyncMock(return_value=()),
             run_operation=lambda run: run(session),
         )
         await site.release_window(1)

@@ -9,7 +9,6 @@ from msgspec.structs import replace
 from egressgate.ledger.commands import ActivateFormat, SetBudget, SetLifetimeCap
 from egressgate.owner.client import Owner
 from egressgate.owner.forfeit import build_forfeit
-from egressgate.owner.lost_moves import LostMoves
 from egressgate.owner.recovery import recover_log
 from egressgate.owner.session import submit_action
 from egressgate.owner.stop import submit_resume
@@ -117,7 +116,7 @@ async def test_earlier_rho_of_a_lost_cap_adds_to_the_spend_of_its_generation(sit
 async def test_repeated_recovery_reports_that_the_successor_is_still_paused(site, session) -> None:
     await lose_release(site)
     client = mock.Mock(
-        _fetch_lost_chains=mock.AsyncMock(return_value=LostMoves()), run_operation=lambda run: run(session)
+        _fetch_lost_chains=mock.AsyncMock(return_value=()), run_operation=lambda run: run(session)
     )
     await Owner.recover_gate(client)
     assert (await Owner.recover_gate(client)).is_stopped
