@@ -24,6 +24,7 @@ Each bug that was found in or after 0.3.0 has its own `bugs/NAME.md`: how it sho
 - [field-quoting](field-quoting.md): Quoting in files with tabs or vertical bars
 - [file-discovery](file-discovery.md): Every file is read once, listed or refused
 - [outcome-files](outcome-files.md): Reading outcome files
+- [reader-rules](reader-rules.md): The reader's corner cases and memory costs
 - [scheduled-releaser](scheduled-releaser.md): The scheduled releaser takes its state from the ledger
 - [framing](framing.md): Never guess where a row starts
 - [cell-cost](cell-cost.md): A cell costs only its own bytes
@@ -48,6 +49,7 @@ Each bug that was found in or after 0.3.0 has its own `bugs/NAME.md`: how it sho
 - [several-machines](several-machines.md): Several machines, not one process per site
 - [own-raft](own-raft.md): A Raft implementation of our own
 - [restart-rule](restart-rule.md): A marker on tmpfs decides whether a restarted replica is trusted
+- [replication-rules](replication-rules.md): The rules and timers of calls, elections, restores and shards
 - [raft-storage](raft-storage.md): Raft storage: identical logs, repaired in place
 - [raft-batching](raft-batching.md): No batching delay in Raft
 - [raft-failure-detection](raft-failure-detection.md): Failure detection: outage against spurious elections and idle cost
@@ -135,6 +137,9 @@ Each bug that was found in or after 0.3.0 has its own `bugs/NAME.md`: how it sho
 ## Checks
 
 - [simulation](simulation.md): Deterministic simulation
+- [simulator-checks](simulator-checks.md): The faults and checks of each simulator
+- [promise-tests](promise-tests.md): The mechanism and tests of each promise, and public incidents
+- [threat-model-details](threat-model-details.md): Each outbound request, and the reasons behind the security page
 - [admin-simulation](admin-simulation.md): Simulating sequences of administrative commands
 - [faults](faults.md): An independent checker, and faults on real processes
 - [separate-machines](separate-machines.md): Faults on separate machines
