@@ -61,7 +61,7 @@ manifests on a cluster, or `OutcomeWriter` on real NFS. The leads on overload an
 - Reading misses [half of NumPy's CPU time](wide-vectors.md#what-misses-the-target) for uncompressed Arrow and values that compress well. A part of one or two rows costs about 4 ms. Scattered units in one fully compressed Arrow batch take quadratic time. Hashing inside the clipping loop needs x86's SHA extensions, and no processor without them was tested. No figure is from a quiet machine, or from more than four cores.
   Scattered units in one large compressed text file, main-table part, or Arrow batch that Zstandard or LZ4 compresses throughout are still quadratic.
 - `plan simulate` takes one `--units` for daily and weekly releases alike. After a change of cadence in mid-week, a merge uses both a week and its days.
-- [A table in the Python API](arrow-data.md) is copied with its unused columns. pandas, Polars, DuckDB and a release from a table were run by hand; the tests use only pyarrow.
+- [A table in the Python API](arrow-data.md) is copied with its unused columns. pandas, Polars, DuckDB and a release from a table were run by hand; the tests use only pyarrow. `write_table` drops a named index of a pandas DataFrame, which `compute_totals` reads as a column.
 - No stored fixture has a tensor part, log format 3 or an optimiser's state.
 - Untried: a part near 5,000 MiB in an object store, and the example's download from GitHub itself. A local server stands in for it.
 
@@ -94,6 +94,7 @@ manifests on a cluster, or `OutcomeWriter` on real NFS. The leads on overload an
 - `recovery_widens_withdrawal` cannot set up. `many_files_exceed_memory_limit` last reached its timeout while deleting its files, on a loaded machine.
 - These simulator checks are lenient: stale merges skip a site that is deferred for a missing file, a destroyed file stays excused after a backup returns it, and an erasure excuses `model verify` for a logged loss.
 - Sites on 0.5.0 could sign a proposal's acceptance, so that `fleet proposals` says `unknown` less often.
+- [Targeted plan proposals](plan-rollout.md) are in no random simulation, and untested across the move of a site and in a large fleet.
 - The docs are about 26,000 words over their aim of 40,000.
 - Earlier reproductions that expect replaced behaviour now fail or cannot set up:
 
