@@ -16,6 +16,7 @@ from pathlib import Path
 import pytest
 
 REPOSITORY = Path(__file__).parents[2]
+RUNTIME_EXTRAS = ("delta", "iceberg", "pkcs11", "postgresql")
 
 
 def run_program(*command, cwd, **variables):
@@ -100,7 +101,7 @@ def test_every_imported_distribution_is_a_declared_dependency():
         distributions[module][0].lower().replace("_", "-")
         for module in modules - sys.stdlib_module_names - {"egressgate"}
     }
-    assert imported and imported <= list_declared_distributions("pkcs11")
+    assert imported and imported <= list_declared_distributions(*RUNTIME_EXTRAS)
 
 
 def list_declared_distributions(*extras: str) -> set[str]:
@@ -113,4 +114,4 @@ def test_lock_file_has_only_pinned_and_hashed_requirements_and_covers_every_extr
     lines = (REPOSITORY / "requirements.lock").read_text().replace("\\\n", "").splitlines()
     for line in lines:
         assert re.fullmatch(r"[\w-]+==[\w.]+( ; [^:]+?)?( +--hash=sha256:[0-9a-f]{64})+", line), line[:80]
-    assert list_declared_distributions("pkcs11", "dev") <= {line.partition("==")[0] for line in lines}
+    assert list_declared_distributions(*RUNTIME_EXTRAS, "dev") <= {line.partition("==")[0] for line in lines}

@@ -19,7 +19,8 @@ from egressgate.cli.common import (
     print_progress,
     print_result,
 )
-from egressgate.errors import InputError, RefusedError, UnavailableError
+from egressgate.cli.window_option import parse_window
+from egressgate.errors import RefusedError, UnavailableError
 from egressgate.releaser.process import prepare_process
 from egressgate.releaser.reports import DryRunReport, Release, ReleaseReport
 from egressgate.releaser.results import Diagnostics
@@ -66,7 +67,7 @@ def release_outcomes(
 
     Running it again is safe: a query that already has a release for the window returns the original.
     """
-    window_date, names = _parse_window(window), query_names or []
+    window_date, names = parse_window(window), query_names or []
 
     async def run_release() -> ReleaseReport | DryRunReport:
         async with _create_client(config) as client:
@@ -108,13 +109,6 @@ def _create_client(config: Path) -> "ReleaseClient":
     from egressgate.releaser.client import ReleaseClient  # --help must not import pyarrow.
 
     return ReleaseClient.from_config_file(config)
-
-
-def _parse_window(text: str) -> datetime.date:
-    try:
-        return datetime.datetime.strptime(text, "%Y-%m-%d").date()
-    except ValueError:
-        raise InputError(f"--window must be a date in the form YYYY-MM-DD, not {text!r}") from None
 
 
 def _print_unsubmitted(

@@ -63,7 +63,7 @@ class OutcomeWriter:
         tables: Mapping[str, Mapping[str, Mapping[str, Any]]] | None = None,
     ) -> None:
         self._tables: TableSchemas = UNSET if tables is None else convert_table_schemas(tables)
-        self._day = _open_day(directory, f"{window:%Y-%m-%d}")
+        self._day = open_day(directory, f"{window:%Y-%m-%d}")
         self.directory: OutcomePath = self._day.directory
 
     def write_rows(
@@ -187,7 +187,7 @@ def _transpose_columns(columns: dict[str, Any]) -> Iterator[dict[str, Any]]:
     return (dict(zip(columns, cells, strict=True)) for cells in zip(*columns.values(), strict=True))
 
 
-def _open_day(location: str | os.PathLike[str], day_name: str) -> LocalDay | StoreDay:
+def open_day(location: str | os.PathLike[str], day_name: str) -> LocalDay | StoreDay:
     check_location(location)
     if is_url(location):
         store, location = resolve_location(location)

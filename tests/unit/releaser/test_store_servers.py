@@ -11,11 +11,14 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import obstore
+import pyarrow as pa
 import pytest
 
 from benchmarks import workload
 from egressgate.errors import FileChangedError, InputError, NotFoundError
 from egressgate.releaser import OutcomeWriter, seal_outcomes
+from egressgate.releaser.importing.day_import import import_outcomes
+from egressgate.releaser.importing.extras import create_delta_source, create_iceberg_source
 from egressgate.releaser.sources.files import find_outcome_files
 from egressgate.releaser.sources.locations import resolve_location
 from egressgate.releaser.totals import compute_totals
@@ -149,3 +152,26 @@ def test_shared_access_signature_in_the_query_authorizes(server: StoreServer, di
     token = "".join(f"&{name}={value}" for name, value in fields.items() if value)
     store, _ = resolve_location(re.sub("dummy:[^@]*", "dummy", server.url_template.format(directory)) + token)
     assert list(map(store.read_file, store.list_files(directory))) == [b"abc"]
+
+
+def test_day_of_a_delta_table_is_imported(server: StoreServer, directory: str, tmp_path: Path) -> None:
+    window = datetime.date(2020, 2, 10)
+    pytest.importorskip("deltalake").write_deltalake(root := tmp_path / "table", pa.table({"day": [window]}))
+    for path in filter(Path.is_file, root.rglob("*")):
+        upload_object(server, f"{directory}/{path.relative_to(root)}", path.read_bytes())
+    source = create_delta_source(server.url_template.format(directory))
+    assert import_outcomes(source, window, "day", str(tmp_path / "outcomes")).row_count == 1
+
+
+@pytest.mark.parametrize("server", ["s3"], indirect=True)
+def test_day_of_an_iceberg_table_is_imported(server: StoreServer, directory: str) -> None:
+    window, port = datetime.date(2020, 2, 10), re.findall(r":(\d+)&", server.url_template)[0]
+    properties = {"s3.access-key-id": "dummy", "s3.secret-access-key": SECRET_KEY, "s3.region": "us-east-1"}
+    properties |= {"s3.endpoint": f"http://127.0.0.1:{port}", "warehouse": f"s3://{directory}"}
+    catalog = pytest.importorskip("pyiceberg.catalog").load_catalog("lake", type="in-memory", **properties)
+    catalog.create_namespace("legal")
+    table = catalog.create_table("legal.tasks", (rows := pa.table({"day": [window]})).schema)
+    table.append(rows)
+    source = create_iceberg_source(server.url_template.format(table.metadata_location.removeprefix("s3://")))
+    report = import_outcomes(source, window, "day", server.url_template.format(f"{directory}/outcomes"))
+    assert (report.row_count, report.is_sealed) == (1, True)

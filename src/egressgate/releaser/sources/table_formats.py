@@ -39,7 +39,8 @@ _DATA_PATHS_BY_METADATA_DIRECTORY = {
 }
 _EXPORT_ADVICE = (
     "whose files include superseded and deleted rows; "
-    "export the current rows to Parquet with the table's own library"
+    "run `egressgate outcomes import` with --delta or --iceberg for those formats, "
+    "or export the current rows to Parquet with the table's own library"
 )
 
 

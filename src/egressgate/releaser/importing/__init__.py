@@ -1,0 +1,1 @@
+"""Copies one day of a Delta Lake, Iceberg or PostgreSQL table into a sealed day."""

@@ -1,0 +1,42 @@
+"""Loads the reader of a source, whose library is an optional extra of the same name."""
+
+import importlib
+import os
+from functools import partial
+from typing import Literal
+
+from egressgate.errors import InputError
+from egressgate.releaser.importing.source import TableSource
+from egressgate.releaser.sources.locations import is_url
+from egressgate.transport.redaction import redact_url
+
+
+def create_delta_source(uri: str) -> TableSource:
+    return _create_source("delta", f"Delta Lake table {_describe_location(uri)}", uri)
+
+
+def create_iceberg_source(table: str, catalog_name: str | None = None) -> TableSource:
+    name = _describe_location(table) if "/" in table else table
+    suffix = f" in catalog {catalog_name}" if catalog_name else ""
+    return _create_source("iceberg", f"Iceberg table {name}{suffix}", table, catalog_name)
+
+
+def create_postgresql_source(uri: str, table: str) -> TableSource:
+    suffix = f" in {redact_url(uri)}" if is_url(uri) else ""
+    return _create_source("postgresql", f"PostgreSQL table {table}{suffix}", uri, table)
+
+
+def _describe_location(location: str) -> str:
+    return redact_url(location).rstrip("/") if is_url(location) else os.path.realpath(location)
+
+
+def _create_source(
+    extra: Literal["delta", "iceberg", "postgresql"], name: str, *arguments: str | None
+) -> TableSource:
+    try:
+        module = importlib.import_module(f"{__package__}.{extra}")
+    except ImportError as error:
+        raise InputError(
+            f"this source needs the package {error.name}; run: pip install 'egressgate[{extra}]'"
+        ) from None
+    return TableSource(name, partial(module.open_snapshot, *arguments))

@@ -1,0 +1,136 @@
+"""Reads an Iceberg table. pyiceberg plans the scan and maps each file's columns to the table's.
+
+Its own readers hold whole files in memory, so this module decodes Parquet one batch at a time.
+"""
+
+import logging
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import contextmanager
+from pathlib import Path
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
+from pyiceberg import expressions
+from pyiceberg.catalog import load_catalog
+from pyiceberg.io.pyarrow import (
+    ArrowScan,
+    _get_column_projection_values,
+    _read_all_delete_files,
+    _to_requested_schema,
+    pyarrow_to_schema,
+    schema_to_pyarrow,
+)
+from pyiceberg.manifest import FileFormat
+from pyiceberg.schema import Schema
+from pyiceberg.table import FileScanTask, StaticTable, Table
+
+from egressgate.errors import InputError
+from egressgate.releaser.importing.source import Comparison, TableSnapshot, choose_batch_row_count
+from egressgate.releaser.importing.store_options import split_store_options
+
+_READ_BUFFER_SIZE_BYTES = 2**20  # For each column.
+_PREDICATES: dict[str, Callable[..., expressions.BooleanExpression]] = {
+    ">": expressions.GreaterThan,
+    ">=": expressions.GreaterThanOrEqual,
+    "<": expressions.LessThan,
+    "!=": expressions.NotEqualTo,
+}
+_PROPERTIES_BY_STORE_OPTION = {
+    "access_key_id": "s3.access-key-id",
+    "secret_access_key": "s3.secret-access-key",
+    "token": "s3.session-token",
+    "region": "s3.region",
+    "skip_signature": "s3.anonymous",
+    "endpoint_url": "s3.endpoint",
+}
+
+logging.getLogger("pyiceberg").addHandler(logging.NullHandler())  # Its warnings can quote credentials.
+
+
+@contextmanager
+def open_snapshot(name: str, catalog_name: str | None) -> Iterator[TableSnapshot]:
+    table = _load_table(name, catalog_name)  # It stays at this snapshot.
+
+    def read_schema(columns: list[str]) -> pa.Schema:
+        return schema_to_pyarrow(table.schema().select(*columns), include_field_ids=False)
+
+    def read_rows(
+        columns: list[str], window_column: str, comparisons: Sequence[Comparison]
+    ) -> Iterator[pa.RecordBatch]:
+        scan, schema = table.scan(selected_fields=tuple(columns)), read_schema(columns)
+        time_suffix = ""
+        if pa.types.is_timestamp(window_type := schema.field(window_column).type):
+            time_suffix = "T00:00:00+00:00" if window_type.tz else "T00:00:00"
+        for operator, day in comparisons:
+            scan = scan.filter(_PREDICATES[operator](window_column, day + time_suffix))
+        for task in scan.plan_files():
+            for batch in _read_file(table, scan.projection(), task):
+                yield batch.cast(schema)
+
+    column_names = [field.name for field in table.schema().fields]
+    yield TableSnapshot(
+        str(table.metadata.current_snapshot_id or "none"), column_names, read_schema, read_rows
+    )
+
+
+def _load_table(name: str, catalog_name: str | None) -> Table:
+    if catalog_name is not None or not ("/" in name or Path(name).exists()):
+        return load_catalog(catalog_name).load_table(name)
+    location, options = split_store_options(name)
+    if options and not location.startswith("s3:"):
+        raise InputError(
+            "--iceberg accepts no URL but s3://; name a table of another store through its catalog"
+        )
+    properties = {key: options[each] for each, key in _PROPERTIES_BY_STORE_OPTION.items() if each in options}
+    return StaticTable.from_metadata(location, properties)
+
+
+def _read_file(table: Table, schema: Schema, task: FileScanTask) -> Iterator[pa.RecordBatch]:
+    if task.file.file_format != FileFormat.PARQUET:
+        yield from ArrowScan(table.metadata, table.io, schema, expressions.AlwaysTrue()).to_record_batches(
+            [task]
+        )
+        return
+    has_microseconds = table.format_version <= 2
+    with table.io.new_input(task.file.file_path).open() as stream:
+        file = pq.ParquetFile(
+            stream, buffer_size=_READ_BUFFER_SIZE_BYTES, pre_buffer=False, page_checksum_verification=True
+        )
+        file_schema = pyarrow_to_schema(
+            file.schema_arrow, table.name_mapping(), has_microseconds, table.format_version
+        )
+        partition_values = _get_column_projection_values(
+            task.file, schema, table.schema(), table.specs()[task.file.spec_id], file_schema.field_ids
+        )
+        file_schema = Schema(*(field for field in file_schema.fields if field.field_id in schema.field_ids))
+        batches = _read_row_groups(file, [field.name for field in file_schema.fields])
+        deletes = _read_all_delete_files(table.io, [task]).get(task.file.file_path)
+        for batch in _remove_deleted_rows(batches, deletes, file.metadata.num_rows) if deletes else batches:
+            yield _to_requested_schema(
+                schema,
+                file_schema,
+                batch,
+                downcast_ns_timestamp_to_us=has_microseconds,
+                projected_missing_fields=partition_values,
+                allow_timestamp_tz_mismatch=True,
+            )
+
+
+def _read_row_groups(file: pq.ParquetFile, columns: list[str]) -> Iterator[pa.RecordBatch]:
+    for index in range(file.num_row_groups):
+        group = file.metadata.row_group(index)
+        row_count = choose_batch_row_count(group.total_byte_size / max(1, group.num_rows))
+        yield from file.iter_batches(row_count, [index], columns)
+
+
+def _remove_deleted_rows(
+    batches: Iterator[pa.RecordBatch], deletes: list[pa.ChunkedArray], row_count: int
+) -> Iterator[pa.RecordBatch]:
+    is_current = np.ones(row_count, bool)
+    for positions in deletes:
+        is_current[positions.to_numpy()] = False
+    offset = 0
+    for batch in batches:
+        yield batch.filter(is_current[offset : offset + len(batch)])
+        offset += len(batch)

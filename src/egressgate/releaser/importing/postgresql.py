@@ -1,0 +1,100 @@
+"""Reads a PostgreSQL table or view through ADBC, in one read-only transaction."""
+
+import os
+import re
+from collections.abc import Iterator, Sequence
+from contextlib import contextmanager, suppress
+from typing import Any
+
+import pyarrow as pa
+from adbc_driver_manager.dbapi import Cursor, NotSupportedError, ProgrammingError
+from adbc_driver_postgresql.dbapi import connect
+
+from egressgate.errors import InputError
+from egressgate.releaser.importing.postgresql_types import COLUMNS_QUERY, PostgresColumn
+from egressgate.releaser.importing.source import Comparison, TableSnapshot, build_sql_predicate
+
+_CONNECT_TIMEOUT_SECONDS = 30
+# libpq would take the rest of a password with a literal / or @ for a host, and send it to a name server.
+_URI = re.compile(r"postgres(ql)?://([^/@]*@)?[^@?]*(\?\w+=.*)?", re.DOTALL)
+# The settings of a role or a database must change neither the day's bounds nor any cell's text.
+_SETTINGS = {
+    "client_encoding": "UTF8",
+    "TimeZone": "UTC",
+    "DateStyle": "ISO",
+    "IntervalStyle": "postgres",
+    "extra_float_digits": "3",
+}
+_TABLE_QUERY = """
+    SELECT format('%I.%I', nspname, relname),
+        relkind IN ('r', 'p', 'v') AND has_table_privilege(pg_class.oid, 'SELECT')
+    FROM pg_class JOIN pg_namespace ON pg_namespace.oid = relnamespace
+    WHERE relkind IN ('r', 'p', 'v', 'm', 'f') AND
+"""
+_TABLE_CONDITIONS = (  # The exact spelling precedes SQL's quoting and case folding.
+    "nspname || '.' || relname = $1",
+    "relname::text = $1 AND pg_table_is_visible(pg_class.oid)",
+    "pg_class.oid = to_regclass($1)",
+)
+
+
+@contextmanager
+def open_snapshot(uri: str, table_name: str) -> Iterator[TableSnapshot]:
+    if not _URI.fullmatch(uri):
+        raise InputError(
+            "--sql must be a URI such as postgresql://HOST/DATABASE, "
+            "with each / and @ of a user name or password percent-encoded"
+        )
+    os.environ.setdefault("PGCONNECT_TIMEOUT", str(_CONNECT_TIMEOUT_SECONDS))
+    with connect(uri, autocommit=True) as connection, connection.cursor() as cursor:
+        for setting, value in _SETTINGS.items():
+            cursor.execute(f"SET {setting} = '{value}'")
+        table, is_lockable = _find_table(cursor, table_name)
+        _begin_transaction(cursor, table, is_lockable)
+        ((version,),) = _fetch_rows(cursor, "SELECT txid_current_snapshot()::text")
+        table_columns = {row[0]: PostgresColumn(*row) for row in _fetch_rows(cursor, COLUMNS_QUERY, table)}
+
+        def select_rows(columns: list[str], clauses: str) -> pa.RecordBatchReader:
+            expressions = ", ".join(table_columns[name].build_expression() for name in columns)
+            cursor.execute(f"SELECT {expressions} FROM {table} {clauses}")
+            return cursor.fetch_record_batch()
+
+        def convert_batch(batch: pa.RecordBatch) -> pa.RecordBatch:
+            names = batch.schema.names
+            return pa.record_batch([table_columns[name].convert_values(batch[name]) for name in names], names)
+
+        def read_schema(columns: list[str]) -> pa.Schema:
+            schema = select_rows(columns, "LIMIT 0").read_all().schema
+            return convert_batch(pa.record_batch([pa.nulls(0, each) for each in schema.types], schema)).schema
+
+        def read_rows(
+            columns: list[str], window_column: str, comparisons: Sequence[Comparison]
+        ) -> Iterator[pa.RecordBatch]:
+            predicate, limit = build_sql_predicate(window_column, comparisons), "ALL" if comparisons else 100
+            return map(convert_batch, select_rows(columns, f"WHERE {predicate} LIMIT {limit}"))
+
+        yield TableSnapshot(version, list(table_columns), read_schema, read_rows)
+
+
+def _fetch_rows(cursor: Cursor, query: str, *parameters: str) -> list[tuple[Any, ...]]:
+    cursor.execute(query, parameters or None)
+    return cursor.fetchall()
+
+
+def _find_table(cursor: Cursor, name: str) -> tuple[str, bool]:
+    """Return the table's name as the server quotes it, and whether LOCK TABLE accepts it."""
+    for condition in _TABLE_CONDITIONS:
+        with suppress(NotSupportedError, ProgrammingError):  # to_regclass raises them for an invalid name.
+            for table, is_lockable in _fetch_rows(cursor, _TABLE_QUERY + condition, name):
+                return table, is_lockable
+    raise InputError(f"--table {name!r} is no table or view of the database; write SCHEMA.NAME or NAME")
+
+
+def _begin_transaction(cursor: Cursor, table: str, is_lockable: bool) -> None:
+    """Lock `table` before the snapshot is taken. After TRUNCATE, an earlier snapshot would see no rows."""
+    if is_lockable:
+        cursor.execute("BEGIN ISOLATION LEVEL REPEATABLE READ, READ ONLY")
+        cursor.execute(f"LOCK TABLE {table} IN ACCESS SHARE MODE")
+    else:  # A query takes the same lock. The one statement that reads the rows then has a later snapshot.
+        cursor.execute("BEGIN ISOLATION LEVEL READ COMMITTED, READ ONLY")
+        _fetch_rows(cursor, f"SELECT 1 FROM {table} LIMIT 0")

@@ -1,0 +1,65 @@
+"""Reports a library's failure without its message, which can quote a cell, a partition or a password."""
+
+import re
+from collections.abc import Iterator
+from contextlib import contextmanager
+
+from egressgate.errors import EgressGateError, InputError, UnavailableError
+
+# Each cause has a pattern for the library's exception type and message. The first match decides.
+_INPUT_CAUSES = {
+    "it has equality deletes, which pyiceberg cannot apply; compact it, as with Spark's rewrite_data_files "
+    "and its option remove-dangling-deletes": "equality delete",
+    "authentication failed": "authentication failed|no password supplied|unauthorized|OAuthError",
+    "the server's pg_hba.conf does not admit this client": r"pg_hba\.conf",
+    "the role does not exist": 'role ".*" does not exist',
+    "the database does not exist": 'database ".*" does not exist',
+    "the URI is invalid; percent-encode its special characters": (
+        "percent-encoded|in URI|URI query parameter|connection option|invalid port"
+    ),
+    "permission is denied": "permission ?(denied|error)|access.?denied|forbidden",
+    "its catalog is not configured; set it in .pyiceberg.yaml or PYICEBERG_CATALOG__NAME__URI, "
+    "or name the table's metadata file": "URI missing",
+    "it has no metadata/version-hint.text; name its current *.metadata.json, or its name in a catalog": (
+        r"version-hint\.text"
+    ),
+    "there is no such table": "TableNotFound|NoSuch(Table|Namespace)|Invalid table location",
+    "it uses a feature that the library does not support": "DeltaProtocolError|unsupported|NotImplemented",
+    "the TLS certificate or mode is not accepted": "certificate|does not support SSL",
+}
+_TRANSIENT_CAUSES = {
+    "the server is unreachable": "connection refused|Is the server running|error sending request",
+    "the host name does not resolve": "translate host name|resolve host|NameResolutionError",
+    "a timeout expired": "timeout|timed out",
+    "the connection was lost": "closed the connection|terminating connection|connection (reset|aborted)",
+    "the server cancelled the query": "canceling statement",
+    "the server accepts no connection now": "the database system is|too many (clients|connections)",
+}
+_FILE_CAUSES = {
+    "one of its files is missing": "(?<!bytes )not ?found|no such file",
+    "one of its files is damaged": "parquet|thrift|corrupt|json|avro|ValidationError",
+    "the query failed; the server's log has the cause": r"\[libpq\]|SQLSTATE",
+}
+
+
+@contextmanager
+def convert_source_errors(source_name: str) -> Iterator[None]:
+    try:
+        yield
+    except EgressGateError:
+        raise
+    except Exception as error:  # deltalake raises this class itself.
+        raise _convert_error(f"cannot read {source_name}", error) from None
+
+
+def _convert_error(prefix: str, error: Exception) -> EgressGateError:
+    text = f"{type(error).__name__}: {error}"
+    if match := re.search(r"^NotInstalledError.*(pyiceberg\[[\w-]+\])", text):
+        return InputError(f"{prefix}: its catalog needs another package; run: pip install '{match[1]}'")
+    sqlstate = getattr(error, "sqlstate", None)
+    detail = f"SQLSTATE {sqlstate}" if sqlstate else type(error).__name__
+    for cause, pattern in (_INPUT_CAUSES | _TRANSIENT_CAUSES | _FILE_CAUSES).items():
+        if re.search(pattern, text, re.IGNORECASE):
+            error_class = UnavailableError if cause in _TRANSIENT_CAUSES else InputError
+            return error_class(f"{prefix}: {cause} ({detail})")
+    return InputError(f"{prefix}: {detail}; its message is omitted, because it may quote a cell or password")

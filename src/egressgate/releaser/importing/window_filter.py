@@ -1,0 +1,78 @@
+"""Which rows belong to a day. A value with a time zone is converted to UTC, and any other is taken as is."""
+
+import datetime
+from collections.abc import Iterable
+
+import pyarrow as pa
+import pyarrow.compute as pc
+
+from egressgate.errors import InputError
+from egressgate.releaser.importing.source import Comparison
+
+_DATE_PATTERN = r"^\d{4}-\d\d-\d\d"
+_OFFSET_PATTERN = (
+    r"^.{10}[Tt ](?P<hours>\d\d):(?P<minutes>\d\d)[:.,\d]* ?"
+    r"(?P<sign>[+-])(?P<offset_hours>\d\d):?(?P<offset_minutes>\d\d|)"
+)
+_MINUTES_PER_DAY = 24 * 60
+
+
+class WindowFilter:
+    """A source applies `comparisons` to skip partitions and files. `select_rows` makes the exact choice."""
+
+    def __init__(self, window: datetime.date, field: pa.Field) -> None:
+        if window.year in (datetime.MINYEAR, datetime.MAXYEAR):
+            raise InputError(f"--window {window} is out of range")
+        self._window, self._column = window, field.name
+        value_type = field.type.value_type if pa.types.is_dictionary(field.type) else field.type
+        self.is_text = value_type in (pa.string(), pa.large_string(), pa.string_view())
+        if not (self.is_text or pa.types.is_date(value_type) or pa.types.is_timestamp(value_type)):
+            raise InputError(
+                f"--window-column {field.name!r} has type {value_type}, not a date, a timestamp or text"
+            )
+        # A UTC offset can move a text from an adjacent date into the window, but not if it is only a date.
+        offsets = ((">", -1), ("!=", 1), ("<", 2)) if self.is_text else ((">=", 0), ("<", 1))
+        self.comparisons: list[Comparison] = [(sign, self._format_day(offset)) for sign, offset in offsets]
+
+    def select_rows(self, batch: pa.RecordBatch) -> pa.RecordBatch:
+        values = batch[self._column]
+        if self.is_text:
+            mask = self._match_texts(values.cast(pa.string()))
+        else:
+            if pa.types.is_timestamp(values.type):
+                values = values.cast(pa.timestamp(values.type.unit))  # Arrow stores UTC.
+            mask = pc.equal(values.cast(pa.date32()), self._window)
+        return batch if mask.true_count == len(batch) else batch.filter(mask)
+
+    def check_text_format(self, sample: Iterable[pa.RecordBatch]) -> None:
+        """Raise InputError if the first value has another date format, under which every day is empty."""
+        for batch in sample:
+            if len(texts := batch[self._column].cast(pa.string()).drop_null()):
+                if pc.match_substring_regex(texts, _DATE_PATTERN).true_count:
+                    return
+                raise InputError(
+                    f"--window-column {self._column!r} has text that does not start with YYYY-MM-DD"
+                )
+
+    def _format_day(self, offset_days: int) -> str:
+        return (self._window + datetime.timedelta(offset_days)).isoformat()
+
+    def _match_texts(self, texts: pa.Array) -> pa.Array:
+        def match_day(offset_days: int) -> pa.Array:
+            return pc.starts_with(texts, self._format_day(offset_days))
+
+        def parse_minutes(prefix: str) -> pa.Array:
+            hours, minutes = (
+                pc.ascii_lpad(pc.struct_field(fields, prefix + name), 2, "0").cast(pa.int64())
+                for name in ("hours", "minutes")
+            )
+            return pc.add(pc.multiply(hours, 60), minutes)
+
+        if not pc.match_substring_regex(texts, _OFFSET_PATTERN).true_count:
+            return match_day(0)
+        fields = pc.extract_regex(texts, _OFFSET_PATTERN)
+        signs = pc.if_else(pc.equal(pc.struct_field(fields, "sign"), "+"), 1, -1)
+        utc_minutes = pc.subtract(parse_minutes(""), pc.multiply(signs, parse_minutes("offset_")))
+        utc_minutes = utc_minutes.fill_null(0)
+        mask = pc.if_else(pc.less(utc_minutes, 0), match_day(1), match_day(0))
+        return pc.if_else(pc.less(utc_minutes, _MINUTES_PER_DAY), mask, match_day(-1))

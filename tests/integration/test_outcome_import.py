@@ -1,0 +1,579 @@
+"""`outcomes import`, on real Delta Lake and Iceberg tables and a real PostgreSQL server."""
+
+import datetime
+import os
+import signal
+import subprocess
+import sys
+import uuid
+from concurrent.futures import ThreadPoolExecutor
+from decimal import Decimal
+from pathlib import Path
+
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+from adbc_driver_postgresql.dbapi import connect
+from deltalake import DeltaTable, write_deltalake
+from pyiceberg.catalog import load_catalog
+from pyiceberg.manifest import DataFileContent
+from pyiceberg.types import LongType
+
+from egressgate.errors import ConflictError, InputError
+from egressgate.privacy.plan import parse_plan_toml
+from egressgate.releaser import OutcomeWriter, compute_totals
+from egressgate.releaser.importing import day_import, extras
+from egressgate.releaser.importing.day_import import import_outcomes
+from tests.support.cluster import TODAY, run_cli, wait_until
+from tests.support.lakehouse import commit_delete_file, commit_deletion_vector
+from tests.support.object_store import serve_object_store
+from tests.support.postgres_server import (
+    PASSWORD,
+    execute_statements,
+    find_program_directory,
+    run_postgres_server,
+)
+
+WINDOW = datetime.date(2020, 2, 10)
+ONE_DAY = datetime.timedelta(days=1)
+SECRET_CELL = "confidential-cell"
+COUNT_PLAN = 'privacy_unit = "unit"\n[[query]]\nname = "count"\nkind = "count"\nclip_norm = 2.0\n'
+
+
+class DeltaFixture:
+    def __init__(self, directory):
+        self.path = directory / "delta"
+        self.arguments = ("--delta", self.path)
+
+    def append_rows(self, rows, partition_column=None):
+        write_deltalake(self.path, rows, mode="append", partition_by=partition_column)
+
+    def create_source(self):
+        return extras.create_delta_source(str(self.path))
+
+
+class IcebergFixture:
+    def __init__(self, directory):
+        self.path, self.catalog_uri = directory / "iceberg", f"sqlite:///{directory}/catalog.db"
+        self.table = None
+
+    @property
+    def arguments(self):
+        return "--iceberg", self.table.metadata_location
+
+    def append_rows(self, rows, partition_column=None):
+        if self.table is None:
+            catalog = load_catalog("lake", uri=self.catalog_uri, warehouse=str(self.path))
+            catalog.create_namespace("legal")
+            self.table = catalog.create_table("legal.tasks", rows.schema)
+            if partition_column:
+                self.table.update_spec().add_identity(partition_column).commit()
+        self.table.append(rows)
+
+    def create_source(self):
+        return extras.create_iceberg_source(self.table.metadata_location)
+
+
+class PostgresFixture:
+    def __init__(self, uri):
+        self.uri, self.name = uri, f"table_{uuid.uuid4().hex}"
+        self.arguments = ("--sql", uri, "--table", self.name)
+
+    def append_rows(self, rows, partition_column=None):
+        with connect(self.uri, autocommit=True) as connection, connection.cursor() as cursor:
+            cursor.adbc_ingest(self.name, rows, mode="create_append")
+
+    def create_source(self):
+        return extras.create_postgresql_source(self.uri, self.name)
+
+
+@pytest.fixture(scope="module")
+def postgres_uri():
+    if (directory := find_program_directory()) is None:
+        pytest.skip("PostgreSQL's server is not installed")
+    with run_postgres_server(directory) as uri:
+        yield uri
+
+
+@pytest.fixture
+def delta(tmp_path):
+    return DeltaFixture(tmp_path)
+
+
+@pytest.fixture
+def iceberg(tmp_path):
+    return IcebergFixture(tmp_path)
+
+
+@pytest.fixture
+def postgres(postgres_uri):
+    return PostgresFixture(postgres_uri)
+
+
+@pytest.fixture(params=["delta", "iceberg", "postgres"])
+def table(request):
+    return request.getfixturevalue(request.param)
+
+
+@pytest.fixture
+def day_directory(tmp_path):
+    return tmp_path / "outcomes" / str(WINDOW)
+
+
+@pytest.fixture
+def import_day(day_directory):
+    def import_source(source, window_column="day", **options):
+        return import_outcomes(source, WINDOW, window_column, str(day_directory.parent), **options)
+
+    return import_source
+
+
+def build_rows(units, day=WINDOW):
+    return pa.table({"unit": list(units), "day": [day] * len(units)})
+
+
+def build_arguments(day_directory, *source_arguments):
+    options = ("--window", day_directory.name, "--window-column", "day", "--output", day_directory.parent)
+    return ["outcomes", "import", *map(str, (*options, *source_arguments))]
+
+
+def read_units(day_directory):
+    return sorted(pq.read_table(day_directory / "import.parquet")["unit"].to_pylist())
+
+
+def read_files(directory):
+    return {path: path.read_bytes() for path in directory.rglob("*") if path.is_file()}
+
+
+def count_rows(location, plan=COUNT_PLAN):
+    return compute_totals(parse_plan_toml(plan.encode()), location).diagnostics.row_count
+
+
+def build_boundary_times(time_zone):
+    start, step = datetime.datetime(2020, 2, 10), datetime.timedelta(microseconds=1)
+    times = [start - step, start, start + ONE_DAY - step, start + ONE_DAY, None]
+    return pa.array(times).cast(pa.timestamp("us", time_zone))
+
+
+WINDOW_COLUMNS = {  # Only the values at indexes 1 and 2 are in the window.
+    "date": [WINDOW - ONE_DAY, WINDOW, WINDOW, WINDOW + ONE_DAY, None],
+    "timestamp": build_boundary_times(None),
+    "timestamp with zone": build_boundary_times("UTC"),
+    "date text": ["2020-02-09", "2020-02-10", "2020-02-10", "2020-02-11", None],
+    "time text": ["2020-02-09 23:59:59", "2020-02-10 00:00", "2020-02-10T23:59:59.9Z", "2020-02-11T00:00Z"],
+    "offset text": [
+        "2020-02-10T05:29:59+05:30",
+        "2020-02-09 19:00:00-05",
+        "2020-02-11T05:29:59.999+0530",
+        "2020-02-10T19:00-05:00",
+        None,
+        "2020-02-11",
+    ],
+}
+
+
+@pytest.mark.parametrize("kind", WINDOW_COLUMNS)
+def test_window_is_the_utc_day(table, kind, import_day, day_directory):
+    values = WINDOW_COLUMNS[kind]
+    table.append_rows(pa.table({"unit": range(len(values)), "Created At": values}))
+    report = import_day(table.create_source(), "created at")
+    assert (report.row_count, report.warnings, read_units(day_directory)) == (2, [], [1, 2])
+    assert count_rows(day_directory) == 2
+
+
+@pytest.mark.parametrize("table", ["delta", "iceberg"], indirect=True)
+@pytest.mark.parametrize("kind", ["date", "date text", "timestamp with zone"])
+def test_other_partitions_are_not_read(table, kind, import_day, day_directory):
+    table.append_rows(pa.table({"unit": range(5), "day": WINDOW_COLUMNS[kind]}), "day")
+    other_paths = [path for path in table.path.rglob("*.parquet") if str(WINDOW) not in path.parent.name]
+    assert len(other_paths) == 3
+    for path in other_paths:
+        path.unlink()
+    import_day(table.create_source())
+    assert read_units(day_directory) == [1, 2]
+
+
+@pytest.mark.parametrize("day", [WINDOW + ONE_DAY, "2020-03-01"])
+def test_empty_day_is_sealed_with_a_warning(table, day, import_day, day_directory):
+    table.append_rows(build_rows([1], day))
+    report = import_day(table.create_source())
+    assert report.is_sealed and "no row" in report.warnings[0]
+    assert count_rows(day_directory) == 0
+
+
+@pytest.mark.parametrize(
+    ("day", "column", "message"),
+    [
+        ("10/02/2020", "day", "YYYY-MM-DD"),
+        (20200210, "day", "has type int64"),
+        (WINDOW, "absent", "no column"),
+    ],
+)
+def test_unusable_window_column_is_refused(table, day, column, message, import_day, day_directory):
+    table.append_rows(build_rows([1], day))
+    with pytest.raises(InputError, match=message):
+        import_day(table.create_source(), column)
+    assert not read_files(day_directory)
+
+
+def test_only_selected_columns_are_copied(table, import_day, day_directory):
+    rows = pa.table({"note": [SECRET_CELL], "unit": [1], "vector": [[0.5, 2.0]], "day": [WINDOW]})
+    table.append_rows(rows)
+    import_day(table.create_source(), columns=["vector", "UNIT"])
+    assert pq.read_table(day_directory / "import.parquet").to_pylist() == rows.drop("note").to_pylist()
+
+
+def test_commit_during_an_import_is_not_seen(table, import_day, day_directory, monkeypatch):
+    def read_after_commit(*arguments, read_day=day_import._read_day):
+        table.append_rows(build_rows([2]))
+        return read_day(*arguments)
+
+    table.append_rows(build_rows([1]))
+    monkeypatch.setattr(day_import, "_read_day", read_after_commit)
+    import_day(table.create_source())
+    assert read_units(day_directory) == [1]
+
+
+def test_delta_deletes_and_deletion_vectors_apply(delta, import_day, day_directory):
+    delta.append_rows(
+        pa.concat_tables([build_rows(range(9), WINDOW - ONE_DAY), build_rows(range(9, 50_000))])
+    )
+    commit_deletion_vector(delta.path, list(range(0, 40_000, 2)))
+    import_day(delta.create_source(), should_seal=False)
+    (path,) = delta.path.glob("*.parquet")  # write_deltalake does not keep the order of rows.
+    expected_units = sorted(set(range(9, 50_000)) - set(pq.read_table(path)["unit"][:40_000:2].to_pylist()))
+    assert read_units(day_directory) == expected_units
+    DeltaTable(delta.path).delete(f"unit > {expected_units[1]}")
+    import_day(delta.create_source())
+    assert read_units(day_directory) == expected_units[:2]
+
+
+def test_iceberg_position_deletes_apply(iceberg, import_day, day_directory):
+    iceberg.append_rows(build_rows(range(50_000)))
+    (task,) = iceberg.table.scan().plan_files()
+    for positions in (range(0, 50_000, 2), [1, 2]):
+        rows = pa.table({"file_path": [task.file.file_path] * len(positions), "pos": positions})
+        commit_delete_file(iceberg.table, rows, DataFileContent.POSITION_DELETES)
+    import_day(iceberg.create_source())
+    assert read_units(day_directory) == list(range(3, 50_000, 2))
+
+
+def test_iceberg_equality_deletes_are_refused_by_name(iceberg, import_day, day_directory):
+    iceberg.append_rows(build_rows([1, 2]))
+    commit_delete_file(iceberg.table, pa.table({"unit": [1]}), DataFileContent.EQUALITY_DELETES)
+    with pytest.raises(InputError, match="equality deletes"):
+        import_day(iceberg.create_source())
+    assert not read_files(day_directory)
+
+
+def test_iceberg_table_of_a_catalog_has_its_current_schema(iceberg, day_directory):
+    iceberg.append_rows(pa.table({"unit": [9], "id": pa.array([1], pa.int32()), "date": [WINDOW]}))
+    iceberg.table.update_schema().delete_column("unit").update_column("id", LongType()).commit()
+    iceberg.table.update_schema().rename_column("id", "unit").rename_column("date", "day").commit()
+    iceberg.table.update_schema().add_column("id", LongType()).commit()
+    arguments = build_arguments(day_directory, "--iceberg", "legal.tasks", "--catalog", "lake")
+    run_cli(*arguments, env=os.environ | {"PYICEBERG_CATALOG__LAKE__URI": iceberg.catalog_uri})
+    assert pq.read_table(day_directory / "import.parquet").to_pylist() == [
+        {"unit": 1, "day": WINDOW, "id": None}
+    ]
+
+
+@pytest.mark.parametrize("table", ["delta", "iceberg"], indirect=True)
+@pytest.mark.parametrize("cause", ["missing", "damaged"])
+def test_unreadable_file_is_reported_without_its_partition(table, cause, day_directory):
+    table.append_rows(build_rows([SECRET_CELL]), "unit")
+    (path,) = table.path.rglob("*.parquet")
+    path.unlink() if cause == "missing" else path.write_bytes(bytes(path.stat().st_size))
+    result = run_cli(*build_arguments(day_directory, *table.arguments, "--json"), expected_exit_code=2)
+    assert cause in result.json["error"]["message"].rpartition(": ")[2]
+    assert SECRET_CELL not in result.stdout + result.stderr
+    assert not read_files(day_directory)
+
+
+def test_sealed_day_is_never_changed(delta, import_day, day_directory):
+    delta.append_rows(build_rows([1]))
+    import_day(source := delta.create_source(), base_version=3)
+    files = read_files(day_directory)
+    delta.append_rows(build_rows([2]))
+    report = import_day(source, base_version=3)
+    assert (report.is_repeated, report.row_count, report.snapshot, report.base_version) == (True, 1, "0", 3)
+    assert "already imported" in report.warnings[0]
+    for options in ({"base_version": 4}, {"columns": ["unit"]}, {"table_name": "gradients"}):
+        with pytest.raises(ConflictError, match="already sealed"):
+            import_day(source, **options)
+    assert read_files(day_directory) == files
+
+
+@pytest.mark.parametrize("is_complete", [False, True])
+def test_day_of_another_producer_is_refused(delta, is_complete, import_day, day_directory):
+    delta.append_rows(build_rows([1]))
+    writer = OutcomeWriter(day_directory.parent, WINDOW)
+    writer.write_rows([{"unit": 1}])
+    if is_complete:
+        writer.mark_complete()
+    files = read_files(day_directory)
+    with pytest.raises(ConflictError, match=r"other (outcome )?files"):
+        import_day(delta.create_source())
+    assert read_files(day_directory) == files
+
+
+def test_day_can_have_several_tables(delta, iceberg, import_day, day_directory):
+    delta.append_rows(build_rows([1]))
+    iceberg.append_rows(build_rows([1, 2]))
+    assert not import_day(iceberg.create_source(), table_name="gradients", should_seal=False).is_sealed
+    assert import_day(delta.create_source()).is_sealed
+    assert (count_rows(day_directory), count_rows(day_directory, COUNT_PLAN + 'table = "gradients"')) == (
+        1,
+        2,
+    )
+
+
+KILL_SCRIPT = """
+import itertools, os, signal, sys
+from egressgate.cli.main import run_command
+indexes = itertools.count()
+def kill_at_rename(event, _):
+    if event == "os.rename" and next(indexes) == int(sys.argv[1]):
+        os.kill(os.getpid(), signal.SIGKILL)
+sys.addaudithook(kill_at_rename)
+run_command(sys.argv[2:])
+"""
+
+
+@pytest.mark.parametrize("rename_index", range(4))
+def test_killed_import_is_completed_by_the_next(delta, rename_index, import_day, day_directory):
+    delta.append_rows(build_rows([1, 2]))
+    arguments = build_arguments(day_directory, *delta.arguments)
+    process = subprocess.run([sys.executable, "-B", "-c", KILL_SCRIPT, str(rename_index), *arguments])
+    assert process.returncode == -signal.SIGKILL and not (day_directory / "_SUCCESS").exists()
+    assert import_day(delta.create_source()).is_sealed
+    assert count_rows(day_directory) == 2
+    assert sum(data.startswith(b"PAR1") for data in read_files(day_directory).values()) == 1
+
+
+def test_concurrent_imports_leave_one_copy(delta, import_day, day_directory):
+    delta.append_rows(build_rows(range(1000)))
+    with ThreadPoolExecutor(6) as executor:
+        futures = [executor.submit(import_day, delta.create_source()) for _ in range(6)]
+    assert all(isinstance(future.exception(), InputError | None) for future in futures)
+    assert import_day(delta.create_source()).is_sealed
+    assert count_rows(day_directory) == 1000
+
+
+def test_table_and_output_can_be_in_an_object_store(tmp_path):
+    DeltaFixture(tmp_path / "bucket").append_rows(build_rows([1, 2]))
+    with serve_object_store(tmp_path) as url:
+        source = extras.create_delta_source(url.format("bucket/delta"))
+        for is_repeated in (False, True):
+            report = import_outcomes(source, WINDOW, "day", url.format("bucket/outcomes"))
+            assert (report.is_sealed, report.is_repeated, report.row_count) == (True, is_repeated, 2)
+        assert count_rows(url.format(f"bucket/outcomes/{WINDOW}")) == 2
+
+
+@pytest.mark.parametrize(
+    ("module", "extra", "arguments"),
+    [
+        ("deltalake", "delta", ["--delta", "table"]),
+        ("pyiceberg", "iceberg", ["--iceberg", "a.b"]),
+        ("adbc_driver_postgresql", "postgresql", ["--sql", "invalid", "--table", "a"]),
+    ],
+)
+def test_missing_extra_names_the_pip_command(module, extra, arguments, day_directory):
+    script = f"import sys; sys.modules[{module!r}] = None; from egressgate.cli.main import run_cli; run_cli()"
+    command = [sys.executable, "-c", script, *build_arguments(day_directory, *arguments)]
+    process = subprocess.run(command, capture_output=True, text=True)
+    assert process.returncode == 2 and f"pip install 'egressgate[{extra}]'" in process.stderr
+
+
+@pytest.mark.parametrize(
+    ("arguments", "message"),
+    [
+        ([], "exactly one"),
+        (["--delta", "a", "--iceberg", "b"], "exactly one"),
+        (["--delta", "a", "--table", "b"], "together"),
+        (["--delta", "{}/absent"], "no such table"),
+        (["--iceberg", "{}"], "metadata.json"),
+        (["--iceberg", "a.b", "--catalog", "absent"], "not configured"),
+    ],
+)
+def test_bad_arguments_are_refused(arguments, message, day_directory, tmp_path):
+    arguments = build_arguments(day_directory, *(each.format(tmp_path) for each in arguments))
+    assert message in run_cli(*arguments, expected_exit_code=2).stderr
+    assert not list(tmp_path.iterdir())
+
+
+@pytest.mark.parametrize("table", ["delta", "iceberg"], indirect=True)
+def test_refusal_of_a_table_directory_names_the_command(table):
+    table.append_rows(build_rows([1]))
+    with pytest.raises(InputError, match="egressgate outcomes import"):
+        count_rows(table.path)
+
+
+UUID = uuid.UUID(int=2**127 + 5)
+HISTOGRAM = 'kind = "histogram"\ncategories = ["a", "0.5", "true", "10.0.0.1"]'
+SUM, VECTOR_SUM = 'kind = "sum"', 'kind = "vector_sum"\ndimension = 2'
+POSTGRES_CELLS = [  # An SQL expression, the same cell in a clean file, and a query that uses it.
+    (f"'{UUID}'::uuid", str(UUID), None),
+    (f"{2**70}::numeric", str(2**70), None),
+    ("4000000000::oid", 4_000_000_000, SUM),
+    ("'{a}'::verdict[]", ["a"], None),
+    ("(1, 'a')::pair", {"number": 1, "label": "a"}, None),
+    ("'{\"b\": 1}'::jsonb", {"b": 1}, None),
+    ("'1 day'::interval", "1 day", None),
+    ("'a'::verdict", "a", HISTOGRAM),
+    ("'a'::char(4)", "a", HISTOGRAM),
+    ("'\"a\"'::jsonb", "a", HISTOGRAM),
+    ("'10.0.0.1'::inet", "10.0.0.1", HISTOGRAM),
+    ("true", True, HISTOGRAM),
+    ("0.5::numeric(5, 2)", Decimal("0.50"), HISTOGRAM),
+    ("0.50::numeric", Decimal("0.50"), HISTOGRAM),
+    ("-7.25::numeric", Decimal("-7.25"), SUM),
+    ("7.25::numeric(60, 2)", Decimal("7.25"), SUM),
+    ("7.25::amount", Decimal("7.25"), SUM),
+    ("7.25::money", Decimal("7.25"), SUM),
+    ("'7.25'::jsonb", 7.25, SUM),
+    ("'{0.5, 2}'::real[]", [0.5, 2.0], VECTOR_SUM),
+    ("'{{0.5}, {2}}'::float8[]", [0.5, 2.0], VECTOR_SUM),
+    ("'{0.5, 2}'::numeric[]", [0.5, 2.0], VECTOR_SUM),
+    ("'{0.25, 2}'::amount[]", [Decimal("0.25"), Decimal("2.00")], VECTOR_SUM),
+    ("'[0.5, 2]'::jsonb", [0.5, 2.0], VECTOR_SUM),
+]
+
+
+@pytest.fixture(scope="module")
+def custom_types(postgres_uri):
+    execute_statements(
+        postgres_uri,
+        "CREATE TYPE verdict AS ENUM ('a', 'b')",
+        "CREATE TYPE pair AS (number int, label text)",
+        "CREATE DOMAIN amount AS numeric(9, 2)",
+    )
+
+
+@pytest.mark.usefixtures("custom_types")
+@pytest.mark.parametrize(("expression", "cell", "query"), POSTGRES_CELLS, ids=[e[0] for e in POSTGRES_CELLS])
+def test_postgres_type_gives_the_totals_of_a_clean_file(
+    postgres, expression, cell, query, import_day, day_directory, tmp_path
+):
+    execute_statements(
+        postgres.uri,
+        f"CREATE TABLE {postgres.name} AS "
+        f"SELECT {expression} AS unit, {expression} AS cell, date '{WINDOW}' AS day",
+        f"INSERT INTO {postgres.name} (unit, day) SELECT unit, day FROM {postgres.name}",
+    )
+    import_day(postgres.create_source())
+    pq.write_table(pa.table({"unit": [cell] * 2, "cell": [cell, None]}), clean := tmp_path / "clean.parquet")
+    text = COUNT_PLAN + (f'[[query]]\nname = "q"\ncolumn = "cell"\nclip_norm = 9.0\n{query}' if query else "")
+    # With the register, a row counts only if its unit has the same text.
+    actual, expected = (
+        compute_totals(parse_plan_toml(text.encode()), path, unit_register=clean)
+        for path in (day_directory, clean)
+    )
+    assert actual.payloads == expected.payloads
+    assert all(any(bytes(payload)) for payload in actual.payloads.values())
+
+
+def test_special_postgres_values_do_not_stop_an_import(postgres, import_day, day_directory):
+    cells = ["'NaN'::numeric(5, 2)", "'NaN'::numeric", "1e500", "'{1e500, NaN}'::numeric[]", "'24:00'::time"]
+    cells += [
+        f"'{sign}infinity'::{name}" for sign in ("", "-") for name in ("date", "timestamp", "timestamptz")
+    ]
+    cells += ["'294276-01-01'::timestamp", "'{infinity}'::timestamptz[]"]
+    columns = ", ".join(f"{cell} AS c{index}" for index, cell in enumerate(cells))
+    execute_statements(
+        postgres.uri, f"CREATE TABLE {postgres.name} AS SELECT 1 AS unit, date '{WINDOW}' AS day, {columns}"
+    )
+    import_day(postgres.create_source())
+    assert count_rows(day_directory) == 1
+
+
+def test_postgres_names_stay_identifiers(postgres_uri, import_day, day_directory):
+    column, quoted_column = 'day" < now() --', '"day"" < now() --"'
+    tables = ["plain", '"Legal Data".plain', '"a""; DROP TABLE plain; --"', '"MixedCase"']
+    execute_statements(postgres_uri, 'CREATE SCHEMA "Legal Data"')
+    for index, name in enumerate(tables):
+        select = f"SELECT {index} AS unit, date '{WINDOW}' AS {quoted_column}"
+        execute_statements(postgres_uri, f"CREATE TABLE {name} AS {select}")
+    indexes = {'a"; DROP TABLE plain; --': 2, "Legal Data.plain": 1, tables[1]: 1, "MixedCase": 3}
+    for name, index in (indexes | {"PUBLIC.Plain": 0}).items():
+        import_day(extras.create_postgresql_source(postgres_uri, name), column, should_seal=False)
+        assert read_units(day_directory) == [index]
+    for name in ("plain; DROP TABLE plain", "(SELECT 1) AS a", "a.b.c.d", "a.b.c", '"', ""):
+        with pytest.raises(InputError, match="no table or view"):
+            import_day(extras.create_postgresql_source(postgres_uri, name))
+
+
+@pytest.mark.parametrize("privilege", ["SELECT", "SELECT (unit, day)"])
+def test_import_waits_for_a_reload_with_truncate(postgres, privilege, import_day, day_directory):
+    def is_import_waiting():
+        cursor.execute("SELECT 1 FROM pg_locks WHERE NOT granted")
+        return cursor.fetchall()
+
+    postgres.append_rows(build_rows([1]))
+    name = postgres.name
+    execute_statements(
+        postgres.uri, f"CREATE USER {name} PASSWORD '{PASSWORD}'", f"GRANT {privilege} ON {name} TO {name}"
+    )
+    source = extras.create_postgresql_source(postgres.uri.replace("//postgres:", f"//{name}:"), name)
+    with ThreadPoolExecutor() as executor, connect(postgres.uri) as connection, connection.cursor() as cursor:
+        cursor.execute(f"TRUNCATE {name}")
+        cursor.execute(f"INSERT INTO {name} VALUES (2, '{WINDOW}')")
+        future = executor.submit(import_day, source)
+        wait_until(is_import_waiting)
+        connection.commit()
+        future.result()
+    assert read_units(day_directory) == [2]
+
+
+@pytest.mark.parametrize("failing_index", [1, 1_500_000])
+def test_postgres_errors_and_notices_quote_no_cell(postgres, failing_index, day_directory):
+    name = postgres.name
+    execute_statements(
+        postgres.uri,
+        f"CREATE FUNCTION {name}(cell text) RETURNS int LANGUAGE plpgsql "
+        "AS $$ BEGIN RAISE WARNING '%', cell; RETURN cell::int; END $$",
+        f"CREATE VIEW {name} AS SELECT date '{WINDOW}' AS day, CASE index WHEN {failing_index} "
+        f"THEN {name}('{SECRET_CELL}') ELSE 1::int8 END AS unit "
+        f"FROM generate_series(1, {failing_index}) index",
+    )
+    result = run_cli(*build_arguments(day_directory, *postgres.arguments, "--json"), expected_exit_code=2)
+    assert "the query failed" in result.stderr and SECRET_CELL not in result.stdout + result.stderr
+    assert not read_files(day_directory)
+
+
+@pytest.mark.parametrize(
+    ("template", "exit_code", "message"),
+    [
+        ("postgresql://postgres@/postgres?host={host}&password={password}", 0, "Sealed"),
+        ("postgresql://postgres:{password}x@/postgres?host={host}", 2, "authentication failed"),
+        ("postgresql://postgres:{password}%zz@/postgres?host={host}", 2, "percent-encode"),
+        ("postgresql://postgres:a@{password}@/postgres?host={host}", 2, "percent-encode"),
+        ("postgresql://postgres:{password}/a@/postgres?host={host}", 2, "percent-encode"),
+        ("postgresql://postgres:{password}@/postgres?host={host}/absent", 75, "unreachable"),
+        ("host={host} password={password}", 2, "must be a URI"),
+    ],
+)
+def test_password_reaches_no_output(postgres, template, exit_code, message, day_directory):
+    postgres.append_rows(build_rows([1]))
+    uri = template.format(host=postgres.uri.rpartition("=")[2], password=PASSWORD)
+    arguments = build_arguments(day_directory, "--sql", uri, "--table", postgres.name)
+    result = run_cli(*arguments, expected_exit_code=exit_code)
+    assert message in result.stdout + result.stderr
+    assert PASSWORD not in result.stdout + result.stderr + str(read_files(day_directory))
+
+
+def test_imported_day_is_released_on_a_running_cluster(delta, cluster, tmp_path: Path):
+    rows = [
+        {"contract_id": f"c{index}", "clause_type": "indemnity", "verdict": "accepted", "day": day}
+        for index in range(12)
+        for day in (TODAY - ONE_DAY, TODAY)
+    ]
+    delta.append_rows(pa.Table.from_pylist(rows), "day")
+    DeltaTable(delta.path).delete("contract_id IN ('c10', 'c11')")
+    report = run_cli(*build_arguments(tmp_path / "outcomes" / str(TODAY), *delta.arguments, "--json")).json
+    assert (report["row_count"], report["snapshot"]) == (10, "1")
+    actual = cluster.run_as("releaser", "release", tmp_path / "outcomes", "--window", TODAY)["releases"]
+    expected = cluster.run_release(age_days=1)["releases"]  # From a CSV file with the same 10 contracts.
+    assert len(actual) == len(expected) > 0
+    for actual_release, expected_release in zip(actual, expected, strict=True):
+        assert actual_release["values"] == pytest.approx(expected_release["values"], abs=1)
