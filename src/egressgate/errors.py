@@ -124,6 +124,12 @@ class UnreachableError(UnavailableError):
     """No response of the server itself arrived. The cause may be the network path."""
 
 
+class ActionNeededError(UnavailableError):
+    """A retry succeeds only after the action that the message names, so no client waits for it."""
+
+    check = "action-needed"  # Its `code` is inherited, because a client of 0.4.0 discards an unknown one.
+
+
 class NotLeaderError(UnavailableError):
     """This replica is not the leader. `leader_id` is the member that it believes to be, if any."""
 

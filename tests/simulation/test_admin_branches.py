@@ -140,3 +140,41 @@ def test_branch_of_a_stolen_former_owner_key_changes_nothing(monkeypatch, rotate
     add_action(monkeypatch, "store-branch-and-recover", store_branch_and_recover)
     monkeypatch.setattr(schedule, "heal_and_check", lambda _: None)  # It would accept the branch.
     run_steps(1, parse_steps(f"release 4; sign-branch; backup b; {LEAVING_STEPS}; store-branch-and-recover"))
+
+
+def audit_superseded_branch(monkeypatch, first_branch: str) -> dict:
+    reports = []
+    add_action(monkeypatch, "record-audit", lambda each: reports.append(actions.audit_site(each).output))
+    steps = format_fork_steps(
+        f"{first_branch}; wait 1", "revoke-owner; skip-days 1; release 2; restore b shard-0"
+    )
+    run_steps(1, parse_steps(f"{steps}; recover; resume; wait 5; record-audit"))
+    return reports[0]
+
+
+@pytest.mark.parametrize("release_count", [0, 4])
+def test_audit_reports_a_superseded_branch_with_other_keys_as_a_fork_of_the_log(monkeypatch, release_count):
+    release_steps = "".join(f"; release {age_days + 1}" for age_days in range(release_count))
+    report = audit_superseded_branch(monkeypatch, f"rotate-log{release_steps}")
+    details = {each["check"]: each["detail"] for each in report["violations"]}
+    assert details.keys() - {"last-witnessed"} == {"roster-fork"}
+    assert "signed two histories" in details["roster-fork"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the journal has only the branch's last roster")
+def test_audit_verifies_the_reads_under_a_superseded_branch_of_several_rosters(monkeypatch):
+    report = audit_superseded_branch(monkeypatch, "rotate-replicas 01")
+    assert "unverifiable-send" not in [each["check"] for each in report["warnings"]]
+
+
+@pytest.mark.parametrize("holder", ["shard-0", "owner"], ids=["successor", "roster"])
+def test_recovery_reports_a_missing_key_file_before_its_timeout(monkeypatch, holder):
+    def recover_without_key(simulation: Simulation) -> None:
+        simulation.timeout_seconds, start_time = 300, simulation.runner.loop.time()
+        result = simulation.run_as("owner", "gate", "recover")
+        assert (result.exit_code, "key_directory of" in str(result)) == (75, True)
+        assert simulation.runner.loop.time() - start_time < 10  # In virtual time.
+
+    add_action(monkeypatch, "recover-without-key", recover_without_key)
+    steps = format_fork_steps("rotate-log; wait 1", f"revoke-releaser; wait 1; restore b {holder}")
+    run_steps(1, parse_steps(f"{steps}; recover-without-key"))

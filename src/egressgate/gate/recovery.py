@@ -4,6 +4,7 @@ from collections.abc import Mapping
 
 from egressgate.api.gate import ChainRecoveryReply, ChainRecoveryRequest, RecoveryReply, WithheldRelease
 from egressgate.errors import (
+    ActionNeededError,
     AuthorizationError,
     ConflictError,
     RefusedError,
@@ -34,6 +35,7 @@ from egressgate.signedlog.rollback_check import (
     find_claimed_size,
     find_forked_mirror,
 )
+from egressgate.signedlog.shard_branches import UnprovenBranchError
 from egressgate.tlog.checkpoint import parse_checkpoint
 from egressgate.tlog.keys import VerifierKey
 from egressgate.tlog.merkle import EMPTY_ROOT
@@ -76,10 +78,12 @@ async def recover_from_chain(log: GateLog, request: ChainRecoveryRequest) -> Cha
         return reply
     needed_shards = _list_needed_shards(log, refiller.select_chain(archived), refill.shard_failures)
     if needed_shards and not request.skips_former_shard:
+        if isinstance(cause := refill.shard_failures[needed_shards[0].key].error, UnprovenBranchError):
+            raise ActionNeededError(cause.detail)
         raise UnavailableError(
             f"{needed_shards[0].shard}, a shard that the site left, may hold lost entries; retry when it "
             "answers, or pass --skip-former-shard if the vendor has removed it. A lifetime cap then omits "
-            f"any forked branch that only it holds: {refill.shard_failures[needed_shards[0].key].error}"
+            f"any forked branch that only it holds: {cause}"
         )
     if request.skips_former_shard and log.store.state.supports_feature(LogFeature.PAYLOAD_FILES):
         epoch = refiller.select_chain(archived).roster.epoch

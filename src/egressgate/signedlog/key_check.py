@@ -8,7 +8,7 @@ from typing import Any
 import msgspec
 
 from egressgate.api.node_status import StopVerdict, build_replica_verdict
-from egressgate.errors import InputError, UnavailableError
+from egressgate.errors import ActionNeededError, InputError, UnavailableError
 from egressgate.ledger.roster import Roster
 from egressgate.raft.node import RaftNode
 from egressgate.signedlog.keyring import Keyring
@@ -147,9 +147,9 @@ class KeyCheck:
                 task.cancel()
         prefix = "the roster is not logged, because key_directory of"
         if is_log_key_missing:
-            raise UnavailableError(f"{prefix} each running member lacks the log key {roster.log_key}")
+            raise ActionNeededError(f"{prefix} each running member lacks the log key {roster.log_key}")
         missing_ids = [str(member_id) for member_id, task in enumerate(tasks) if not task.result()[1]]
-        raise UnavailableError(f"{prefix} members {', '.join(missing_ids)} lacks their replica keys")
+        raise ActionNeededError(f"{prefix} members {', '.join(missing_ids)} lacks their replica keys")
 
     async def require_successor_credentials(self, previous: Roster, roster: Roster) -> None:
         """Raise if a running member lacks a key or a certificate that `roster` adds to `previous`."""
@@ -171,7 +171,7 @@ class KeyCheck:
             if new_keys and not all(await self._fetch_keys(member_id, new_keys)):
                 missing_ids.append(str(member_id))
         if missing_ids:
-            raise UnavailableError(
+            raise ActionNeededError(
                 f"key_directory of members {', '.join(missing_ids)} lacks the successor's new keys; copy "
                 "their gate-N/keys/ to their machines, and run `egressgate gate recover` again"
             )

@@ -14,6 +14,10 @@ from egressgate.tlog.merkle import compute_root
 from egressgate.tlog.note import Note, parse_note, verify_signatures
 
 
+class UnprovenBranchError(VerificationError):
+    """Only the owner knows whether a shard's roster branch was signed with a stolen key."""
+
+
 async def fetch_shard_chain(outbound: Outbound, chain: RosterChain, mirror: Mirror) -> RosterChain:
     """Return the chain that `mirror` stores for the log of `chain`, even if it accepts no replica key."""
     try:
@@ -35,7 +39,7 @@ async def verify_branch_provenance(
     branch: RosterChain,
     owner_keys: Collection[str],
 ) -> None:
-    """Raise `VerificationError` if the thief of an owner key that `chain` revoked can have made `branch`."""
+    """Raise if the thief of an owner key that `chain` revoked can have made `branch`."""
     notes = await _fetch_unlogged_checkpoints(replica, chain, mirror)
     # 1. That key alone obtains the cosignatures of neither the log's witnesses nor its current replicas.
     if not any(has_quorum_cosignatures(chain, note) or _has_replica_quorum(chain, note) for note in notes):
@@ -45,12 +49,12 @@ async def verify_branch_provenance(
         reason = "ends with an owner key that the owner's key_directory lacks"
     else:
         return
-    raise VerificationError(
+    raise UnprovenBranchError(
         "roster-fork",
         f"{mirror.shard} holds a roster branch that a former owner key began, and that {reason}. "
         f"{_describe_branch(chain, branch)} If you made those changes, pass --accept-branch "
-        f"{branch.head_sha256} instead, which counts its spend, withdrawals and revocations. Otherwise that "
-        "former key is stolen",
+        f"{branch.head_sha256}, which counts its spend, withdrawals and revocations. Otherwise that "
+        "former key is stolen; pass --skip-former-shard",
     )
 
 

@@ -43,6 +43,8 @@ def encode_error(error: errors.EgressGateError) -> Response:
     """Return the response that `decode_error` converts back to `error`."""
     if isinstance(error, errors.VerificationError):
         body = _ErrorBody(error.code, _sanitize_text(error.detail), check=error.check)
+    elif isinstance(error, errors.ActionNeededError):
+        body = _ErrorBody(error.code, _sanitize_text(str(error)), check=error.check)
     elif isinstance(error, errors.NotLeaderError):
         body = _ErrorBody(error.code, str(error), leader_id=error.leader_id)
     elif isinstance(error, errors.UnknownRosterError):
@@ -73,6 +75,8 @@ def decode_error(response: Response) -> errors.EgressGateError:
     except (msgspec.DecodeError, UnicodeDecodeError, RecursionError, KeyError):
         return errors.UnreachableError(f"unexpected reply with HTTP status {response.status}")
     message = _sanitize_text(body.message)
+    if error_type is errors.UnavailableError and body.check == errors.ActionNeededError.check:
+        return errors.ActionNeededError(message)
     if error_type is errors.NotLeaderError:
         return errors.NotLeaderError(body.leader_id)
     if error_type is errors.UnknownRosterError:

@@ -7,6 +7,7 @@ from dataclasses import dataclass
 from typing import Any, cast
 
 from egressgate.errors import (
+    ActionNeededError,
     AuthorizationError,
     EgressGateError,
     FormatError,
@@ -174,7 +175,8 @@ async def _call_group(
             reply = sent_call.decode_reply(response)
         except EgressGateError as error:
             if isinstance(error, UnavailableError) and not (
-                raises_key_error and isinstance(error, ReplyKeyError)
+                isinstance(error, ActionNeededError)
+                or (raises_key_error and isinstance(error, ReplyKeyError))
             ):
                 raise
             if isinstance(error, FormatError) and response.status != 200 and options.get("fails_fast"):

@@ -57,6 +57,7 @@ class Oracle(FactTable):
         self.payloads: dict[str, bytes] = {}  # Those that a releaser or a shard could have, by digest.
         self.has_removal_command = False  # `vendor remove-site` began.
         self.has_erasing_removal = False  # It had `--erase`, so a refilled gate lacks the payloads.
+        self._declinable_digests: set[str] = set()  # Of the payloads that were sent after it began.
         self._was_gate_restored = False
         self.ended_windows: dict[Fact, datetime.date] = {}  # The last that each retention ended at once.
         self.destroyed_digests: set[str] = set()  # Of the files that at some time no source had.
@@ -313,15 +314,16 @@ class Oracle(FactTable):
 
     def _check_omission(self, fields: dict[str, Any], payload: bytes) -> None:
         if payload:
+            if self.has_removal_command:
+                self._declinable_digests.add(fields["payload_sha256"])
             for each in self.list_erasures("gate"):
                 require(not each.matches_release(fields["window"], ""), "erased-payload-sent", f"{fields}")
             for fact, window in self.ended_windows.items():
                 is_held = fact.is_held_by("gate") and "gate" not in fact.former_holders
                 require(not is_held or fields["window"] > str(window), "erased-payload-sent", f"{fields}")
         elif "file" not in fields:
-            is_permitted = self.may_erase(fields["window"]) or (
-                self.has_erasing_removal and self._was_gate_restored
-            )
+            may_shard_lack = self.has_erasing_removal or fields["payload_sha256"] in self._declinable_digests
+            is_permitted = self.may_erase(fields["window"]) or (may_shard_lack and self._was_gate_restored)
             require(is_permitted, "payload-omitted-without-command", f"{fields}")
 
     def _check_admission(self, entry: bytes, payload: bytes) -> Fact:

@@ -14,7 +14,7 @@ from egressgate.audit.checks.fork_evidence import (
 )
 from egressgate.audit.checks.log_copy import Copy, LogHistory, Position
 from egressgate.audit.store import AuditStore, RecordKind, StoreUnavailableError
-from egressgate.errors import UnavailableError, VerificationError
+from egressgate.errors import EgressGateError, UnavailableError, VerificationError
 from egressgate.ledger.abandoned_branches import find_fork_epoch, has_quorum_cosignatures
 from egressgate.ledger.chain import RosterChain, RosterNotes, verify_chain
 from egressgate.ledger.log_state import Leaf
@@ -136,6 +136,15 @@ class LogFollower(Generic[Copy]):
 
     async def follow_checkpoint(self, generation: int, note: bytes, read_page: PageReader) -> int:
         """Make the copy cover the checkpoint `note`, and return its size."""
+        try:
+            return await self._extend_copy(generation, note, read_page)
+        except ForkError:
+            raise
+        except VerificationError:
+            await self._find_fork_with_other_keys(generation, note, read_page)
+            raise
+
+    async def _extend_copy(self, generation: int, note: bytes, read_page: PageReader) -> int:
         size = read_checkpoint(note).size
         for _ in range(MAX_COMMIT_ATTEMPT_COUNT):
             if size > self.history.get_size(generation):
@@ -212,6 +221,33 @@ class LogFollower(Generic[Copy]):
         if is_signed_branch and not log.has_prefix(log.size, branch.compute_root(log.size)):
             raise ForkError(
                 build_evidence(self.history.name, chain, log.checkpoint, note, branch.read_subtree)
+            )
+
+    async def _find_fork_with_other_keys(self, generation: int, note: bytes, read_page: PageReader) -> None:
+        """Raise if the source's entries are a valid, witnessed log that diverges from the copy.
+
+        Only that branch's own rosters verify `note`, and fork evidence holds a single chain, so it has none.
+        """
+        if (log := self.history.copies.get(generation)) is None:
+            return
+        branch = self.history.create_copy()
+        try:
+            if not 0 < (size := read_checkpoint(note).size) <= log.size + MAX_BRANCH_EXTRA_LEAF_COUNT:
+                return
+            async for leaves in _read_pages(read_page, 0, size):
+                branch.apply_leaves(leaves)
+            roster = branch.state.chain.verify_anchor(self.history.anchor).roster
+            branch.state.verify_checkpoint(note)
+        except EgressGateError:
+            return  # The caller reports the failure that it already has.
+        shared_size = min(size, log.size)
+        if roster.generation == generation and not log.has_prefix(
+            shared_size, branch.compute_root(shared_size)
+        ):
+            raise VerificationError(
+                "roster-fork",
+                f"the {self.history.name} log {roster.origin} signed two histories with different keys: this "
+                f"source's valid copy of {size} entries diverges from the verified one of {log.size}",
             )
 
 
