@@ -17,9 +17,9 @@ were never counted. The `admin` seed 5205272 found that.
 other branches. It asks each unlisted one for the site's chain, so the gate contacts no shard that was only proposed. The gate uses such a chain last, once
 no other source has named the shard, and with its usual check against a stolen former owner key.
 
-A shard that a roster names must answer, or be skipped. So must the model log before a successor starts. It has its own option, `--skip-model-log`, so that skipping it skips no shard.
-A refill only warns, because an outage of the model log must not block it. That can omit a lost move's spend, and is a known issue.
-Without the auditor's settings the command has no address of the model log, and warns too. It still asks the shards of the archive's branches, with the default outbound settings.
+A shard that a roster names must answer, or be skipped. So must the model log. It has its own option, `--skip-model-log`, so that skipping it skips no shard.
+At first only a successor waited for it, and a refill or a machine without the auditor's settings only warned. That omitted a lost move's spend, because a gate that has lost a move looks complete.
+Any failure to read the model log now ends the command before the refill, which would end the halt. With the option, it still asks the shards of the archive's branches.
 [One case remains](undecidable-lost-move.md).
 
 ## An auditor on the lost branch

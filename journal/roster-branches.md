@@ -68,8 +68,7 @@ The reports of two such witnesses now keep it halted until a successor has that 
 ## Shards and keys
 
 **Each shard is read under its own branch,** with whichever replica key it accepts. A request that names only epoch 0 reveals that branch. This replaces one search for the present shard and another
-for former ones, which both failed if a branch had moved the site. A shard that the final rosters have left is not read if a rotated owner key signed its branch, which a thief could have done,
-unless the log's own witnesses cosigned entries of it that the log lacks. Its newest owner key must also be one of the log's, or one that the request lists as the owner's, because nobody else could end the halt. A former shard that refuses the gate always blocks the recovery: an earlier receipt says nothing about a restored disk.
+for former ones, which both failed if a branch had moved the site. A shard that the final rosters have left needs [more proof](#a-branch-that-a-rotated-owner-key-began). A former shard that refuses the gate always blocks the recovery: an earlier receipt says nothing about a restored disk.
 
 | A needed key is deleted | Rule | Rejected on paper |
 | --- | --- | --- |
@@ -77,6 +76,20 @@ unless the log's own witnesses cosigned entries of it that the log lacks. Its ne
 | A shard's branch lists only deleted replica keys | The gate gets that branch from the open `/v1/known-checkpoints`. The owner adds a read grant to the continuing branch: a link with a supersession that permits only reads | Extending the shard's branch, whose owner key may be deleted too. Superseding it unread, which loses its withdrawals and limits |
 | A restored log awaits a handover from deleted keys | `gate recover` halts it, and a successor needs no handover | Waiting for a backup of the former key, which may not exist |
 | Every source lacks the last rotation of the owner's key | The command fetches it from the model log, which stored it before the key was deleted | Keeping former owner keys, which defeats a rotation to an offline key |
+
+## A branch that a rotated owner key began
+
+A former shard can lack a rotation, and so accept a thief's branch. An honest restore leaves the same rosters there. The gate first read such a branch only if the log's own witnesses had cosigned a lost entry of it.
+After a change of witnesses, the owner could only skip the shard, which omitted the branch's spend. The branch of a lost move was even ignored silently.
+
+| Option | Result |
+| --- | --- |
+| Read every branch, and obey only what restricts the site | Rejected on paper. A thief could still force a successor, exhaust a lifetime cap and withdraw every release |
+| Trust the branch's own witnesses | Rejected on paper. The owner's key chooses them |
+| **Also accept a lost checkpoint that a majority of the current replica keys signed** | Chosen. A former owner key obtains no such signature |
+| **Otherwise the owner decides, with `--accept-branch`** | Chosen for a branch that changed both the witnesses and the replica keys, has no entry, or ends with a key that `key_directory` lacks. The digest binds the decision to one branch |
+
+Until then the gate keeps no report of the branch, so a thief halts nothing. The handover entries would prove most of the remaining honest branches, but the gate can read those only after a read grant, which already accepts the branch.
 
 ## Withdrawals
 
@@ -87,7 +100,6 @@ and every registered one binds. The site is deferred until its owner repeats it.
 ## What remains
 
 - If both branches rotated an owner key that is offline or in a token, the command cannot generate one. It needs both keys' signatures, and says which it keeps.
-- A former shard's branch that a rotated owner key began is not read if only its own new witnesses cosigned it, or if it has no lost entry. `gate recover` exits with 75 until the owner skips that shard.
 - If half of a new witness group holds a lost override, a move to that group needs an override and a successor. A plain `set-witnesses` exits with 75, and logs nothing.
 - A witness or a shard of 0.4.0 rejects a roster with a supersession.
 

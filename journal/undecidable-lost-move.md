@@ -11,4 +11,4 @@ A further record of the move, or a list of the vendor's shards at the model log,
 So a recovery assumes that [some source](lost-moves.md) names each shard that the site has used. The README's "Limits" states this. A vendor that knows better proposes that shard again,
 and the next `gate recover` reads it. The `admin` oracle excuses the spend only if no such source remains (`spend_check.py`). Seed 5205272 is that case.
 
-An independent reviewer (a model) agrees for these two histories. The argument does not cover a model log that is only unreachable, or an owner's machine without the auditor's settings. `gate recover` detects both. It starts no successor in the first case, and otherwise only warns.
+An independent reviewer (a model) agrees for these two histories. The argument does not cover a model log that is only unreachable, or an owner's machine without the auditor's settings. `gate recover` detects both, and exits with 75.

@@ -79,3 +79,8 @@ def test_promises_hold_in_a_shrunk_sequence(seed: int, steps: str) -> None:
 @pytest.mark.parametrize("seed", range(8))
 def test_promises_hold_under_random_command_sequences(seed: int) -> None:
     assert run_admin_erasure_seed(seed).counts["commands with exit code 0"] > 0
+
+
+def test_restored_gate_delivers_an_entry_without_the_payload_that_its_shard_declined() -> None:
+    steps = "propose shard-1; backup b0; remove-site; release 0; restore b0 gate; accept"
+    assert run_steps(5101661, parse_steps(steps)).counts["removals"] == 1

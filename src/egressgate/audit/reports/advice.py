@@ -26,12 +26,12 @@ _UNREAD_ACTION = (
     "`egressgate gate recover`. If the log is healthy and this persists, treat it as a violation."
 )
 _REVIEW_ACTION = "Confirm that the site's owner intended this recovery. Every later audit shows it."
+_FORK = Advice("A log signed two different histories, so its keys have misled someone.", _INCIDENT_ACTION)
 
 # A key is a check, or a check and the subject of its detail: the party that failed it, or the cap.
 _ADVICE = {
-    "fork": Advice(
-        "A log signed two different histories, so its keys have misled someone.", _INCIDENT_ACTION
-    ),
+    "fork": _FORK,
+    "roster-fork": _FORK,
     "unjustified-send": Advice(
         "A gate replica sent a request that the log does not justify.", _INCIDENT_ACTION
     ),
