@@ -1,49 +1,63 @@
-"""The commands in docs/backups.md, run as written."""
+"""The commands in docs/backups.md, run as written, and `node backup` on running clusters."""
 
+import datetime
+import json
 import os
 import re
 import shutil
 import subprocess
 import sys
+import tarfile
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from tests.support.cluster import SITE, wait_until
+import pytest
+
+from egressgate.admin.backup import writer
+from egressgate.admin.backup.verifier import verify_backup
+from egressgate.errors import InputError, VerificationError
+from egressgate.storage.log_file import SLOT_SIZE_BYTES
+from tests.support.cluster import SITE, TODAY, run_cli, wait_until
 
 MANUAL = Path(__file__).parents[2] / "docs" / "backups.md"
-# The manual's paths, which are relative to each machine's own directory, in a local cluster.
-PATH_PATTERNS = {
-    r"acme(?!\.tar)": f"sites/{SITE}",
-    "gate-0/": f"sites/{SITE}/gate-0/",
-    "model-log-0/": "vendor/model-log-0/",
-}
+GATE, SHARD, MODEL_LOG, WITNESS = NODE_NAMES = (f"{SITE}-gate-0", "shard-0-0", "model-log-0", "witness-0")
+DIMENSION = 2**16  # Payloads and models of this size are files.
+PLAN_TOML = f"""privacy_unit = "contract_id"
+[[query]]
+name = "adapter"
+kind = "vector_sum"
+column = "gradient"
+clip_norm = 1
+tensors = {{ weights = [{DIMENSION}] }}
+"""
 
 
 def test_backups_restore_a_fleet_that_lost_every_log_mirror_and_key(cluster):
-    section = MANUAL.read_text()
-    save_keys, save_data, restore_data, recover_logs, restore_keys = re.findall(
-        r"```sh\n(.*?)```", section, re.S
+    save_data, restore_data, recover_logs, save_keys, restore_keys = re.findall(
+        r"```sh\n(.*?)```", MANUAL.read_text(), re.S
     )
 
-    def run_script(script):
-        for pattern, path in PATH_PATTERNS.items():
-            script = re.sub(pattern, path, script)
+    def run_script(script, name=SHARD):
+        """The manual's paths are relative to each machine's own directory."""
+        script = re.sub(r"acme(?!\.tar)", f"sites/{SITE}", script)
+        script = script.replace(SHARD, str(cluster.get_node(name).config_file.parent))
         environment = os.environ | {"PATH": f"{Path(sys.executable).parent}:{os.environ['PATH']}"}
         subprocess.run(["bash", "-ec", script], cwd=cluster.directory, env=environment, check=True)
 
     releases = cluster.run_release(1)["releases"]
     version = cluster.run_as("operator", "model", "merge", "--label", "first")
     run_script(save_keys)
-    saved_names = ["model-log-0", f"{SITE}-gate-0"]
-    wait_until(lambda: cluster.read_metrics(saved_names[0])["model_version"] == 1)
-    wait_until(lambda: cluster.read_metrics(saved_names[1])["log_delivered_size"] > releases[-1]["index"])
-    cluster.kill_nodes(*saved_names)
-    run_script(save_data)
+    wait_until(lambda: cluster.read_metrics(MODEL_LOG)["model_version"] == 1)
+    wait_until(lambda: cluster.read_metrics(GATE)["log_delivered_size"] > releases[-1]["index"])
+    for name in (MODEL_LOG, GATE):
+        run_script(save_data, name)
 
     names = [
         name for group in ("model-log", "shard-0", f"{SITE}-gate") for name in cluster.list_members(group)
     ]
     cluster.erase_disks(*names)
-    run_script(restore_data)
+    for name in (MODEL_LOG, GATE):
+        run_script(restore_data, name)
     cluster.start_nodes(names)
     run_script(recover_logs)
     for path in ("vendor/registry", "vendor/enrolment", "vendor/operator", f"sites/{SITE}/owner"):
@@ -56,3 +70,236 @@ def test_backups_restore_a_fleet_that_lost_every_log_mirror_and_key(cluster):
     cluster.run_as("operator", "model", "merge", "--label", "second")
     cluster.run_as("owner", "policy", "pause")
     assert [row["model_version"] for row in cluster.run_as("auditor", "audit")["releases"]] == [1, 1, 2, 2]
+
+
+def approve_adapter_plan(cluster):
+    (plan_file := cluster.directory / "adapter.toml").write_text(PLAN_TOML)
+    cluster.run_as("owner", "policy", "approve-plan", plan_file, "--yes")
+    (cluster.directory / "rows.jsonl").write_text(f'{{"contract_id": "c", "gradient": {[1] * DIMENSION}}}\n')
+
+
+def release_adapter(cluster, age_days):
+    window = TODAY - datetime.timedelta(days=age_days)
+    cluster.run_as("releaser", "release", cluster.directory / "rows.jsonl", "--window", window)
+
+
+def list_payload_files(node):
+    return sorted(path for path in node.data_dir.glob("payloads*/*") if not path.suffix)
+
+
+def extract_backup(node, file):
+    shutil.rmtree(node.data_dir, ignore_errors=True)
+    subprocess.run(["tar", "-xf", file, "-C", node.data_dir.parent], check=True)
+
+
+def flip_bit(path, offset):
+    with path.open("r+b") as file:
+        os.pwrite(file.fileno(), bytes([os.pread(file.fileno(), 1, offset)[0] ^ 1]), offset)
+
+
+def test_backup_restores_a_departed_sites_releases_until_they_are_erased(cluster, tmp_path, monkeypatch):
+    shard, names, file = cluster.get_node(SHARD), cluster.list_members("shard-0"), tmp_path / "shard.tar"
+    nodes = [cluster.get_node(name) for name in NODE_NAMES]
+
+    def run_load():
+        approve_adapter_plan(cluster)
+        release_adapter(cluster, 3)
+        cluster.run_as("operator", "model", "merge", "--label", "first")
+        release_adapter(cluster, 2)
+        release_adapter(cluster, 1)
+
+    def restore_shard():
+        cluster.erase_disks(*names)
+        extract_backup(shard, file)
+        cluster.start_nodes(names)
+
+    with ThreadPoolExecutor() as pool:
+        load = pool.submit(run_load)
+        while not load.done():
+            for node in nodes:
+                summary = writer.write_backup(node.config_file, tmp_path / node.name, 60)
+                assert summary.ok and verify_backup(summary.file, node.config_file) == summary
+        load.result()
+    wait_until(lambda: len(list_payload_files(nodes[0])) == 3)
+    site_names = {path.name for path in list_payload_files(nodes[0])}
+    wait_until(lambda: site_names < {path.name for path in list_payload_files(shard)})
+    cluster.run_as("owner", "site", "close", "--confirm", SITE, "--export", tmp_path / "final.jsonl")
+    cluster.erase_disks(*cluster.list_members(f"{SITE}-gate"))
+    run_cli("node", "backup", "--output", file, "--config", shard.config_file)
+    assert file.stat().st_mode & 0o777 == 0o600
+
+    restore_shard()
+    assert cluster.run_as("operator", "model", "merge", "--label", "second")["release_count"] == 2
+    for version in (1, 2):
+        cluster.run_as("operator", "model", "verify", version)
+
+    def wait_for_erasure():
+        wait_until(lambda: cluster.read_metrics(SHARD)["shard_compactions_total"])
+        wait_until(lambda: site_names.isdisjoint(path.name for path in list_payload_files(shard)))
+
+    def erase_before_copy(archive, directory, file_names):
+        monkeypatch.undo()
+        file_names = list(file_names)
+        cluster.run_as("operator", "vendor", "remove-site", SITE, "--erase")
+        wait_for_erasure()
+        return writer._copy_payload_files(archive, directory, file_names)
+
+    monkeypatch.setattr(writer, "_copy_payload_files", erase_before_copy)
+    summary = writer.write_backup(shard.config_file, tmp_path / "erased.tar", 60)
+    assert verify_backup(summary.file, None).ok
+    assert summary.payload_file_count == len(list_payload_files(shard))
+    restore_shard()
+    wait_for_erasure()
+
+
+@pytest.fixture(scope="module")
+def idle_cluster(create_module_cluster):
+    cluster = create_module_cluster()
+    approve_adapter_plan(cluster)
+    release_adapter(cluster, 1)
+    cluster.run_as("operator", "model", "merge", "--label", "first")
+    wait_until(lambda: cluster.read_metrics(MODEL_LOG)["model_version"] == 1)
+    wait_until(lambda: all(list_payload_files(cluster.get_node(name)) for name in NODE_NAMES[:3]))
+    return cluster
+
+
+@pytest.fixture
+def copy_node(idle_cluster, tmp_path):
+    """Return a function that creates a stopped copy of a node from `backup.tar`, and returns its config."""
+
+    def copy_node(name):
+        source = idle_cluster.get_node(name).config_file
+        assert writer.write_backup(source, tmp_path / "backup.tar", 60).ok
+        shutil.copytree(source.parent, tmp_path / name, ignore=shutil.ignore_patterns("data"))
+        subprocess.run(["tar", "-xf", tmp_path / "backup.tar", "-C", tmp_path / name], check=True)
+        return tmp_path / name / source.name
+
+    return copy_node
+
+
+@pytest.mark.parametrize("name", NODE_NAMES[:3])
+@pytest.mark.parametrize("damage", ["deleted file", "damaged file", "middle record", "last record"])
+def test_backup_of_a_damaged_node_keeps_the_earlier_backup(copy_node, tmp_path, name, damage):
+    config_file, file = copy_node(name), tmp_path / "backup.tar"
+    earlier_content, directory = file.read_bytes(), config_file.with_name("data")
+    payload_file, log_file = next(directory.glob("payloads*/*")), next(directory.glob("*.log"))
+    if damage == "deleted file":
+        payload_file.unlink()
+    elif damage == "damaged file":
+        flip_bit(payload_file, 7)
+    else:
+        flip_bit(log_file, log_file.stat().st_size // (2 if damage == "middle record" else 1) - 1)
+
+    summary = writer.write_backup(config_file, file, 0.01)
+
+    assert (summary.ok, summary.file.name) == (False, "backup.tar.incomplete")
+    assert (payload_file.name if "file" in damage else "log is damaged") in summary.problems[0]
+    assert file.read_bytes() == earlier_content
+    assert verify_backup(summary.file, config_file).problems[0] == summary.problems[0]
+
+
+def test_log_that_is_truncated_during_the_backup_is_read_again(copy_node, tmp_path, monkeypatch):
+    config_file = copy_node(GATE)
+
+    def truncate_log(archive, directory, *arguments):
+        monkeypatch.undo()
+        os.truncate(directory / "raft.index", SLOT_SIZE_BYTES)
+        os.truncate(
+            log_file := directory / "raft.log", log_file.stat().st_size // 2
+        )  # It ends in a torn entry.
+        return writer._wait_for_files(archive, directory, *arguments)
+
+    monkeypatch.setattr(writer, "_wait_for_files", truncate_log)
+    summary = writer.write_backup(config_file, tmp_path / "short.tar", 60)
+    assert summary.ok and summary.log_sizes and verify_backup(summary.file, config_file) == summary
+    arguments = ("--output", tmp_path / "backup.tar", "--config", config_file, "--json")
+    assert "entries of" in run_cli("node", "backup", *arguments, expected_exit_code=75).json["problems"][0]
+
+
+def test_backup_between_the_renames_of_a_compaction_has_the_new_index(copy_node, tmp_path):
+    config_file = copy_node(SHARD)
+    index_file = config_file.with_name("data") / "mirrors.index"
+    content = index_file.rename(index_file.with_name("mirrors.index.new")).read_bytes()
+    index_file.write_bytes(2 * content)
+    assert writer.write_backup(config_file, file := tmp_path / "backup.tar", 60).ok
+    assert subprocess.check_output(["tar", "-xOf", file, "data/mirrors.index"]) == content
+
+
+def test_verification_detects_any_changed_or_missing_bytes(copy_node, idle_cluster, tmp_path):
+    copy_node(SHARD)
+    file = tmp_path / "backup.tar"
+    for name in (GATE, "shard-0-1"):
+        arguments = (file, "--config", idle_cluster.get_node(name).config_file, "--json")
+        assert (
+            run_cli("node", "verify-backup", *arguments, expected_exit_code=1).json["error"]["check"]
+            == "backup-node"
+        )
+    with tarfile.open(file) as archive:
+        members = archive.getmembers()
+    payload_name = next(each.name for each in members if each.isfile() and "payloads" in each.name)
+    subprocess.run(["tar", "--delete", "-f", shutil.copy(file, tmp_path / "copy"), payload_name], check=True)
+    with pytest.raises(VerificationError, match=f"lacks {payload_name.removeprefix('data/')}"):
+        verify_backup(tmp_path / "copy", None)
+    offsets = {file.stat().st_size - 1}
+    for member in members:
+        end_offset = member.offset_data + member.size
+        offsets |= {
+            *range(member.offset, member.offset_data, 31),
+            member.offset_data,
+            end_offset - 1,
+            end_offset,
+        }
+    for offset in offsets:
+        flip_bit(file, offset)
+        with pytest.raises(VerificationError):
+            verify_backup(file, None)
+        flip_bit(file, offset)
+    assert verify_backup(file, None).ok
+    for offset in sorted(offsets, reverse=True):
+        os.truncate(file, offset)
+        with pytest.raises(VerificationError):
+            verify_backup(file, None)
+
+
+def test_backup_refuses_a_wrong_source_or_output(copy_node, idle_cluster, tmp_path):
+    config_file, file = copy_node(GATE), tmp_path / "backup.tar"
+    directory, content = config_file.with_name("data"), file.read_bytes()
+    with pytest.raises(InputError, match="is a backup of gate"):
+        writer.write_backup(idle_cluster.get_node(SHARD).config_file, file, 60)
+    with pytest.raises(InputError, match="inside data_directory"):
+        writer.write_backup(config_file, directory / "raft.log", 60)
+    (directory / "backup-manifest").unlink()
+    with pytest.raises(InputError, match="only a part"):
+        writer.write_backup(config_file, file, 60)
+    shutil.copy(idle_cluster.get_node(SHARD).data_dir / "identity", directory)
+    with pytest.raises(InputError, match="belongs to shard"):
+        writer.write_backup(config_file, file, 60)
+    shutil.rmtree(directory)
+    with pytest.raises(InputError, match="holds no state"):
+        writer.write_backup(config_file, file, 60)
+    assert file.read_bytes() == content
+
+
+def test_node_that_is_restored_within_one_boot_is_unverified(idle_cluster, tmp_path):
+    """Each backup has all that its stopped node ever stored, so it matches the marker."""
+    cluster, nodes = idle_cluster, [idle_cluster.get_node(name) for name in NODE_NAMES]
+    metric_names = {GATE: "raft_is_verified", MODEL_LOG: "raft_is_verified", SHARD: "shard_is_verified"}
+    marker_files = [
+        Path(cluster.topology.select_by_name([name])[0].runtime_directory) / "marker" for name in NODE_NAMES
+    ]
+    cluster.kill_nodes(*(all_names := [node.name for node in cluster.nodes]))
+    witness_marker_id = json.loads(marker_files[3].read_bytes().splitlines()[-1])["marker_id"]
+    for node in nodes:
+        extract_backup(node, writer.write_backup(node.config_file, tmp_path / node.name, 60).file)
+    (nodes[0].data_dir / "backup-manifest").unlink()
+    refusal = run_cli("gate", "serve", "--config", nodes[0].config_file, expected_exit_code=2)
+    assert "only a part of a backup" in refusal.stderr
+    extract_backup(nodes[0], tmp_path / GATE)
+    assert all(file.exists() for file in marker_files)
+
+    cluster.start_nodes(NODE_NAMES)
+    assert not any(file.exists() for file in marker_files[:3])
+    wait_until(lambda: marker_files[3].exists() and witness_marker_id not in marker_files[3].read_text())
+    assert not any(cluster.read_metrics(name)[metric] for name, metric in metric_names.items())
+    cluster.start_nodes([name for name in all_names if name not in NODE_NAMES])
+    wait_until(lambda: all(cluster.read_metrics(name)[metric] for name, metric in metric_names.items()))

@@ -46,7 +46,7 @@ COMMAND_SUMMARIES = {
     "fleet": "Show the vendor which sites have delivered.",
     "site": "Set up, check and close a customer's site.",
     "vendor": "Set up the vendor's services and enrol sites.",
-    "node": "Check a node before a reboot, or move it.",
+    "node": "Check a node before a reboot, back it up, or move it.",
     "gate": "Run or recover a site's gate.",
     "roster": "Rotate keys, replace a replica and change witnesses.",
     "releaser": "Release each completed day on a schedule.",

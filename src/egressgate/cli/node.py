@@ -1,4 +1,4 @@
-"""`egressgate node`: checking a site's or the vendor's node before a reboot, and moving it."""
+"""`egressgate node`: checking a node before a reboot, backing it up, and moving it."""
 
 from typing import Annotated
 
@@ -7,6 +7,7 @@ from msgspec.structs import asdict, replace
 
 from egressgate.admin import moves, node_status, retirement, roster_urls
 from egressgate.admin.roster_changes import RosterEditor
+from egressgate.cli import node_backup
 from egressgate.cli.common import (
     ConfigOption,
     JsonOption,
@@ -22,7 +23,14 @@ from egressgate.provision.layout import Address
 from egressgate.transport.config import load_config
 from egressgate.transport.timing import DEFAULT_TIMEOUT_SECONDS
 
-app = create_app("Check a node before a reboot, or move it to another machine: stop, retire, then move it.")
+app = create_app("Check a node before a reboot, back it up, or move it: stop, retire, then move it.")
+app.command(
+    "backup", epilog=format_example("egressgate node backup --output gate-0.tar --config gate-0/node.toml")
+)(node_backup.write_backup)
+app.command(
+    "verify-backup",
+    epilog=format_example("egressgate node verify-backup gate-0.tar --config gate-0/node.toml"),
+)(node_backup.verify_backup)
 
 
 @app.command("check-stop", epilog=format_example("egressgate node check-stop --config gate-0/node.toml"))

@@ -25,6 +25,7 @@ from egressgate.node.disk import open_disk
 from egressgate.node.environment import Environment, Service
 from egressgate.node.logs import configure_logging, get_log_stream, log_version
 from egressgate.node.monitoring import create_monitoring_router
+from egressgate.node.restore import finish_restore
 from egressgate.node.revocations import RevocationsReader, get_revocations_file
 from egressgate.node.thread_pool import ThreadPool
 from egressgate.storage.group_identity import GroupBinding, bind_data_directory
@@ -150,6 +151,7 @@ async def _serve_node(
         stack.callback(workers.close_pool)
         disk = stack.enter_context(open_disk(config.data_directory, config.runtime_directory))
         bind_data_directory(config.data_directory, binding)
+        finish_restore(config.data_directory, disk)
         http = await stack.enter_async_context(create_outbound_client(config.outbound))
         network = TlsPeerNetwork(config, binding.identity) if isinstance(config, ReplicaConfig) else None
         environment = Environment(

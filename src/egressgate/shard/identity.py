@@ -9,11 +9,18 @@ from egressgate.errors import UpgradeNeededError
 from egressgate.ledger.log_state import RosterEntry
 from egressgate.ledger.roster import Enrolment
 from egressgate.ledger.unverified import parse_unverified_enrolment
+from egressgate.node.revocations import get_revocations_file, load_revocations
 from egressgate.raft.inspection import iterate_stored_records
+from egressgate.shard.config import ShardConfig
 from egressgate.shard.log_rewrite import ENTRY_FILE_NAME
 from egressgate.shard.records import MirrorLeaves, decode_record
 from egressgate.signedlog.identity import parse_genesis_enrolment
 from egressgate.storage.group_identity import GroupBinding, GroupIdentity
+
+
+def load_shard_binding(config: ShardConfig) -> GroupBinding:
+    later_keys = load_revocations(get_revocations_file(config.tls)).list_vendor_keys(config.vendor_key)
+    return create_shard_binding(config.shard, config.vendor_key, *later_keys)
 
 
 def create_shard_binding(shard: str, vendor_key: str, *later_keys: str) -> GroupBinding:

@@ -7,10 +7,9 @@ from pathlib import Path
 
 from egressgate.errors import InputError
 from egressgate.node.environment import Environment, Service
-from egressgate.node.revocations import get_revocations_file, load_revocations
 from egressgate.node.runner import reduce_collections, run_node
 from egressgate.shard.config import ShardConfig
-from egressgate.shard.identity import create_shard_binding
+from egressgate.shard.identity import load_shard_binding
 from egressgate.shard.replica import ShardSettings
 from egressgate.shard.service import ShardService
 from egressgate.transport.config import load_config, load_signing_key
@@ -20,12 +19,12 @@ from egressgate.transport.interfaces import PeerNetwork
 def serve_shard(config_path: Path, get_time_seconds: Callable[[], float] = time.time) -> None:
     """Serve until SIGTERM or SIGINT. Sites sign their requests; only the operator presents a certificate."""
     config = load_config(config_path, ShardConfig)
-    later_keys = load_revocations(get_revocations_file(config.tls)).list_vendor_keys(config.vendor_key)
+    binding = load_shard_binding(config)
     reduce_collections()
     run_node(
         config,
         functools.partial(_create_service, config),
-        binding=create_shard_binding(config.shard, config.vendor_key, *later_keys),
+        binding=binding,
         require_client_certificate=False,
         get_time_seconds=get_time_seconds,
     )

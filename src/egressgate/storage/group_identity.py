@@ -51,6 +51,13 @@ class _IdentityFile(msgspec.Struct, frozen=True):
 
 def bind_data_directory(directory: Path, binding: GroupBinding) -> None:
     """Record the identity in the locked `directory`, or raise `InputError` if another group wrote it."""
+    check_data_directory(directory, binding)
+    if _read_identity(directory / IDENTITY_FILE_NAME) is None:
+        body = msgspec.json.encode({"format": IDENTITY_FORMAT, "identity": binding.identity})
+        write_file(directory / IDENTITY_FILE_NAME, _encode_line(body), is_secret=True)
+
+
+def check_data_directory(directory: Path, binding: GroupBinding) -> None:
     identity, stored_identity = binding.identity, _read_identity(directory / IDENTITY_FILE_NAME)
     if stored_identity in (None, identity):
         owner = _find_foreign_role(directory, identity.role) or binding.find_foreign_owner(directory)
@@ -62,9 +69,6 @@ def bind_data_directory(directory: Path, binding: GroupBinding) -> None:
             "If the configuration is right, move the directory away, because its owner may need it, and "
             "start this node with its own data directory or an empty one. Do not change any other node"
         )
-    if stored_identity is None:
-        body = msgspec.json.encode({"format": IDENTITY_FORMAT, "identity": identity})
-        write_file(directory / IDENTITY_FILE_NAME, _encode_line(body), is_secret=True)
 
 
 def _encode_line(body: bytes) -> bytes:

@@ -206,7 +206,11 @@ class WitnessStore:
 
 def read_stored_records(directory: Path) -> list[Record]:
     """Return the current intact records in a data directory, without changing it."""
-    lines = read_optional_file(directory / STATE_FILE_NAME).splitlines(keepends=True)
+    return decode_records(read_optional_file(directory / STATE_FILE_NAME))
+
+
+def decode_records(data: bytes) -> list[Record]:
+    lines = data.splitlines(keepends=True)
     return list({_get_key(record): record for record in filter(None, map(_decode_line, lines))}.values())
 
 

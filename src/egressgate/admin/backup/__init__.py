@@ -1,0 +1,1 @@
+"""Writes and verifies the backup of one node (journal/backups.md)."""
