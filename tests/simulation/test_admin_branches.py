@@ -14,7 +14,9 @@ from tests.simulation.admin import actions, schedule
 from tests.simulation.admin.schedule import run_steps
 from tests.simulation.admin.simulation import Simulation
 from tests.simulation.admin.spend_check import check_lifetime_spend
+from tests.simulation.admin.stale_reader import StaleReader
 from tests.simulation.admin.steps import parse_steps
+from tests.simulation.outcome import ViolationError
 from tests.simulation.test_admin import format_fork_steps
 from tests.simulation.test_lost_branches import compute_sent_rho
 
@@ -178,3 +180,13 @@ def test_recovery_reports_a_missing_key_file_before_its_timeout(monkeypatch, hol
     add_action(monkeypatch, "recover-without-key", recover_without_key)
     steps = format_fork_steps("rotate-log; wait 1", f"revoke-releaser; wait 1; restore b {holder}")
     run_steps(1, parse_steps(f"{steps}; recover-without-key"))
+
+
+@pytest.mark.xfail(strict=True, raises=ViolationError, reason="that branch's shard still confirms the key")
+def test_model_log_refuses_an_auditor_key_that_only_a_lost_move_lists(monkeypatch):
+    add_action(monkeypatch, "copy-key", lambda each: each.revoked_readers.append(StaleReader(each.cluster)))
+    steps = format_fork_steps(
+        "propose shard-1; accept; release 1; rotate-auditor; copy-key",
+        "rotate-auditor; recover; wait 5; use-revoked",
+    )
+    run_steps(1, parse_steps(steps))
