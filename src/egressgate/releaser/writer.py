@@ -102,6 +102,9 @@ class OutcomeWriter:
         """
         if hasattr(type(table), "items"):  # A DuckDB relation has an attribute for each column.
             columns = dict(cast("Mapping[str, Any]", table).items())
+            index: Any = getattr(table, "index", None)  # A named level of a pandas index is a column.
+            for level_name in filter(None, getattr(index, "names", ())):
+                columns.setdefault(level_name, index.get_level_values(level_name))
             return self.write_rows(_transpose_columns(columns), name, table_name=table_name)
         # An agent that writes only rows need not load pyarrow.
         from egressgate.releaser.parts.table_encoding import encode_table_frames
