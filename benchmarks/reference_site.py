@@ -4,7 +4,7 @@
     python -m benchmarks.reference_site --peers pyarrow-table pyarrow-stream polars duckdb
 
 Contenders run alternately, each as a fresh process pinned to the same cores, with the file in the page cache.
-The cluster runs on the other cores. docs/performance.md has the results.
+The cluster runs on the other cores. journal/earlier-figures.md has the results.
 """
 
 import argparse

@@ -24,7 +24,7 @@ The host was busy during the first pair of each. In the two quiet pairs at `94c9
 1.06 to 1.20 s against 0.93 to 1.14 s. The cost was not traced to single fixes.
 
 **The last fixes.** At `1ad5482`, the API's p99 was 1.10 s (1.05-1.18) against 1.11 s (0.93-1.26), and a run took 1.09 times the CPU time of
-the one run of 0.3.0 that the host did not delay. At `4af9918`, whose figures are in [the manual](../docs/performance.md#340-sites-on-one-machine), that p99 and the
+the one run of 0.3.0 that the host did not delay. At `4af9918`, whose figures are in [the earlier figures](earlier-figures.md#340-sites-on-one-machine), that p99 and the
 undelayed pair's CPU time were both 12% above those of 0.3.0. These fixes were not timed by themselves, except where a figure is given:
 
 | Path | Added work or delay |

@@ -1,5 +1,6 @@
-# The figures of 0.1.0 and 0.2.0, with their methods and targets
+# Earlier figures, with their methods and targets
 
+All but [the last section](#later-figures) are of 0.1.0 and 0.2.0.
 Unless a section says otherwise, figures come from an otherwise idle AMD EPYC virtual machine with 32 vCPUs and 128 GiB,
 under Python 3.11, with real syncs, TLS and signatures. A cell gives the median and, in brackets, the range. These machines
 are noisy: treat differences under 20% as ties. The baseline is commit `a4d63cb`, the first working version.
@@ -384,3 +385,183 @@ file system dominates, so only the first row is more than a tie. The last column
 | `write_rows`, no vector | 1.32 (0.62-1.49) | 1.52 (0.71-1.65) | 0.07, 0.06 |
 
 [journal/small-files.md](small-files.md) has the profile and each attempt.
+
+## Later figures
+
+"Repeated rows" and "Wide vectors" were measured during the work on 0.5.0, "340 sites on one machine" during that on 0.4.0, and the rest with 0.3.0.
+"Separate machines" have 8 vCPUs each, packets of 1,500 bytes under CUBIC, and 80 ms between the sites and the vendor. Their traffic runs through tunnels that use their own cores.
+
+### A customer's night
+
+Eight timed sites each read 2,000,000 rows of Parquet from an object store, and release 40 queries through the Python API, while 332 smaller sites
+release too. The time runs from the start of reading to the verified receipt, on separate machines, after all idle connections were closed. Each timed
+releaser has four cores, and the [store's mock](#reading-from-an-object-store) has its machine's other four. Half of the timed sites have one file, and half have 200.
+
+```sh
+python -m benchmarks.fleet_hosts provision --dir DIR --sites 340 --store-sites 8 ...
+python -m benchmarks.fault_matrix run --dir DIR --host HOST --store-hosts ... --close-connections --fleet-delay-seconds 0.8 ...
+python -m benchmarks.fault_matrix report FILES
+```
+
+| Night | Samples | p50, s | p99, s | Maximum, s |
+| --- | --- | --- | --- | --- |
+| No fault | 272 | 2.6 | **4.6** | 4.9 |
+| A vendor machine is lost | 72 | 2.6 | 4.7 | 4.7 |
+| A vendor machine and a gate machine are lost | 136 | 2.8 | 4.4 | 4.7 |
+| The first night after every process started | 24 | 3.1 | 5.8 | 5.8 |
+| No fault, with version 0.2.0 | 32 | 31.0 | 46.3 | 46.3 |
+
+All 340 sites delivered everything, and the history checker found no violation. The table pools three runs, whose p99 was 2.8, 4.6 and 4.9 s.
+In the slow samples, the same read took 7 to 9 s of CPU time instead of 4 to 6.
+
+`releaser serve` reads and prepares its connections before its send time, so from then on a release needs only two round trips to the vendor, which take about 170 ms.
+`benchmarks.site_night` timed nine nights of one site on 2-vCPU machines.
+
+| The gate's connections to the vendor | Median, ms | Worst, ms |
+| --- | --- | --- |
+| Stayed open | 259 | 282 |
+| Were closed during the day | 250 | 275 |
+| Were dropped silently by a firewall | 257 | 274 |
+
+### Reading from an object store
+
+`compute_totals` lists and reads 2,000,000 rows on four cores of one machine, for 40 queries. A row has a float32[64] update, and 500 bytes of text that
+no query reads. The store is a mock of S3 over HTTP, with 25 ms to the first byte, 80 MB/s for each connection and 5,500 requests a second. The slow store delays 1% of
+requests by 2 s, and answers 2% with 503. Polars 2.2 and DuckDB 2.0 compute the same sums from the same store, with their default I/O settings.
+Cells are seconds: the median of three alternating runs and, in brackets, the range.
+
+```sh
+python -m venv peers && peers/bin/pip install -r benchmarks/requirements-peers.txt
+python -m benchmarks.store_read --seed 7 --faults --timeout 60 --peers polars duckdb --peer-python peers/bin/python \
+  --cases parquet:1 parquet:200 parquet:2000 parquet:20000    # needs Go
+```
+
+| Parquet files | The store's roofline at 64 connections | Local files | **Store** | Slow store | Polars | DuckDB |
+| --- | --- | --- | --- | --- | --- | --- |
+| 1 | 0.16 | 0.80 | **1.59** (1.44-1.77) | 1.66 | 3.41 | 25.1 |
+| 200 | 0.24 | 1.24 | **1.87** (1.85-2.27) | 2.03 | 5.74 | 14.2 |
+| 2,000 | 1.00 | 2.99 | **4.56** (4.15-4.58) | 4.42 | 20.9 | 6.00 |
+| 20,000 | 8.48 | 10.0 | **15.4** (14.9-16.0) | 16.1 | Over 60 | 14.7 |
+
+CPU time limits the read, and with thousands of Parquet files DuckDB is about as fast. The releaser peaks at 656 to 909 MiB, and the peers at 1.9 to 3.2 GiB.
+
+### Repeated rows
+
+`compute_totals` reads 2,000,000 local rows for the 40 queries, on four cores of one machine. They are 1,600,000 tasks with UUIDs as IDs, and a quarter of those again in a second file.
+The variants alternate in fresh processes. With `row_id_column`, the totals must equal those of the distinct rows bit for bit.
+
+```sh
+taskset -c 0-3 python -m benchmarks.duplicate_rows --format parquet --python PYTHON_OF_0.4.0
+taskset -c 0-3 python -m benchmarks.duplicate_rows --rows 20000000 --dimension 2 --repeats 1 --memory-limit-mib 512
+```
+
+| Format | Runs | 0.4.0: median (worst), s | No option | `row_id_column` | `unit_pattern` |
+| --- | --- | --- | --- | --- | --- |
+| Parquet | 5 | 0.69 (0.76) | 0.71 (0.76) | **1.09** (1.30) | 0.78 (0.80) |
+| Arrow | 5 | 0.56 (0.61) | 0.58 (0.64) | 0.78 (0.79) | 0.62 (0.72) |
+| Parts of `write_table` | 3 | 1.84 (1.94) | 1.70 (1.80) | 1.88 (1.99) | 1.59 (1.89) |
+| CSV | 3 | 4.78 (4.99) | 4.82 (4.88) | 5.02 (5.23) | 4.73 (4.91) |
+
+20,000,000 rows of Parquet with `row_id_column` need several [passes](../docs/outcome-files.md#memory). Each ran once. These and the last two formats above ran at the same time, on separate cores.
+
+| Units | `memory_limit_mib` | Peak, MiB | Time, s |
+| --- | --- | --- | --- |
+| 800,000, of skewed sizes | 1024 | 961 | 21 |
+| The same | 512 | 476 | 58 |
+| One has most rows (`--unit-shape one-hot-unit`) | 512 | 480 | 44 |
+
+### Wide vectors
+
+`compute_totals` reads local files of float32 gradients with 300,000 values, unless stated, on three or four threads and under the default memory limit. The reference is one NumPy thread on the same
+integer grid, with no memory limit, and the totals must agree. Cells are medians of three or seven alternating runs, in CPU seconds. The manifest's digests are timed alone and subtracted;
+they cost 0.7 s a GB. **The machine was busy,** with a load average of 25 to 70, and single runs vary by up to 40%.
+
+```sh
+python -m benchmarks.wide_vectors --units 1500    # writes 1.8 GB to TMPDIR
+python -m benchmarks.wide_vectors --units 2500 --rows-per-unit 2 --format parquet --writer pyarrow
+```
+
+| Input | Units | Rows for each | Peak, MiB | Releaser | NumPy | Ratio |
+| --- | --- | --- | --- | --- | --- | --- |
+| Parts | 1,500 | 1 | 119 | 0.40 | 1.7 | 0.24 |
+| Parts | 2,000 | 2, scattered | 156 | 2.1 | 4.4 | 0.48 |
+| Parts | 125 | 8, together | 119 | 0.19 | 0.51 | 0.37 |
+| Parts, float16 | 4,000 | 1 | 149 | 1.5 | 3.7 | 0.41 |
+| Parts, 131,072 bfloat16 | 3,200 | 1 | 108 | 0.36 | 1.4 | 0.25 |
+| Parts, 1,081,344 values | 300 | 1 | 173 | 0.34 | 1.4 | 0.24 |
+| Parts, 4,194,304 values | 280 | 1 | 295 | 1.7 | 4.0 | 0.41 |
+| Parquet of pyarrow | 250 | 2, scattered | 144 | 0.31 | 1.3 | 0.23 |
+| Parquet of pyarrow | 2,500 | 2, scattered | 149 | 2.5 | 16 | 0.16 |
+| Parquet of pandas, 1,000,000 values | 300 | 1 | 180 | 0.41 | 3.2 | 0.13 |
+| Parquet of Polars | 1,000 | 1 | 177 | 2.4 | 6.1 | 0.38 |
+| Parquet of DuckDB | 500 | 2, scattered | 160 | 0.71 | 3.9 | 0.18 |
+| Arrow of pyarrow | 2,000 | 2, scattered | 147 | 1.7 | 5.0 | 0.35 |
+| Arrow of Polars | 4,000 | 1 | 133 | 1.3 | 2.4 | 0.52 |
+
+Values that compress well, such as bfloat16 stored as float32, have ratios of 0.25 in pyarrow's Parquet, 0.69 in Polars', 1.0 in DuckDB's, and 1.3 in pyarrow's Arrow.
+In sparse float16 parts, 20,000 units of two scattered rows peak at **168 MiB**, and take 10 times the CPU time of 2,000.
+
+### 340 sites on one machine
+
+340 sites with three replicas each share one machine with the vendor, their releasers, and auditors that poll each second. They release 13,600
+queries over 2,000,000 local rows in all, spread by Zipf, on open connections. This mostly measures the CPU time of cold code in 1,400 processes.
+
+```sh
+python -m benchmarks.fleet_night --nights 1 --forms api api api api serve --fault-nights 1 --idle-seconds 1
+```
+
+| Night | p99, s | Worst maximum, s | p99 of 0.3.0, s |
+| --- | --- | --- | --- |
+| Python API | 1.10 (1.03-1.47) | 1.47 | 0.98 (0.90-1.31) |
+| Its first night after the cluster starts | 1.37 (1.29-1.43) | 1.45 | 1.41 (1.24-1.49) |
+| The API, with 51 gate leaders killed or paused, and a witness and a shard replica killed | 1.37 (1.33-1.63) | 1.94 | 1.35 (1.18-2.27) |
+| `releaser serve`, from its send time | 0.85 (0.82-0.87) | 0.88 | 0.82 (0.64-0.93) |
+
+Cells give the median and range of the nights of three alternating runs, at commit 4af9918.
+Every night delivered everything and passed the history checker.
+A whole run took 995 s of CPU time (960-1,048), and 982 s (860-1,129) with 0.3.0. The host delayed two runs of 0.3.0 and one of 0.4.0;
+in the one pair that it did not delay, 0.4.0 took 12% more.
+
+### The fault matrix of 0.3.0
+
+`benchmarks.fault_matrix` runs that workload through the Python API on ten separate machines: six for the sites and four for the vendor. Without a fault,
+the median night of each of five runs had a p99 of 1.3 to 1.6 s, and single nights ranged from 1.1 to 1.8 s, with no election. A difference within that spread is a tie.
+The table gives the seconds that a fault **adds** to the p99, over two to six nights. A fault of gate leaders affects many sites at once.
+
+| Fault | Median night | Worst night | Causes elections |
+| --- | --- | --- | --- |
+| A gate's leader refuses its clients | 0.0 | 0.1 | No |
+| Clients cannot reach one replica, and another cannot reach the vendor | 0.2 | 0.3 | No |
+| A gate machine cannot reach the vendor | 0.3 | 0.5 | No |
+| A gate's leader hangs | 0.3 | 0.5 | Yes |
+| A gate leader's syncs take 2 s | 0.3 | 0.4 | Yes |
+| Sites cannot reach a shard machine | 0.3 | 0.4 | No |
+| A shard machine's link is capped at 10 Mbit/s | 0.4 | 0.5 | No |
+| A shard machine's syncs take 0.4 s | 0.1 | 0.3 | No |
+| 2% of the vendor's packets are lost | 0.3 | 0.4 | No |
+| A vendor machine is cut off | 0.5 | 0.7 | No |
+| A shard machine is cut off 10 s after an outage | 0.5 | 0.6 | No |
+| A gate machine and a shard machine are cut off | 1.0 | 1.2 | Yes |
+| Connections are closed, and name lookups take 5 s | 1.4 | 1.6 | One |
+| A firewall drops the open connections to the vendor | 1.1 | 1.2 | No |
+| A firewall drops the open connections of every link | 1.6 | 2.2 | One |
+| Every vendor machine reboots at the peak | 5.1 | 5.3 | No |
+
+A rebooted node starts again after 2 s. With every link dropped, two sites once took 19.7 s. That did not recur in [one later run](fault-matrix.md#with-loss-detection-and-heartbeats)
+of a development version between 0.3.0 and 0.4.0. There, a gate machine that cannot reach the vendor added 0.7 to 1.2 s, and the second row 0.9 to 1.5 s.
+An audit takes 1.25 s, and 2.2 s if it can reach neither leader.
+A backlog of seven nights at 319 sites drains in 4.0 s.
+
+### The vendor's capacity in 0.3.0
+
+These benchmarks run scripted sites with the product's own clients and timers, and with plans and budgets that differ.
+
+| Benchmark | Case | Result |
+| --- | --- | --- |
+| `vendor_load night` | 19,838 sites release at once to seven separate machines, in one round | The last receipt arrives after 7.1 s |
+| `vendor_load night` | 34,008 sites do so, in two rounds | 26 s, and over 60 s for one site. The shard machines' CPU is full, partly with their tunnels |
+| `vendor_load night` | 4,250 sites overload three shard replicas on one core | All finish in 20 to 28 s, against 13 to 16 s without refusals and timers |
+| `idle_fleet` | Idle sites and their auditors, behind a proxy that closes connections after 60 s | 1.3 to 1.7 requests a minute for each site |
+| `idle_fleet` | The same, extrapolated from 1,000 sites to 34,000 | 2.4 to 2.7 cores |
+
+A shard replica or a witness uses one core. To use more, run more of them: `vendor init --processes N`.

@@ -44,4 +44,4 @@ Without `row_id_column`, the same day peaks at 1,050 to 1,150 MiB, as it did in 
 | Inserting into tables that grow by half | 0.7 |
 | Inserting into tables of one huge page each | 0.1 to 0.3 |
 
-On four idle cores, the last change took the added time from 0.99 s to 0.38 s. [Performance](../docs/performance.md#repeated-rows) has the final figures.
+On four idle cores, the last change took the added time from 0.99 s to 0.38 s. [Another entry](earlier-figures.md#repeated-rows) has the final figures.

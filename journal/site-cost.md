@@ -57,3 +57,14 @@ A label column that is not a dictionary adds `pyarrow.compute`, with 30 to 50 ms
 
 Profiles of both versions attribute nearly all of the difference to the [roster proof](roster-proof.md): two more calls to the gate, and a signed request to each witness.
 The only other cost of that size is OpenDP's draw of the 712 values. It stays, because narrow queries use the sampler with outside review by default.
+
+## Totals before the send time
+
+With 21 sites on six cores, the upload of the totals took 0.23 to 0.28 s of the 0.5 s from the send time to the commit. A prototype, which is not in the product, starts it 1 s before the send time, after the last read of the policy.
+In three nights of 12 sites, that removed the phase. Its rules:
+
+- It waits for the roster proof of the last path check, and requests none, so the vendor sees no further request.
+- Reading that ends in the last second would start the upload late, and so show in the release's time. A day whose totals need chunks then goes at the next send time.
+- An upload that is incomplete at the send time resumes after the release request, as after a change of leader.
+
+An earlier upload would need a second proof, and would precede the last listing and the check for a pause. The leader's bulk connections to its followers still open after the send time.

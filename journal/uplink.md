@@ -64,3 +64,16 @@ These are `benchmarks.adapter_night --sites 8`, with each night's maximum in sec
 | `releaser serve` on closed connections; the roofline is 3.03 s | 7.4, 6.7 | 4.6, 4.0, 4.1 |
 | Faults | 12.4, 8.7 | 6.3, 7.1 |
 | A lost zone | 10.4 | 5.6 |
+
+## Reused connections
+
+In whole nights, the worst link's chunks often took 3.5 to 4.6 s, and once 8.9 s. `shared_link` hid that, because it opens new connections for each upload.
+Socket statistics showed the cause of the usual delay; the 8.9 s were not traced. The spacing was 0 until a file's first reply, and a reused connection is still in BBR's start-up,
+at 1,200 kB/s on a link of 500. So the first two chunks overflowed the queue, lost their last packets, and took 1.1 to 3.0 s instead of 0.53 s.
+
+| First spacing | Slowest of 14 sites on the worst link, in six consecutive nights of `releaser serve`, s |
+| --- | --- |
+| None | 4.2, 5.0, 4.9, 4.7, 4.4, 4.2 |
+| Always 0.25 s | 4.4, 3.6, 3.5, 3.5, 3.6, 3.5 |
+
+Each row is one run on six cores of a loaded machine, and the roofline is 3.03 s. A constant costs new connections about 0.1 s, and a near site more. So a gate should keep the spacing of its previous file. That change was written, but is not in the product.

@@ -38,7 +38,7 @@ Under `row_id_column`, a wide cell is hashed only if its unit and ID occur twice
 
 ## Speed
 
-These are CPU seconds for 2,000 rows of 300,000 float32, on a machine with a load average of 20 to 37. [Performance](../docs/performance.md#wide-vectors) has the final figures.
+These are CPU seconds for 2,000 rows of 300,000 float32, on a machine with a load average of 20 to 37. [Another entry](earlier-figures.md#wide-vectors) has the final figures.
 
 | Change | Before | After |
 | --- | --- | --- |
