@@ -76,3 +76,7 @@ def test_file_mutation_is_caught_by_the_check_of_its_rule(name):
     with MUTATIONS[name](), pytest.raises(ViolationError, match=CHECK_BY_MUTATION[name]):
         for seed in range(SEEDS_PER_TEST):
             run_file_seed(seed, schedule_type)
+
+
+def test_leader_may_append_an_entry_whose_replicated_file_it_finds_damaged():
+    assert run_file_seed(6002286).counts["release entries"] > 0

@@ -87,11 +87,12 @@ class FakeFile:
         return data
 
     def append(self, data: bytes) -> None:
-        if data and self._disk.drive.is_full:
-            self._write(len(self._stored.content), data[: len(data) // 2])
+        """A full disk stores a prefix, which may hold whole records."""
+        written_data = data[: len(data) // 2] if self._disk.drive.is_full else data
+        self._write(len(self._stored.content), written_data)
+        self._disk.drive.observe_append(self._name, written_data)
+        if len(written_data) < len(data):
             raise OSError(errno.ENOSPC, "simulated full disk")
-        self._write(len(self._stored.content), data)
-        self._disk.drive.observe_append(self._name, data)
 
     def overwrite(self, offset: int, data: bytes) -> None:
         assert offset + len(data) <= len(self._stored.content)

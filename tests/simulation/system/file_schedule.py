@@ -38,16 +38,27 @@ class FileSchedule(Format3Schedule):
         self._destroyed_names: set[str] = set()  # Deleted from every replica of their gate.
         self._spared_copies: dict[str, list[tuple[Host, StoredFile]]] = {}  # On shards, at that time.
         self._final_entries: dict[str, list[dict]] = {}  # By origin.
+        self._damaged_copies: set[tuple[str, str]] = (
+            set()
+        )  # A host's name, and a file that was durable there.
         for host in self._files.gates.values():
+            host.drive.flip_bit = functools.partial(self._flip_bit, host, host.drive.flip_bit)
             host.drive.observe_append = functools.partial(
                 self._observe_append, host, host.drive.observe_append
             )
+
+    def _flip_bit(self, host: Host, flip_bit, path: str, bit_offset: int) -> None:
+        name = path.rpartition("/")[2]
+        if name in self._files.payloads and self._files.holds_payload(host, name):
+            self._damaged_copies.add((host.name, name))
+        flip_bit(path, bit_offset)
 
     def _observe_append(self, host: Host, observe_next, path: str, data: bytes) -> None:
         observe_next(path, data)
         for name in list_file_names(data) if path == ENTRY_FILE_NAME else ():
             has_source = any(self._files.holds_payload(each, name) for each in self._files.gates.values())
-            if has_source and name not in self._destroyed_names and not find_durable_file(host, name):
+            was_stored = find_durable_file(host, name) or (host.name, name) in self._damaged_copies
+            if has_source and name not in self._destroyed_names and not was_stored:
                 self._files.report_violation(
                     "entry-without-file", f"{host.name} appended the entry of {name}"
                 )
