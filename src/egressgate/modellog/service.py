@@ -116,7 +116,7 @@ class ModelLogService:
             self._proposals.revisions.compare_forever,
             self.log.fresh_cosignatures.refresh_forever,
         ]
-        await self.log.run(leader_tasks, self._mirror.prepare_witnessing, [self._writer.wait_for_failure])
+        await self.log.run(leader_tasks, self._mirror.prepare_witnessing)
 
     def get_max_request_bytes(self, request: Request) -> int:
         return self._get_router().get_max_request_bytes(request)

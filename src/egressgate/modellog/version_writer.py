@@ -1,6 +1,5 @@
 """Receives a version's files from the operator, validates the version, and logs it."""
 
-import asyncio
 import contextlib
 
 from egressgate.api import vendor
@@ -39,11 +38,6 @@ class VersionWriter:
         self._reader = reader
         self._withdrawals = withdrawals
         self._run_in_worker = log.environment.run_in_worker
-        self._write_errors = asyncio.Queue[OSError]()
-
-    async def wait_for_failure(self) -> None:
-        """Stop the replica after a failed write or sync, so that one with a working disk leads."""
-        raise await self._write_errors.get()
 
     async def write_chunks(self, request: vendor.VersionChunks, _: Request) -> MissingChunks:
         self._log.require_leadership()
@@ -52,7 +46,6 @@ class VersionWriter:
             with refuse_invalid_entry():
                 indexes = await self._log.payloads.write_chunks(request.file, request.start, request.data)
         except OSError as error:
-            self._write_errors.put_nowait(error)
             raise UnavailableError(f"the leader cannot store a file of the version: {error}") from error
         return MissingChunks(indexes=indexes)
 

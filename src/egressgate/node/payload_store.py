@@ -10,12 +10,14 @@ import contextlib
 import functools
 import hashlib
 import weakref
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Coroutine, Iterable, Iterator
+from typing import Any
 
-from egressgate.errors import InputError, NotFoundError, VerificationError
+from egressgate.errors import CorruptStateError, InputError, NotFoundError, VerificationError
 from egressgate.ledger.payload_file import PayloadFile, compute_chunk_digests, count_chunks
 from egressgate.limits import CHUNK_SIZE_BYTES, MAX_CHUNK_REQUEST_BYTES, MAX_RANGE_CHUNK_COUNT
 from egressgate.node.environment import Environment
+from egressgate.transport.interfaces import Result
 
 PARTIAL_SUFFIX = ".partial"
 # A transfer names a file for this long after its last request. That outlasts the requests' own timeouts.
@@ -24,11 +26,41 @@ _BLOCK_SIZE_BYTES = 16 * CHUNK_SIZE_BYTES  # Bounds the memory that hashing one 
 _MAX_PARTIAL_COUNT = 1024  # The missing chunks of further partial files are found by reading them again.
 
 
-class PayloadStore:
-    """Every method that reads or writes checks sizes and digests. A failed write or sync raises `OSError`."""
+class WriteFailure:
+    """The first disk error of a node's stores. Linux reports a lost write once, so no later sync counts."""
 
-    def __init__(self, environment: Environment, directory_name: str = "payloads") -> None:
+    def __init__(self) -> None:
+        self._error: OSError | None = None
+        self._has_failed = asyncio.Event()
+
+    def record_error(self, error: OSError) -> None:
+        self._error = self._error or error
+        self._has_failed.set()
+
+    def require_no_error(self) -> None:
+        if self._error is not None:
+            raise self._error
+
+    async def wait_for_failure(self) -> None:
+        """Raise the error. A node awaits this in a task whose failure stops it."""
+        await self._has_failed.wait()
+        self.require_no_error()
+
+
+class PayloadStore:
+    """Every method that reads or writes checks sizes and digests.
+
+    A failed write or sync raises `OSError`, and reaches `write_failure` even if its caller was cancelled.
+    """
+
+    def __init__(
+        self,
+        environment: Environment,
+        directory_name: str = "payloads",
+        write_failure: WriteFailure | None = None,
+    ) -> None:
         self.directory_name = directory_name
+        self.write_failure = write_failure or WriteFailure()
         self.written_range_count = 0
         self.on_damage: Callable[[PayloadFile], None] = lambda _: None
         self.erased_names: set[str] = (
@@ -46,7 +78,13 @@ class PayloadStore:
     def has_file(self, file: PayloadFile) -> bool:
         """Return whether `file` is complete and durable. It reads no content."""
         name = file.name
-        return name not in self._unsynced_names and self._directory.get_size_bytes(name) == file.size_bytes
+        if name in self._unsynced_names:
+            return False
+        try:
+            return self._directory.get_size_bytes(name) == file.size_bytes
+        except OSError as error:  # The first call syncs the directory.
+            self.write_failure.record_error(error)
+            raise
 
     async def check_file(self, file: PayloadFile) -> bool:
         """Like `has_file`, but also check the content. A damaged file becomes partial."""
@@ -72,27 +110,14 @@ class PayloadStore:
 
     async def write_verified_chunks(self, file: PayloadFile, start: int, data: bytes) -> list[int]:
         """Like `write_chunks`, after `file.verify_chunks`. The digest of the whole file is still checked."""
-        name, chunks = file.name, range(start, start + count_chunks(len(data)))
-        self._record_transfer(name)
-        async with self._get_lock(name):
-            if name in self.erased_names or (name not in self._missing_chunks and self.has_file(file)):
-                return []
-            # After an error or a cancellation below, the next call reads the partial file again.
-            missing = self._missing_chunks.pop(name, None) or await self._scan_partial_file(file)
-            if not missing.isdisjoint(chunks):
-                await self._directory.write_range(name + PARTIAL_SUFFIX, start * CHUNK_SIZE_BYTES, data)
-                missing.difference_update(chunks)
-                self.written_range_count += 1
-            if missing := missing or await self._complete_file(file):
-                self._missing_chunks[name] = missing
-                if len(self._missing_chunks) > _MAX_PARTIAL_COUNT:
-                    del self._missing_chunks[next(iter(self._missing_chunks))]
-            return sorted(missing)
+        self._record_transfer(name := file.name)
+        await (lock := self._get_lock(name)).acquire()
+        return await self._run_write(self._write_locked_file(file, start, data), lock)
 
     async def write_file(self, file: PayloadFile, data: bytes) -> None:
         """Durably store the whole payload."""
         if missing := await self.write_chunks(file, 0, data):
-            raise VerificationError("payload-digest", f"chunk {missing[0]} of the payload was not stored")
+            raise CorruptStateError(f"chunk {missing[0]} of a payload was damaged during its write")
 
     async def read_chunks(self, file: PayloadFile, chunks: range) -> bytes:
         """Return the verified `chunks` for one reply, also of a partial file, or raise `NotFoundError`."""
@@ -130,7 +155,7 @@ class PayloadStore:
             self._directory.delete_file(name)
             self._directory.delete_file(name + PARTIAL_SUFFIX)
         if deleted_names:
-            await self._directory.sync_names()
+            await self._run_write(self._directory.sync_names())
         return deleted_names
 
     async def delete_erased_files(self) -> None:
@@ -143,7 +168,41 @@ class PayloadStore:
                     self._directory.delete_file(stored_name)
             await asyncio.sleep(0)
         if self.erased_names:  # An earlier process may have died between a deletion and its sync.
-            await self._directory.sync_names()
+            await self._run_write(self._directory.sync_names())
+
+    async def _run_write(
+        self, write: Coroutine[Any, Any, Result], lock: asyncio.Lock | None = None
+    ) -> Result:
+        """Run `write` to its end, and then release `lock`. A cancellation would not stop its disk thread."""
+
+        def finish_write(task: asyncio.Task[Result]) -> None:
+            if not task.cancelled() and isinstance(error := task.exception(), OSError):
+                self.write_failure.record_error(error)
+            if lock is not None:
+                lock.release()
+
+        task = asyncio.create_task(write)
+        task.add_done_callback(finish_write)
+        result = await asyncio.shield(task)
+        self.write_failure.require_no_error()
+        return result
+
+    async def _write_locked_file(self, file: PayloadFile, start: int, data: bytes) -> list[int]:
+        self.write_failure.require_no_error()
+        name, chunks = file.name, range(start, start + count_chunks(len(data)))
+        if name in self.erased_names or (name not in self._missing_chunks and self.has_file(file)):
+            return []
+        # After an error below, the next call reads the partial file again.
+        missing = self._missing_chunks.pop(name, None) or await self._scan_partial_file(file)
+        if not missing.isdisjoint(chunks):
+            await self._directory.write_range(name + PARTIAL_SUFFIX, start * CHUNK_SIZE_BYTES, data)
+            missing.difference_update(chunks)
+            self.written_range_count += 1
+        if missing := missing or await self._complete_file(file):
+            self._missing_chunks[name] = missing
+            if len(self._missing_chunks) > _MAX_PARTIAL_COUNT:
+                del self._missing_chunks[next(iter(self._missing_chunks))]
+        return sorted(missing)
 
     def _get_lock(self, name: str) -> asyncio.Lock:
         return self._locks.setdefault(name, asyncio.Lock())

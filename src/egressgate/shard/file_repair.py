@@ -99,24 +99,16 @@ class ShardFileRepairer:
 
     async def write_verified_chunks(self, message: ForwardedChunks) -> list[int]:
         store = self._files.open_store(message.key)
-        with self._stop_after_disk_error():
+        with _convert_disk_error():
             missing = await store.write_verified_chunks(message.file, message.start, message.data)
         if not missing:
             self._file_quorum.record_arrival(message.key, *message.position)
         return missing
 
-    @contextlib.contextmanager
-    def _stop_after_disk_error(self) -> Iterator[None]:
-        try:
-            yield
-        except OSError as error:
-            self._spawn(_raise_error(error))  # After a failed sync, a later one proves nothing.
-            raise UnavailableError("a payload file cannot be written, so this replica stops") from error
-
     async def write_chunks(self, logged: LoggedFile, start: int, data: bytes) -> list[int]:
         """Store a range of a file that precedes its leaf, and return the chunks that this replica lacks."""
         store = self._files.open_store(logged.key)
-        with self._stop_after_disk_error():
+        with _convert_disk_error():
             missing = await store.write_chunks(logged.file, start, data)
             # After a failure, the sender probes before it repeats the chunks that a peer has accepted.
             if missing and not data:
@@ -168,5 +160,9 @@ class ShardFileRepairer:
         self._searches.pop(logged).set_result(is_found)
 
 
-async def _raise_error(error: OSError) -> None:
-    raise error
+@contextlib.contextmanager
+def _convert_disk_error() -> Iterator[None]:
+    try:
+        yield
+    except OSError as error:
+        raise UnavailableError("a payload file cannot be written, so this replica stops") from error

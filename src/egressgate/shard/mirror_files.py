@@ -14,7 +14,7 @@ import msgspec
 
 from egressgate.ledger.payload_file import PayloadFile
 from egressgate.node.environment import Environment
-from egressgate.node.payload_store import PayloadStore
+from egressgate.node.payload_store import PayloadStore, WriteFailure
 from egressgate.shard.erasure_index import ErasureIndex
 from egressgate.shard.segments import Mirror
 from egressgate.shard.snapshot import Snapshot
@@ -45,6 +45,7 @@ class MirrorFiles:
         self._environment = environment
         self._get_snapshot = get_snapshot
         self._schedule_rebuild = schedule_rebuild
+        self.write_failure = WriteFailure()
         self.stores: dict[str, PayloadStore] = {}  # By directory name.
         self.keys: dict[str, None] = {}  # Those that have files.
         # By key: the leaves that lack a needed file. No value is empty.
@@ -67,7 +68,7 @@ class MirrorFiles:
     def open_store(self, key: str) -> PayloadStore:
         name = f"payloads-{hashlib.sha256(key.encode()).hexdigest()[:32]}"
         if name not in self.stores:
-            self.stores[name] = PayloadStore(self._environment, name)
+            self.stores[name] = PayloadStore(self._environment, name, self.write_failure)
             self.stores[name].on_damage = functools.partial(self._handle_damage, key)
         return self.stores[name]
 

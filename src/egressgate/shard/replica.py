@@ -139,6 +139,7 @@ class ShardReplica:
         async with asyncio.TaskGroup() as tasks:
             self._tasks = tasks
             tasks.create_task(self.log.run_tasks())
+            tasks.create_task(self.store.files.write_failure.wait_for_failure())
             tasks.create_task(self.remover.remove_forever())
             tasks.create_task(self.model_file_stager.delete_orphans_forever(self.confirm_state))
             tasks.create_task(self.file_repairer.scrub_forever(self.environment.random))
@@ -319,8 +320,7 @@ class ShardReplica:
         if row is None or request.file not in row.files:
             raise UnavailableError(f"no leaf of this replica lacks payload {request.file.sha256}")
         self.quota.reserve_copy(request.key, request.position)
-        # A disconnect cancels this handler but not its disk thread, whose lock and error must not be dropped.
-        await asyncio.shield(self.file_repairer.write_verified_chunks(request))
+        await self.file_repairer.write_verified_chunks(request)
         return b""
 
     def _list_changes(self, cursor: ChangesRequest) -> Changes:

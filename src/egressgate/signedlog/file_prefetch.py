@@ -5,7 +5,6 @@ losing a new payload.
 """
 
 import asyncio
-import contextlib
 from collections.abc import Sequence
 
 import msgspec
@@ -69,13 +68,11 @@ class FilePrefetcher:
         return fetch.result() if fetch.done() else b""
 
     async def _fetch_files(self, leader_id: int, request: _PrefetchRequest) -> bytes:
-        """Return the reply, or nothing if another attempt may succeed. Raft handles a disk error."""
+        """Return the reply, or nothing if another attempt may succeed. A disk error stops the replica."""
         node = self._node
         other_ids = [each for each in range(node.member_count) if each not in (node.member_id, leader_id)]
         try:
-            with contextlib.suppress(OSError):
-                if await self._record_files.fetch_files(request.files, [leader_id, *other_ids]):
-                    return _ABSENT_REPLY
-        except UnavailableError:
+            absent_files = await self._record_files.fetch_files(request.files, [leader_id, *other_ids])
+        except (UnavailableError, OSError):
             return b""
-        return _COMPLETE_REPLY
+        return _ABSENT_REPLY if absent_files else _COMPLETE_REPLY

@@ -113,6 +113,7 @@ class SignedLog(Generic[State]):
             for replica_task in (*file_tasks, *replica_tasks):
                 tasks.create_task(replica_task())
             tasks.create_task(self._replica.outbound.journal.wait_for_failure())
+            tasks.create_task(self.payloads.write_failure.wait_for_failure())
             tasks.create_task(
                 self._node.run_while_leader(lambda: self._run_leader(leader_tasks, prepare_witnessing))
             )

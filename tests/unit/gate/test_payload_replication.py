@@ -1,7 +1,9 @@
 """The replication, repair and deletion of a gate's payload files."""
 
 import asyncio
+import errno
 import math
+from unittest import mock
 
 import pytest
 
@@ -11,7 +13,7 @@ from egressgate.ledger.commands import Pause
 from egressgate.ledger.payload_file import describe_payload
 from egressgate.privacy.noise import SAMPLERS
 from egressgate.signedlog.orphan_files import SWEEP_INTERVAL_SECONDS
-from tests.simulation.runtime.disk import EMPTY_BACKUP
+from tests.simulation.runtime.disk import EMPTY_BACKUP, FakeDirectory
 from tests.simulation.runtime.loop import get_loop_seconds, wait_until
 from tests.support.site_log import PLAN_TOML
 from tests.unit.gate.site import simulate_site
@@ -185,3 +187,22 @@ async def test_halted_log_deletes_no_file(site):
     await site.restore_gates(backups)
     await asyncio.sleep(1.1 * SWEEP_INTERVAL_SECONDS)
     assert all(has_durable_file(host, file) for host in site.gates)
+
+
+@simulate_wide_site
+async def test_followers_that_cannot_sync_a_new_file_stop_and_its_entry_does_not_commit(site):
+    leader, followers, sync_file = site.find_leader(), list_followers(site), FakeDirectory.sync_file
+    failing_drives = [host.drive for host in followers]
+
+    async def fail_first_sync(directory, *arguments):
+        if directory._drive in failing_drives:
+            failing_drives.remove(directory._drive)
+            raise OSError(errno.EIO, "simulated sync failure")
+        return await sync_file(directory, *arguments)
+
+    with mock.patch.object(FakeDirectory, "sync_file", fail_first_sync):
+        release = start_release(site)
+        await wait_until(lambda: release.done() or not any(host.is_running for host in followers))
+    assert not any(host.is_running for host in followers)
+    assert not leader.program.log.store.files.leaves
+    release.cancel()

@@ -1,13 +1,18 @@
 """`PayloadStore` on a real and on a simulated disk."""
 
 import asyncio
+import contextlib
+import errno
+import os
 import random
+import threading
 from types import SimpleNamespace
+from unittest import mock
 
 import msgspec
 import pytest
 
-from egressgate.errors import InputError, NotFoundError, VerificationError
+from egressgate.errors import CorruptStateError, InputError, NotFoundError, VerificationError
 from egressgate.ledger.payload_file import describe_payload
 from egressgate.limits import CHUNK_SIZE_BYTES
 from egressgate.node.disk import open_disk
@@ -126,5 +131,71 @@ def test_file_is_not_deleted_while_a_transfer_or_a_holder_names_it():
             assert await store.delete_files([FILE.name]) == []
         assert await store.delete_files(store.list_names()) == [FILE.name]
         assert store.list_names() == []
+
+    run_simulation(run())
+
+
+@contextlib.asynccontextmanager
+async def cancel_write_during_call(store, function_name, error=None):
+    """Cancel a write whose thread is in `os.<function_name>`. That call ends with the block."""
+    function, is_entered, may_return = getattr(os, function_name), threading.Event(), threading.Event()
+
+    def block_first_call(*arguments):
+        if not is_entered.is_set():
+            is_entered.set()
+            may_return.wait()
+            if error is not None:
+                raise error
+        return function(*arguments)
+
+    with mock.patch.object(os, function_name, block_first_call):
+        write = asyncio.create_task(store.write_file(FILE, PAYLOAD))
+        try:
+            assert await asyncio.to_thread(is_entered.wait, 60)
+            write.cancel()
+            await asyncio.wait([write])
+            yield
+        finally:
+            may_return.set()
+
+
+@pytest.mark.parametrize("function_name", ["fdatasync", "fsync"])
+def test_failed_sync_of_a_cancelled_write_fails_every_later_write(tmp_path, runtime_directory, function_name):
+    async def run(store):
+        async with cancel_write_during_call(store, function_name, OSError(errno.EIO, "lost write")):
+            retry = asyncio.create_task(store.write_file(FILE, PAYLOAD))
+        with pytest.raises(OSError, match="lost write"):
+            await retry
+        assert not store.has_file(FILE)
+        with pytest.raises(OSError, match="lost write"):
+            await store.write_failure.wait_for_failure()
+
+    with open_disk(tmp_path, runtime_directory) as disk:
+        asyncio.run(run(create_store(disk)))
+
+
+def test_cancelled_write_does_not_recreate_an_erased_file(tmp_path, runtime_directory):
+    async def run(store):
+        async with cancel_write_during_call(store, "open"):
+            store.erased_names = {FILE.name}
+            erasure = asyncio.create_task(store.delete_erased_files())
+            await asyncio.sleep(0)
+        await erasure
+
+    with open_disk(tmp_path, runtime_directory) as disk:
+        asyncio.run(run(create_store(disk)))
+    assert list((tmp_path / "payloads").iterdir()) == []
+
+
+def test_damage_during_a_write_is_a_local_error_that_a_retry_repairs():
+    async def run():
+        store = create_store((drive := Drive(random.Random(0))).attach_disk())
+        with (
+            mock.patch.object(drive, "observe_sync", lambda path: drive.flip_bit(path, 0)),
+            pytest.raises(CorruptStateError, match="chunk 0"),
+        ):
+            await store.write_file(FILE, PAYLOAD)
+        await store.write_file(FILE, PAYLOAD)
+        assert await store.read_file(FILE) == PAYLOAD
 
     run_simulation(run())
