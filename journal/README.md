@@ -49,6 +49,7 @@ Each bug that was found in or after 0.3.0 has its own `bugs/NAME.md`: how it sho
 - [several-machines](several-machines.md): Several machines, not one process per site
 - [own-raft](own-raft.md): A Raft implementation of our own
 - [restart-rule](restart-rule.md): A marker on tmpfs decides whether a restarted replica is trusted
+- [backups](backups.md): A backup is a tar archive that another process reads from the data directory
 - [replication-rules](replication-rules.md): The rules and timers of calls, elections, restores and shards
 - [raft-storage](raft-storage.md): Raft storage: identical logs, repaired in place
 - [raft-batching](raft-batching.md): No batching delay in Raft

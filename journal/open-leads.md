@@ -112,6 +112,7 @@ manifests on a cluster, or `OutcomeWriter` on real NFS. The leads on overload an
 ## The vendor's credentials, erasure and offboarding
 
 - `vendor add-shard`, `add-witness-group`, `replace-witness` and a plain `renew-certificates` do not detect a backup from before a new key or authority.
+- `node backup` replays the whole log, at about 35 MiB/s for small payloads. It exits with 75 for as long as one site has not uploaded a file, or the replica keeps a damaged record. SIGKILL leaves its `.egressgate-*.tmp`. Its format has no fixture in `tests/fixtures` and no row in the list of formats.
 - Nothing confirms that a witness has `revocations.json`.
 - Not tested: a new authority after the newest one's key is lost, a successor log after a new authority, and the cost to a large merge of the shard's extra majority read.
 - The first shard's key cannot be replaced. Nobody has followed the rows of "A key leaked" for the vendor's nodes as whole procedures.
