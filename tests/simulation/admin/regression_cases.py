@@ -148,6 +148,7 @@ REGRESSION_CASES = [
     (0, "release 0; backup a; rotate-auditor; withdraw 2 0; restore a gate witnesses shard-0 owner"),
     (1000658, "backup b0; destroy-witnesses; close; close; restore b0 gate"),
     (1106747, "destroy-witnesses; backup b2; revoke-owner; restore b2 owner"),
+    (6107098, "release 6; backup b0; destroy-witnesses; restore b0 witnesses; restore empty gate shard-0"),
     (2001240, "backup b0; interrupt@65; set-witnesses 1; restore b0 gate"),
     (
         2003479,

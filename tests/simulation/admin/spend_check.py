@@ -14,9 +14,13 @@ def compute_known_rho(simulation: Simulation) -> int:
     """Sum the releases that have reached a shard, on any branch, and of which a recovery can learn."""
     oracle = simulation.oracle
     # Witnesses show a lost branch only to the recovery that ends its generation.
-    has_successor = len({fact.value.origin for fact in oracle.list_facts("checkpoint")}) > 1
+    origins = {fact.value.origin for fact in oracle.list_facts("checkpoint")}
+    # A restore returns a backup's facts even to a group whose hosts were destroyed.
+    has_witness = len(origins) == 1 and any(
+        _has_content(host, min(origins).encode()) for host in simulation.cluster.list_hosts("witnesses")
+    )
     shards = SHARDS if _is_second_shard_named(simulation) else SHARDS[:1]
-    holders = ("gate", *shards, *(() if has_successor else ("witnesses",)))
+    holders = ("gate", *shards, *(("witnesses",) if has_witness else ()))
     return sum(
         json.loads(entry)["rho"]
         for fact in oracle.list_facts("release")
