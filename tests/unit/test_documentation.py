@@ -29,3 +29,21 @@ def test_each_alert_links_to_a_runbook_section_that_names_it() -> None:
     for rule in rules:
         path, anchor = rule["annotations"]["runbook_url"].split("#")
         assert f"`{rule['alert'].removeprefix('Egressgate')}`" in read_sections(REPOSITORY / path)[anchor]
+
+
+def is_target_present(page: Path, link: str) -> bool:
+    path, _, anchor = link.partition("#")
+    target = page.parent / path if path else page
+    return target.exists() and (not anchor or anchor in read_sections(target))
+
+
+def test_relative_links_and_anchors_resolve() -> None:
+    pages = [*REPOSITORY.glob("*.md"), *REPOSITORY.glob("docs/*.md")]
+    links = [
+        (page, link)
+        for page in pages
+        for link in re.findall(r'(?:\]\(|src=")([^)"\s]+)', read_prose(page))
+        if "://" not in link
+    ]
+    assert links
+    assert [f"{page.name}: {link}" for page, link in links if not is_target_present(page, link)] == []
