@@ -216,6 +216,75 @@ def test_unusable_window_column_is_refused(table, day, column, message, import_d
     assert not read_files(day_directory)
 
 
+def test_offset_applies_after_a_prefix_or_an_hour(delta, import_day, day_directory):
+    values = ["2020-02-09 23:00:00 GMT-05:00", "2020-02-09T23-05:00", "2020-02-11 1:00 UTC+2"]
+    values += ["2020-02-10 11:00 PM", "2020-02-10 23:00:00 UTC", "2020-02-10T23:00Z[UTC]"]
+    values += ["2020-02-10T23-05-00", "2020-02-10 23:00:00 GMT-0500", "2020-02-10 23:00:00 -0500 EST"]
+    delta.append_rows(pa.table({"unit": range(len(values)), "day": values}))
+    import_day(delta.create_source())
+    assert read_units(day_directory) == list(range(7))
+
+
+@pytest.mark.parametrize("time_text", ["23:00:00 America/New_York", "23:00 EST", "11:00:00 PM -05:00"])
+def test_unsupported_time_zone_is_refused_near_the_window(iceberg, time_text, import_day):
+    iceberg.append_rows(pa.table({"unit": [1, 2], "day": [str(WINDOW), f"2020-02-01 {time_text}"]}))
+    assert import_day(iceberg.create_source(), should_seal=False).row_count == 1
+    iceberg.append_rows(build_rows([3], f"2020-02-09 {time_text}"))
+    with pytest.raises(InputError, match="cannot be converted to UTC"):
+        import_day(iceberg.create_source())
+
+
+def test_iceberg_int96_timestamp_does_not_overflow(iceberg, import_day, day_directory):
+    rows = build_rows([1]).append_column("valid_until", pa.array([datetime.datetime(9999, 12, 31)]))
+    iceberg.append_rows(rows)
+    (path,) = iceberg.path.rglob("*.parquet")
+    pq.write_table(pq.read_table(path), path, use_deprecated_int96_timestamps=True, store_schema=False)
+    import_day(iceberg.create_source())
+    assert pq.read_table(day_directory / "import.parquet").to_pylist() == rows.to_pylist()
+
+
+@pytest.mark.xfail(strict=True, raises=InputError, reason="the query has a cast that PostgreSQL refuses")
+@pytest.mark.parametrize(
+    ("definition", "columns"),
+    [
+        (f"TYPE {{}} AS ENUM ('{WINDOW}')", f"'{WINDOW}'::{{}} AS day"),
+        ("DOMAIN {} AS int[]", f"date '{WINDOW}' AS day, ARRAY[ARRAY[1]::{{}}] AS cell"),
+    ],
+    ids=["enum window column", "array of array domain"],
+)
+def test_postgres_user_defined_type_is_imported(postgres, definition, columns, import_day):
+    type_name = f"{postgres.name}_type"
+    execute_statements(
+        postgres.uri,
+        f"CREATE {definition.format(type_name)}",
+        f"CREATE TABLE {postgres.name} AS SELECT {columns.format(type_name)}",
+    )
+    assert import_day(postgres.create_source()).row_count == 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the error names another cause")
+def test_missing_select_privilege_is_named(postgres, import_day):
+    postgres.append_rows(build_rows([1]))
+    execute_statements(postgres.uri, f"CREATE USER {postgres.name} PASSWORD '{PASSWORD}'")
+    uri = postgres.uri.replace("//postgres:", f"//{postgres.name}:")
+    with pytest.raises(InputError, match="permission is denied"):
+        import_day(extras.create_postgresql_source(uri, postgres.name))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the error names a missing temporary file")
+def test_concurrent_sealing_is_named(delta, import_day, monkeypatch):
+    def write_before_concurrent_import(*arguments, write_day_file=day_import.write_day_file):
+        write_day_file(*arguments)
+        arguments[-1].flush()
+        monkeypatch.setattr(day_import, "write_day_file", write_day_file)
+        import_day(delta.create_source())
+
+    delta.append_rows(build_rows([1]))
+    monkeypatch.setattr(day_import, "write_day_file", write_before_concurrent_import)
+    with pytest.raises(InputError, match="by a concurrent process"):
+        import_day(delta.create_source())
+
+
 def test_only_selected_columns_are_copied(table, import_day, day_directory):
     rows = pa.table({"note": [SECRET_CELL], "unit": [1], "vector": [[0.5, 2.0]], "day": [WINDOW]})
     table.append_rows(rows)

@@ -95,7 +95,11 @@ def _read_file(table: Table, schema: Schema, task: FileScanTask) -> Iterator[pa.
     has_microseconds = table.format_version <= 2
     with table.io.new_input(task.file.file_path).open() as stream:
         file = pq.ParquetFile(
-            stream, buffer_size=_READ_BUFFER_SIZE_BYTES, pre_buffer=False, page_checksum_verification=True
+            stream,
+            buffer_size=_READ_BUFFER_SIZE_BYTES,
+            pre_buffer=False,
+            page_checksum_verification=True,
+            coerce_int96_timestamp_unit="us",  # Nanoseconds overflow after the year 2262.
         )
         file_schema = pyarrow_to_schema(
             file.schema_arrow, table.name_mapping(), has_microseconds, table.format_version

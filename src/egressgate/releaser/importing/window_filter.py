@@ -11,9 +11,11 @@ from egressgate.releaser.importing.source import Comparison
 
 _DATE_PATTERN = r"^\d{4}-\d\d-\d\d"
 _OFFSET_PATTERN = (
-    r"^.{10}[Tt ](?P<hours>\d\d):(?P<minutes>\d\d)[:.,\d]* ?"
-    r"(?P<sign>[+-])(?P<offset_hours>\d\d):?(?P<offset_minutes>\d\d|)"
+    r"^.{10}[Tt ](?P<hours>\d\d?):?(?P<minutes>\d\d|)[:.,\d]* ?(?:UTC|GMT)?"
+    r"(?P<sign>[+-])(?P<offset_hours>[01]?\d|2[0-3]):?(?P<offset_minutes>\d\d|)(?:[^-\d]|$)"
 )
+_TIME_PATTERN = r"^.{10}[Tt ]\d\d?:"
+_UTC_TIME_PATTERN = r"(?i)^.{11}[:.,\d]*( ?[AP]M)? ?(Z|Z\[.*\]|(Etc/)?(UTC|GMT))?\s*$"
 _MINUTES_PER_DAY = 24 * 60
 
 
@@ -57,6 +59,16 @@ class WindowFilter:
     def _format_day(self, offset_days: int) -> str:
         return (self._window + datetime.timedelta(offset_days)).isoformat()
 
+    def _check_time_zones(self, texts: pa.Array) -> None:
+        """Raise InputError if an unparsed suffix in `texts`, such as EST, could change the window's rows."""
+        texts = texts.filter(pc.match_substring_regex(texts, _TIME_PATTERN))
+        texts = texts.filter(pc.invert(pc.match_substring_regex(texts, _UTC_TIME_PATTERN)))
+        if any(pc.starts_with(texts, self._format_day(offset)).true_count for offset in (-1, 0, 1)):
+            raise InputError(
+                f"--window-column {self._column!r} has text whose time cannot be converted to UTC; "
+                "use a 24-hour time with a numeric offset such as -05:00, not a time zone's name"
+            )
+
     def _match_texts(self, texts: pa.Array) -> pa.Array:
         def match_day(offset_days: int) -> pa.Array:
             return pc.starts_with(texts, self._format_day(offset_days))
@@ -68,7 +80,9 @@ class WindowFilter:
             )
             return pc.add(pc.multiply(hours, 60), minutes)
 
-        if not pc.match_substring_regex(texts, _OFFSET_PATTERN).true_count:
+        has_offset = pc.match_substring_regex(texts, _OFFSET_PATTERN)
+        self._check_time_zones(texts.filter(pc.invert(has_offset)))
+        if not has_offset.true_count:
             return match_day(0)
         fields = pc.extract_regex(texts, _OFFSET_PATTERN)
         signs = pc.if_else(pc.equal(pc.struct_field(fields, "sign"), "+"), 1, -1)
