@@ -282,6 +282,18 @@ def test_backup_refuses_a_wrong_source_or_output(copy_node, idle_cluster, tmp_pa
     assert file.read_bytes() == content
 
 
+def test_backup_replaces_only_an_empty_file_or_a_readable_backup(copy_node, tmp_path):
+    config_file, file = copy_node(SHARD), tmp_path / "backup.tar"
+    os.truncate(file, file.stat().st_size - 1)  # `tar` still extracts every member.
+    for output in (config_file.with_name("keys") / "shard.key", config_file, file):
+        content = output.read_bytes()
+        with pytest.raises(InputError, match="is not a readable backup"):
+            writer.write_backup(config_file, output, 60)
+        assert output.read_bytes() == content
+    os.truncate(file, 0)
+    assert writer.write_backup(config_file, file, 60).ok
+
+
 def test_node_that_is_restored_within_one_boot_is_unverified(idle_cluster, tmp_path):
     """Each backup has all that its stopped node ever stored, so it matches the marker."""
     cluster, nodes = idle_cluster, [idle_cluster.get_node(name) for name in NODE_NAMES]

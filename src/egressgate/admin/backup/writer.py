@@ -67,11 +67,15 @@ def write_backup(config_file: Path, output: Path, timeout_seconds: float) -> Bac
 
 
 def _read_earlier_log_sizes(path: Path, header: BackupHeader) -> dict[str, int]:
+    if not path.exists() or path.stat().st_size == 0:
+        return {}
     try:
         with path.open("rb") as file:
             earlier = list_archive(file)
-    except (FileNotFoundError, VerificationError):
-        return {}
+    except VerificationError as error:  # It may be a private key, or a last copy that still extracts.
+        raise InputError(
+            f"the output path {path} exists and is not a readable backup; delete it or name another file"
+        ) from error
     if earlier.header.identity != header.identity:
         raise InputError(
             f"the output path {path} is a backup of {earlier.header.identity}; name another file"
