@@ -50,7 +50,7 @@ manifests on a cluster, or `OutcomeWriter` on real NFS. The leads on overload an
 
 ## Payload files on shards
 
-- A cancelled copy from a peer releases its file's lock while its disk thread runs, and drops that thread's error. That was only read. A burst of adapters [behind nginx](bulk-path-check.md) was not measured.
+- A burst of adapters [behind nginx](bulk-path-check.md) was not measured.
 - The final bundle of `site close`, and probably a change of witnesses, wait for a receipt, and so for a file that the quota refuses. A shard's full disk was tried only in the simulator.
 - A shard replica without space for a file does not answer that it lacks it, so no loss is logged until it has space. The files of a dropped branch are never deleted.
 - A merge of files was not timed beside one of inline payloads on a quiet machine. It also downloads the files of sites that `--max-input-bytes` then defers.
@@ -61,30 +61,25 @@ manifests on a cluster, or `OutcomeWriter` on real NFS. The leads on overload an
 - Reading misses [half of NumPy's CPU time](wide-vectors.md#what-misses-the-target) for uncompressed Arrow and values that compress well. A part of one or two rows costs about 4 ms. Scattered units in one fully compressed Arrow batch take quadratic time. Hashing inside the clipping loop needs x86's SHA extensions, and no processor without them was tested. No figure is from a quiet machine, or from more than four cores.
   Scattered units in one large compressed text file, main-table part, or Arrow batch that Zstandard or LZ4 compresses throughout are still quadratic.
 - `plan simulate` takes one `--units` for daily and weekly releases alike. After a change of cadence in mid-week, a merge uses both a week and its days.
-- [A table in the Python API](arrow-data.md) is copied with its unused columns. pandas, Polars, DuckDB and a release from a table were run by hand; the tests use only pyarrow. `write_table` drops a named index of a pandas DataFrame, which `compute_totals` reads as a column.
+- [A table in the Python API](arrow-data.md) is copied with its unused columns.
 - No stored fixture has a tensor part, log format 3 or an optimiser's state.
 - Untried: a part near 5,000 MiB in an object store, and the example's download from GitHub itself. A local server stands in for it.
 
 ## What remains of inputs, reports and recovery
 
-- No run of 20,000 new `admin` seeds has passed. 13,000 from 5,500,000 on passed before the last change to `gate recover`. At `7354948a`, 7 of 20,000 failed: six causes are fixed, and one is [undecidable](undecidable-lost-move.md). Of 2,000 `admin-erasure` seeds 5 failed, and only 60 have run since their fixes. Random pairs of roster branches with moves and rotations fail more often than the generator's seeds, which rarely draw them.
-- The `admin` oracle reports `spend-omitted` if a restore loses a move directly after a rotation, and not with `wait 1` between them. A reply in flight makes that shard a holder again, although only the model log names it.
-- A recovery finds [a lost move](lost-moves.md), but not a change of witnesses that the gate, the shard, the former witnesses and the archive have all lost. Lost moves were tested only in the simulator.
-- `gate recover` only warns, and can omit a lost move's spend, if the owner's machine lacks the auditor's settings, or if the model log is unreachable and no successor is needed. `--skip-model-log` ran only in the simulator.
+- A recovery finds [a lost move](lost-moves.md), but not a change of witnesses that the gate, the shard, the former witnesses and the archive have all lost.
 - Audits may report the read of a shard that only the other branch names. The refusal to recover a format-2 successor with uncharged branches has no test.
 - A branch that witnesses regain after a successor is not charged if 0.4.0 started that successor. Otherwise its charge ignores a higher budget that only that branch had.
 - `Owner.recover_gate` refuses a recovery that needs a new key; only the command writes one. Empty generations ran only in the simulator.
 - After a restore loses a move, the model log still serves a reader's key that only the lost branch lists, because that branch's shard confirms it.
-- After a successor superseded a shard's branch, one audit reported the fork as a `log-time` violation of that shard, and warned of an `unverifiable-send` to `/v1/mirror-head`. It has no test.
-- `gate recover` waits for its whole timeout before it reports a missing key file. It does not list an offline key among the owner's, and a gate of 0.4.0 should reject that list, which is sent if `key_directory` has a further key.
-- The `admin` oracle wrongly reports `payload-omitted-without-command` for a declined payload that a restore lost: seed 5101661, `propose shard-1; backup b0; remove-site; release 0; restore b0 gate; accept`. Every other check passes.
+- `gate recover` does not list an offline key among the owner's, and a gate of 0.4.0 should reject that list, which is sent if `key_directory` has a further key.
 - Supersessions are untried with standard witnesses, payload files and a rolling upgrade. A former shard keeps a superseded branch, so it gets no later revocation.
 - On 0.4.0, the simulator rediscovered four of the eight scripted bugs. In about one seed in four, a log may have forked, and [its oracle checks less](admin-simulation.md).
 - The [roster's proof](roster-proof.md) adds a round trip to `release` and `submit_totals`, so they are slower than in 0.4.0. A run inside a witness outage commits nothing, and an upgraded releaser needs an upgraded gate. The vendor's operator has no such proof of the model log's replicas.
 - Only [the load with files](payload-files-check.md) was checked independently after these redesigns. It has one site, and no move, successor or erasure.
 - At `f8111ef9`, the small night of 40 sites had a p99 of 0.224 s (0.219 to 0.248), against 0.204 s (0.197 to 0.216) with 0.4.0. [The roster proof causes that](site-cost.md#the-small-night-is-still-slower-than-in-040).
-- The spend of abandoned branches and the single-pass hashing of objects have had no independent tester, and the parametrisation of `test_stop.py` by log format no independent review.
-- The faster refill and merge, the spread of pulls, proofs from a usage page, disk shares, lost moves, `node check-stop` and tables in the Python API have had no independent tester on real processes.
+- The spend of abandoned branches and the single-pass hashing of objects have had no independent tester. The parameters of `test_stop.py` omit log format 1.
+- The faster refill and merge, the spread of pulls, proofs from a usage page, disk shares, and lost moves have had no independent tester on real processes.
 - `.ci/run` took 1,321 s on a loaded machine, close to its aim of 25 minutes.
 - Deduplication in an object store can take a second pass at the default memory limit, and was not timed there. Large Parquet objects are downloaded again for their digest.
 - A successor log does not check the shard's version, and `policy activate-format` skips a replica that is down. Releases then stay `logged` until every shard replica is upgraded, and an audit probably waits its whole timeout for a statement of erasure.
@@ -95,7 +90,7 @@ manifests on a cluster, or `OutcomeWriter` on real NFS. The leads on overload an
 - These simulator checks are lenient: stale merges skip a site that is deferred for a missing file, a destroyed file stays excused after a backup returns it, and an erasure excuses `model verify` for a logged loss.
 - Sites on 0.5.0 could sign a proposal's acceptance, so that `fleet proposals` says `unknown` less often.
 - [Targeted plan proposals](plan-rollout.md) are in no random simulation, and untested across the move of a site and in a large fleet.
-- The docs are about 26,000 words over their aim of 40,000.
+- The docs are about 2,000 words over their aim of 40,000.
 - Earlier reproductions that expect replaced behaviour now fail or cannot set up:
 
   | Scripts | Changed behaviour |
@@ -107,7 +102,7 @@ manifests on a cluster, or `OutcomeWriter` on real NFS. The leads on overload an
   | `successor_drops_newest_budget`, `bundle_hides_successor_releases`, `second_successor_names_size_zero` | A successor is paused. They pass with `policy resume` |
   | `delivery_stalls_shard`, `small_checkpoints_stall_witness` | A new log has one more command, and `MAX_EPOCH_COUNT` is `MAX_FORMAT_2_LINK_COUNT`. They pass with that change |
 
-  The scenario `slow_dns_restart` enrols before the services run, which now exits with 75. The mixed load generator needs `--resume`, `roster_base` and `stop` entries. Neither was run.
+  The scenario `slow_dns_restart` enrols before the services run, which now exits with 75. The mixed load generator needs `--resume`, `roster_base` and `stop` entries. An adapted copy of the first passes; the second was not run.
 
 ## The vendor's credentials, erasure and offboarding
 
@@ -143,3 +138,19 @@ manifests on a cluster, or `OutcomeWriter` on real NFS. The leads on overload an
 - The adapter week's merge and `model verify` ran once on eight quiet cores, at about nine times their roofline, and never with int64 at that size.
 - [A fleet's pull](fleet-pull.md) of 340 sites exceeded 1.5 times its roofline in one run of three, at 1.58.
 - A first audit still rebuilds the usage tree of each version that 0.4.0 wrote, at about 0.15 CPU seconds for 3,400 sites.
+
+## What the release check left open
+
+- [Its seeds](release-check-0.5.0.md) are fewer than 10,000 for most simulators, some failures are open or undiagnosed, and no run of 20,000 `admin` seeds was free of failures.
+- The load check with adapters, erasures and recoveries reported nine `RENOISED` violations at two recovered sites at `023cc695`. They are undiagnosed, and its code is not on main.
+- The model log can have a size witnessed before the shard's receipt covers it (`restore-files` seed 6102599).
+- A backup of an emptied shard replica that has not caught up succeeds under a new file name, and `verify-backup` calls it complete. It has no test.
+- Four float sums differed between two files with the same rows in another order. Neither the cause nor the size was confirmed.
+- The known issues omit several lesser bugs of this page. Two more: `release` prints "Ignored" for a manifest that it used, and `node move` to an unchanged address advises forwarding it.
+- Not run: an upgrade under load from the manual alone, and the README's commands from a wheel and a git URL. After an upgraded gate's recovery, an auditor of 0.4.0 is refused the send journal.
+- No independent tester or review: `--accept-branch` (simulator only), the finished payload writes, and the `admin` oracle's excuses for destroyed witnesses and for payloads that follow `remove-site`.
+- Lenient simulator checks: `_damaged_copies` survives a host's restore, and `SyncHistory` credits a truncated append at the next sync.
+- `outcomes import`: the container image was not built with the new lock, and pyiceberg has no wheel for Python 3.15. It calls three private functions of pyiceberg. Untested: ORC files, partition transforms, catalogs other than SQL, and the memory of wide vectors. Table URLs ignore `tls_ca_*` and federated Google credentials. Columns that differ only in case give a day that the releaser refuses.
+- A merge directly after the restore of a whole shard from one backup sometimes uses none of its releases. The test now waits until every replica has the files.
+- `benchmarks/alternatives/early-upload-and-spacing.patch` took `releaser serve` on the worst link from 4.2 to 5.0 s to 3.4 to 3.9 s, with 12 to 14 sites on a loaded machine. It is not applied: totals must be ready 1 s earlier, and it had no independent tester.
+- A shard's event loop spends 34% in TLS, 10% verifying requests and 7.5% in `SegmentReader.find_file`, which reads the log record again for each chunk.

@@ -1,7 +1,7 @@
 # What a directory without a manifest cannot show
 
 Each pair has the same names, bytes and store replies, and needs different answers. A [manifest](manifests.md) records the missing fact for all but the last two.
-The README's "Limits" states the assumption that applies without it.
+The security page's "Limits" states the assumption that applies without it.
 
 | One case | The other | What decides it |
 | --- | --- | --- |

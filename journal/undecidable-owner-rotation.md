@@ -10,7 +10,7 @@ The owner's archive has a witnessed rotation from key A to key B. The gate shows
 The archive, the gate and the services hold the same bytes in both. Only the archive could have recorded who signed, and the restore has erased that.
 A [supersession](roster-branches.md) does not help: it would be B's approval of the thief's roster.
 
-So the command exits with 1, and the owner decides. If A was not stolen, they restore the archive and A from before the rotation. The README's "Limits" states this.
+So the command exits with 1, and the owner decides. If A was not stolen, they restore the archive and A from before the rotation. The security page's "Limits" states this.
 
 A third answer would be safe in both histories: a successor on the archive's branch that supersedes the gate's own. It was not built. It fails if the thief has rotated A too,
 it costs the honest site a period, and a gate cannot yet verify or deliver an ended generation whose rosters its chain lacks.

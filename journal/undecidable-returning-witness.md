@@ -1,6 +1,6 @@
 # A destroyed witness returns, and reaches no peer
 
-Two histories give the process the same files and the same messages, and demand different behaviour. The README's "Limits" states the assumption.
+Two histories give the process the same files and the same messages, and demand different behaviour. The security page's "Limits" states the assumption.
 
 | History | Its files | Its peers | It should |
 | --- | --- | --- | --- |
