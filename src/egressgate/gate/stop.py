@@ -32,7 +32,7 @@ from egressgate.ledger.formats import LogFeature
 from egressgate.ledger.site_ledger import SiteLedger
 from egressgate.node.backoff import Backoff
 
-STOP_FEATURE = "stop"
+STOP_FEATURE = "stop"  # Only a leader of 0.5.0 waits for it, because every release from 0.4.0 has it.
 STOP_REFUSAL = "paused: the owner stopped releases"
 
 logger = logging.getLogger(__name__)
@@ -52,7 +52,6 @@ async def stop_releases(log: GateLog, requester: str, version: PolicyVersion | N
     await log.confirm_leadership()
     if log.store.state.is_closed:
         raise RefusedError("the owner closed this site")
-    await log.features.require_feature(STOP_FEATURE)
     current = get_policy_version(log)
     if version is not None and (version.position, version.stop_count) < (
         current.position,
@@ -76,11 +75,7 @@ async def repeat_lost_stop(log: GateLog, version: PolicyVersion) -> None:
     if not version.is_paused or log.store.state.is_closed:
         return
     current = get_policy_version(log)
-    if (
-        version.position >= current.position
-        and not current.is_paused
-        and log.features.is_enabled(STOP_FEATURE)
-    ):
+    if version.position >= current.position and not current.is_paused:
         await _start_stop(log, "the releaser's record of a lost stop", "releaser")
 
 

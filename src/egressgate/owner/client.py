@@ -62,7 +62,7 @@ from egressgate.transport.timing import CALL_TIMEOUT_SECONDS, DEFAULT_TIMEOUT_SE
 
 Result = TypeVar("Result")
 
-_NO_STOP_TEXT = "releases may not be paused, because a stop needs every replica to be upgraded"
+_NO_STOP_TEXT = "releases may not be paused, because a leader of 0.5.0 needs every replica for a stop"
 
 
 class LogClient:

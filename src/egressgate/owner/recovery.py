@@ -19,7 +19,7 @@ from egressgate.owner.bootstrap import sign_bootstrap
 from egressgate.owner.legacy_recovery import submit_deferred_budget
 from egressgate.owner.policy import summarize_policy
 from egressgate.owner.session import LogSession, abort_on_failure, fetch_policy, submit_note
-from egressgate.owner.stop import restore_stop, submit_stop
+from egressgate.owner.stop import require_stop, restore_stop
 from egressgate.owner.successor import draft_successor
 from egressgate.owner.supersession import (
     ReplaceKey,
@@ -75,7 +75,8 @@ async def restore_stop_before_refill(session: LogSession) -> bool:
     shared_ledger = msgspec.structs.replace(ledger, roster_notes=ledger.roster_notes[:epoch])
     if archive.has_stop() or archive.has_lost_pause(shared_ledger, is_diverged=True):
         with contextlib.suppress(RefusedError):
-            return await submit_stop(session) is not None
+            await require_stop(session)
+            return True
     return False
 
 

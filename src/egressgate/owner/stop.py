@@ -30,7 +30,7 @@ from egressgate.transport.timing import LIVE_SERVER_OVERDUE_SECONDS, POLL_INTERV
 class PauseResult(msgspec.Struct, frozen=True, kw_only=True):
     """Releases are refused. At least one of `stop` and `acknowledgement` is present."""
 
-    stop: StopReply | None  # None until every replica is upgraded.
+    stop: StopReply | None  # None if `submit_stop` returned None.
     acknowledgement: Acknowledgement | None = None  # Of the signed pause.
     is_signed: bool = True  # The gate has the signed pause, and gets it witnessed by itself.
     has_stop_entry: bool = False  # The gate logs the stop by itself, so the signed pause is optional.
@@ -38,7 +38,7 @@ class PauseResult(msgspec.Struct, frozen=True, kw_only=True):
 
 
 async def submit_stop(session: LogSession) -> StopReply | None:
-    """Stop releases with the certificate alone. Return None if not every replica is upgraded."""
+    """Stop releases with the certificate alone. Return None if a leader of 0.5.0 awaits a silent replica."""
     try:
         reply = await session.call_endpoint(STOP, Empty())
     except UpgradeNeededError:
@@ -48,6 +48,15 @@ async def submit_stop(session: LogSession) -> StopReply | None:
         raise
     session.archive.store_stop()
     return reply
+
+
+async def require_stop(session: LogSession) -> None:
+    """Like `submit_stop`, for a recovery, which must not continue without the stop."""
+    if await submit_stop(session) is None:
+        raise UnavailableError(
+            "the owner's stop was not repeated, because the gate's leader has not heard from every replica; "
+            "start every replica, or upgrade the leader"
+        )
 
 
 async def fetch_stop(session: LogSession, ledger: SiteLedger) -> Stop | None:
@@ -132,5 +141,6 @@ async def restore_stop(session: LogSession) -> bool:
     with contextlib.suppress(RefusedError):
         is_healthy = not is_lost and (await session.call_endpoint(GET_STOP, Empty())).delay_reason is None
         if not (is_healthy and (await fetch_policy(session)).ledger.is_paused):
-            return await submit_stop(session) is not None
+            await require_stop(session)
+            return True
     return False

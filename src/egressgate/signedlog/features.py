@@ -35,16 +35,26 @@ class FeatureNegotiator:
         return value is not None and name in _NAMES_DECODER.decode(value)
 
     async def require_feature(self, name: str) -> None:
-        """On the leader, return once `name` is enabled, or raise `UpgradeNeededError`."""
-        if not self.is_enabled(name):
-            member_ids = [
-                key for key, names in (await self._negotiate_features()).items() if name not in names
-            ]
-            if not self.is_enabled(name):
-                raise UpgradeNeededError(
-                    f"the feature {name} needs every replica to be upgraded, and member "
-                    f"{', '.join(map(str, member_ids))} has not reported that it is"
-                )
+        """On the leader, return once `name` is enabled.
+
+        Raise `UpgradeNeededError` if a member reports that it lacks `name`, and `UnavailableError` if
+        a member has not answered.
+        """
+        if self.is_enabled(name):
+            return
+        reports = await self._negotiate_features()
+        if self.is_enabled(name):
+            return
+        if old_ids := [str(key) for key, names in reports.items() if names is not None and name not in names]:
+            raise UpgradeNeededError(
+                f"the feature {name} needs every replica to be upgraded, and member {', '.join(old_ids)} "
+                "is not"
+            )
+        silent_ids = [str(key) for key, names in reports.items() if names is None]
+        raise UnavailableError(
+            f"the feature {name} needs one report from every replica, and member {', '.join(silent_ids)} "
+            "has not answered; start that replica, with an empty data directory if its disk is lost"
+        )
 
     async def enable_features(self) -> None:
         """A leader task, which ends when every supported feature is enabled."""
@@ -53,12 +63,12 @@ class FeatureNegotiator:
                 await self._negotiate_features()
             await asyncio.sleep(MAX_BACKOFF_SECONDS)
 
-    async def _negotiate_features(self) -> dict[int, frozenset[str]]:
-        """Enable the features that all members report, and return each follower's report."""
+    async def _negotiate_features(self) -> dict[int, frozenset[str] | None]:
+        """Enable the features that all members report. Return each follower's report, or None if silent."""
         node = self._replica.node
         member_ids = [member_id for member_id in range(node.member_count) if member_id != node.member_id]
         reports = await asyncio.gather(*map(self._probe_member, member_ids))
-        common_names = self._supported_names.intersection(*reports)
+        common_names = self._supported_names.intersection(*(names or () for names in reports))
         if not all(map(self.is_enabled, common_names)):
             previous = self._replica.store.settings.get(_FEATURES_SETTING)
             names = common_names.union(_NAMES_DECODER.decode(previous) if previous else ())
@@ -66,12 +76,12 @@ class FeatureNegotiator:
             await self._replica.commit_record(StoreSetting(_FEATURES_SETTING, previous, value))
         return dict(zip(member_ids, reports, strict=True))
 
-    async def _probe_member(self, member_id: int) -> frozenset[str]:
+    async def _probe_member(self, member_id: int) -> frozenset[str] | None:
         request = msgspec.msgpack.encode(_FeaturesRequest())
         try:
             reply = await self._replica.node.call_member(member_id, request, PEER_TIMEOUT_SECONDS)
         except UnavailableError:
-            return frozenset()
+            return None
         return _NAMES_DECODER.decode(reply)
 
     async def _handle_probe(self, _sender_id: int, _request: _FeaturesRequest) -> bytes:

@@ -21,7 +21,7 @@ from egressgate.api.stop import STOP
 from egressgate.audit.auditor import Auditor
 from egressgate.audit.config import AuditorConfig
 from egressgate.audit.reports.report import AuditReport
-from egressgate.errors import ConflictError, InputError, RefusedError, UnavailableError, UpgradeNeededError
+from egressgate.errors import ConflictError, InputError, RefusedError, UnavailableError
 from egressgate.ledger.canonical import compute_digest
 from egressgate.ledger.commands import Action, Pause, Resume, Withdraw
 from egressgate.ledger.period import convert_to_date
@@ -178,7 +178,7 @@ class SiteClients:
     async def stop_releases(self) -> None:
         """Stop beside a release, replay a resume that was signed earlier, release again, and then resume."""
         timeout_seconds = self._random.choice(TIMEOUTS_SECONDS[1:])
-        with contextlib.suppress(UnavailableError, UpgradeNeededError, ConflictError, RefusedError):
+        with contextlib.suppress(UnavailableError, ConflictError, RefusedError):
             earlier_resume = await self.sign_action(Resume(), timeout_seconds)
             release = asyncio.create_task(self.release_random_window())
             try:

@@ -12,15 +12,10 @@ from egressgate.errors import (
     ConflictError,
     RefusedError,
     UnavailableError,
-    UpgradeNeededError,
 )
 from egressgate.ledger.commands import Action, Close, Command, Pause, Resume, Withdraw
-from egressgate.signedlog import store
 from egressgate.signedlog.draft import Draft
-from egressgate.signedlog.features import FeatureNegotiator
-from egressgate.signedlog.records import AppendLeaves, StoreCheckpoint, StoreReceipt
-from egressgate.storage.records import create_record_decoder
-from tests.simulation.runtime.loop import run_simulation, wait_until
+from tests.simulation.runtime.loop import wait_until
 from tests.support.site_log import START_DATE
 from tests.unit.gate.site import SimulatedSite, list_statuses, simulate_site
 from tests.unit.gate.test_mirror_check import take_backups
@@ -171,37 +166,3 @@ async def test_closing_supersedes_the_stop(site: SimulatedSite) -> None:
     assert await fetch_stop(site) is None
     with pytest.raises(RefusedError):
         await stop_releases(site)
-
-
-def test_no_new_record_exists_until_the_last_replica_is_upgraded(monkeypatch: pytest.MonkeyPatch) -> None:
-    released_ids = {2}
-    handle_probe = FeatureNegotiator._handle_probe
-
-    async def handle_probe_by_version(self: FeatureNegotiator, *arguments) -> bytes:
-        if self._replica.node.member_id in released_ids:
-            raise UpgradeNeededError("unknown request")
-        return await handle_probe(self, *arguments)
-
-    async def run_scenario() -> None:
-        site = SimulatedSite()
-        with monkeypatch.context() as released:
-            released.setattr(
-                store, "decode_record", create_record_decoder(AppendLeaves | StoreCheckpoint | StoreReceipt)
-            )
-            await site.start_hosts()
-            assert site.find_leader() is not site.gates[2]
-            with pytest.raises(UpgradeNeededError, match="member 2 "):
-                await stop_releases(site)
-            site.gates[2].kill_process()
-            with pytest.raises(UpgradeNeededError, match="member 2 "):
-                await stop_releases(site)
-            assert list_statuses(await site.release_window(1)) == DELIVERED
-        released_ids.clear()
-        site.gates[2].start_process()
-        await wait_until(lambda: site.gates[2].program.collect_metrics()["is_stop_enabled"])
-        site.find_leader().kill_process()
-        await stop_releases(site)
-        assert list_statuses(await site.release_window()) == REFUSED
-
-    monkeypatch.setattr(FeatureNegotiator, "_handle_probe", handle_probe_by_version)
-    run_simulation(run_scenario())
