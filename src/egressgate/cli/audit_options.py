@@ -26,11 +26,11 @@ AllOption = Annotated[bool, typer.Option("--all", help="Print everything, not on
 
 @dataclass(frozen=True)
 class ReportOptions:
-    since: Annotated[datetime.date | None, _create_date_option("--since", "List windows from this date.")] = (
-        None
-    )
+    since: Annotated[
+        datetime.date | None, _create_date_option("--since", "List releases of this date or later.")
+    ] = None
     until: Annotated[
-        datetime.date | None, _create_date_option("--until", "List windows up to this date.")
+        datetime.date | None, _create_date_option("--until", "List releases of this date or earlier.")
     ] = None
     queries: Annotated[
         list[str] | None,

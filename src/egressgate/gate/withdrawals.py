@@ -1,4 +1,4 @@
-"""The admission rule that refuses an unlogged window which is withdrawn, or past retention.
+"""The admission rule that refuses an unlogged window which is withdrawn, past retention, or part of a week.
 
 Replay does not apply this rule, so a stored log that has such a release stays valid.
 """
@@ -7,9 +7,10 @@ import datetime
 import statistics
 from collections.abc import Mapping
 
-from egressgate.api.withdrawals import WithdrawnReply, WithdrawnRequest
+from egressgate.api.withdrawals import WITHDRAWN_REASON_PREFIX, WithdrawnReply, WithdrawnRequest
 from egressgate.errors import InputError, UnavailableError
 from egressgate.gate.periods import GateLog, estimate_time
+from egressgate.gate.plan_history import PlanHistory
 from egressgate.ledger.cadence import compute_first_window
 from egressgate.ledger.commands import Receipt, Withdraw
 from egressgate.ledger.entries import CommandEntry, format_command_key
@@ -31,17 +32,19 @@ class WithdrawalIndex:
         self._generation = 0
         self._next_sequence = 0
         self._withdrawals: dict[int, Withdraw] = {}  # By entry index, each ending by its command's date.
+        self._plans = PlanHistory(log)
 
     def find_refusals(
         self, plan: bytes | None, window: datetime.date, queries: list[str], now_seconds: int
     ) -> dict[str, str]:
-        """Return the reason for each of `queries` that is withdrawn. `now_seconds` is the agreed time."""
-        refusals = {}
+        """Return the reason for each of `queries` that is refused. `now_seconds` is the agreed time."""
+        withdrawals, today = self.read_withdrawals(now_seconds), convert_to_date(now_seconds)
+        refusals = self._plans.find_refusals(plan, window, queries, today) if plan else {}
         if self._is_past_retention(window):
             refusals = dict.fromkeys(
-                queries, f"withdrawn: the owner's retention of window {window} has ended"
+                queries, f"{WITHDRAWN_REASON_PREFIX}the owner's retention of window {window} has ended"
             )
-        if not (withdrawals := self.read_withdrawals(now_seconds)):
+        if not withdrawals:
             return refusals
         planned = decode_plan(plan).queries_by_name if plan else {}
         for query in queries:
@@ -49,7 +52,7 @@ class WithdrawalIndex:
             days = f"a day of the week {first_window} to {window}" if first_window else f"window {window}"
             for index, withdrawal in withdrawals.items():
                 if withdrawal.matches_release(first_window, window, query):
-                    refusals[query] = f"withdrawn: the owner withdrew {days} in entry {index}"
+                    refusals[query] = f"{WITHDRAWN_REASON_PREFIX}the owner withdrew {days} in entry {index}"
         return refusals
 
     def _is_past_retention(self, window: datetime.date) -> bool:
@@ -64,14 +67,15 @@ class WithdrawalIndex:
         store = self._log.store
         if self._generation != store.generation:
             self._generation, self._next_sequence, self._withdrawals = store.generation, 0, {}
+            self._plans = PlanHistory(self._log)
         while self._next_sequence < store.state.next_sequence:
             index = find_command_index(self._log, self._next_sequence)
             entry = self._read_entry(index)
-            if isinstance(entry, CommandEntry) and isinstance(
-                action := entry.parse_command().action, Withdraw
-            ):
-                date = convert_to_date(self._find_command_time(index, entry.time, now_seconds))
-                self._withdrawals[index] = action.limit_range(date)
+            if isinstance(entry, CommandEntry):
+                if isinstance(action := entry.parse_command().action, Withdraw):
+                    date = convert_to_date(self._find_command_time(index, entry.time, now_seconds))
+                    self._withdrawals[index] = action.limit_range(date)
+                self._plans.add_command(index, entry, action)
             self._next_sequence += 1
         return self._withdrawals
 

@@ -36,6 +36,11 @@ def compute_first_window(cadence: Cadence, window: datetime.date) -> datetime.da
     return window - datetime.timedelta(days=window.weekday()) if cadence == "week" else None
 
 
+def list_week_days(day: datetime.date) -> list[datetime.date]:
+    """Return Monday to Sunday of the week of `day`."""
+    return [day + datetime.timedelta(days=index - day.weekday()) for index in range(WEEK_DAY_COUNT)]
+
+
 def select_sundays(days: range) -> range:
     """Both ranges are in days since 1970."""
     return days[(_FIRST_SUNDAY - days.start) % WEEK_DAY_COUNT :: WEEK_DAY_COUNT]

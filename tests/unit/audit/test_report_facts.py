@@ -1,6 +1,7 @@
 """The terminal summary and the page state the same facts, and state what is unknown as unknown."""
 
 import asyncio
+import datetime
 import html
 import re
 from contextlib import suppress
@@ -343,3 +344,20 @@ def test_revert_across_an_init_names_the_versions_that_it_discards(
         manifests[3], version=4, kind="revert", parent_version=parent_version
     )
     assert [find_reverting_version(manifests, version) for version in (1, 2, 3)] == expected
+
+
+@pytest.mark.parametrize(
+    ("first_age_days", "last_age_days", "is_selected"),
+    [(9, 7, False), (7, 6, True), (4, 2, True), (0, -1, True), (-1, -2, False)],
+)
+def test_date_filter_selects_a_weekly_release_by_any_of_its_days(
+    site: FakeSite, first_age_days: int, last_age_days: int, is_selected: bool
+) -> None:
+    report = site.run_audit()
+    row = report.releases[0]
+    first_day, last_day, monday = (
+        row.window - datetime.timedelta(days=age_days) for age_days in (first_age_days, last_age_days, 6)
+    )
+    report = msgspec.structs.replace(report, releases=[msgspec.structs.replace(row, first_window=monday)])
+    selection = ReleaseFilter(first_window=first_day, last_window=last_day)
+    assert len(selection.filter_report(report).releases) == is_selected

@@ -244,7 +244,8 @@ class ReleaseFilter:
         releases = [
             row
             for row in report.releases
-            if self.first_window <= row.window <= self.last_window
+            if self.first_window <= row.window
+            and (row.first_window or row.window) <= self.last_window
             and (not self.queries or row.query in self.queries)
             and (
                 self.model_version is None

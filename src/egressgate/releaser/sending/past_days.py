@@ -31,7 +31,7 @@ async def has_release(client: ReleaseClient, ledger: SiteLedger, window: datetim
 
 
 async def is_withdrawn(client: ReleaseClient, ledger: SiteLedger, window: datetime.date) -> bool:
-    """Return whether the owner withdrew every query that is due for `window`."""
+    """Return whether every query that is due for `window` is withdrawn, or was weekly at that time."""
     names = _get_query_names(ledger, window)
     return bool(names) and (await client.fetch_withdrawn_queries(window, names)).keys() == names
 

@@ -19,10 +19,12 @@ from pathlib import Path
 from egressgate.api.announcement import ANNOUNCEMENT_LIFETIME_SECONDS, PATH_CHECK_LEADS_SECONDS
 from egressgate.api.policy_version import pin_policy
 from egressgate.api.vouching import VOUCHER_LIFETIME_SECONDS
+from egressgate.api.withdrawals import CADENCE_REASON_PREFIX, WITHDRAWN_REASON_PREFIX
 from egressgate.errors import ConflictError, EgressGateError, InputError
 from egressgate.ledger.cadence import is_due
 from egressgate.ledger.period import SECONDS_PER_DAY, convert_to_date
 from egressgate.ledger.site_ledger import SiteLedger
+from egressgate.privacy.plan import Query
 from egressgate.releaser.client import ReleaseClient
 from egressgate.releaser.config import ScheduleConfig
 from egressgate.releaser.options import DEFAULT_READ_OPTIONS, ReadOptions
@@ -51,7 +53,7 @@ _FINAL_ANNOUNCEMENT_LEAD_SECONDS = VOUCHER_LIFETIME_SECONDS / 2
 _FINAL_LISTING_LEAD_SECONDS = 5.0
 _CLOCK_POLL_INTERVAL_SECONDS = 1.0
 _CHECK_INTERVAL_SECONDS = 10.0
-_WITHDRAWN_REASON_PREFIX = "withdrawn: "
+_FINAL_REASON_PREFIXES = (WITHDRAWN_REASON_PREFIX, CADENCE_REASON_PREFIX)
 
 _StartedDays = asyncio.Queue[tuple[bytes, datetime.date]]  # Each day's plan and window, as its read starts.
 
@@ -92,8 +94,9 @@ class Scheduler:
         self._lead_seconds = config.retry_interval_seconds / 2
         self._is_check_requested = asyncio.Event()
         # Both hold only windows that are still due.
-        self._withdrawn_windows: set[datetime.date] = set()
+        self._withdrawn_windows: set[datetime.date] = set()  # Under `_encoded_plan`.
         self._cadence_checked_windows: set[datetime.date] = set()
+        self._encoded_plan: bytes | None = None
         self._reported_diagnostics: dict[datetime.date, Diagnostics] = {}
         self.metrics = ScheduleMetrics(config.retry_interval_seconds, self._lead_seconds)
         self._past_days = PastDayMonitor(self._directories, self._sent_days, self.metrics, manual_days_file)
@@ -315,7 +318,7 @@ class Scheduler:
 
     def _skip_withdrawn_day(self, window: datetime.date) -> None:
         self._withdrawn_windows.add(window)
-        logger.info("window %s is withdrawn, and will not be released", window)
+        logger.info("window %s is withdrawn or belongs to a weekly plan, and will not be released", window)
 
     async def _is_unchanged(self, client: ReleaseClient, ledger: SiteLedger, day: _PreparedDay) -> bool:
         """List the day again, and hold it back if its marker or any file differs."""
@@ -335,9 +338,10 @@ class Scheduler:
     ) -> list[_PreparedDay]:
         """Read the due days, oldest first, and count those that cannot be sent."""
         time_seconds = max(ledger.time, send_time_seconds)
-        ledger = advance_ledger(ledger, time_seconds)
+        ledger = advance_ledger(ledger, time_seconds).copy_state()  # Each prepared day is charged to it.
         windows = self._list_windows(send_time_seconds, self._config.catch_up_days)
-        self._withdrawn_windows.intersection_update(windows)
+        self._withdrawn_windows.intersection_update(windows if ledger.plan == self._encoded_plan else ())
+        self._encoded_plan = ledger.plan
         self._cadence_checked_windows.intersection_update(windows)
         for window in self._reported_diagnostics.keys() - windows:
             del self._reported_diagnostics[window]
@@ -394,12 +398,33 @@ class Scheduler:
         schedule = ledger.get_schedule()
         queries = [each for each in schedule.plan.queries if is_due(each.cadence, window)] if schedule else []
         estimates = estimate_charges(ledger, queries, window, time_seconds)
-        if ledger.plan is None or all(estimate.status == "refused" for estimate in estimates):
-            reason = estimates[0].reason if estimates else "the owner has not set both a budget and a plan"
+        reasons = {each.query: each.reason for each in estimates if each.status == "refused"}
+        if (
+            ledger.plan is None
+            or len(reasons) == len(queries)
+            or (reasons and self._fits_next_period(ledger, queries, window))
+        ):
+            reason = next(iter(reasons.values()), "the owner has not set both a budget and a plan")
             logger.warning("window %s waits: %s", window, reason)
             return "waiting"
         started_days.put_nowait((ledger.plan, window))
-        return await self._read_day(window, ledger.plan, marker)
+        day = await self._read_day(window, ledger.plan, marker)
+        for query in queries:
+            if query.name not in reasons:
+                ledger.charge_admission(window, query.name, time_seconds)
+        return day
+
+    def _fits_next_period(self, ledger: SiteLedger, queries: list[Query], window: datetime.date) -> bool:
+        """Return whether the next period admits all `queries` in time. A partial day is never completed."""
+        if ledger.period is None:
+            return False
+        time_seconds = self._find_send_time(ledger.period.end)
+        return window in self._list_windows(time_seconds, self._config.catch_up_days) and all(
+            estimate.status != "refused"
+            for estimate in estimate_charges(
+                advance_ledger(ledger, time_seconds), queries, window, time_seconds
+            )
+        )
 
     async def _read_day(self, window: datetime.date, encoded_plan: bytes, marker: Marker) -> _PreparedDay:
         start_seconds = asyncio.get_running_loop().time()
@@ -451,7 +476,7 @@ class Scheduler:
             )
         self._report_warnings(report.window, report.warnings)
         unlogged = {item.query: item.reason or item.status for item in report.releases if item.index is None}
-        if not all(reason.startswith(_WITHDRAWN_REASON_PREFIX) for reason in unlogged.values()):
+        if not all(reason.startswith(_FINAL_REASON_PREFIXES) for reason in unlogged.values()):
             self.metrics.error_count += 1
             logger.error("window %s is not fully logged", day.window, extra={"queries": unlogged})
         elif len(unlogged) == len(report.releases):
