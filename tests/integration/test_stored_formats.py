@@ -3,20 +3,24 @@
 import datetime
 import functools
 import json
+import shutil
 import tarfile
 from pathlib import Path
 from typing import Any
 
+import numpy as np
 import pytest
 
 from egressgate.admin.renewal import replace_authority
 from egressgate.cluster.runtime import generate_runtime_root, get_shared_directory
 from egressgate.owner.files import hold_lock
+from egressgate.privacy.plan import parse_plan_toml
 from egressgate.provision.organisation import OUTBOUND_CA_FILE_NAME, Organisation
 from egressgate.provision.site import add_missing_serials_file, load_site_record
 from egressgate.provision.vendor import load_vendor_record
-from tests.fixtures.create_stored_cluster import NEXT_PERIOD_TIME
-from tests.support.cluster import SITE, START_TIME, RunningCluster, run_cli
+from egressgate.releaser import compute_totals
+from tests.fixtures.create_stored_cluster import ADAPTER_PLAN_TOML, BACKUP_NODE_NAMES, NEXT_PERIOD_TIME
+from tests.support.cluster import SITE, START_TIME, TODAY, RunningCluster, run_cli
 from tests.support.site_log import WEEKLY_PLAN_TOML
 
 FIXTURE_DIRECTORY = Path(__file__).parents[1] / "fixtures"
@@ -35,7 +39,7 @@ def adapt_to_this_machine(directory: Path, old_runtime_root: str) -> None:
         ca_file.write_bytes((vendor / "authority" / "ca.pem").read_bytes())
 
 
-@pytest.fixture(params=["format-1", "format-2", "release-0.3.0", "release-0.4.0"])
+@pytest.fixture(params=["format-1", "format-2", "release-0.3.0", "release-0.4.0", "release-0.5.0"])
 def stored_cluster(request, tmp_path):
     with tarfile.open(FIXTURE_DIRECTORY / f"{request.param}.tar.xz") as archive:
         archive.extractall(tmp_path, filter="data")
@@ -149,7 +153,9 @@ def test_stored_log_moves_to_format_3_without_one_shard_member(stored_cluster):
     assert "stop" in changes and changes[-1] == "resume"
 
 
-@pytest.mark.parametrize("stored_cluster", ["release-0.4.0-recovered"], indirect=True)
+@pytest.mark.parametrize(
+    "stored_cluster", ["release-0.4.0-recovered", "release-0.5.0-recovered"], indirect=True
+)
 def test_stored_successor_with_wide_releases_continues_on_its_new_shard(stored_cluster):
     cluster, expected = stored_cluster
     cluster.set_clock(NEXT_PERIOD_TIME + datetime.timedelta(hours=1))
@@ -175,3 +181,54 @@ def test_stored_successor_with_wide_releases_continues_on_its_new_shard(stored_c
     ]
     assert digests[1] == expected["model"]["model_sha256"]
     assert cluster.run_as("auditor", "audit")["ok"]
+
+
+def restore_stored_backups(cluster: RunningCluster, expected: dict[str, Any]) -> None:
+    """Leave each group with only its one backup."""
+    for node in cluster.nodes:
+        if node.role != "witness" or node.name in BACKUP_NODE_NAMES:
+            shutil.rmtree(cluster.directory / node.data_directory)
+    for name in BACKUP_NODE_NAMES:
+        file, config_file = cluster.directory / f"{name}.tar", cluster.get_node(name).config_file
+        summary = run_cli("node", "verify-backup", file, "--config", config_file, "--json").json
+        fields = expected["backups"][name] | {"file": str(file)}
+        assert select_keys(summary, fields) == fields
+        with tarfile.open(file) as archive:
+            archive.extractall(config_file.parent, filter="data")
+
+
+@pytest.mark.parametrize("uses_backups", [False, True])
+@pytest.mark.parametrize("stored_cluster", ["release-0.5.0-adapter"], indirect=True)
+def test_stored_payload_files_erasure_and_optimizer_state_continue(stored_cluster, uses_backups):
+    cluster, expected = stored_cluster
+    fields = verify_stored_bundle(cluster, expected)
+    if uses_backups:
+        restore_stored_backups(cluster, expected)
+    cluster.restart_nodes()
+    if uses_backups:
+        cluster.run_as("operator", "model", "recover")
+        cluster.run_as("owner", "gate", "recover")
+    assert select_keys(cluster.run_as("auditor", "audit"), fields) == fields
+
+    def release_day(age_days: int) -> Any:
+        window = str(TODAY - datetime.timedelta(days=age_days))
+        return cluster.run_as("releaser", "release", cluster.directory / "days" / window, "--window", window)
+
+    releases = [release | {"duplicate": True} for release in expected["release"]["releases"]]
+    assert select_keys(release_day(1)["releases"], releases) == releases
+    release_day(0)
+    options = "--label", "third", "--recipe", cluster.directory / "recipe.toml"
+    assert cluster.run_as("operator", "model", "merge", *options)["release_count"] == 2
+    digests = [
+        cluster.run_as("operator", "model", "verify", version)["model_sha256"] for version in (1, 2, 3)
+    ]
+    assert digests[1] == expected["model"]["model_sha256"]
+
+
+@pytest.mark.parametrize("stored_cluster", ["release-0.5.0-adapter"], indirect=True)
+def test_stored_tensor_part_has_the_totals_of_its_rows(stored_cluster):
+    cluster, _ = stored_cluster
+    plan = parse_plan_toml(ADAPTER_PLAN_TOML.encode())
+    (payload,) = compute_totals(plan, cluster.directory / "days" / str(TODAY)).payloads.values()
+    gradient_on_grid = np.tile(np.arange(2400), 2) * 2 ** (30 - 17)
+    assert np.array_equal(np.frombuffer(payload, "<i8"), 3 * gradient_on_grid)
