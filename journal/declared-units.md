@@ -10,7 +10,7 @@ And each spelling that an exporter could give a unit needed another guess, sever
 | --- | --- | --- |
 | A duration, interval, geometry, union, tuple or VARIANT, or a float32 that six digits do not state exactly | Always skipped | No two exporters agree on its text, and it is a rare unit |
 | `7,000` between semicolons, without `decimal_mark` | Always skipped | That text is the ambiguous one, not the decimal 7.000 in another file |
-| A struct or list | Always counted. Beside a text file that may spell it differently, `release` refuses and `releaser serve` alerts | Composite keys are ordinary, and `OutcomeWriter` and the typed formats agree on them |
+| A struct or list | Always counted. Beside a text file that may spell it differently, `release` refuses, and `releaser serve` [holds the day back](bugs/struct_unit_beside_csv_counts_twice.md) or, with a `unit_pattern`, alerts | Composite keys are ordinary, and `OutcomeWriter` and the typed formats agree on them |
 
 A declared type is parsed from the normalized key, so it needs no second definition of a number, and leaves no spelling to be ambiguous. Patterns use the RE2 inside pyarrow,
 which needs no dependency, takes linear time, and adds about 0.07 s for 2 million rows on four cores.

@@ -123,6 +123,7 @@ def read_units(
     fold_table: bytes,
     normalize_text: Callable[[str], str],
     unit_type: int = 0,
+    is_binary: bool = False,
     /,
 ) -> tuple[tuple[bytes, bytes] | None, bytes, bytes, bytes, tuple[int, ...], int]:
     """Apply unit_text.h to each label. A key is the spelling if `is_exact`, and otherwise is normalized.

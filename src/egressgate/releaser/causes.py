@@ -39,7 +39,8 @@ class Cause(Enum):
     UNMATCHED_UNIT = "a unit does not match the unit_pattern of releaser.toml"
     MIXED_FORMAT_UNIT = (
         "exporters write different texts for a nested unit, so it may count again in the day's text files; "
-        "save units as text or integers, or save the whole day as Parquet or Arrow"
+        "save units as text or integers, save the whole day as Parquet or Arrow, or for the scheduled "
+        "releaser set a unit_pattern in releaser.toml that matches only one of those texts"
     )
     MISSING_ROW_ID = (
         "a row has a null or unusable value in the row_id_column, so its repetitions cannot be recognized; "

@@ -231,8 +231,11 @@ def _compute_table_totals(
                 check_cancellation(cancellation)
                 batch = register.skip_other_units(read_batch) if register else read_batch
                 if is_first_pass:
-                    anomalies = find_mixed_format_units(batch.units, batch.unit_column_type, formats, layout)
-                    causes.add_anomalies(batch.anomalies + anomalies, sources[0][0].path)
+                    path = sources[0][0].path
+                    anomalies = find_mixed_format_units(
+                        batch.units, batch.unit_column_type, formats, layout, path
+                    )
+                    causes.add_anomalies(batch.anomalies + anomalies, path)
                     counts.add_batch(batch, sources)
                 yield batch
 

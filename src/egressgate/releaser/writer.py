@@ -4,7 +4,7 @@ import datetime
 import os
 import re
 import uuid
-from collections.abc import Callable, Iterable, Iterator, Mapping, Sized
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from functools import partial
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, BinaryIO, cast
@@ -23,6 +23,13 @@ from egressgate.releaser.parts.part_format import (
 )
 from egressgate.releaser.parts.row_encoding import encode_row, encode_row_frames
 from egressgate.releaser.parts.store_day import StoreDay
+from egressgate.releaser.parts.table_input import (
+    Row,
+    convert_table,
+    may_be_consumed,
+    open_rows,
+    refuse_empty_iterator,
+)
 from egressgate.releaser.parts.table_schemas import convert_table_schemas, refuse_unreadable_columns
 from egressgate.releaser.sources.locations import check_location, has_url_component, is_url, resolve_location
 from egressgate.releaser.sources.marker import (
@@ -73,20 +80,14 @@ class OutcomeWriter:
 
         Cells are read as in JSON Lines. A vector is a list, a NumPy array or a PyTorch tensor, or maps tensor
         names to those. Each row is stored before the next is requested, so a generator may reuse its arrays.
+        A retry needs a new generator or iterator.
         """
         _check_part_name(name)
-        rows = refuse_unreadable_columns(rows, self._get_schema(table_name))
-        if table_name is not None:
-            # An agent that writes only the main table need not load NumPy.
-            from egressgate.releaser.parts.tensor_cells import write_tensor_rows
-
-            return self._publish_part(name, ROW_PART_SUFFIX, partial(write_tensor_rows, rows), table_name)
-        if self._has_part(name, ".jsonl"):
-            lines = (encode_row(row) + b"\n" for row in rows)
-            return self._publish_part(name, ".jsonl", lambda file: file.writelines(lines))
-        return self._publish_part(
-            name, ROW_PART_SUFFIX, lambda file: write_frames(file, ROW_PART_MAGIC, encode_row_frames(rows))
-        )
+        schema = self._get_schema(table_name)
+        with open_rows(rows) as iterator:
+            if may_be_consumed(rows):
+                iterator = refuse_empty_iterator(iterator, partial(self._has_row_part, name, table_name))
+            return self._publish_rows(refuse_unreadable_columns(iterator, schema), name, table_name)
 
     def write_table(
         self,
@@ -97,30 +98,20 @@ class OutcomeWriter:
     ) -> OutcomePath:
         """Like `write_rows`, for an Arrow table, which keeps its column types. A struct holds named tensors.
 
-        That is any object with `__arrow_c_stream__`, such as a Polars DataFrame or a DuckDB relation.
-        A pandas DataFrame, or a mapping from column names to sequences, is written as rows.
+        That is any table that `release` accepts, such as a Polars DataFrame or a DuckDB relation, or a
+        function that opens a stream. A pandas DataFrame, or a mapping from column names to sequences, is
+        written as rows, unless a column is a pyarrow array or has a nested Arrow type.
         """
-        if hasattr(type(table), "items"):  # A DuckDB relation has an attribute for each column.
-            columns = dict(cast("Mapping[str, Any]", table).items())
-            index: Any = getattr(table, "index", None)  # A named level of a pandas index is a column.
-            for level_name in filter(None, getattr(index, "names", ())):
-                columns.setdefault(level_name, index.get_level_values(level_name))
-            return self.write_rows(_transpose_columns(columns), name, table_name=table_name)
+        _check_part_name(name)
+        schema = self._get_schema(table_name)
+        if isinstance(converted := convert_table(table), Iterator):
+            return self.write_rows(converted, name, table_name=table_name)
         # An agent that writes only rows need not load pyarrow.
         from egressgate.releaser.parts.table_encoding import encode_table_frames
-        from egressgate.releaser.sources.arrow_data import is_arrow_data, read_arrow_table
+        from egressgate.releaser.parts.tensor_columns import refuse_unreadable_tensors, write_tensor_table
 
-        _check_part_name(name)
-        self._get_schema(table_name)
-        if not is_arrow_data(table):
-            raise InputError(
-                "table must be a mapping of columns, or have __arrow_c_stream__ (pyarrow, pandas, Polars or "
-                f"DuckDB), not {type(table).__name__}; pass rows to write_rows"
-            )
-        table = read_arrow_table(table)
+        refuse_unreadable_tensors(table := converted, schema)
         if table_name is not None:
-            from egressgate.releaser.parts.tensor_columns import write_tensor_table
-
             return self._publish_part(name, TABLE_PART_SUFFIX, partial(write_tensor_table, table), table_name)
         if self._has_part(name, ".parquet"):
             import pyarrow.parquet as pq
@@ -140,6 +131,23 @@ class OutcomeWriter:
         marker = self._day.publish_marker(Marker(base_version=base_version, tables=self._tables))
         if marker.base_version != base_version:
             raise build_completion_error(self.directory)
+
+    def _publish_rows(self, rows: Iterable[Row], name: str | None, table_name: str | None) -> OutcomePath:
+        if table_name is not None:
+            # An agent that writes only the main table need not load NumPy.
+            from egressgate.releaser.parts.tensor_cells import write_tensor_rows
+
+            return self._publish_part(name, ROW_PART_SUFFIX, partial(write_tensor_rows, rows), table_name)
+        if self._has_part(name, ".jsonl"):
+            lines = (encode_row(row) + b"\n" for row in rows)
+            return self._publish_part(name, ".jsonl", lambda file: file.writelines(lines))
+        return self._publish_part(
+            name, ROW_PART_SUFFIX, lambda file: write_frames(file, ROW_PART_MAGIC, encode_row_frames(rows))
+        )
+
+    def _has_row_part(self, name: str | None, table_name: str | None) -> bool:
+        path = name and _get_table_prefix(table_name) + name
+        return self._has_part(path, ROW_PART_SUFFIX) or self._has_part(path, ".jsonl")
 
     def _get_schema(self, table_name: str | None) -> TableSchema:
         """Raise InputError if the agent has declared its tables, and `table_name` is not one of them."""
@@ -169,7 +177,7 @@ class OutcomeWriter:
                         f"{self.directory}/{prefix}{name}{other_suffix} has the same name in another format"
                     )
 
-        prefix = "" if table_name is None else f"{TABLES_DIRECTORY_NAME}/{normalize_table_name(table_name)}/"
+        prefix = _get_table_prefix(table_name)
         file_name = prefix + (name or uuid.uuid4().hex) + suffix
         self._day.publish_part(file_name, write_content, check_conflicts)
         return self.directory / file_name
@@ -180,14 +188,8 @@ def _check_part_name(name: str | None) -> None:
         raise InputError(f"name {name!r} must be a letter or digit, then up to 127 of those, _ and -")
 
 
-def _transpose_columns(columns: dict[str, Any]) -> Iterator[dict[str, Any]]:
-    for name, column in columns.items():
-        if not isinstance(column, Sized):
-            raise InputError(f"column {name!r} of table must be a sequence, not {type(column).__name__}")
-    lengths = {name: len(column) for name, column in columns.items()}
-    if len(set(lengths.values())) > 1:
-        raise InputError(f"the columns of table differ in length: {lengths}")
-    return (dict(zip(columns, cells, strict=True)) for cells in zip(*columns.values(), strict=True))
+def _get_table_prefix(table_name: str | None) -> str:
+    return "" if table_name is None else f"{TABLES_DIRECTORY_NAME}/{normalize_table_name(table_name)}/"
 
 
 def open_day(location: str | os.PathLike[str], day_name: str) -> LocalDay | StoreDay:

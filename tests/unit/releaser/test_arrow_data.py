@@ -30,7 +30,7 @@ def test_table_and_stream_give_the_totals_of_a_file(
     plan, table = build_vector_plan(dimension), build_table(dimension)
     expected = compute_totals(plan, write_table(tmp_path / "a.parquet", table), row_id_column=row_id_column)
     assert expected.diagnostics.duplicate_row_count == (row_id_column is not None)
-    for data in (table, table.to_reader(max_chunksize=2)):
+    for data in (table, lambda: table.to_reader(max_chunksize=2)):
         assert compute_totals(plan, data, thread_count=2, row_id_column=row_id_column) == expected
 
 
@@ -53,11 +53,13 @@ def test_table_gets_the_short_refusal_of_a_file(tmp_path: Path, columns: dict, m
 
 def test_consumed_stream_is_refused_and_replaces_no_part(tmp_path: Path) -> None:
     table, writer = build_table(), OutcomeWriter(tmp_path, WINDOW)
-    path = writer.write_table(stream := table.to_reader(), "part")
-    with pytest.raises(InputError, match="already be consumed"):
-        writer.write_table(stream, "part")
-    with pytest.raises(InputError, match="already be consumed"):
-        compute_totals(PLAN, stream)
+    stream = table.to_reader()
+    path = writer.write_table(lambda: stream, "part")
+    for data in (stream, lambda: stream):
+        with pytest.raises(InputError, match="already be consumed"):
+            writer.write_table(data, "part")
+        with pytest.raises(InputError, match="already be consumed"):
+            compute_totals(PLAN, data)
     assert compute_totals(PLAN, path) == compute_totals(PLAN, table)
     assert compute_totals(PLAN, table.slice(0, 0)).diagnostics.row_count == 0
 
@@ -79,7 +81,9 @@ def test_failing_stream_is_refused_without_its_message() -> None:
         raise ValueError("private cell")
 
     with pytest.raises(InputError, match="failed to export") as error:
-        compute_totals(PLAN, pa.RecordBatchReader.from_batches(build_table().schema, generate_batches()))
+        compute_totals(
+            PLAN, lambda: pa.RecordBatchReader.from_batches(build_table().schema, generate_batches())
+        )
     assert "private" not in str(error.value)
 
 

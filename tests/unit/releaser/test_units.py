@@ -60,10 +60,10 @@ def count_units(path: Path, **options: Any) -> int:
     return unit_count
 
 
-def count_unattended_units(path: Path) -> tuple[int, dict[str, int]]:
+def count_unattended_units(path: Path, **options: Any) -> tuple[int, dict[str, int]]:
     """Return the number of units, and the count of each cause."""
-    causes = compute_totals(PLAN, path, is_unattended=True).diagnostics.causes
-    return count_units(path, is_unattended=True), dict(causes)
+    causes = compute_totals(PLAN, path, is_unattended=True, **options).diagnostics.causes
+    return count_units(path, is_unattended=True, **options), dict(causes)
 
 
 def read_keys(labels: list[bytes | None], unit_matching: UnitMatching) -> list[bytes | None]:
@@ -213,16 +213,20 @@ def test_time_is_one_unit_in_the_spelling_of_each_exporter(
 
 @pytest.mark.parametrize(("cell", "text_format"), [({"t": [TIMESTAMP]}, "jsonl"), ({"id": "a"}, "csv")])
 @pytest.mark.parametrize("file_format", ["parquet", "arrow", "egtable"])
-def test_nested_unit_beside_a_text_file_is_refused_if_attended_and_counts_with_a_warning_if_not(
+def test_nested_unit_beside_a_text_file_is_refused_unless_unattended_with_a_pattern(
     tmp_path: Path, cell: object, text_format: str, file_format: str
 ) -> None:
     path = write_table(tmp_path / f"a.{file_format}", {"unit": (column := pa.array([cell]))})
     assert count_units(path) == 1
     for units in ([], ["a"]):
         write_table(tmp_path / f"b.{text_format}", {"unit": units})
-        with pytest.raises(InputError, match=rf"a\.{file_format}: .* count again in"):
-            count_units(tmp_path)
-        assert count_unattended_units(tmp_path) == (1 + len(units), {"mixed_format_unit": 1})
+        for options in ({}, {"is_unattended": True}, {"unit_pattern": ".*"}):
+            with pytest.raises(InputError, match=rf"a\.{file_format}: .* count again in"):
+                count_units(tmp_path, **options)
+        assert count_unattended_units(tmp_path, unit_pattern=".*") == (
+            1 + len(units),
+            {"mixed_format_unit": 1},
+        )
     write_table(path, {"unit": column[:0]})
     assert count_units(tmp_path) == 1
 
@@ -244,10 +248,11 @@ def test_value_without_a_single_text_skips_only_its_row_whatever_the_other_files
     tmp_path: Path, column: pa.Array, usable_count: int, file_format: str
 ) -> None:
     write_table(tmp_path / f"a.{file_format}", {"unit": column})
+    pattern = ".*" if pa.types.is_nested(column.type) else None
     for file_count, other_format in enumerate(FORMATS):
         with pytest.raises(InputError, match=rf"a\.{file_format}: .* no single text"):
-            count_units(tmp_path)
-        unit_count, causes = count_unattended_units(tmp_path)
+            count_units(tmp_path, unit_pattern=pattern)
+        unit_count, causes = count_unattended_units(tmp_path, unit_pattern=pattern)
         assert (unit_count, causes["varying_text_unit"]) == (usable_count + file_count, 1)
         write_table(tmp_path / f"b{file_count}.{other_format}", {"unit": [other_format]})
 
@@ -296,7 +301,8 @@ def test_text_file_of_one_unit_does_not_decide_whether_typed_units_count(
     write_table(tmp_path / "a.parquet", {"unit": column})
     assert count_units(tmp_path, is_unattended=True) == expected_count
     (tmp_path / "b.csv").write_text("unit;note\n2 days;a\n")
-    assert count_units(tmp_path, is_unattended=True) == expected_count + 1
+    pattern = ".*" if pa.types.is_nested(column.type) else None  # Without one, the day is held back.
+    assert count_units(tmp_path, is_unattended=True, unit_pattern=pattern) == expected_count + 1
 
 
 @pytest.mark.parametrize("register_name", ["a.parquet", "b.csv"])

@@ -15,6 +15,7 @@ typedef struct {
     Rows labels;
     int is_exact, has_typed_nulls; /* Only delimited text has no typed nulls. */
     int unit_type;                 /* A UnitType. */
+    int is_binary;                 /* The column's type is bytes. */
     const uint16_t *fold_table; /* NULL, or each code point's folded form of the same UTF-8 size, or 0. */
     PyObject *normalize_text;
     PyThreadState *thread_state; /* NULL while this thread holds the GIL. */
@@ -103,14 +104,22 @@ static Span normalize_label(UnitReader *reader, Span label, bool is_ascii) {
     return (Span){output, text.size_bytes};
 }
 
+/* Under UNIT_TYPE_UUID no notation has 16 bytes, so only a label that may be another text is in doubt. */
+static bool is_uuid(const UnitReader *reader, Span label, bool is_binary) {
+    if (label.size_bytes != UUID_SIZE_BYTES) return false;
+    return is_binary_uuid(label) || (reader->unit_type == UNIT_TYPE_UUID && (is_binary || may_be_binary_uuid(label)));
+}
+
+static UnitFault read_uuid(UnitReader *reader, Span bytes, Span *spelling, Span *key) {
+    char *output = reserve_output(reader, &reader->key, bytes);
+    if (output != NULL) *spelling = *key = format_uuid(bytes, output);
+    return UNIT_USABLE;
+}
+
 /* Set `spelling` and `key`. Bytes that are not UTF-8 stay as they are, unless they are a UUID. */
 static UnitFault read_text(UnitReader *reader, Span label, Span *spelling, Span *key) {
     *spelling = *key = label;
-    if (label.size_bytes == UUID_SIZE_BYTES && is_binary_uuid(label)) {
-        char *output = reserve_output(reader, &reader->key, label);
-        if (output != NULL) *spelling = *key = format_uuid(label, output);
-        return UNIT_USABLE;
-    }
+    if (is_uuid(reader, label, false)) return read_uuid(reader, label, spelling, key);
     uint8_t all_bits = 0;
     for (size_t index = 0; !reader->is_ascii && all_bits < 0x80 && index < label.size_bytes; index++)
         all_bits |= (uint8_t)label.start[index];
@@ -149,13 +158,17 @@ static UnitFault read_text(UnitReader *reader, Span label, Span *spelling, Span 
 
 /* The escapes of bytes that are UTF-8 may also be a text of their own, so they share only its key. */
 static UnitFault read_unit(UnitReader *reader, Span label, Span *spelling, Span *key) {
+    if (reader->is_binary && is_uuid(reader, label, true)) return read_uuid(reader, label, spelling, key);
     Span trimmed = trim_padding(label);
     Span text = is_bytes_literal(trimmed) ? trimmed : label, bytes = text;
     if (is_bytes_literal(text) || (reader->has_backslash && memchr(label.start, '\\', label.size_bytes) != NULL)) {
+        /* Only text has escapes. In other bytes, the same sequence is data. */
+        if (!is_utf8(label) || is_uuid(reader, label, false)) return read_text(reader, label, spelling, key);
         char *output = reserve_output(reader, &reader->blob, label);
         if (output != NULL) bytes = decode_blob_text(text, output);
         reader->is_ascii = false, reader->has_upper_case = true;
     }
+    if (bytes.start != text.start && is_uuid(reader, bytes, true)) return read_uuid(reader, bytes, spelling, key);
     UnitFault fault = read_text(reader, bytes, spelling, key);
     if (text.size_bytes != label.size_bytes || (bytes.start != text.start && is_utf8(bytes))) *spelling = label;
     return fault;
@@ -271,8 +284,8 @@ PyObject *read_units(PyObject *Py_UNUSED(module), PyObject *arguments) {
     PyObject *labels, *result = NULL;
     const char *table;
     Py_ssize_t table_size_bytes;
-    if (!PyArg_ParseTuple(arguments, "Oppy#O|i", &labels, &reader.is_exact, &reader.has_typed_nulls, &table,
-                          &table_size_bytes, &reader.normalize_text, &reader.unit_type)) {
+    if (!PyArg_ParseTuple(arguments, "Oppy#O|ip", &labels, &reader.is_exact, &reader.has_typed_nulls, &table,
+                          &table_size_bytes, &reader.normalize_text, &reader.unit_type, &reader.is_binary)) {
         return NULL;
     }
     reader.fold_table = table_size_bytes ? (const uint16_t *)table : NULL;

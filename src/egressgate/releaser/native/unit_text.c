@@ -100,6 +100,14 @@ bool is_binary_uuid(Span label) {
     return false;
 }
 
+bool may_be_binary_uuid(Span label) {
+    const uint8_t *bytes = (const uint8_t *)label.start;
+    for (size_t index = 0; index < UUID_SIZE_BYTES; index++) {
+        if (bytes[index] < ' ' || bytes[index] == 0x7f) return true;
+    }
+    return (bytes[8] & 0xc0) == 0x80 && bytes[6] >> 4 <= 8; /* The variant and a version of RFC 9562. */
+}
+
 Span format_uuid(Span bytes, char *output) {
     static const char DIGITS[] = "0123456789abcdef";
     char *next = output;

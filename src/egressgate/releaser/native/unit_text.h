@@ -89,6 +89,9 @@ enum { UUID_SIZE_BYTES = 16 };
 /* Return whether `label`, which has UUID_SIZE_BYTES, is no text. Polars and MySQL store a UUID as such bytes. */
 bool is_binary_uuid(Span label);
 
+/* Return whether `label`, which has UUID_SIZE_BYTES, has a control character or the bits of a standard UUID. */
+bool may_be_binary_uuid(Span label);
+
 /* Write to `output` the 36 characters that Python's `str` gives for the UUID with these `bytes`. */
 Span format_uuid(Span bytes, char *output);
 

@@ -14,11 +14,18 @@ from egressgate.releaser._kernel import is_plain_json, pack_vectors, split_json_
 from egressgate.releaser.causes import MAX_ROW_SIZE_BYTES
 from egressgate.releaser.parts import part_format
 from egressgate.releaser.parts.part_format import FrameContent
-from egressgate.releaser.sums.cell_text import format_cell, format_timestamp_count, spell_bytes
+from egressgate.releaser.sums.cell_text import (
+    NARROW_INTEGER_LIMITS,
+    ROUNDED_NUMBER_SUFFIX,
+    format_cell,
+    format_timestamp_count,
+    spell_bytes,
+)
 
 _SPACES_BY_WHITESPACE = bytes.maketrans(b"\t\r\n", b"   ")  # Only a vector reference has a tab.
 _MIN_PACKED_LENGTH = 8  # The text of a shorter vector costs the agent no more than a reference.
 _MAX_TEXT_EXPANSION = 4  # The text of a float64 has fewer than 4 times its 8 bytes.
+_MIN_INTEGER_LIMIT = min(NARROW_INTEGER_LIMITS.values())
 _MAX_REPAIR_DEPTH = 64
 _MAX_DECIMAL_EXPONENT = 10_000  # Beyond it, the digits of a short Decimal could fill the memory.
 _NANOSECONDS_BY_NUMPY_TYPE = {
@@ -125,13 +132,23 @@ def _convert_numpy_value(value: Any) -> Any:
     if getattr(dtype, "char", "") == "g" and not value.ndim:
         return float(value)  # `tolist` returns a longdouble unchanged.
     if getattr(dtype, "kind", "") != "M":
-        return value.tolist()
+        return _mark_rounded_floats(value.tolist(), dtype)
     if value.ndim:
         return list(map(_convert_numpy_value, value))
     # NumPy returns a count for a timestamp that datetime cannot hold.
     if type(cell := value.tolist()) is int and (scale := _NANOSECONDS_BY_NUMPY_TYPE.get(str(value.dtype))):
         return spell_bytes(format_timestamp_count(cell * scale, has_time_zone=False))
     return cell
+
+
+def _mark_rounded_floats(cell: Any, dtype: object) -> Any:
+    """Keep the fact that a float stands for several integers, in a scalar or a list that may be a unit."""
+    if type(cell) is list and 0 < len(cell) < _MIN_PACKED_LENGTH and type(cell[0]) is float:
+        return [_mark_rounded_floats(item, dtype) for item in cell]
+    if type(cell) is not float or not _MIN_INTEGER_LIMIT <= abs(cell) < math.inf:
+        return cell
+    is_rounded = abs(cell) >= NARROW_INTEGER_LIMITS.get(str(dtype).removeprefix("torch."), math.inf)
+    return msgspec.Raw(f"{cell:.0f}{ROUNDED_NUMBER_SUFFIX}") if is_rounded else cell
 
 
 def _spell_scalar(value: Any) -> Any:

@@ -50,7 +50,21 @@ def refuse_unreadable_columns(
             yield from itertools.chain(iterator)  # After an error, the caller's iterator stays open.
             return
     for column, error in (errors or {}).items():
-        raise InputError(f"in every row, column {column!r} has {error}")
+        raise _build_column_error(column, error)
+
+
+def refuse_unreadable_cells(column: str, cells: Iterable[Any], schema: TableSchema) -> None:
+    """Like `refuse_unreadable_columns`, for one column. It stops at the first readable cell."""
+    error = None
+    for cell in cells:
+        if not (error := _find_cell_error(cell, schema.get(column))):
+            return
+    if error:
+        raise _build_column_error(column, error)
+
+
+def _build_column_error(column: str, error: str) -> InputError:
+    return InputError(f"in every row, column {column!r} has {error}")
 
 
 def _find_cell_error(cell: Any, shapes: Mapping[str, object] | None) -> str | None:
@@ -65,7 +79,9 @@ def _find_cell_error(cell: Any, shapes: Mapping[str, object] | None) -> str | No
 
 def _is_matrix(cell: Any) -> bool:
     """Nested lists of integers or texts do not count, because they are readable as a unit or a label."""
-    if isinstance(cell, list | tuple):
+    if isinstance(cell, list | tuple) or (
+        getattr(cell, "ndim", 0) == 1 and getattr(cell, "dtype", "") == "O"
+    ):
         return len(cell) > 1 and all(map(_is_float_array, cell))
     return math.prod(getattr(cell, "shape", ())[:-1]) > 1
 

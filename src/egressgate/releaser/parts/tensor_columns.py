@@ -1,16 +1,62 @@
-"""Converts the list, tensor and struct columns of an agent's Arrow table to vector cells."""
+"""Converts the list, tensor, struct and map columns of an Arrow table to vector cells.
 
-from typing import Any, BinaryIO
+The writer and the reader of parts share it, so it needs no NumPy, which the releaser's commands do not load.
+"""
 
-import numpy as np
+import math
+from collections.abc import Iterable
+from itertools import chain
+from types import SimpleNamespace
+from typing import BinaryIO, NamedTuple
+
 import pyarrow as pa
 
+from egressgate.releaser.parts.arrow_types import LIST_TYPES, TEXT_TYPES, has_tensor_type, is_number_type
 from egressgate.releaser.parts.part_format import TABLE_PART_MAGIC
 from egressgate.releaser.parts.table_encoding import encode_table_frames
-from egressgate.releaser.parts.tensor_cells import convert_tensor, write_vector_cell
-from egressgate.releaser.parts.tensor_format import CellWriter, write_tensor_part
+from egressgate.releaser.parts.table_schemas import refuse_unreadable_cells
+from egressgate.releaser.parts.tensor_format import (
+    CellType,
+    CellWriter,
+    EncodedCell,
+    encode_tensors,
+    write_tensor_part,
+)
+from egressgate.releaser.sources.marker import TableSchema
+from egressgate.releaser.sums.numbers import order_tensor_elements
 
-_LIST_TYPES = (pa.ListType, pa.LargeListType, pa.FixedSizeListType, pa.ListViewType, pa.LargeListViewType)
+_CELL_TYPES: dict[pa.DataType, CellType] = {
+    pa.float16(): "float16",
+    pa.float32(): "float32",
+    pa.float64(): "float64",
+}
+
+
+class _ArrowTensor(NamedTuple):
+    values: pa.Array  # In row-major order.
+    shape: tuple[int, ...] | int  # As in `CellLayout.tensors`.
+
+    @property
+    def value_count(self) -> int:
+        return len(self.values)
+
+
+def refuse_unreadable_tensors(table: pa.Table, schema: TableSchema) -> None:
+    """Raise InputError for a column that `write_rows` would refuse."""
+
+    def describe_cell(cell: pa.Scalar) -> object:
+        if isinstance(cell, pa.StructScalar | pa.MapScalar):
+            return {name: None for name, member in _list_members(cell) if member.is_valid}
+        tensor = _convert_tensor(cell)
+        if tensor is None or not pa.types.is_floating(tensor.values.type):  # Integers may be a nested unit.
+            return None
+        return SimpleNamespace(shape=tensor.shape)
+
+    for field, column in zip(table.schema, table.columns, strict=True):
+        if has_tensor_type(field.type) and _has_vectors(field.type):
+            refuse_unreadable_cells(
+                field.name, (describe_cell(cell) for cell in column if cell.is_valid), schema
+            )
 
 
 def write_tensor_table(table: pa.Table, file: BinaryIO) -> None:
@@ -25,49 +71,92 @@ def _extract_vector_columns(table: pa.Table, writer: CellWriter) -> pa.Table:
         if not _has_vectors(field.type):
             continue
         inline_rows = [
-            None if write_vector_cell(writer, row_index, field.name, _convert_cell(cell)) else row_index
+            None if writer.write_cell(row_index, encode_arrow_cell(field.name, cell)) else row_index
             for row_index, cell in enumerate(table[index])
         ]
         if None in inline_rows:
             has_inline_cell = inline_rows.count(None) + table[index].null_count < len(table)
-            column = table[index].take(inline_rows) if has_inline_cell else pa.nulls(len(table))
+            column = _clear_cells(table[index], inline_rows) if has_inline_cell else pa.nulls(len(table))
             table = table.set_column(index, field.name, column)
     return table
+
+
+def _clear_cells(column: pa.ChunkedArray, inline_rows: list[int | None]) -> pa.Array:
+    """Like `take`, which rejects the views of text that Polars has in its structs and maps."""
+    null_cell = pa.nulls(1, column.type)
+    rows = ([null_cell] if row is None else column.slice(row, 1).chunks for row in inline_rows)
+    return pa.concat_arrays(list(chain.from_iterable(rows)))
 
 
 def _has_vectors(column_type: pa.DataType) -> bool:
     if isinstance(column_type, pa.StructType):
         return any(_has_vectors(field.type) for field in column_type)
-    if not isinstance(column_type, (*_LIST_TYPES, pa.FixedShapeTensorType)):
+    if isinstance(column_type, pa.MapType):
+        return _has_vectors(column_type.item_type)
+    if not isinstance(column_type, (*LIST_TYPES, pa.FixedShapeTensorType)):
         return False
-    item_type = column_type.value_type
-    return pa.types.is_floating(item_type) or pa.types.is_integer(item_type) or _has_vectors(item_type)
+    return is_number_type(column_type.value_type) or _has_vectors(column_type.value_type)
 
 
-def _convert_cell(cell: pa.Scalar) -> Any:
-    if not cell.is_valid or not isinstance(cell, pa.StructScalar):
-        values = _convert_values(cell)
-        # As in any Arrow file, a column of tensors holds vectors in row-major order.
-        return values.reshape(-1) if isinstance(values, np.ndarray) else values
-    tensors = {}
-    for field, member in zip(cell.type, (cell[index] for index in range(len(cell))), strict=True):
-        tensor = convert_tensor(_convert_values(member))
-        if tensor and tensor.values.ndim == 1 and isinstance(field.type, _LIST_TYPES):
-            tensor = tensor._replace(shape=tensor.values.size)
-        tensors[field.name] = None if field.name in tensors else tensor
-    return tensors
+def encode_arrow_cell(column: str, cell: pa.Scalar) -> EncodedCell | None:
+    """Return None unless `cell` is a vector or has tensors."""
+    if not cell.is_valid or not isinstance(cell, pa.StructScalar | pa.MapScalar):
+        if (tensor := _convert_tensor(cell)) and isinstance(cell.type, pa.FixedShapeTensorType):
+            tensor = tensor._replace(shape=(tensor.value_count,))  # As in any Arrow file, it is a vector.
+        return encode_tensors(column, tensor, _concatenate_tensors)
+    tensors: dict[object, _ArrowTensor | None] = {}
+    for name, member in _list_members(cell):
+        if member.is_valid:  # A struct has a null member for each name that only other rows have.
+            tensor = _convert_tensor(member)
+            if tensor and isinstance(member.type, LIST_TYPES) and is_number_type(member.type.value_type):
+                tensor = tensor._replace(shape=tensor.value_count)
+            tensors[name] = None if name in tensors else tensor
+    return encode_tensors(column, tensors, _concatenate_tensors)
 
 
-def _convert_values(cell: pa.Scalar) -> Any:
-    """Return an array or nested lists of arrays, with NaN for a null element, or else None."""
+def _list_members(cell: pa.StructScalar | pa.MapScalar) -> Iterable[tuple[str | None, pa.Scalar]]:
+    if isinstance(cell, pa.StructScalar):
+        return zip(cell.type.names, (cell[index] for index in range(len(cell))), strict=True)
+    keys, items = cell.values.flatten()
+    if keys.type not in TEXT_TYPES:
+        return ((None, item) for item in items)
+    names = (key.decode(errors="surrogateescape") for key in keys.cast(pa.large_binary()).to_pylist())
+    return zip(names, items, strict=True)
+
+
+def _convert_tensor(cell: pa.Scalar) -> _ArrowTensor | None:
+    """Return None unless `cell` is a number or a regular array of numbers."""
     if not cell.is_valid:
         return None
-    if isinstance(cell.type, pa.FixedShapeTensorType):
-        return None if cell.value.values.null_count else cell.to_numpy()
-    if pa.types.is_floating(cell.type) or pa.types.is_integer(cell.type):
-        return np.array(cell.as_py(), cell.type.to_pandas_dtype())
-    if not isinstance(cell.type, _LIST_TYPES) or not _has_vectors(cell.type):
+    if is_number_type(data_type := cell.type):
+        return _ArrowTensor(pa.repeat(cell, 1), ())
+    if not isinstance(data_type, (*LIST_TYPES, pa.FixedShapeTensorType)) or not _has_vectors(data_type):
         return None
-    if _has_vectors(cell.type.value_type):
-        return list(map(_convert_values, cell.values))
-    return cell.values.to_numpy(zero_copy_only=False)
+    if isinstance(data_type, pa.FixedShapeTensorType):
+        values, shape = cell.value.values, data_type.shape
+        if (axes := data_type.permutation) and axes != sorted(axes):
+            storage = pa.FixedSizeListArray.from_arrays(values, type=data_type.storage_type)
+            values = order_tensor_elements(data_type.wrap_array(storage)).flatten()
+            shape = [shape[axis] for axis in axes]
+        return _ArrowTensor(values, tuple(shape))
+    if is_number_type(data_type.value_type):
+        return _ArrowTensor(cell.values, (len(cell),))
+    rows = [row for item in cell.values if (row := _convert_tensor(item))]
+    if len(rows) < len(cell) or len({row.shape for row in rows}) != 1:
+        return None
+    return _ArrowTensor(pa.concat_arrays([row.values for row in rows]), (len(rows), *rows[0].shape))  # type: ignore[misc]
+
+
+def _concatenate_tensors(tensors: list[_ArrowTensor]) -> tuple[CellType, memoryview]:
+    """The type holds every float exactly, and a null element becomes NaN."""
+    types = (
+        each.values.type if each.values.type in _CELL_TYPES and not each.values.null_count else pa.float64()
+        for each in tensors
+    )
+    data_type = max(types, key=lambda each: each.bit_width)
+    arrays = [each.values.cast(data_type, safe=False) for each in tensors]
+    values = arrays[0] if len(arrays) == 1 else pa.concat_arrays(arrays)
+    values = values.fill_null(math.nan) if values.null_count else values
+    start, width = values.offset, data_type.byte_width
+    data = memoryview(values.buffers()[1] or b"").cast("B")[start * width : (start + len(values)) * width]
+    return _CELL_TYPES[data_type], data

@@ -9,10 +9,10 @@ import math
 import shutil
 import struct
 import zlib
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Mapping
 from concurrent.futures import ThreadPoolExecutor
 from tempfile import SpooledTemporaryFile
-from typing import Annotated, BinaryIO, Literal, NamedTuple, cast
+from typing import Annotated, BinaryIO, Literal, NamedTuple, Protocol, TypeVar, cast
 
 import msgspec
 
@@ -29,6 +29,8 @@ from egressgate.releaser.parts.part_format import (
 CellType = Literal["float16", "bfloat16", "float32", "float64"]
 ITEM_SIZES_BYTES: dict[CellType, int] = {"float16": 2, "bfloat16": 2, "float32": 4, "float64": 8}
 CELL_ALIGNMENT_BYTES = 64
+# A cell of up to this many values also stays in the column part, because it may be a nested unit or a label.
+_MAX_INLINE_VALUE_COUNT = 64
 
 # The index of a row of the column part, its cell's offset, the index of its layout, and its CRC-32.
 _RECORD = struct.Struct("<QQII")
@@ -63,6 +65,57 @@ class CellLayout(msgspec.Struct, frozen=True):
         )
 
 
+class EncodedCell(NamedTuple):
+    layout: CellLayout
+    data: memoryview
+    is_inline: bool  # It also stays in the column part.
+
+
+class Tensor(Protocol):
+    @property
+    def shape(self) -> tuple[int, ...] | int: ...
+
+    @property
+    def value_count(self) -> int: ...
+
+
+AnyTensor = TypeVar("AnyTensor", bound=Tensor)
+
+
+def encode_tensors(
+    column: object,
+    cell: AnyTensor | Mapping[object, AnyTensor | None] | None,
+    concatenate_tensors: Callable[[list[AnyTensor]], tuple[CellType, memoryview]],
+) -> EncodedCell | None:
+    """Encode a vector, or tensors by name, in which None stands for any other value.
+
+    Return None if `cell` has neither. A matrix or an invalid member gives a layout that matches no query.
+    """
+    if cell is None or not _is_valid_name(column):
+        return None
+    if isinstance(cell, Mapping):
+        tensors = {str(name): tensor for name, tensor in cell.items() if tensor}
+        is_valid, is_flat = len(tensors) == len(cell) and all(map(_is_valid_name, cell)), False
+    elif isinstance(cell.shape, tuple) and cell.shape:
+        tensors, is_valid, is_flat = {"": cell}, cell.value_count == cell.shape[-1], True
+    else:
+        return None
+    if not tensors:
+        return None
+    value_count = sum(tensor.value_count for tensor in tensors.values())
+    is_inline = value_count <= _MAX_INLINE_VALUE_COUNT
+    if not is_valid or value_count > MAX_QUERY_VALUE_COUNT:
+        return EncodedCell(CellLayout(str(column), "float64", 0, ()), memoryview(b""), is_inline)
+    names = sorted(tensors)
+    dtype, data = concatenate_tensors([tensors[name] for name in names])
+    shapes = None if is_flat else tuple((name, tensors[name].shape) for name in names)
+    return EncodedCell(CellLayout(str(column), dtype, value_count, shapes), data, is_inline)
+
+
+def _is_valid_name(name: object) -> bool:
+    return isinstance(name, str) and (name.isascii() or name.encode(errors="ignore").decode() == name)
+
+
 class TensorIndex(NamedTuple):
     column_range: range
     records: list[tuple[int, int, int, int]]
@@ -77,8 +130,11 @@ class CellWriter:
         self.records = bytearray()
         self.layout_indexes: dict[CellLayout, int] = {}
 
-    def write_cell(self, row_index: int, layout: CellLayout, data: memoryview) -> None:
-        """`data` is contiguous. The caller may change it once this returns."""
+    def write_cell(self, row_index: int, cell: EncodedCell | None) -> bool:
+        """Return whether the column part must leave the cell out. The caller may then change its data."""
+        if cell is None:
+            return False
+        layout, data, is_inline = cell
         self._file.write(bytes(-self._file.tell() % CELL_ALIGNMENT_BYTES))
         offset = self._file.tell()
         future = (
@@ -88,6 +144,7 @@ class CellWriter:
         layout_index = self.layout_indexes.setdefault(layout, len(self.layout_indexes))
         checksum = future.result() if future else zlib.crc32(data)
         self.records += _RECORD.pack(row_index, offset, layout_index, checksum)
+        return not is_inline
 
 
 def write_tensor_part(

@@ -20,7 +20,7 @@ from egressgate.releaser.parts.part_format import (
 )
 from egressgate.releaser.parts.tensor_format import TensorIndex, read_tensor_index
 from egressgate.releaser.readers.arrow_messages import FileRange
-from egressgate.releaser.readers.base import DamagedFileError, NotSmallError
+from egressgate.releaser.readers.base import DamagedFileError, NotSmallError, check_decoded_size
 from egressgate.releaser.readers.parquet_metadata import get_footer_range
 from egressgate.releaser.sources.outcome_file import OutcomeFile
 from egressgate.releaser.sources.prefetch import SegmentRanges
@@ -56,8 +56,10 @@ def forecast_part_ranges(file: OutcomeFile, layout: Layout) -> SegmentRanges:
     return file.forecast_ranges([range(HEADER.size), get_footer_range(file)])
 
 
-def read_frames(file: OutcomeFile, magic: bytes, frames_range: range) -> Iterator[tuple[FileRange, Frame]]:
-    """Yield each verified frame of `file`. Its range is in memory, unless the frame is unusually large."""
+def read_frames(
+    file: OutcomeFile, magic: bytes, frames_range: range, layout: Layout
+) -> Iterator[tuple[FileRange, Frame]]:
+    """Yield each verified frame of `file`. Its range is in memory, unless it is large and local."""
     with file.open_random_access() as source:
         offset = frames_range.start
         for index in count():
@@ -65,7 +67,9 @@ def read_frames(file: OutcomeFile, magic: bytes, frames_range: range) -> Iterato
             content = FileRange(source, offset, frame.body_end + TRAILER_SIZE_BYTES)
             if (offset := offset + content.size_bytes) > frames_range.stop:
                 raise DamagedFileError(f"it ends inside frame {index}, so it is truncated or damaged")
-            if content.size_bytes <= _MAX_LOADED_SIZE_BYTES:
+            if not file.is_local:  # A second download could differ from the verified one.
+                check_decoded_size("a frame", content.size_bytes, layout)
+            if content.size_bytes <= _MAX_LOADED_SIZE_BYTES or not file.is_local:
                 content = content.load_content()
             stream, piece_offsets = (
                 content.open_stream(),

@@ -63,7 +63,7 @@ def encode_run(files: list[OutcomeFile], layout: Layout) -> list[FileBatch]:
 def _read_batches(file: OutcomeFile, layout: Layout, workers: Workers) -> Batches:
     def number_blocks() -> Iterator[tuple[tuple[bytes, int], pa.Buffer, Frame]]:
         line_number = 1
-        for content, frame in read_frames(file, ROW_PART_MAGIC, index.column_range):
+        for content, frame in read_frames(file, ROW_PART_MAGIC, index.column_range, layout):
             _check_line_count(buffer := content.read_buffer(), frame)
             blocks = divide_lines(_copy_text(buffer, frame), line_number, values_per_line)
             yield from ((block, buffer, frame) for block in blocks)

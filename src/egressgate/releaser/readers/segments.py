@@ -121,7 +121,7 @@ def _enable_prefetching(files: Sequence[OutcomeFile]) -> list[OutcomeFile]:
         entries_by_store[file.store].append(file.entry)
     slow_stores = [store for store, entries in entries_by_store.items() if store.has_latency(entries)]
     return [
-        replace(file, prefetched=PrefetchedFile(file.store, file.entry, file.digest))
+        replace(file, prefetched=PrefetchedFile(file.store, file.entry, file.digest, file.downloads))
         if file.store in slow_stores and not (file.is_local and file.format == "arrow" and not file.is_small)
         else file  # The columns of a large Arrow file are read side by side, and the kernel reads ahead.
         for file in files

@@ -8,6 +8,7 @@ from itertools import groupby
 import pyarrow as pa
 
 from egressgate.releaser.causes import Anomaly
+from egressgate.releaser.parts.arrow_types import has_tensor_type
 from egressgate.releaser.parts.part_format import TABLE_PART_MAGIC
 from egressgate.releaser.readers import arrow
 from egressgate.releaser.readers.base import (
@@ -22,7 +23,7 @@ from egressgate.releaser.readers.base import (
 )
 from egressgate.releaser.readers.frames import Frame, join_ranges, read_frames, read_part_index, read_run
 from egressgate.releaser.readers.shared_values import check_expanded_size
-from egressgate.releaser.readers.tensor_parts import CellLocator
+from egressgate.releaser.readers.tensor_parts import CellLocator, convert_tensor_cells
 from egressgate.releaser.readers.validation import validate_structure
 from egressgate.releaser.readers.workers import Workers
 from egressgate.releaser.sources.outcome_file import OutcomeFile
@@ -65,6 +66,8 @@ def _encode_frames(
         return encode_anomalies([], layout)
     indexes = find_column_indexes(table.column_names, file, layout)
     table = table.select(list(indexes.values())).rename_columns(list(indexes))
+    if any(has_tensor_type(table[each.name].type) for each in layout.value_columns if each.name in indexes):
+        raise NotSmallError
     for column in table.columns:
         _validate_column(column)
     check_expanded_size(columns := get_columns(table), layout)
@@ -83,7 +86,7 @@ def _validate_column(column: pa.ChunkedArray) -> None:
 def _read_batches(file: OutcomeFile, layout: Layout, workers: Workers) -> Batches:
     def number_batches() -> Iterator[tuple[int, pa.RecordBatch | Anomaly]]:
         first_row = 0
-        for content, frame in read_frames(file, TABLE_PART_MAGIC, index.column_range):
+        for content, frame in read_frames(file, TABLE_PART_MAGIC, index.column_range, layout):
             stream = content.select_range(frame.metadata_start, frame.body_end - frame.metadata_start)
             for batch in arrow.read_batches(stream, file, batch_layout):
                 yield first_row, batch
@@ -95,6 +98,13 @@ def _read_batches(file: OutcomeFile, layout: Layout, workers: Workers) -> Batche
             return encode_anomalies([batch], layout)
         columns = dict(zip(batch.schema.names, batch.columns, strict=True))
         stored_cells = locator.locate_cells(range(first_row, first_row + len(batch)))
+        for column_index, column in enumerate(layout.value_columns):
+            # In a named table, the cells decide whether the column part keeps the type, so it never refuses.
+            takes_tensors = column.tensor_query or (column.max_length and index.column_range.start)
+            if takes_tensors and has_tensor_type((cells := columns[column.name]).type):
+                stored_cells[column_index] = convert_tensor_cells(
+                    cells, column, stored_cells.get(column_index, {})
+                )
         return encode_batch(columns, layout, stored_cells=stored_cells)
 
     index = read_part_index(file)

@@ -1,15 +1,18 @@
 """Locates the vector cells of a tensor part (see tensor_format.py), without reading them."""
 
 from bisect import bisect_left
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
+
+import pyarrow as pa
 
 from egressgate.privacy.plan import normalize_label
+from egressgate.releaser.parts.tensor_columns import encode_arrow_cell
 from egressgate.releaser.parts.tensor_format import CellLayout, TensorIndex
 from egressgate.releaser.results import RowStatus
 from egressgate.releaser.sources.outcome_file import OutcomeFile
 from egressgate.releaser.sums.batches import StoredCells
 from egressgate.releaser.sums.layout import Layout, ValueColumn
-from egressgate.releaser.sums.vectors import StoredVector, VectorCell
+from egressgate.releaser.sums.vectors import LoadedVector, StoredVector, VectorCell
 
 _ELEMENT_TYPES = {"float16": "e", "bfloat16": "E", "float32": "f", "float64": "d"}  # As in native/clip.h.
 
@@ -19,10 +22,10 @@ class CellLocator:
 
     def __init__(self, file: OutcomeFile, index: TensorIndex, layout: Layout) -> None:
         self._file, self._cell_layouts, self._records = file, index.layouts, sorted(index.records)
-        # For each cell layout, the columns that it belongs to, and whether they can use such a cell.
+        # For each cell layout, the columns that it belongs to, and why they cannot use such a cell.
         self._columns = [
             [
-                (column_index, _is_usable(cell_layout, column))
+                (column_index, _find_mismatch(cell_layout, column))
                 for column_index, column in enumerate(layout.value_columns)
                 if column.max_length and column.name == normalize_label(cell_layout.column)
             ]
@@ -45,13 +48,35 @@ class CellLocator:
                 _ELEMENT_TYPES[cell_layout.dtype],
             )
             vector = StoredVector(cell_layout.value_count, element_type, self._file, byte_range, checksum)
-            for column_index, is_usable in self._columns[layout_index]:
-                cell: VectorCell = vector if is_usable else RowStatus.WRONG_LENGTH
-                cells.setdefault(column_index, {})[batch_indexes[row_index]] = cell
+            for column_index, mismatch in self._columns[layout_index]:
+                cells.setdefault(column_index, {})[batch_indexes[row_index]] = mismatch or vector
         return cells
 
 
-def _is_usable(cell_layout: CellLayout, column: ValueColumn) -> bool:
+def convert_tensor_cells(
+    cells: pa.Array, column: ValueColumn, stored_cells: Mapping[int, VectorCell]
+) -> dict[int, VectorCell]:
+    """Return a cell for every row of a column of tensors, as the writer converts them in a named table."""
+
+    def convert_cell(cell: pa.Scalar) -> VectorCell:
+        if not cell.is_valid:
+            return RowStatus.NULL_VALUE
+        if (vector := encode_arrow_cell(column.name, cell)) is None:
+            return _get_shape_mismatch(column)
+        return _find_mismatch(vector.layout, column) or LoadedVector(
+            vector.layout.value_count, _ELEMENT_TYPES[vector.layout.dtype], vector.data
+        )
+
+    return {row: stored_cells.get(row) or convert_cell(cells[row]) for row in range(len(cells))}
+
+
+def _find_mismatch(cell_layout: CellLayout, column: ValueColumn) -> RowStatus | None:
     if cell_layout.tensors is None:
-        return 0 < cell_layout.value_count <= column.max_length
-    return column.tensor_query is not None and cell_layout.matches_query(column.tensor_query)
+        return None if 0 < cell_layout.value_count <= column.max_length else RowStatus.WRONG_LENGTH
+    is_match = column.tensor_query is not None and cell_layout.matches_query(column.tensor_query)
+    return None if is_match else _get_shape_mismatch(column)
+
+
+def _get_shape_mismatch(column: ValueColumn) -> RowStatus:
+    """As in JSON Lines, named tensors or a matrix are no number for a query without `tensors`."""
+    return RowStatus.NOT_A_NUMBER if column.tensor_query is None else RowStatus.WRONG_LENGTH

@@ -1,6 +1,6 @@
 """Accepts a table through the Arrow C stream interface, and presents it as an Arrow file in memory."""
 
-from collections.abc import Iterator, Sequence, Sized
+from collections.abc import Callable, Iterator, Sequence, Sized
 from contextlib import contextmanager
 from dataclasses import dataclass
 from typing import Any, Protocol, TypeGuard, cast
@@ -12,62 +12,103 @@ from egressgate.releaser.sources.outcome_file import OutcomeFile
 from egressgate.releaser.sources.store import FileEntry, Store
 
 
-class ArrowData(Protocol):
+class ArrowExporter(Protocol):
     """A table or a stream of record batches, such as those of pyarrow, pandas, Polars and DuckDB."""
 
     def __arrow_c_stream__(self, requested_schema: Any = None) -> object: ...
 
 
+# A stream does not show its position, so only a function that opens one is accepted.
+ArrowData = ArrowExporter | Callable[[], ArrowExporter]
+
+
 def is_arrow_data(value: object) -> TypeGuard[ArrowData]:
+    return _is_exporter(value) or callable(value)
+
+
+def _is_exporter(value: object) -> bool:
     """A Series also exports a stream. It has one `dtype`, and may be an iterable of paths."""
     return hasattr(value, "__arrow_c_stream__") and not hasattr(type(value), "dtype")
 
 
 def read_arrow_table(data: ArrowData) -> pa.Table:
     """Consume `data`, the argument `table`, without copying its buffers."""
-    with _open_stream(data, "table") as reader:
-        table = reader.read_all()
-    _refuse_exhausted_stream(data, "table", len(table))
-    return table
+    if not is_arrow_data(data):
+        raise InputError(
+            "table must be a mapping of columns, or have __arrow_c_stream__ (pyarrow, pandas, Polars or "
+            f"DuckDB), not {type(data).__name__}; pass rows to write_rows"
+        )
+    with _open_batches(data, "table") as (schema, batches):
+        return pa.Table.from_batches(batches, schema)
 
 
 def create_memory_file(data: ArrowData) -> OutcomeFile:
     """Consume `data`, the argument `outcomes`, once. The copy serves every pass and every retry."""
-    sink, row_count = pa.BufferOutputStream(), 0
+    sink = pa.BufferOutputStream()
     with (
-        _open_stream(data, "outcomes") as reader,
-        pa.ipc.new_stream(sink, reader.schema, options=pa.ipc.IpcWriteOptions(allow_64bit=True)) as writer,
+        _open_batches(data, "outcomes") as (schema, batches),
+        pa.ipc.new_stream(sink, schema, options=pa.ipc.IpcWriteOptions(allow_64bit=True)) as writer,
     ):
-        for batch in reader:
+        for batch in batches:
             writer.write_batch(batch)
-            row_count += len(batch)
-    _refuse_exhausted_stream(data, "outcomes", row_count)
     store = _BufferStore(sink.getvalue())
     return _MemoryFile(cast(Store, store), f"<{type(data).__name__}>", store.content.size, "", "arrow", None)
 
 
 @contextmanager
-def _open_stream(data: ArrowData, parameter_name: str) -> Iterator[pa.RecordBatchReader]:
+def _open_batches(
+    data: ArrowData, parameter_name: str
+) -> Iterator[tuple[pa.Schema, Iterator[pa.RecordBatch]]]:
+    """The block must read every batch. InputError is raised after it if rows may be missing."""
+    row_count = 0
+
+    def read_batches() -> Iterator[pa.RecordBatch]:
+        nonlocal row_count
+        for batch in reader:
+            row_count += len(batch)
+            yield batch.rename_columns(names) if is_relation else batch
+
+    is_opened_here = not _is_exporter(data)
+    table: Any = cast(Any, data)() if is_opened_here else data
+    _check_exporter(table, parameter_name, is_opened_here)
+    is_relation = type(table).__name__ == "DuckDBPyRelation"
     try:
-        with pa.RecordBatchReader.from_stream(data) as reader:
-            yield reader
+        # DuckDB 1 exports only what `fetchone` left. A projection has every row, but renames equal columns.
+        with pa.RecordBatchReader.from_stream(table.project("*") if is_relation else table) as reader:
+            names = table.columns if is_relation else reader.schema.names
+            fields = map(pa.Field.with_name, reader.schema, names)
+            yield pa.schema(fields, reader.schema.metadata), read_batches()
     except MemoryError:
         raise
     except Exception as error:  # Each producer has its own error classes, whose messages may quote a cell.
         raise InputError(
-            f"{parameter_name}: the {type(data).__name__} failed to export an Arrow table "
+            f"{parameter_name}: the {type(table).__name__} failed to export an Arrow table "
             f"({type(error).__name__}); it needs named columns of one type each, and "
             f"pyarrow.table({parameter_name}) shows the cause"
         ) from None
-
-
-def _refuse_exhausted_stream(data: ArrowData, parameter_name: str, row_count: int) -> None:
-    """A second use of a one-shot stream would release zeros, or replace a part with an empty one."""
-    if not row_count and not isinstance(data, Sized):
+    # The length of a relation would take another query.
+    if not is_relation and (row_count != len(table) if isinstance(table, Sized) else not row_count):
         raise InputError(
-            f"{parameter_name}: the {type(data).__name__} has no rows, and may already be consumed; "
-            "pass a new stream, or an empty pyarrow.Table if there are no rows"
+            f"{parameter_name}: the {type(table).__name__} lacks rows, and may already be consumed; "
+            "open a new stream, or pass an empty pyarrow.Table if there are no rows"
         )
+
+
+def _check_exporter(table: Any, parameter_name: str, is_opened_here: bool) -> None:
+    description = f"{parameter_name}: the {type(table).__name__}"
+    if not _is_exporter(table):
+        raise InputError(f"{description} that the function returned is no table or stream of Arrow")
+    if not (is_opened_here or isinstance(table, Sized)):
+        raise InputError(
+            f"{description} is a stream, which may already be consumed in part; pass a function that opens "
+            "a new one, such as lambda: dataset.scanner().to_reader(), or a table"
+        )
+    for name, dtype in table.collect_schema().items() if hasattr(type(table), "collect_schema") else ():
+        if str(dtype) == "Object":
+            raise InputError(
+                f"{description} has Python objects in column {name!r}, and Polars exports only their "
+                "addresses; convert them to text or numbers, or drop the column"
+            )
 
 
 @dataclass(frozen=True, eq=False)

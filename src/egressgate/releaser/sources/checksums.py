@@ -12,6 +12,7 @@ from typing import NamedTuple
 
 from egressgate.errors import InputError
 from egressgate.releaser.sources.concurrency import check_cancellation, map_requests, start_request
+from egressgate.releaser.sources.download_log import DownloadLog
 from egressgate.releaser.sources.local_store import open_listed_file, read_listed_range
 from egressgate.releaser.sources.running_digest import RunningDigest
 from egressgate.releaser.sources.store import FileEntry, Store, convert_file_errors
@@ -34,6 +35,7 @@ class Checksum:
     digest: str = ""
     restored_digest: str = ""  # Also accepted; see `Marker`.
     progress: RunningDigest | None = None  # Of the bytes that the file's reader has fetched anyway.
+    downloads: DownloadLog | None = None  # Of an object's readers. They must equal the verified bytes.
 
 
 class _BlockReader(NamedTuple):
@@ -93,7 +95,7 @@ def compute_sha256_digests(store: Store, entries: Sequence[FileEntry]) -> list[s
 
 def verify_checksums(checksums: Sequence[Checksum], cancellation: threading.Event | None = None) -> None:
     """Raise InputError if a file differs from a checksum, and UnavailableError once `cancellation` is set."""
-    pending = [each for each in checksums if each.progress is None or each.progress.result != each.digest]
+    pending = [each for each in checksums if not _is_verified(each)]
     files = [(each.store, each.entry) for each in pending]
     _read_files(files, lambda index, reader: _verify_checksum(pending[index], reader), cancellation)
 
@@ -149,13 +151,27 @@ def _read_files(
     map_requests(run_reader, other_indexes, all(store.is_local for store, _ in files))
 
 
+def _is_verified(checksum: Checksum) -> bool:
+    if (downloads := checksum.downloads) and (downloads.has_late_download or downloads.has_mismatch):
+        return False
+    return checksum.progress is not None and checksum.progress.result == checksum.digest
+
+
 def _verify_checksum(checksum: Checksum, reader: _BlockReader) -> None:
-    entry, algorithm = checksum.entry, checksum.algorithm
+    entry, algorithm, downloads = checksum.entry, checksum.algorithm, checksum.downloads
+    if downloads and (checksum.progress is None or downloads.has_late_download):
+        downloads.restart_comparison()
+        checksum.progress = None
     if algorithm == "crc":
-        is_intact = _matches_hadoop_checksums(reader, entry, checksum.source)
+        is_intact = _matches_hadoop_checksums(reader, entry, checksum.source, downloads)
     else:
-        digest = reader.finish_digest(entry, checksum.progress or RunningDigest(algorithm, entry.size_bytes))
+        progress = checksum.progress or RunningDigest(algorithm, entry.size_bytes, downloads)
+        digest = reader.finish_digest(entry, progress)
         is_intact = digest in (checksum.digest.lower(), checksum.restored_digest)
+    if downloads and downloads.has_mismatch:
+        raise InputError(
+            f"{entry.path}: two downloads of the same bytes differ, so one was damaged; try again"
+        )
     if not is_intact:
         raise _build_mismatch_error(entry, f"{algorithm} checksum", checksum.source)
 
@@ -167,7 +183,9 @@ def _build_mismatch_error(entry: FileEntry, attribute: str, source: FileEntry) -
     )
 
 
-def _matches_hadoop_checksums(reader: _BlockReader, entry: FileEntry, source: FileEntry) -> bool:
+def _matches_hadoop_checksums(
+    reader: _BlockReader, entry: FileEntry, source: FileEntry, downloads: DownloadLog | None
+) -> bool:
     """A `source` in another format states nothing, so any file matches it."""
     header = reader.store.read_file(source, end=8)
     chunk_size_bytes = int.from_bytes(header[4:])
@@ -181,6 +199,8 @@ def _matches_hadoop_checksums(reader: _BlockReader, entry: FileEntry, source: Fi
         closing(reader.read_blocks(source, 4 * chunk_count, len(header))) as checksum_blocks,
     ):
         for block, expected_checksums in zip(blocks, checksum_blocks, strict=True):
+            if downloads:
+                downloads.compare_bytes(block)
             checksums = b"".join(
                 zlib.crc32(block[index : index + chunk_size_bytes]).to_bytes(4)
                 for index in range(0, len(block), chunk_size_bytes)

@@ -20,6 +20,7 @@ def read_ranges(ranges: Sequence[tuple[OutcomeFile, range]]) -> Generator[memory
     """Each result is valid until the next is requested. No range is empty.
 
     A request includes the gap before its range, so that a file that is read in order completes its digest.
+    A range of an object is not added to its `downloads`, so the caller must verify the range's own checksum.
     """
     runs = _list_runs(ranges)
     forecasts = [

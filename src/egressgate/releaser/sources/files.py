@@ -17,6 +17,7 @@ from egressgate.releaser.sources.checksums import Checksum
 from egressgate.releaser.sources.client_calls import ClientCalls
 from egressgate.releaser.sources.concurrency import map_requests
 from egressgate.releaser.sources.day_names import list_day_names
+from egressgate.releaser.sources.download_log import DownloadLog
 from egressgate.releaser.sources.file_names import FileFormat
 from egressgate.releaser.sources.locations import Location
 from egressgate.releaser.sources.lookups import Lookup, create_lookups, run_lookups, select_day_directory
@@ -159,7 +160,10 @@ def build_listing(lookups: list[Lookup], checker: ManifestChecker) -> FileListin
     """Return the files of `lookups` that `checker` has not excluded."""
     listing, files_by_identity = FileListing(), dict[Hashable, OutcomeFile]()
     magic_formats = _read_magic_formats(selected_files := _select_files(lookups, checker))
-    checksums = {each.entry: each for each in checker.checksums if each.algorithm != "crc"}
+    # A digest replaces Hadoop's checksum, which the readers' bytes cannot advance.
+    checksums = {
+        each.entry: each for each in sorted(checker.checksums, key=lambda each: each.algorithm != "crc")
+    }
     for selected in selected_files:
         try:
             if selected.entry not in checker.sealed_entries:
@@ -259,10 +263,17 @@ def _describe_file(
     if codec is not None and entry.size_bytes == 0 and file_format in ("csv", "jsonl"):
         raise InputError(f"the file has 0 bytes, which is not a {codec} stream; it is truncated")
     store, partition_values = selected.lookup.store, file_names.parse_partition_values(directory)
-    digest = None
+    if checksum is not None and not store.is_local:
+        checksum.downloads = checksum.downloads or DownloadLog()
     # The readers of a large local file bypass `OutcomeFile.read_range`.
-    if checksum is not None and (not store.is_local or entry.size_bytes <= MAX_SMALL_FILE_SIZE_BYTES):
-        digest = checksum.progress = checksum.progress or RunningDigest(checksum.algorithm, entry.size_bytes)
+    if (
+        checksum
+        and checksum.algorithm != "crc"
+        and (not store.is_local or entry.size_bytes <= MAX_SMALL_FILE_SIZE_BYTES)
+    ):
+        checksum.progress = checksum.progress or RunningDigest(
+            checksum.algorithm, entry.size_bytes, checksum.downloads
+        )
     return OutcomeFile(
         store,
         entry.path,
@@ -271,7 +282,8 @@ def _describe_file(
         file_format,
         codec,
         partition_values,
-        digest=digest,
+        digest=checksum.progress if checksum else None,
+        downloads=checksum.downloads if checksum else None,
         table=selected.find_table(),
     )
 

@@ -11,6 +11,7 @@ import pyarrow as pa
 
 from egressgate.errors import InputError
 from egressgate.releaser.sources.bzip2_stream import Bzip2Stream
+from egressgate.releaser.sources.download_log import DownloadLog
 from egressgate.releaser.sources.file_names import FileFormat
 from egressgate.releaser.sources.local_store import open_listed_file
 from egressgate.releaser.sources.prefetch import PrefetchedFile, SegmentRanges
@@ -36,6 +37,7 @@ class OutcomeFile:
     prefetched: PrefetchedFile | None = field(default=None, compare=False)
     digest: RunningDigest | None = field(default=None, compare=False)  # `read_range` adds to it.
     table: str | None = None  # None is the main table.
+    downloads: DownloadLog | None = field(default=None, compare=False)  # `read_range` adds to it.
 
     def __hash__(self) -> int:
         return hash(self.path)
@@ -63,6 +65,8 @@ class OutcomeFile:
         if self.prefetched is not None:
             return self.prefetched.read_range(start, end)
         data = self.store.read_file(self.entry, start, end)
+        if self.downloads is not None:
+            self.downloads.add_download(start, data)
         if self.digest is not None:
             self.digest.add_range(start, data)
         return data

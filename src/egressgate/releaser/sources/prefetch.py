@@ -12,6 +12,7 @@ from operator import attrgetter
 
 import pyarrow as pa
 
+from egressgate.releaser.sources.download_log import DownloadLog
 from egressgate.releaser.sources.request_queue import RangeRequest, RangeRequestQueue
 from egressgate.releaser.sources.running_digest import RunningDigest
 from egressgate.releaser.sources.store import FileEntry, Store
@@ -64,8 +65,14 @@ class _SegmentBlocks:
 class PrefetchedFile:
     """A file with latency. `blocks`, sorted by start, belong to the open Prefetcher, if there is one."""
 
-    def __init__(self, store: Store, entry: FileEntry, digest: RunningDigest | None = None) -> None:
-        self.store, self.entry, self._digest = store, entry, digest
+    def __init__(
+        self,
+        store: Store,
+        entry: FileEntry,
+        digest: RunningDigest | None = None,
+        downloads: DownloadLog | None = None,
+    ) -> None:
+        self.store, self.entry, self._digest, self._downloads = store, entry, digest, downloads
         self.blocks: list[_RangeBlock] = []
 
     def read_range(self, start: int, end: int) -> memoryview:
@@ -82,8 +89,15 @@ class PrefetchedFile:
         """Return the bytes from `start` to `end`, or to the end of their first block."""
         index = bisect_right(self.blocks, start, key=_get_start) - 1
         if index < 0 or (block := self.blocks[index]).end <= start:
-            return memoryview(self.store.read_file(self.entry, start, end))
-        data = block.segment.prefetcher.read_block(block)
+            data = memoryview(self.store.read_file(self.entry, start, end))
+            if self._downloads is not None:
+                self._downloads.add_download(start, data)
+            return data
+        request = block.segment.prefetcher.acquire_request(block)
+        data = request.wait_for_bytes()
+        if self._downloads is not None and not request.is_logged:
+            self._downloads.add_download(block.start, data)
+            request.is_logged = True
         if self._digest is not None:
             self._digest.add_range(block.start, data)
         return data[start - block.start : end - block.start]
@@ -121,7 +135,7 @@ class Prefetcher:
         for file in self._files:
             file.blocks.sort(key=_get_start)
 
-    def read_block(self, block: _RangeBlock) -> memoryview:
+    def acquire_request(self, block: _RangeBlock) -> RangeRequest:
         with self._lock:
             if block.is_read and block.request is None:  # The reader has started another pass over the range.
                 for later_block in block.stream[block.index :]:
@@ -134,7 +148,7 @@ class Prefetcher:
             if block.index > 1 and (previous_block := block.stream[block.index - 1]).is_read:
                 self._release_block(previous_block)
             self._fill_capacity()
-        return request.wait_for_bytes()
+        return request
 
     def finish_segment(self, index: int) -> None:
         with self._lock:

@@ -17,7 +17,7 @@ _CONNECTION_SIZE_BYTES = 640 * 2**10  # The buffers of the connections may be as
 
 
 class RangeRequest:
-    __slots__ = ("_arguments", "_completion", "_outcome", "_store", "is_cancelled")
+    __slots__ = ("_arguments", "_completion", "_outcome", "_store", "is_cancelled", "is_logged")
     _outcome: memoryview | BaseException
 
     def __init__(self, store: Store, entry: FileEntry, start: int, end: int) -> None:
@@ -25,6 +25,7 @@ class RangeRequest:
         self._completion = threading.Lock()  # It is held until there is an outcome.
         self._completion.acquire()
         self.is_cancelled = False  # Set it only if no thread will call `wait_for_bytes`.
+        self.is_logged = False  # Its bytes are in their file's DownloadLog.
 
     async def fetch_bytes(self) -> None:
         try:

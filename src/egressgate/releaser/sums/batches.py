@@ -82,9 +82,11 @@ def encode_batch(
         cells = get_cells(column.name)
         if decimal_marks is not None:
             cells = NumberTexts(cells, decimal_marks)
+        replacements = (stored_cells or {}).get(column_index, {})
+        if replacements and len(replacements) == units.keys.row_count:
+            cells = pa.nulls(len(replacements))  # The column itself may have a type of tensors.
         chunks = cells if isinstance(cells, list) else [cells]
         numbers = tuple(encode_numbers(chunk, column, anomalies) for chunk in chunks)
-        replacements = (stored_cells or {}).get(column_index, {})
         if not (column.is_wide or replacements):
             return numbers
         row_cells = [replacements.get(row, cell) for row, cell in enumerate(list_vector_cells(numbers))]

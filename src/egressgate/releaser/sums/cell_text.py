@@ -10,6 +10,9 @@ from decimal import Decimal
 
 EPOCH = datetime.datetime(1970, 1, 1)
 FLOAT64_INTEGER_LIMIT = 2**53
+NARROW_INTEGER_LIMITS = {"bfloat16": 2**8, "float16": 2**11, "float32": 2**24}
+# In JSON, OutcomeWriter appends this to the digits of such a float from its limit. The value stays the same.
+ROUNDED_NUMBER_SUFFIX = ".0E+0"
 MAX_UNIT_SIZE_BYTES = 2**16  # As in native/unit_text.h.
 _MAX_UNIT_DEPTH = 32
 _SURROGATE_PATTERN = re.compile("[\ud800-\udfff]")

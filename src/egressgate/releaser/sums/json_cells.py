@@ -1,6 +1,7 @@
 """The text of a JSON value, for JSON Lines and for the JSON type of Parquet and Arrow."""
 
 import json
+import math
 import re
 from collections.abc import Callable
 from contextlib import suppress
@@ -12,6 +13,7 @@ from egressgate.privacy.plan import normalize_label
 from egressgate.releaser.sums.cell_text import (
     MAX_UNIT_SIZE_BYTES,
     OVERSIZED_LABEL,
+    ROUNDED_NUMBER_SUFFIX,
     CanonicalJson,
     format_cell,
     format_unit,
@@ -23,7 +25,16 @@ PLAIN_KEY_PATTERN = re.compile(r'^("[^\\]*"|0|-?[1-9][0-9]*|-?[0-9]+\.([0-9]*[1-
 # As in native/unit_text.h. An escape has at most 6 characters for each byte of the canonical text.
 _MAX_JSON_UNIT_LENGTH = 6 * MAX_UNIT_SIZE_BYTES
 _SCALAR_DECODER = json.JSONDecoder(parse_int=str, strict=False)
-_NESTED_DECODER = json.JSONDecoder(parse_int=Decimal, strict=False)
+_ROUNDED_NUMBER_PATTERN = re.compile(r"-?[0-9]{3,}" + re.escape(ROUNDED_NUMBER_SUFFIX))
+
+
+def _parse_unit_float(text: str) -> float:
+    """`format_unit` reports an infinity as rounded."""
+    return math.inf if _ROUNDED_NUMBER_PATTERN.fullmatch(text) else float(text)
+
+
+_SCALAR_UNIT_DECODER = json.JSONDecoder(parse_int=str, parse_float=_parse_unit_float, strict=False)
+_NESTED_DECODER = json.JSONDecoder(parse_int=Decimal, parse_float=_parse_unit_float, strict=False)
 
 
 def format_json_array(array: pa.JsonArray, format_value: Callable[[str], bytes | None]) -> list[bytes | None]:
@@ -53,7 +64,7 @@ def format_json_unit(cell: str) -> bytes | None:
     if PLAIN_KEY_PATTERN.match(cell):
         return cell.strip('"').encode()
     if not cell.startswith(("[", "{")):
-        return format_unit(decode_scalar(cell))
+        return format_unit(_SCALAR_UNIT_DECODER.decode(cell))
     # The scanner's depth limit is well below the interpreter's recursion limit.
     return OVERSIZED_LABEL if len(cell) > _MAX_JSON_UNIT_LENGTH else format_unit(_NESTED_DECODER.decode(cell))
 

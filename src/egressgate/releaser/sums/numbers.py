@@ -9,6 +9,7 @@ import pyarrow as pa
 from egressgate.errors import InputError
 from egressgate.releaser._kernel import parse_numbers
 from egressgate.releaser.causes import Anomaly, Cause
+from egressgate.releaser.parts.arrow_types import TEXT_TYPES, is_number_type
 from egressgate.releaser.results import RowStatus
 from egressgate.releaser.sums.layout import ValueColumn
 from egressgate.releaser.sums.rows import (
@@ -21,8 +22,6 @@ from egressgate.releaser.sums.rows import (
     view_values,
 )
 from egressgate.releaser.sums.tensor_text import flatten_tensor_texts
-
-_TEXT_TYPES = frozenset((pa.string(), pa.large_string(), pa.string_view()))
 
 # Text such as 1,5 or $1 200 is a number in a display format. It shows how the whole file was saved, so
 # skipping it in silence would release a wrong total.
@@ -46,16 +45,16 @@ def encode_numbers(array: pa.Array | NumberTexts, column: ValueColumn, anomalies
     if isinstance(array, NumberTexts):
         return _parse_texts(array, column, anomalies)
     if isinstance(array, pa.FixedShapeTensorArray) and 0 < array.storage.type.list_size <= column.max_length:
-        array = _order_tensor_elements(array)
+        array = order_tensor_elements(array)
     array = _unwrap_array(array)
     if array.null_count == len(array):
         array = pa.nulls(len(array))  # A writer that infers types may give such a column any type.
-    if array.type in _TEXT_TYPES:
+    if array.type in TEXT_TYPES:
         return _parse_texts(NumberTexts(array), column, anomalies)
     statuses = build_statuses(array)
     elements, offsets = _flatten_rows(array)
     elements = _unwrap_array(elements)
-    if elements.type in _TEXT_TYPES:
+    if elements.type in TEXT_TYPES:
         scalars = _parse_texts(NumberTexts(elements), ValueColumn(column.name, max_length=0), anomalies)
         if scalars.statuses is not None:
             statuses = _mark_unreadable_rows(bytearray(statuses or len(array)), offsets, scalars.statuses)
@@ -99,7 +98,7 @@ def _mark_unreadable_rows(statuses: bytearray, offsets: memoryview | int, elemen
     return bytes(statuses)
 
 
-def _order_tensor_elements(tensors: pa.FixedShapeTensorArray) -> pa.Array:
+def order_tensor_elements(tensors: pa.FixedShapeTensorArray) -> pa.Array:
     """Return lists in the row-major order of the logical shape, whose axis i is stored as permutation[i]."""
     shape, permutation, storage = tensors.type.shape, tensors.type.permutation, tensors.storage
     if not permutation or permutation == sorted(permutation):
@@ -148,18 +147,11 @@ def _flatten_rows(array: pa.Array) -> tuple[pa.Array, memoryview | int]:
 
 
 def _cast_numbers(elements: pa.Array, name: str) -> pa.Array:
-    kinds = (
-        pa.types.is_floating,
-        pa.types.is_integer,
-        pa.types.is_decimal,
-        pa.types.is_boolean,
-        pa.types.is_null,
-    )
     if pa.types.is_struct(elements.type):
         raise InputError(
             f"column {name!r} holds structs, which cannot be summed; write named tensors with "
-            "OutcomeWriter.write_table and a table_name, or as one flat list, sorted by tensor name"
+            "OutcomeWriter.write_table, or as one flat list, sorted by tensor name"
         )
-    if not any(is_kind(elements.type) for is_kind in kinds):
+    if not (is_number_type(elements.type) or pa.types.is_null(elements.type)):
         raise InputError(f"column {name!r} holds values of type {elements.type}, which cannot be summed")
     return elements.cast(pa.float64(), safe=False)

@@ -14,7 +14,7 @@ from egressgate.releaser._kernel import build_hash_set, mark_absent_rows
 from egressgate.releaser.causes import CauseCounter
 from egressgate.releaser.readers.segments import list_segments, read_segments
 from egressgate.releaser.results import RowStatus
-from egressgate.releaser.sources.checksums import verify_checksums
+from egressgate.releaser.sources.checksums import verify_while_reading
 from egressgate.releaser.sources.concurrency import check_cancellation
 from egressgate.releaser.sources.files import FileListing, Location, find_outcome_files
 from egressgate.releaser.sources.local_store import LOCAL_STORE
@@ -81,11 +81,13 @@ def _read_register(
     options = replace(outcome_layout.options, row_id_column=None)
     hashes, anomalies = [], []
     files = _find_register_files(location)
-    verify_checksums(files.checksums, cancellation)
     segments = list_segments(files, compile_unit_layout(outcome_layout.unit_column, options))
     thread_count = choose_thread_count(files, len(segments), options.memory_limit_mib)
     budget = divide_memory(options.memory_limit_mib, thread_count, overhead_bytes=0)
-    with closing(read_segments(segments, thread_count, budget)) as batches:
+    with (
+        verify_while_reading(files.checksums, cancellation),
+        closing(read_segments(segments, thread_count, budget)) as batches,
+    ):
         for batch, sources in batches:
             check_cancellation(cancellation)
             anomalies.append((batch.anomalies, sources[0][0].path))

@@ -8,10 +8,12 @@ from typing import NamedTuple, get_args
 
 import pyarrow as pa
 
+from egressgate.errors import InputError
 from egressgate.privacy.plan import normalize_label
 from egressgate.releaser._kernel import count_byte, read_units
 from egressgate.releaser.causes import Anomaly, Cause
 from egressgate.releaser.options import ReadOptions, UnitType
+from egressgate.releaser.parts.arrow_types import is_binary_type
 from egressgate.releaser.results import RowStatus
 from egressgate.releaser.sums.json_cells import normalize_unit
 from egressgate.releaser.sums.keys import convert_to_unit_text, get_value_type
@@ -33,10 +35,7 @@ _MAX_UNCACHED_CALL_COUNT = 2**16  # Building the fold table takes as many calls 
 _HANGUL_JAMO = range(0x1100, 0x1200)  # Like marks, these compose with the preceding character.
 _UNIT_TYPES = get_args(UnitType)
 _THOUSANDS_OR_FRACTION_PATTERN = "-?[1-9][0-9]{0,2},000"
-_VARYING_MEMBER_TESTS = (
-    *(pa.types.is_timestamp, pa.types.is_time),
-    *(pa.types.is_binary, pa.types.is_large_binary, pa.types.is_binary_view, pa.types.is_fixed_size_binary),
-)
+_VARYING_MEMBER_TESTS = (pa.types.is_timestamp, pa.types.is_time, is_binary_type)
 
 
 class Units(NamedTuple):
@@ -69,8 +68,6 @@ def encode_units(
         used_count, statuses = statuses.count(RowStatus.USED), _mark_rows(statuses, is_skipped)
         fault_counts[cause] += used_count - statuses.count(RowStatus.USED)
 
-    if options.unit_type == "uuid" and array.type == pa.binary(16):
-        array = pa.uuid().wrap_array(array)
     labels = convert_to_unit_text(array, layout.unit_column)
     key_buffers, statuses, key_hashes, spelling_hashes, counts, call_count = read_units(
         label_rows := view_texts(labels),
@@ -79,6 +76,7 @@ def encode_units(
         _FOLD_CACHE.table,
         normalize_unit,
         _UNIT_TYPES.index(options.unit_type),
+        has_typed_nulls and is_binary_type(get_value_type(array.type)),
     )
     _FOLD_CACHE.add_calls(call_count)
     fault_counts = Counter(dict(zip(_FAULT_CAUSES, counts, strict=True)))
@@ -124,17 +122,21 @@ def _mark_rows(statuses: bytes, is_skipped: pa.Array) -> bytes:
 
 
 def find_mixed_format_units(
-    units: Units, column_type: pa.DataType, file_formats: Collection[str], layout: Layout
+    units: Units, column_type: pa.DataType, file_formats: Collection[str], layout: Layout, path: str
 ) -> list[Anomaly]:
-    """Report nested units that may have other labels in the day's text files. Their rows still count."""
-    data_type = get_value_type(column_type)
-    may_count_twice = pa.types.is_nested(data_type) and (
+    """Report nested units that may have other labels in the day's text files.
+
+    Raises InputError unless a `unit_pattern` can exclude those labels. No cell's value decides that.
+    """
+    data_type, location = get_value_type(column_type), f"column {layout.unit_column!r}"
+    if not pa.types.is_nested(data_type) or not (
         "csv" in file_formats or ("jsonl" in file_formats and _has_varying_member(data_type))
-    )
-    row_count = units.get_statuses().count(RowStatus.USED) if may_count_twice else 0
-    return (
-        [Anomaly(Cause.MIXED_FORMAT_UNIT, f"column {layout.unit_column!r}", row_count)] if row_count else []
-    )
+    ):
+        return []
+    if layout.options.unit_pattern is None and units.keys.row_count:
+        raise InputError(f"{path}: {location}: {Cause.MIXED_FORMAT_UNIT.value}")
+    row_count = units.get_statuses().count(RowStatus.USED)
+    return [Anomaly(Cause.MIXED_FORMAT_UNIT, location, row_count)] if row_count else []
 
 
 def _has_varying_member(data_type: pa.DataType) -> bool:

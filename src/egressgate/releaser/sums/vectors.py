@@ -51,7 +51,8 @@ class StoredVector(NamedTuple):
             )
 
     def needs_checksum(self, verified_paths: Collection[str]) -> bool:
-        return self.checksum is not None and self.file.path not in verified_paths
+        """The digest of an object may be that of another download."""
+        return self.checksum is not None and not (self.file.is_local and self.file.path in verified_paths)
 
 
 class EncodedVector(NamedTuple):

@@ -1,0 +1,230 @@
+"""The arguments that `write_rows`, `write_table` and `compute_totals` accept and refuse."""
+
+import array
+import datetime
+import sqlite3
+import subprocess
+import sys
+import uuid
+from collections.abc import Iterator
+from decimal import Decimal
+from pathlib import Path
+from typing import Any
+
+import duckdb
+import numpy as np
+import pandas as pd
+import polars as pl
+import pyarrow as pa
+import pytest
+
+from egressgate.errors import InputError
+from egressgate.privacy.payload import decode_grid_values
+from egressgate.privacy.plan import Query
+from egressgate.releaser import OutcomeWriter, compute_totals
+from tests.unit.releaser.outcomes import build_plan, compute_values, write_table
+
+COUNT_PLAN = build_plan(Query(name="n", kind="count", clip_norm=1))
+LARGE_IDS = np.array([2**24, 2**24 + 1, 7], np.float32)
+
+
+@pytest.fixture
+def writer(tmp_path: Path) -> OutcomeWriter:
+    return OutcomeWriter(tmp_path, datetime.date(2027, 2, 10))
+
+
+def count_units(outcomes: Any, **options: Any) -> tuple[int, dict[str, int]]:
+    diagnostics = compute_totals(COUNT_PLAN, outcomes, is_unattended=True, **options).diagnostics
+    return diagnostics.queries["n"].unit_count, diagnostics.causes
+
+
+@pytest.mark.parametrize(
+    ("table", "message"),
+    [
+        *(
+            ({"unit": column}, "sequence of cells")
+            for column in ("ab", b"ab", {1, 2}, {0: "a"}, np.array(1), pd.DataFrame({"a": [1]}), iter([1]))
+        ),
+        (pd.DataFrame([[1, 2]], columns=["unit", "unit"]), "2 columns named 'unit'"),
+        (pd.DataFrame({("unit", "a"): [1]}), "one name"),
+        (pa.table({"unit": [1], "Unit ": [2]}), "2 columns named 'unit'"),
+        (pl.DataFrame({"unit": [uuid.UUID(int=1)]}), "Python objects in column 'unit'"),
+        (pa.table({"unit": pa.RunEndEncodedArray.from_arrays([2], ["a"])}), "cannot read"),
+        (pa.table({"unit": pa.array([b"a"], pa.opaque(pa.binary(), "bignum", "DuckDB"))}), "cannot read"),
+        (pa.table({"unit": [1], "x": [[[1.0, 2.0], [3.0, 4.0]]]}), "a matrix"),
+        (pa.table({"unit": [1], "x": [[[1.0, 2.0], [3.0, 4.0]]]}).to_pandas(), "a matrix"),
+        ({"unit": pa.array([1, 2]), "x": [1, "a"]}, "one Arrow type"),
+        (list, "that the function returned"),
+    ],
+)
+@pytest.mark.parametrize("table_name", [None, "t"])
+def test_table_without_a_known_meaning_is_refused(
+    writer: OutcomeWriter, tmp_path: Path, table: Any, message: str, table_name: str | None
+) -> None:
+    with pytest.raises(InputError, match=message):
+        writer.write_table(table, table_name=table_name)
+    assert not list(tmp_path.rglob("*.eg*"))
+
+
+@pytest.mark.parametrize("rows", [[("a",)], {"unit": "a"}, pd.DataFrame({"unit": [1]}), [sqlite3.Row]])
+def test_rows_that_are_no_mappings_are_refused(writer: OutcomeWriter, rows: Any) -> None:
+    with pytest.raises(InputError, match="must hold mappings"):
+        writer.write_rows(rows)
+
+
+@pytest.mark.parametrize(
+    "column",
+    [
+        range(2),
+        {"a": 1, "b": 2}.keys(),
+        pd.Categorical(["a", "b"]),
+        pl.Series([uuid.UUID(int=1), uuid.UUID(int=2)]),
+        pl.Series([1, 2]).cast(pl.Datetime("ns")),
+    ],
+)
+def test_column_of_an_accepted_type_keeps_its_units(writer: OutcomeWriter, column: Any) -> None:
+    assert count_units(writer.write_table({"unit": column})) == (2, {})
+    assert count_units(writer.write_table({"unit": column, "x": pa.array([1, 2])})) == (2, {})
+
+
+@pytest.mark.parametrize(
+    "column",
+    [
+        LARGE_IDS,
+        array.array("f", LARGE_IDS),
+        pl.Series(LARGE_IDS),
+        *(pd.Series(LARGE_IDS, dtype=name) for name in ("float32", "Float32", "float[pyarrow]", "category")),
+        np.array([2048, 2049, 7], np.float16),
+        [{"id": each} for each in LARGE_IDS],
+        list(LARGE_IDS.reshape(3, 1)),
+    ],
+)
+def test_float_that_stands_for_several_integers_is_no_unit(writer: OutcomeWriter, column: Any) -> None:
+    assert count_units(writer.write_table({"unit": column})) == (1, {"rounded_unit": 2})
+
+
+@pytest.mark.parametrize("table_name", [None, "t"])
+def test_large_float32_is_still_a_value_and_a_label(writer: OutcomeWriter, table_name: str | None) -> None:
+    columns = {"unit": range(3), "x": LARGE_IDS, "v": list(LARGE_IDS.reshape(3, 1)), "label": LARGE_IDS}
+    plan = build_plan(
+        Query(name="x", kind="sum", column="x", clip_norm=2**25, table=table_name),
+        Query(name="v", kind="vector_sum", column="v", dimension=1, clip_norm=2**25, table=table_name),
+        Query(
+            name="h",
+            kind="histogram",
+            column="label",
+            categories=(str(2**24),),
+            clip_norm=1,
+            table=table_name,
+        ),
+    )
+    path = writer.write_table(columns, table_name=table_name)
+    assert compute_values(plan, path) == {"x": [2**25 + 7], "v": [2**25 + 7], "h": [2]}
+
+
+def test_consumed_iterator_replaces_no_part(writer: OutcomeWriter) -> None:
+    path = writer.write_rows(rows := iter([{"unit": 1}]), "a")
+    with pytest.raises(InputError, match="may be consumed"):
+        writer.write_rows(rows, "a")
+    assert count_units(path) == (1, {})
+    assert count_units(writer.write_rows(iter([]), "b")) == count_units(writer.write_rows([], "a")) == (0, {})
+
+
+def test_iterator_of_a_failed_call_is_refused_by_another_writer(
+    writer: OutcomeWriter, tmp_path: Path
+) -> None:
+    rows = iter([{"unit": 1}, {"unit": object()}, {"unit": 3}])
+    with pytest.raises(InputError, match="name"):
+        writer.write_rows(rows, "-")
+    with pytest.raises(InputError, match="cannot be written"):
+        writer.write_rows(rows, "a")
+    with pytest.raises(InputError, match="partly or wholly consumed"):
+        OutcomeWriter(tmp_path, datetime.date(2027, 2, 10)).write_rows(rows, "a")
+
+
+def test_relation_is_exported_from_its_first_row() -> None:
+    class DuckDBPyRelation:
+        """As in DuckDB 1 after `fetchone`."""
+
+        columns, table = ("unit",), pa.table({"unit": range(5)})
+
+        def __len__(self) -> int:
+            return len(self.table)
+
+        def __arrow_c_stream__(self, requested_schema: object = None) -> object:
+            return self.table[2:].__arrow_c_stream__(requested_schema)
+
+        def project(self, _expression: str) -> pa.Table:
+            return self.table
+
+    assert count_units(DuckDBPyRelation()) == (5, {})
+    with duckdb.connect() as connection, pytest.raises(InputError, match="'unit'"):
+        count_units(connection.sql("SELECT 1 AS unit, 2 AS unit"))
+
+
+def test_function_may_open_a_stream_of_any_length(writer: OutcomeWriter) -> None:
+    def generate_batches() -> Iterator[pa.RecordBatch]:
+        return (pa.record_batch({"unit": [index]}) for index in range(100))
+
+    def open_stream() -> pa.RecordBatchReader:
+        return pa.RecordBatchReader.from_batches(pa.schema({"unit": pa.int64()}), generate_batches())
+
+    assert count_units(open_stream) == count_units(writer.write_table(open_stream)) == (100, {})
+
+
+@pytest.mark.parametrize("unit_type", ["string", "uuid"])
+def test_bytes_that_look_like_text_are_one_unit_on_every_path(writer: OutcomeWriter, unit_type: str) -> None:
+    units = [uuid.UUID("ea9c895c-7832-4329-aab0-c072c968e652").bytes, b"\0\\x2Cabcdefghijk"]
+    if unit_type == "uuid":
+        units += [b"abcdefG\xc3\xa9hijklmn", b"\1bcdefghijklmnop"]
+    writer.write_table(pa.table({"unit": units}))
+    writer.write_rows({"unit": unit} for unit in units)
+    write_table(writer.directory / "a.csv", {"unit": [str(uuid.UUID(bytes=unit)) for unit in units]})
+    write_table(writer.directory / "b.csv", {"unit": [f"\\x{unit.hex()}" for unit in units]})
+    assert count_units(writer.directory, unit_type=unit_type) == (len(units), {})
+
+
+def test_only_a_binary_cell_of_16_letters_is_a_uuid() -> None:
+    assert count_units(pa.table({"unit": [b"abcdefghijklmnop"]}), unit_type="uuid") == (1, {})
+    assert count_units(pa.table({"unit": ["abcdefghijklmnop"]}), unit_type="uuid") == (
+        0,
+        {"wrong_type_unit": 1},
+    )
+
+
+@pytest.mark.parametrize("table_name", [None, "t"])
+@pytest.mark.parametrize("convert_rows", [list, pa.Table.from_pylist])
+@pytest.mark.parametrize("member", [[Decimal("1.0"), Decimal("0.0")], [True, False], [1, 0]])
+def test_tensors_may_have_any_numbers_and_another_row_other_names(
+    writer: OutcomeWriter, table_name: str | None, convert_rows: Any, member: list[Any]
+) -> None:
+    rows = convert_rows([{"unit": 1, "x": {"a": member, "b": [0.5]}}, {"unit": 2, "x": {"c": [1.0]}}])
+    path = (writer.write_rows if convert_rows is list else writer.write_table)(rows, table_name=table_name)
+    query = Query(
+        name="q", kind="vector_sum", table=table_name, column="x", tensors={"a": (2,), "b": (1,)}, clip_norm=2
+    )
+    assert decode_grid_values(compute_totals(build_plan(query), path).payloads["q"]) == (2**29, 0, 2**28)
+
+
+def test_commands_read_tensors_that_stay_in_the_columns_without_numpy(writer: OutcomeWriter) -> None:
+    cells = [{"a": [0.5] * 65}, {"a": []}]
+    path = writer.write_table(pa.table({"unit": [1, 2], "x": cells}), table_name="t")
+    script = """
+import sys
+sys.modules["numpy"] = None
+from egressgate.privacy.plan import Plan, Query
+from egressgate.releaser import compute_totals
+query = Query(name="q", kind="vector_sum", table="t", column="x", tensors={"a": (65,)}, clip_norm=1)
+totals = compute_totals(Plan(privacy_unit="unit", queries=(query,)), sys.argv[1])
+print(totals.diagnostics.queries["q"].skipped_rows)
+"""
+    assert subprocess.check_output([sys.executable, "-c", script, path], text=True) == "{'wrong_length': 1}\n"
+
+
+@pytest.mark.xfail(
+    strict=True, reason="only cells show that these units are nested, and the day has no unit_pattern"
+)
+def test_object_unit_in_rows_and_in_csv_counts_once(writer: OutcomeWriter) -> None:
+    writer.write_rows([{"unit": {"id": 1}}])
+    write_table(writer.directory / "a.csv", {"unit": ["{'id': 1}"]})
+    assert count_units(writer.directory)[0] <= 1
