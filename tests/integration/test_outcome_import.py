@@ -2,6 +2,7 @@
 
 import datetime
 import os
+import shutil
 import signal
 import subprocess
 import sys
@@ -16,10 +17,11 @@ import pytest
 from adbc_driver_postgresql.dbapi import connect
 from deltalake import DeltaTable, write_deltalake
 from pyiceberg.catalog import load_catalog
+from pyiceberg.conversions import to_bytes
 from pyiceberg.manifest import DataFileContent
-from pyiceberg.types import LongType
+from pyiceberg.types import DateType, LongType
 
-from egressgate.errors import ConflictError, InputError
+from egressgate.errors import ConflictError, InputError, UnavailableError
 from egressgate.privacy.plan import parse_plan_toml
 from egressgate.releaser import OutcomeWriter, compute_totals
 from egressgate.releaser.importing import day_import, extras
@@ -226,9 +228,10 @@ def test_offset_applies_after_a_prefix_or_an_hour(delta, import_day, day_directo
 
 
 @pytest.mark.parametrize("time_text", ["23:00:00 America/New_York", "23:00 EST", "11:00:00 PM -05:00"])
-def test_unsupported_time_zone_is_refused_near_the_window(iceberg, time_text, import_day):
+def test_unsupported_time_zone_is_refused_near_the_window(iceberg, time_text, import_day, day_directory):
     iceberg.append_rows(pa.table({"unit": [1, 2], "day": [str(WINDOW), f"2020-02-01 {time_text}"]}))
     assert import_day(iceberg.create_source(), should_seal=False).row_count == 1
+    shutil.rmtree(day_directory)
     iceberg.append_rows(build_rows([3], f"2020-02-09 {time_text}"))
     with pytest.raises(InputError, match="cannot be converted to UTC"):
         import_day(iceberg.create_source())
@@ -567,6 +570,7 @@ def test_postgres_names_stay_identifiers(postgres_uri, import_day, day_directory
     for name, index in (indexes | {"PUBLIC.Plain": 0}).items():
         import_day(extras.create_postgresql_source(postgres_uri, name), column, should_seal=False)
         assert read_units(day_directory) == [index]
+        shutil.rmtree(day_directory)
     for name in ("plain; DROP TABLE plain", "(SELECT 1) AS a", "a.b.c.d", "a.b.c", '"', ""):
         with pytest.raises(InputError, match="no table or view"):
             import_day(extras.create_postgresql_source(postgres_uri, name))
@@ -646,3 +650,102 @@ def test_imported_day_is_released_on_a_running_cluster(delta, cluster, tmp_path:
     assert len(actual) == len(expected) > 0
     for actual_release, expected_release in zip(actual, expected, strict=True):
         assert actual_release["values"] == pytest.approx(expected_release["values"], abs=1)
+
+
+@pytest.mark.parametrize(
+    "suffix", ["_23:30:00-05:00", ", 23:30:00 -05:00", "  23:30:00 -05:00", "T233000 EST", "/23:30+9"]
+)
+def test_text_suffix_that_may_be_a_time_zone_is_refused(delta, suffix, import_day):
+    delta.append_rows(build_rows([1], f"{WINDOW}{suffix}"))
+    with pytest.raises(InputError, match="cannot be converted to UTC"):
+        import_day(delta.create_source())
+
+
+def test_iceberg_version_hint_is_only_a_lower_bound(iceberg, import_day):
+    for version in (1, 2, 3):
+        iceberg.append_rows(build_rows([version]))
+        metadata_file = Path(iceberg.table.metadata_location.removeprefix("file://"))
+        shutil.copy(metadata_file, metadata_file.with_name(f"v{version}.metadata.json"))
+    metadata_file.with_name("version-hint.text").write_text("1\n")
+    assert import_day(extras.create_iceberg_source(str(metadata_file.parents[1]))).row_count == 3
+
+
+def test_iceberg_equality_deletes_with_bounds_of_another_day_are_refused(iceberg, import_day):
+    iceberg.append_rows(build_rows([1, 2]))
+    bounds = dict.fromkeys(("lower_bounds", "upper_bounds"), {2: to_bytes(DateType(), WINDOW + ONE_DAY)})  # noqa: RUF024
+    rows = build_rows([1], WINDOW + ONE_DAY)
+    commit_delete_file(iceberg.table, rows, DataFileContent.EQUALITY_DELETES, **bounds)
+    with pytest.raises(InputError, match="equality deletes"):
+        import_day(iceberg.create_source())
+
+
+def test_iceberg_null_list_or_map_of_structs_stays_null(iceberg, import_day, day_directory):
+    element, map_type = {"name": "a"}, pa.map_(pa.string(), pa.struct({"name": pa.string()}))
+    rows = build_rows([1, 2, 3]).append_column("list", pa.array([[element], None, []]))
+    rows = rows.append_column("map", pa.array([None, [("key", element)], []], map_type))
+    iceberg.append_rows(rows.slice(0, 0))
+    pq.write_table(rows, path := iceberg.path / "added.parquet")
+    iceberg.table.add_files([str(path)])
+    import_day(iceberg.create_source())
+    assert pq.read_table(day_directory / "import.parquet").to_pylist() == rows.to_pylist()
+
+
+@pytest.mark.parametrize("columns", [{"Day": [WINDOW]}, {"parties": [[{"Name": "a"}]]}])
+def test_delta_file_with_another_letter_case_is_refused(delta, columns, import_day):
+    cells = {"unit": [1], "day": [WINDOW], "parties": [[{"name": "a"}]]}
+    delta.append_rows(pa.table(cells | {"region": ["a b:%2F/é"]}), "region")
+    assert import_day(delta.create_source(), should_seal=False).row_count == 1
+    (path,), (name,) = delta.path.rglob("*.parquet"), columns
+    del cells[name.lower()]
+    pq.write_table(pa.table(cells | columns), path)
+    with pytest.raises(InputError, match="spells the column"):
+        import_day(delta.create_source())
+
+
+def test_second_source_replaces_no_unsealed_rows(delta, iceberg, import_day, day_directory):
+    delta.append_rows(build_rows([1]))
+    iceberg.append_rows(build_rows([2]))
+    import_day(delta.create_source(), should_seal=False)
+    with pytest.raises(ConflictError, match="another source"):
+        import_day(iceberg.create_source())
+    assert read_units(day_directory) == [1]
+
+
+def test_reload_of_a_table_that_a_function_reads_fails_the_import(postgres, import_day):
+    def is_import_waiting():
+        cursor.execute("SELECT 1 FROM pg_locks WHERE NOT granted")
+        return cursor.fetchall()
+
+    postgres.append_rows(build_rows([1, 2]))
+    name = postgres.name
+    execute_statements(
+        postgres.uri,
+        f"CREATE TABLE {name}_active AS SELECT unit FROM {name}",
+        f"CREATE FUNCTION {name}_filter(bigint) RETURNS boolean STABLE LANGUAGE plpgsql "
+        f"AS 'BEGIN RETURN $1 IN (SELECT unit FROM {name}_active); END'",
+        f"CREATE VIEW {name}_view AS SELECT * FROM {name} WHERE {name}_filter(unit)",
+    )
+    source = extras.create_postgresql_source(postgres.uri, f"{name}_view")
+    with ThreadPoolExecutor() as executor, connect(postgres.uri) as connection, connection.cursor() as cursor:
+        cursor.execute(f"TRUNCATE {name}_active")
+        cursor.execute(f"INSERT INTO {name}_active VALUES (1), (2)")
+        future = executor.submit(import_day, source)
+        wait_until(is_import_waiting)
+        connection.commit()
+        with pytest.raises(UnavailableError, match="truncated or replaced"):
+            future.result()
+    assert import_day(source).row_count == 2
+
+
+@pytest.mark.parametrize("format_day", [lambda day: day, str, lambda day: f"{day - ONE_DAY}T19:00-05:00"])
+def test_weekly_query_reads_only_an_import_of_its_week(table, format_day, tmp_path):
+    days = [WINDOW + offset * ONE_DAY for offset in range(-1, 8)]  # `WINDOW` is a Monday.
+    table.append_rows(pa.table({"unit": range(len(days)), "day": list(map(format_day, days))}))
+    plans, sunday = {"day": COUNT_PLAN, "week": COUNT_PLAN + 'cadence = "week"\n'}, str(days[7])
+    for cadence, other_cadence, row_count in (("day", "week", 1), ("week", "day", 7)):
+        run_cli(
+            *build_arguments(directory := tmp_path / cadence / sunday, *table.arguments), "--cadence", cadence
+        )
+        assert count_rows(directory, plans[cadence]) == row_count
+        with pytest.raises(InputError, match=f"--cadence {other_cadence}"):
+            count_rows(directory, plans[other_cadence])

@@ -41,7 +41,7 @@ def commit_deletion_vector(directory: Path, positions: list[int]) -> None:
     (directory / f"_delta_log/{1:020}.json").write_text("\n".join(map(json.dumps, actions)))
 
 
-def commit_delete_file(table: Table, rows: pa.Table, content: DataFileContent) -> None:
+def commit_delete_file(table: Table, rows: pa.Table, content: DataFileContent, **statistics: object) -> None:
     """Add a delete file to an unpartitioned Iceberg table."""
     path = Path(table.location().removeprefix("file://"), f"data/{uuid.uuid4()}-deletes.parquet")
     pq.write_table(rows, path)
@@ -53,6 +53,7 @@ def commit_delete_file(table: Table, rows: pa.Table, content: DataFileContent) -
         record_count=len(rows),
         file_size_in_bytes=path.stat().st_size,
         equality_ids=[1] if content == DataFileContent.EQUALITY_DELETES else None,
+        **statistics,
     )
     with (
         mock.patch.object(ManifestWriterV2, "content", return_value=ManifestContent.DELETES),

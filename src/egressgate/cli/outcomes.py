@@ -4,7 +4,7 @@ import codecs
 import re
 import sys
 from pathlib import Path
-from typing import Annotated
+from typing import Annotated, Literal
 
 import typer
 
@@ -107,6 +107,10 @@ def import_day(
             metavar="NAME", help="The plan's table that the rows belong to. Default: the main table."
         ),
     ] = None,
+    cadence: Annotated[
+        Literal["day", "week"],
+        typer.Option(help="That of the queries. With week, copy the rows of Monday to --window, a Sunday."),
+    ] = "day",
     should_seal: Annotated[
         bool,
         typer.Option("--seal/--no-seal", help="With --no-seal, the day stays open for its other tables."),
@@ -148,6 +152,7 @@ def import_day(
         table_name=output_table,
         base_version=base_version,
         should_seal=should_seal,
+        cadence=cadence,
     )
     lines = [
         f"{'Already imported' if report.is_repeated else 'Imported'} {report.source} "

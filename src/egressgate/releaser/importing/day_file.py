@@ -9,7 +9,6 @@ import pyarrow.parquet as pq
 
 from egressgate.releaser.sources.store import FileEntry, Store
 
-FILE_NAME = "import.parquet"
 _ORIGIN_KEY = b"egressgate_import"
 _ROW_GROUP_SIZE_BYTES, _MAX_GROUP_BATCH_COUNT = 16 * 2**20, 256
 _TRAILER_SIZE_BYTES = 8  # The footer's size and the magic.

@@ -10,14 +10,17 @@ from pathlib import Path
 import msgspec
 import pyarrow as pa
 
-from egressgate.errors import ConflictError
-from egressgate.releaser.importing.day_file import FILE_NAME, ImportOrigin, read_footer, write_day_file
+from egressgate.errors import ConflictError, InputError
+from egressgate.ledger.cadence import compute_first_window, is_due
+from egressgate.privacy.plan import Cadence
+from egressgate.releaser.importing.day_file import ImportOrigin, read_footer, write_day_file
 from egressgate.releaser.importing.source import TableSnapshot, TableSource, find_column
 from egressgate.releaser.importing.source_errors import convert_source_errors
 from egressgate.releaser.importing.window_filter import WindowFilter
 from egressgate.releaser.parts.completion import PENDING_MARKER_FILE_NAME
 from egressgate.releaser.sealing import seal_outcomes
 from egressgate.releaser.sources.file_names import is_ignored_path
+from egressgate.releaser.sources.imported_files import IMPORT_FILE_NAMES
 from egressgate.releaser.sources.locations import is_url, resolve_location
 from egressgate.releaser.sources.marker import MARKER_FILE_NAME, Marker, check_base_version, read_marker
 from egressgate.releaser.sources.store import convert_file_errors
@@ -46,13 +49,20 @@ class ImportReport(msgspec.Struct, frozen=True, kw_only=True):
 
 
 class _OutputDay:
-    def __init__(self, output: str, window: datetime.date, table_name: str | None) -> None:
-        self._output, self._window = output, window
+    def __init__(
+        self,
+        output: str,
+        window: datetime.date,
+        table_name: str | None,
+        cadence: Cadence,
+        request: ImportOrigin,
+    ) -> None:
+        self._output, self._window, self._request = output, window, request
         self._table_name = None if table_name is None else normalize_table_name(table_name)
         self.store, root = resolve_location(output)
         self.path = posixpath.join(root, str(window))
         prefix = "" if table_name is None else f"{TABLES_DIRECTORY_NAME}/{self._table_name}/"
-        self.file_name = prefix + FILE_NAME
+        self.file_name = prefix + IMPORT_FILE_NAMES[cadence]
 
     def is_closed(self) -> bool:
         """Return whether sealing has begun. The pending marker is removed last, so it is looked up first."""
@@ -68,13 +78,23 @@ class _OutputDay:
             "remove that directory to import the day again, or choose another --output"
         )
 
+    def is_requested(self, origin: ImportOrigin | None) -> bool:
+        return origin is not None and msgspec.structs.replace(origin, snapshot="") == self._request
+
     def check_conflicts(self) -> None:
         if self.is_closed():
             raise self.build_conflict_error("by a concurrent process")
         for entry in self.store.list_files(self.path):
             name = entry.path.removeprefix(f"{self.path}/")
-            if name == self.file_name or is_ignored_path(name):
+            if is_ignored_path(name):
                 continue
+            if name == self.file_name:
+                if self.is_requested(read_footer(self.store, entry)[0]):
+                    continue
+                raise ConflictError(
+                    f"{entry.path} is from another source or other arguments, and was not changed; "
+                    "remove it, or write this source to another --output-table"
+                )
             if find_table_name(posixpath.dirname(name), is_inside_day=True) == self._table_name:
                 raise ConflictError(
                     f"{self.path} already has other outcome files, whose rows the import could repeat; "
@@ -112,18 +132,22 @@ def import_outcomes(
     table_name: str | None = None,
     base_version: int | None = None,
     should_seal: bool = True,
+    cadence: Cadence = "day",
 ) -> ImportReport:
-    """Write the rows of `window` from one snapshot of `source` as the sealed day `output/YYYY-MM-DD`."""
+    """Write the day or week `window` from one snapshot of `source` as the sealed `output/YYYY-MM-DD`."""
     check_base_version(base_version)
-    day = _OutputDay(output, window, table_name)
+    if not is_due(cadence, window):
+        raise InputError(f"--cadence week needs a Sunday as --window, and {window} is not")
+    first_window = compute_first_window(cadence, window) or window
     request = ImportOrigin(source.name, window_column, sorted(set(columns)))
+    day = _OutputDay(output, window, table_name, cadence, request)
     with convert_file_errors(day.path):
         # 1. Publish the file. A crash leaves at most a temporary file, which every reader ignores.
         if not (is_repeated := day.is_closed()):
             check_enclosing_directories(day.store, [day.path])
             day.check_conflicts()
             with convert_source_errors(source.name), source.open_snapshot() as snapshot:
-                schema, batches = _read_day(snapshot, request, window)
+                schema, batches = _read_day(snapshot, request, first_window, window)
                 day.publish_file(msgspec.structs.replace(request, snapshot=snapshot.version), schema, batches)
 
         # 2. Check that the day's file is from this request, whichever process published it.
@@ -132,7 +156,7 @@ def import_outcomes(
         marker = day.read_marker()
         if entry is None or origin is None or (marker and day.file_name not in marker.list_paths()):
             raise day.build_conflict_error("with other files")
-        if msgspec.structs.replace(origin, snapshot="") != request:
+        if not day.is_requested(origin):
             raise day.build_conflict_error(f"by an import of {origin.source} with other arguments")
         if marker is not None and base_version not in (None, marker.base_version):
             raise day.build_conflict_error("with another --base-version")
@@ -158,13 +182,13 @@ def import_outcomes(
 
 
 def _read_day(
-    snapshot: TableSnapshot, request: ImportOrigin, window: datetime.date
+    snapshot: TableSnapshot, request: ImportOrigin, first_window: datetime.date, window: datetime.date
 ) -> tuple[pa.Schema, Iterator[pa.RecordBatch]]:
     names = snapshot.column_names
     window_column = find_column(request.window_column, names)
     selected_names = {window_column, *(find_column(name, names) for name in request.columns or names)}
     schema = snapshot.read_schema([name for name in names if name in selected_names])
-    window_filter = WindowFilter(window, schema.field(window_column))
+    window_filter = WindowFilter(first_window, window, schema.field(window_column))
 
     def read_batches() -> Iterator[pa.RecordBatch]:
         with convert_source_errors(request.source):

@@ -5,8 +5,11 @@ from contextlib import contextmanager
 
 import pyarrow as pa
 import pyarrow.compute as pc
+import pyarrow.parquet as pq
 from deltalake import DeltaTable
+from deltalake.fs import DeltaStorageHandler
 
+from egressgate.errors import InputError
 from egressgate.releaser.importing.source import (
     Comparison,
     TableSnapshot,
@@ -33,10 +36,47 @@ def open_snapshot(uri: str) -> Iterator[TableSnapshot]:
     def read_rows(
         columns: list[str], window_column: str, comparisons: Sequence[Comparison]
     ) -> Iterator[pa.RecordBatch]:
-        reader = table.scan(columns, build_sql_predicate(window_column, comparisons), settings)
+        predicate = build_sql_predicate(window_column, comparisons)
+        if comparisons:
+            _check_letter_case(table, DeltaStorageHandler(location, options), columns, predicate)
+        reader = table.scan(columns, predicate, settings)
         yield from pa.RecordBatchReader.from_stream(reader).cast(read_schema(columns))
 
     yield TableSnapshot(str(table.version()), schema.names, read_schema, read_rows)
+
+
+def _check_letter_case(
+    table: DeltaTable, files: DeltaStorageHandler, columns: list[str], predicate: str
+) -> None:
+    """Delta Lake's names ignore letter case, but `scan` reads a file's column of another case as null."""
+    if table.metadata().configuration.get("delta.columnMapping.mode", "none") != "none":
+        return  # The files have physical names, which are exact.
+    stored_columns = set(columns) - set(table.metadata().partition_columns)
+    fields = [field for field in pa.schema(table.schema().to_arrow()) if field.name in stored_columns]
+    for uri in table.file_uris(file_pruning_predicate=predicate):
+        path = uri.removeprefix(table.table_uri.removeprefix("file://")).lstrip("/")
+        with files.open_input_file(path) as file:
+            _compare_names(fields, list(pq.read_schema(file)))
+
+
+def _compare_names(fields: list[pa.Field], file_fields: list[pa.Field]) -> None:
+    stored_fields = {each.name.casefold(): each for each in file_fields}
+    for field in fields:
+        if (stored := stored_fields.get(field.name.casefold())) is None:
+            continue
+        if stored.name != field.name:
+            raise InputError(
+                f"a file of the table spells the column {field.name!r} as {stored.name!r}, which deltalake "
+                "reads as null; rewrite the table's files, as with Spark's OPTIMIZE"
+            )
+        children = (
+            [each.field(index) for index in range(each.num_fields)] for each in (field.type, stored.type)
+        )
+        if pa.types.is_struct(field.type):
+            _compare_names(*children)
+        else:  # The names of a list's or a map's children have no meaning.
+            for child, stored_child in zip(*children, strict=False):
+                _compare_names([child], [stored_child.with_name(child.name)])
 
 
 def _estimate_row_size_bytes(table: DeltaTable) -> float:

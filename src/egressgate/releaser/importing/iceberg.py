@@ -14,18 +14,21 @@ import pyarrow.parquet as pq
 from pyiceberg import expressions
 from pyiceberg.catalog import load_catalog
 from pyiceberg.io.pyarrow import (
+    ArrowAccessor,
+    ArrowProjectionVisitor,
     ArrowScan,
     _get_column_projection_values,
     _read_all_delete_files,
-    _to_requested_schema,
     pyarrow_to_schema,
     schema_to_pyarrow,
 )
 from pyiceberg.manifest import FileFormat
-from pyiceberg.schema import Schema
+from pyiceberg.schema import Schema, visit_with_partner
 from pyiceberg.table import FileScanTask, StaticTable, Table
+from pyiceberg.types import ListType, MapType
 
 from egressgate.errors import InputError
+from egressgate.releaser.importing.iceberg_metadata import find_current_metadata, has_equality_deletes
 from egressgate.releaser.importing.source import Comparison, TableSnapshot, choose_batch_row_count
 from egressgate.releaser.importing.store_options import split_store_options
 
@@ -64,7 +67,9 @@ def open_snapshot(name: str, catalog_name: str | None) -> Iterator[TableSnapshot
             time_suffix = "T00:00:00+00:00" if window_type.tz else "T00:00:00"
         for operator, day in comparisons:
             scan = scan.filter(_PREDICATES[operator](window_column, day + time_suffix))
-        for task in scan.plan_files():
+        if has_equality_deletes(table, tasks := list(scan.plan_files())):
+            raise NotImplementedError("equality deletes")
+        for task in tasks:
             for batch in _read_file(table, scan.projection(), task):
                 yield batch.cast(schema)
 
@@ -83,6 +88,10 @@ def _load_table(name: str, catalog_name: str | None) -> Table:
             "--iceberg accepts no URL but s3://; name a table of another store through its catalog"
         )
     properties = {key: options[each] for each, key in _PROPERTIES_BY_STORE_OPTION.items() if each in options}
+    if not location.endswith(".metadata.json"):
+        location = find_current_metadata(location, properties)
+    if not location.endswith(".metadata.json"):
+        raise InputError(f"pyiceberg cannot read the table's current version, {Path(location).name}")
     return StaticTable.from_metadata(location, properties)
 
 
@@ -110,15 +119,33 @@ def _read_file(table: Table, schema: Schema, task: FileScanTask) -> Iterator[pa.
         file_schema = Schema(*(field for field in file_schema.fields if field.field_id in schema.field_ids))
         batches = _read_row_groups(file, [field.name for field in file_schema.fields])
         deletes = _read_all_delete_files(table.io, [task]).get(task.file.file_path)
+        visitor = _NullPreservingVisitor(
+            file_schema,
+            downcast_ns_timestamp_to_us=has_microseconds,
+            projected_missing_fields=partition_values,
+            allow_timestamp_tz_mismatch=True,
+        )
         for batch in _remove_deleted_rows(batches, deletes, file.metadata.num_rows) if deletes else batches:
-            yield _to_requested_schema(
-                schema,
-                file_schema,
-                batch,
-                downcast_ns_timestamp_to_us=has_microseconds,
-                projected_missing_fields=partition_values,
-                allow_timestamp_tz_mismatch=True,
-            )
+            rows = visit_with_partner(schema, batch, visitor, ArrowAccessor(file_schema))
+            yield pa.RecordBatch.from_struct_array(rows)
+
+
+class _NullPreservingVisitor(ArrowProjectionVisitor):
+    """The base class rebuilds a list or a map of structs without its validity bitmap."""
+
+    def list(self, list_type: ListType, list_array: pa.Array, value_array: pa.Array) -> pa.Array:
+        return _copy_nulls(list_array, super().list(list_type, list_array, value_array))
+
+    def map(
+        self, map_type: MapType, map_array: pa.Array, key_result: pa.Array, value_result: pa.Array
+    ) -> pa.Array:
+        return _copy_nulls(map_array, super().map(map_type, map_array, key_result, value_result))
+
+
+def _copy_nulls(source: pa.Array, target: pa.Array) -> pa.Array:
+    if target is None or target.null_count == source.null_count:
+        return target
+    return target.take(pa.array(np.arange(len(source)), mask=source.is_null().to_numpy(zero_copy_only=False)))
 
 
 def _read_row_groups(file: pq.ParquetFile, columns: list[str]) -> Iterator[pa.RecordBatch]:

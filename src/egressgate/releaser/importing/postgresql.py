@@ -10,7 +10,7 @@ import pyarrow as pa
 from adbc_driver_manager.dbapi import Cursor, NotSupportedError, ProgrammingError
 from adbc_driver_postgresql.dbapi import connect
 
-from egressgate.errors import InputError
+from egressgate.errors import InputError, UnavailableError
 from egressgate.releaser.importing.postgresql_types import COLUMNS_QUERY, PostgresColumn
 from egressgate.releaser.importing.source import Comparison, TableSnapshot, build_sql_predicate
 
@@ -30,6 +30,13 @@ _TABLE_QUERY = """
         relkind IN ('r', 'p', 'v') AND has_table_privilege(pg_class.oid, 'SELECT')
     FROM pg_class JOIN pg_namespace ON pg_namespace.oid = relnamespace
     WHERE relkind IN ('r', 'p', 'v', 'm', 'f') AND
+"""
+# A snapshot sees no rows in a table's newer file. The transaction still locks each table that it has read.
+_REPLACED_TABLES_QUERY = """
+    SELECT 1 FROM pg_locks LEFT JOIN pg_class ON pg_class.oid = relation
+    WHERE pid = pg_backend_pid() AND locktype = 'relation' AND coalesce(relkind IN ('r', 'm'), true)
+        AND coalesce(relfilenode::bigint, -1) NOT IN (0, pg_relation_filenode(relation)::bigint)
+        AND pg_relation_filenode(relation) IS NOT NULL
 """
 _TABLE_CONDITIONS = (  # The exact spelling precedes SQL's quoting and case folding.
     "nspname || '.' || relname = $1",
@@ -71,7 +78,11 @@ def open_snapshot(uri: str, table_name: str) -> Iterator[TableSnapshot]:
             columns: list[str], window_column: str, comparisons: Sequence[Comparison]
         ) -> Iterator[pa.RecordBatch]:
             predicate, limit = build_sql_predicate(window_column, comparisons), "ALL" if comparisons else 100
-            return map(convert_batch, select_rows(columns, f"WHERE {predicate} LIMIT {limit}"))
+            yield from map(convert_batch, select_rows(columns, f"WHERE {predicate} LIMIT {limit}"))
+            if _fetch_rows(cursor, _REPLACED_TABLES_QUERY):
+                raise UnavailableError(
+                    f"a table that {table} reads was truncated or replaced during the import; run it again"
+                )
 
         yield TableSnapshot(version, list(table_columns), read_schema, read_rows)
 
@@ -92,9 +103,8 @@ def _find_table(cursor: Cursor, name: str) -> tuple[str, bool]:
 
 def _begin_transaction(cursor: Cursor, table: str, is_lockable: bool) -> None:
     """Lock `table` before the snapshot is taken. After TRUNCATE, an earlier snapshot would see no rows."""
-    if is_lockable:
-        cursor.execute("BEGIN ISOLATION LEVEL REPEATABLE READ, READ ONLY")
-        cursor.execute(f"LOCK TABLE {table} IN ACCESS SHARE MODE")
-    else:  # A query takes the same lock. The one statement that reads the rows then has a later snapshot.
-        cursor.execute("BEGIN ISOLATION LEVEL READ COMMITTED, READ ONLY")
+    if not is_lockable:  # A query waits for the same lock, but would also take the snapshot.
         _fetch_rows(cursor, f"SELECT 1 FROM {table} LIMIT 0")
+    cursor.execute("BEGIN ISOLATION LEVEL REPEATABLE READ, READ ONLY")
+    if is_lockable:
+        cursor.execute(f"LOCK TABLE {table} IN ACCESS SHARE MODE")

@@ -7,6 +7,7 @@ from collections.abc import Collection
 from egressgate.errors import InputError
 from egressgate.privacy.plan import Plan, Query, normalize_label
 from egressgate.releaser.sources.files import FileListing
+from egressgate.releaser.sources.imported_files import check_import_cadence
 from egressgate.releaser.sources.table_paths import TABLES_DIRECTORY_NAME
 
 
@@ -22,6 +23,7 @@ def split_files_by_table(
     if files and not files.is_completed_day:
         candidates = tables if files.has_only_named_files else {query.table for query in plan.queries}
         if present_tables == {None} and len(candidates) == 1:
+            check_import_cadence(files, queries)
             return dict.fromkeys(tables, files)
         for query in queries:
             if query.table not in present_tables:
@@ -31,7 +33,10 @@ def split_files_by_table(
                     f"{directory}; name a completed day's directory, or name one table's files and "
                     "select its queries with --query"
                 )
-    return {table: _select_table(files, table) for table in tables}
+    files_by_table = {table: _select_table(files, table) for table in tables}
+    for table, table_files in files_by_table.items():
+        check_import_cadence(table_files, [query for query in queries if query.table == table])
+    return files_by_table
 
 
 def check_table_schemas(files: FileListing, queries: Collection[Query]) -> None:
