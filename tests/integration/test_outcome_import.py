@@ -4,6 +4,8 @@ import datetime
 import os
 import shutil
 import signal
+import socket
+import ssl
 import subprocess
 import sys
 import uuid
@@ -25,10 +27,11 @@ from egressgate.errors import ConflictError, InputError, UnavailableError
 from egressgate.privacy.plan import parse_plan_toml
 from egressgate.releaser import OutcomeWriter, compute_totals
 from egressgate.releaser.importing import day_import, extras
+from egressgate.releaser.importing import iceberg as iceberg_source
 from egressgate.releaser.importing.day_import import import_outcomes
 from tests.support.cluster import TODAY, run_cli, wait_until
 from tests.support.lakehouse import commit_delete_file, commit_deletion_vector
-from tests.support.object_store import serve_object_store
+from tests.support.object_store import StoreResponse, serve_object_store
 from tests.support.postgres_server import (
     PASSWORD,
     execute_statements,
@@ -749,3 +752,75 @@ def test_weekly_query_reads_only_an_import_of_its_week(table, format_day, tmp_pa
         assert count_rows(directory, plans[cadence]) == row_count
         with pytest.raises(InputError, match=f"--cadence {other_cadence}"):
             count_rows(directory, plans[other_cadence])
+
+
+def test_delta_url_overrides_the_environments_endpoint_and_token(tmp_path, import_day, monkeypatch):
+    for name, units in (("named", [1, 2]), ("other", [3])):
+        DeltaFixture(tmp_path / name / "bucket").append_rows(build_rows(units))
+    requests = []
+    with (
+        serve_object_store(tmp_path / "named", requests.append) as url,
+        serve_object_store(tmp_path / "other") as other_url,
+    ):
+        monkeypatch.setenv("AWS_ENDPOINT_URL_S3", "http://" + other_url.split("=")[1].removesuffix("&scheme"))
+        monkeypatch.setenv("AWS_SESSION_TOKEN", "other")
+        assert import_day(extras.create_delta_source(url.format("bucket/delta"))).row_count == 2
+        assert not any("x-amz-security-token" in request.headers for request in requests)
+        with pytest.raises(ConflictError, match="other arguments"):
+            import_day(extras.create_delta_source(other_url.format("bucket/delta")))
+
+
+def test_iceberg_url_has_its_proxy_and_any_key(iceberg, tmp_path, import_day):
+    iceberg.append_rows(build_rows([1, 2]))
+    (directory := tmp_path / "proxy/bucket/env=a b").mkdir(parents=True)
+    shutil.copy(iceberg.table.metadata_location.removeprefix("file://"), directory / "v1.metadata.json")
+    with serve_object_store(tmp_path / "empty") as url, serve_object_store(tmp_path / "proxy") as proxy_url:
+        proxy = proxy_url.split("=")[1].removesuffix("&scheme")
+        location = url.format("bucket/env=a%20b/v1.metadata.json") + f"&proxy_url=http://{proxy}"
+        assert import_day(extras.create_iceberg_source(location)).row_count == 2
+
+
+def test_outage_of_a_store_or_a_catalog_is_retryable(tmp_path, day_directory):
+    with serve_object_store(tmp_path, lambda _: StoreResponse(503, b"<html>Try again</html>")) as url:
+        run_cli(
+            *build_arguments(day_directory, "--iceberg", url.format("bucket/v1.metadata.json")),
+            expected_exit_code=75,
+        )
+        environment = os.environ | {
+            "PYICEBERG_CATALOG__DEFAULT__URI": "http://" + url.split("=")[1].removesuffix("&scheme")
+        }
+        run_cli(
+            *build_arguments(day_directory, "--iceberg", "legal.tasks"),
+            expected_exit_code=75,
+            env=environment,
+        )
+
+
+def test_silent_catalog_times_out(import_day, monkeypatch):
+    with socket.create_server(("127.0.0.1", 0)) as server:
+        uri = f"http://127.0.0.1:{server.getsockname()[1]}"
+        monkeypatch.setattr(iceberg_source, "load_catalog", lambda _: load_catalog("silent", uri=uri))
+        monkeypatch.setattr(iceberg_source, "_CATALOG_TIMEOUT_SECONDS", 0.1)
+        with pytest.raises(UnavailableError, match="a timeout expired"):
+            import_day(extras.create_iceberg_source("legal.tasks"))
+
+
+@pytest.mark.skipif(shutil.which("openssl") is None, reason="openssl is not installed")
+def test_url_with_a_private_authority_is_imported(iceberg, tmp_path):
+    command = ["openssl", "req", "-x509", "-newkey", "rsa:2048", "-nodes"]
+    extensions = "-addext subjectAltName=IP:127.0.0.1 -addext basicConstraints=CA:FALSE"
+    for name, options in (("ca", ""), ("store", f"-CA ca.pem -CAkey ca.key {extensions}")):
+        options = f"-keyout {name}.key -out {name}.pem -subj /CN={name} {options}"
+        subprocess.run([*command, *options.split()], cwd=tmp_path, check=True, capture_output=True)
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    context.load_cert_chain(tmp_path / "store.pem", tmp_path / "store.key")
+    DeltaFixture(tmp_path / "bucket").append_rows(build_rows([1, 2]))
+    iceberg.append_rows(build_rows([1, 2]))
+    shutil.copy(iceberg.table.metadata_location.removeprefix("file://"), tmp_path / "bucket/v1.metadata.json")
+    with serve_object_store(tmp_path, tls=context) as url:
+        url += f"&tls_ca_file_path={tmp_path}/ca.pem"
+        for name, source in (
+            ("first", extras.create_delta_source(url.format("bucket/delta"))),
+            ("second", extras.create_iceberg_source(url.format("bucket/v1.metadata.json"))),
+        ):
+            assert import_outcomes(source, WINDOW, "day", str(tmp_path / name)).row_count == 2

@@ -4,6 +4,7 @@ import contextlib
 import hashlib
 import os
 import socket
+import ssl
 import struct
 import threading
 from collections.abc import Callable, Iterator
@@ -65,7 +66,9 @@ def confine_clients(port: int) -> contextlib.AbstractContextManager[object]:
 
 
 @contextlib.contextmanager
-def serve_object_store(root: Path, intercept: Interceptor = lambda _: None) -> Iterator[str]:
+def serve_object_store(
+    root: Path, intercept: Interceptor = lambda _: None, tls: ssl.SSLContext | None = None
+) -> Iterator[str]:
     """Yield a URL template, in which `{}` stands for BUCKET/KEY. Each directory in `root` is a bucket.
 
     `intercept` sees each request first, and may delay or answer it.
@@ -108,9 +111,12 @@ def serve_object_store(root: Path, intercept: Interceptor = lambda _: None) -> I
         request_queue_size = 256
 
     with Server(("127.0.0.1", 0), Handler) as server, confine_clients(server.server_port):
+        if tls is not None:
+            server.socket = tls.wrap_socket(server.socket, server_side=True, do_handshake_on_connect=False)
         threading.Thread(target=server.serve_forever, args=(0.01,), daemon=True).start()
         try:
-            query = f"endpoint_override=127.0.0.1:{server.server_port}&scheme=http&region=us-east-1"
+            scheme = "https" if tls else "http"
+            query = f"endpoint_override=127.0.0.1:{server.server_port}&scheme={scheme}&region=us-east-1"
             yield f"s3://dummy:{SECRET_KEY}@{{}}?{query}"
         finally:
             is_stopped.set()

@@ -19,6 +19,7 @@ class ImportOrigin(msgspec.Struct, frozen=True):
     window_column: str
     columns: list[str]
     snapshot: str = ""
+    address_sha256: str | None = None  # Release 0.5.0 stored none.
 
 
 def write_day_file(

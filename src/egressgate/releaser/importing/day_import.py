@@ -79,7 +79,10 @@ class _OutputDay:
         )
 
     def is_requested(self, origin: ImportOrigin | None) -> bool:
-        return origin is not None and msgspec.structs.replace(origin, snapshot="") == self._request
+        return origin is not None and msgspec.structs.replace(origin, snapshot="") in (
+            self._request,
+            msgspec.structs.replace(self._request, address_sha256=None),
+        )
 
     def check_conflicts(self) -> None:
         if self.is_closed():
@@ -139,7 +142,9 @@ def import_outcomes(
     if not is_due(cadence, window):
         raise InputError(f"--cadence week needs a Sunday as --window, and {window} is not")
     first_window = compute_first_window(cadence, window) or window
-    request = ImportOrigin(source.name, window_column, sorted(set(columns)))
+    request = ImportOrigin(
+        source.name, window_column, sorted(set(columns)), address_sha256=source.address_sha256
+    )
     day = _OutputDay(output, window, table_name, cadence, request)
     with convert_file_errors(day.path):
         # 1. Publish the file. A crash leaves at most a temporary file, which every reader ignores.

@@ -2,6 +2,7 @@
 
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
+from urllib.parse import quote
 
 import pyarrow as pa
 import pyarrow.compute as pc
@@ -16,13 +17,21 @@ from egressgate.releaser.importing.source import (
     build_sql_predicate,
     choose_batch_row_count,
 )
-from egressgate.releaser.importing.store_options import split_store_options
+from egressgate.releaser.importing.store_options import hide_overridden_variables, open_store_options
 
 
 @contextmanager
 def open_snapshot(uri: str) -> Iterator[TableSnapshot]:
-    location, options = split_store_options(uri)
-    table = DeltaTable(location, storage_options=options)  # It stays at this version.
+    with open_store_options(uri) as (location, options):
+        if options:
+            location = quote(location, safe="/:")
+        with hide_overridden_variables(options):
+            table = DeltaTable(location, storage_options=options)  # It stays at this version.
+            files = DeltaStorageHandler(location, options)
+        yield _build_snapshot(table, files)
+
+
+def _build_snapshot(table: DeltaTable, files: DeltaStorageHandler) -> TableSnapshot:
     schema = pa.schema(table.schema().to_arrow())
     settings = {
         "datafusion.execution.batch_size": choose_batch_row_count(_estimate_row_size_bytes(table)),
@@ -38,11 +47,11 @@ def open_snapshot(uri: str) -> Iterator[TableSnapshot]:
     ) -> Iterator[pa.RecordBatch]:
         predicate = build_sql_predicate(window_column, comparisons)
         if comparisons:
-            _check_letter_case(table, DeltaStorageHandler(location, options), columns, predicate)
+            _check_letter_case(table, files, columns, predicate)
         reader = table.scan(columns, predicate, settings)
         yield from pa.RecordBatchReader.from_stream(reader).cast(read_schema(columns))
 
-    yield TableSnapshot(str(table.version()), schema.names, read_schema, read_rows)
+    return TableSnapshot(str(table.version()), schema.names, read_schema, read_rows)
 
 
 def _check_letter_case(

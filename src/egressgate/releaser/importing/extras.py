@@ -1,14 +1,28 @@
 """Loads the reader of a source, whose library is an optional extra of the same name."""
 
+import hashlib
 import importlib
 import os
+import re
 from functools import partial
 from typing import Literal
+from urllib.parse import parse_qsl
 
 from egressgate.errors import InputError
 from egressgate.releaser.importing.source import TableSource
 from egressgate.releaser.sources.locations import is_url
 from egressgate.transport.redaction import redact_url
+
+_ADDRESS_OPTION_NAMES = (
+    "endpoint_override",
+    "blob_storage_authority",
+    "host",
+    "hostaddr",
+    "port",
+    "dbname",
+    "user",
+    "service",
+)
 
 
 def create_delta_source(uri: str) -> TableSource:
@@ -30,8 +44,16 @@ def _describe_location(location: str) -> str:
     return redact_url(location).rstrip("/") if is_url(location) else os.path.realpath(location)
 
 
+def _hash_address(address: str) -> str:
+    """Cover the options that select a server or a database, and a user name that is no access key."""
+    match = re.fullmatch(r"(\w+)://(?:([^:@/]*)[^@/]*@)?[^?]*\??(.*)", address, re.DOTALL)
+    scheme, user, query = match.groups("") if match else ("", "", "")
+    options = sorted(item for item in parse_qsl(query) if item[0] in _ADDRESS_OPTION_NAMES)
+    return hashlib.sha256(repr((user * (scheme != "s3"), options)).encode()).hexdigest()
+
+
 def _create_source(
-    extra: Literal["delta", "iceberg", "postgresql"], name: str, *arguments: str | None
+    extra: Literal["delta", "iceberg", "postgresql"], name: str, address: str, *arguments: str | None
 ) -> TableSource:
     try:
         module = importlib.import_module(f"{__package__}.{extra}")
@@ -39,4 +61,4 @@ def _create_source(
         raise InputError(
             f"this source needs the package {error.name}; run: pip install 'egressgate[{extra}]'"
         ) from None
-    return TableSource(name, partial(module.open_snapshot, *arguments))
+    return TableSource(name, partial(module.open_snapshot, address, *arguments), _hash_address(address))

@@ -4,7 +4,9 @@ Its own readers hold whole files in memory, so this module decodes Parquet one b
 """
 
 import logging
+import threading
 from collections.abc import Callable, Iterator, Sequence
+from concurrent.futures import Future
 from contextlib import contextmanager
 from pathlib import Path
 
@@ -28,9 +30,10 @@ from pyiceberg.table import FileScanTask, StaticTable, Table
 from pyiceberg.types import ListType, MapType
 
 from egressgate.errors import InputError
+from egressgate.releaser.importing.iceberg_io import build_io_properties
 from egressgate.releaser.importing.iceberg_metadata import find_current_metadata, has_equality_deletes
 from egressgate.releaser.importing.source import Comparison, TableSnapshot, choose_batch_row_count
-from egressgate.releaser.importing.store_options import split_store_options
+from egressgate.releaser.importing.store_options import open_store_options
 
 _READ_BUFFER_SIZE_BYTES = 2**20  # For each column.
 _PREDICATES: dict[str, Callable[..., expressions.BooleanExpression]] = {
@@ -39,21 +42,22 @@ _PREDICATES: dict[str, Callable[..., expressions.BooleanExpression]] = {
     "<": expressions.LessThan,
     "!=": expressions.NotEqualTo,
 }
-_PROPERTIES_BY_STORE_OPTION = {
-    "access_key_id": "s3.access-key-id",
-    "secret_access_key": "s3.secret-access-key",
-    "token": "s3.session-token",
-    "region": "s3.region",
-    "skip_signature": "s3.anonymous",
-    "endpoint_url": "s3.endpoint",
-}
+_CATALOG_TIMEOUT_SECONDS = 60
 
 logging.getLogger("pyiceberg").addHandler(logging.NullHandler())  # Its warnings can quote credentials.
 
 
 @contextmanager
 def open_snapshot(name: str, catalog_name: str | None) -> Iterator[TableSnapshot]:
-    table = _load_table(name, catalog_name)  # It stays at this snapshot.
+    if catalog_name is not None or not ("/" in name or Path(name).exists()):
+        yield _build_snapshot(_load_catalog_table(name, catalog_name))
+        return
+    with open_store_options(name) as (location, options):
+        yield _build_snapshot(_load_static_table(location, options))
+
+
+def _build_snapshot(table: Table) -> TableSnapshot:
+    """`table` stays at its snapshot."""
 
     def read_schema(columns: list[str]) -> pa.Schema:
         return schema_to_pyarrow(table.schema().select(*columns), include_field_ids=False)
@@ -74,20 +78,31 @@ def open_snapshot(name: str, catalog_name: str | None) -> Iterator[TableSnapshot
                 yield batch.cast(schema)
 
     column_names = [field.name for field in table.schema().fields]
-    yield TableSnapshot(
+    return TableSnapshot(
         str(table.metadata.current_snapshot_id or "none"), column_names, read_schema, read_rows
     )
 
 
-def _load_table(name: str, catalog_name: str | None) -> Table:
-    if catalog_name is not None or not ("/" in name or Path(name).exists()):
-        return load_catalog(catalog_name).load_table(name)
-    location, options = split_store_options(name)
+def _load_catalog_table(name: str, catalog_name: str | None) -> Table:
+    """A catalog's requests have no timeout, so they run in a thread that cannot delay the process's exit."""
+    result: Future[Table] = Future()
+
+    def load_table() -> None:
+        try:
+            result.set_result(load_catalog(catalog_name).load_table(name))
+        except Exception as error:
+            result.set_exception(error)
+
+    threading.Thread(target=load_table, daemon=True).start()
+    return result.result(_CATALOG_TIMEOUT_SECONDS)
+
+
+def _load_static_table(location: str, options: dict[str, str]) -> Table:
     if options and not location.startswith("s3:"):
         raise InputError(
             "--iceberg accepts no URL but s3://; name a table of another store through its catalog"
         )
-    properties = {key: options[each] for each, key in _PROPERTIES_BY_STORE_OPTION.items() if each in options}
+    properties = build_io_properties(options)
     if not location.endswith(".metadata.json"):
         location = find_current_metadata(location, properties)
     if not location.endswith(".metadata.json"):

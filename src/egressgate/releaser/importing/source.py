@@ -29,6 +29,7 @@ class TableSnapshot(NamedTuple):
 class TableSource(NamedTuple):
     name: str  # It has no credentials.
     open_snapshot: Callable[[], AbstractContextManager[TableSnapshot]]
+    address_sha256: str = ""  # Of the parts of its address that `name` omits, apart from passwords.
 
 
 def find_column(name: str, column_names: list[str]) -> str:

@@ -28,7 +28,15 @@ _INPUT_CAUSES = {
     "the TLS certificate or mode is not accepted": "certificate|does not support SSL",
 }
 _TRANSIENT_CAUSES = {
-    "the server is unreachable": "connection refused|Is the server running|error sending request",
+    "the server is unreachable": (
+        "connection refused|Is the server running|error sending request|NETWORK_CONNECTION"
+    ),
+    "the server is failing or overloaded": (
+        r"\b(429|50[0234]) (Server |Client )?(Error|Service|Bad|Gateway|Internal|Too)"
+        "|(status|RESTError) (429|50[0234])"
+        "|SERVICE_UNAVAILABLE|SLOW_DOWN|INTERNAL_FAILURE"
+        "|ServiceUnavailableError|ServerError|TooManyRequests"
+    ),
     "the host name does not resolve": "translate host name|resolve host|NameResolutionError",
     "a timeout expired": "timeout|timed out",
     "the connection was lost": "closed the connection|terminating connection|connection (reset|aborted)",
@@ -52,10 +60,18 @@ def convert_source_errors(source_name: str) -> Iterator[None]:
         raise _convert_error(f"cannot read {source_name}", error) from None
 
 
+def _shorten_path(match: re.Match[str]) -> str:
+    """Keep only the words that tell which kind of file it is."""
+    return " ".join(re.findall(r"version-hint\.text|\.(?:parquet|avro|json)\b", match[0]))
+
+
 def _convert_error(prefix: str, error: Exception) -> EgressGateError:
-    text = f"{type(error).__name__}: {error}"
-    if match := re.search(r"^NotInstalledError.*(pyiceberg\[[\w-]+\])", text):
-        return InputError(f"{prefix}: its catalog needs another package; run: pip install '{match[1]}'")
+    # pyiceberg's error for an HTTP status has that status only in its cause.
+    text = " ".join(f"{type(each).__name__}: {each}" for each in filter(None, (error, error.__cause__)))
+    if text.startswith("NotInstalledError") and (extras := re.findall(r"pyiceberg\[[\w-]+\]", text)):
+        return InputError(f"{prefix}: its catalog needs another package; run: pip install '{extras[0]}'")
+    # A path's own words must not select a cause.
+    text = re.sub(r"[^\s'\"]*/[^\s'\"]*", _shorten_path, text)
     sqlstate = getattr(error, "sqlstate", None)
     detail = f"SQLSTATE {sqlstate}" if sqlstate else type(error).__name__
     for cause, pattern in (_INPUT_CAUSES | _TRANSIENT_CAUSES | _FILE_CAUSES).items():
