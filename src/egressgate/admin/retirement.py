@@ -11,7 +11,7 @@ import msgspec
 
 from egressgate.admin.doctor_checks import check_peer_port
 from egressgate.errors import InputError, RefusedError
-from egressgate.node.disk import lock_directory
+from egressgate.node.disk import MARKER_FILE_NAME, lock_directory
 from egressgate.provision.layout import NodeLayout
 from egressgate.storage.files import sync_directory
 from egressgate.transport.config import TlsConfig
@@ -23,6 +23,7 @@ class NodeFilesConfig(msgspec.Struct, frozen=True):
 
     name: str
     data_directory: Path
+    runtime_directory: Path
     tls: TlsConfig
 
 
@@ -34,6 +35,8 @@ def retire_node(config: NodeFilesConfig) -> str:
             "copy of its directory; run the command on the node's machine"
         )
     with lock_directory(config.data_directory):  # Fails if the node is still running.
+        # It would verify this copy's old data if the node moved back before a reboot.
+        (config.runtime_directory / MARKER_FILE_NAME).unlink(missing_ok=True)
         if config.tls.key_file.exists():
             config.tls.key_file.rename(get_retired_key_file(config.tls))
             sync_directory(config.tls.key_file.parent)

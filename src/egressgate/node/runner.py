@@ -24,6 +24,7 @@ from egressgate.node.core_dumps import disable_core_dumps
 from egressgate.node.disk import open_disk
 from egressgate.node.environment import Environment, Service
 from egressgate.node.logs import configure_logging, get_log_stream, log_version
+from egressgate.node.marker_owner import delete_foreign_marker
 from egressgate.node.monitoring import create_monitoring_router
 from egressgate.node.restore import finish_restore
 from egressgate.node.revocations import RevocationsReader, get_revocations_file
@@ -152,6 +153,7 @@ async def _serve_node(
         disk = stack.enter_context(open_disk(config.data_directory, config.runtime_directory))
         bind_data_directory(config.data_directory, binding)
         finish_restore(config.data_directory, disk)
+        delete_foreign_marker(config, disk)
         http = await stack.enter_async_context(create_outbound_client(config.outbound))
         network = TlsPeerNetwork(config, binding.identity) if isinstance(config, ReplicaConfig) else None
         environment = Environment(
