@@ -25,6 +25,9 @@ class LogClock:
         self._monotonic_seconds = asyncio.get_running_loop().time()
         self._wall_offset_seconds = wall_offset_seconds
 
+    def discard_time(self) -> None:
+        self._agreed_seconds = None
+
     def estimate_time(self) -> int | None:
         """Return None if the last agreement is too old, or if the wall clock has jumped since."""
         age_seconds = asyncio.get_running_loop().time() - self._monotonic_seconds

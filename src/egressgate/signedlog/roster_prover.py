@@ -1,4 +1,7 @@
-"""Collects the witnesses' signed reports that a releaser needs before it sends totals."""
+"""Collects the witnesses' signed reports that a releaser needs before it sends totals.
+
+Their timestamps also check the leader's estimate of the time, which misses a suspension of its machine.
+"""
 
 import asyncio
 import contextlib
@@ -12,11 +15,14 @@ from egressgate.api.roster_proof import (
     derive_nonce,
     has_confirming_quorum,
 )
-from egressgate.errors import UnavailableError
-from egressgate.ledger.roster import Witness
+from egressgate.api.witness import LogReport
+from egressgate.errors import UnavailableError, VerificationError
+from egressgate.ledger.roster import CLOCK_TOLERANCE_SECONDS, Witness
 from egressgate.signedlog.outbound import WitnessAttempt
 from egressgate.signedlog.publisher import Publisher
 from egressgate.signedlog.replica import LogReplica
+from egressgate.tlog.keys import VerifierKey, parse_verifier_key
+from egressgate.tlog.note import parse_note, verify_signatures
 from egressgate.transport.signed import NONCE_SIZE_BYTES
 from egressgate.transport.timing import MAX_BACKOFF_SECONDS
 
@@ -35,6 +41,7 @@ async def prove_roster(
     publisher, chain = get_publisher(), replica.store.state.chain
     salt = replica.environment.random.randbytes(NONCE_SIZE_BYTES)
     nonce, reports = derive_nonce(challenge, salt), dict[str, SignedReport]()
+    confirming_keys: list[VerifierKey] = []  # Of the witnesses that confirm the estimated time.
 
     async def request_report(witness: Witness, attempt: WitnessAttempt) -> None:
         if not witness.is_standard:
@@ -43,6 +50,9 @@ async def prove_roster(
                 publisher.start_round()  # It gives the witness the chain, or halts the log.
                 raise UnavailableError("it does not hold this log's roster")
             reports[witness.key] = signed
+            key = parse_verifier_key(witness.key)
+            if _confirms_time(report, key, publisher.clock.estimate_time()):
+                confirming_keys.append(key)
 
     def has_quorum() -> bool:
         return has_confirming_quorum(chain.roster, reports)
@@ -56,4 +66,15 @@ async def prove_roster(
             async with asyncio.timeout(MAX_BACKOFF_SECONDS):
                 await publisher.request_round()
         raise UnavailableError(f"no witness quorum confirmed the roster: {answers.describe_errors()}")
+    if not chain.roster.has_witness_quorum(confirming_keys):
+        publisher.clock.discard_time()  # The totals are then admitted only after a round of cosignatures.
     return RosterProof(roster_notes=chain.notes, salt=salt, reports=reports)
+
+
+def _confirms_time(report: LogReport, key: VerifierKey, estimated_seconds: int | None) -> bool:
+    """A witness cosigns the checkpoint of each report again, with its present time."""
+    with contextlib.suppress(VerificationError):
+        timestamps = verify_signatures(parse_note(report.checkpoint), [key]) if report.checkpoint else {}
+        if key in timestamps and estimated_seconds is not None:
+            return abs(timestamps[key] - estimated_seconds) <= CLOCK_TOLERANCE_SECONDS
+    return False

@@ -8,12 +8,14 @@ from msgspec.structs import replace
 from egressgate.api import gate
 from egressgate.api.log import Empty
 from egressgate.api.stop import STOP
+from egressgate.api.vouching import VOUCHER_LIFETIME_SECONDS
 from egressgate.errors import UnavailableError
 from egressgate.ledger.commands import Pause, Resume
 from egressgate.ledger.period import SECONDS_PER_DAY
 from egressgate.owner.policy import build_approval
 from tests.simulation.runtime.loop import wait_until
 from tests.unit.gate.site import SimulatedSite, list_statuses, simulate_site
+from tests.unit.gate.test_policy_version import create_releaser, release_window
 
 
 @simulate_site()
@@ -101,3 +103,35 @@ async def test_slow_leader_clock_does_not_stop_releases_while_witnesses_are_ahea
     for age_days in range(3):
         assert list_statuses(await site.release_window(age_days)) == ["delivered"] * 2
         assert site.find_leader().program.log.delay_reason is None
+
+
+@pytest.mark.parametrize("skewed_count", [1, 2, 4])
+def test_nothing_is_charged_after_the_witnesses_clocks_leave_the_sites(skewed_count: int) -> None:
+    """The leader's own clocks show no step, as after a suspension of its machine."""
+
+    @simulate_site()
+    async def run_scenario(site: SimulatedSite) -> None:
+        releaser = create_releaser(site)
+        assert await release_window(site, releaser, 1) == ["delivered"] * 2
+        spent_rho = (await site.fetch_ledger()).lifetime_rho
+        await asyncio.sleep(VOUCHER_LIFETIME_SECONDS)
+        for host in site.witnesses[:skewed_count]:
+            host.clock_skew_seconds = 100 * SECONDS_PER_DAY
+        if skewed_count > 1:
+            assert await release_window(site, releaser) == ["pending"] * 2
+            assert (await site.fetch_ledger()).lifetime_rho == spent_rho
+            for host in site.gates:
+                host.clock_skew_seconds = 100 * SECONDS_PER_DAY
+            for host in site.witnesses:
+                host.clock_skew_seconds = 100 * SECONDS_PER_DAY
+        assert await release_window(site, releaser, -100 * (skewed_count > 1)) == ["delivered"] * 2
+
+    run_scenario()
+
+
+@simulate_site()
+async def test_confirmed_time_needs_no_further_round(site: SimulatedSite) -> None:
+    await asyncio.sleep(60)
+    site.sent_paths.clear()
+    assert await release_window(site, create_releaser(site)) == ["delivered"] * 2
+    assert sum(path.endswith("add-checkpoint") for path in site.sent_paths) == len(site.witnesses)
