@@ -156,7 +156,8 @@ class ModelMirror:
 
     async def report_loss(self, _generation: int, index: int) -> None:
         """The model log has no entry for a loss, so the search goes on: a restored backup may end it."""
-        self._lost_indexes.add(index)
+        if index < max(self.mirror_size, self._log.store.head.witnessed_size):  # Else it may be staged.
+            self._lost_indexes.add(index)
         raise _build_loss_error(index)
 
     async def _wait_for_files(self) -> None:
@@ -190,7 +191,7 @@ class ModelMirror:
         )
 
     async def _complete_mirror(self) -> None:
-        """Return once the mirror holds every leaf that was committed before the call."""
+        """Return once the mirror holds every leaf that was committed before the call, and its files."""
         if not self.has_mirror:
             return
         mirror, store = self._log.get_mirror(), self._log.store
@@ -198,8 +199,6 @@ class ModelMirror:
             with self._report_mirror_failure():
                 head = await mirror.read_head(GENERATION)
                 self.mirror_size = head.size
-                if head.receipted_size is not None:
-                    await self._upload_files(range(head.receipted_size, head.size))
                 while (start := self.mirror_size) < store.state.size:
                     state = store.state
                     leaves = store.read_leaves(GENERATION, start, state.size, MAX_RANGE_BYTES)
@@ -213,16 +212,28 @@ class ModelMirror:
                     self.mirror_size = head.size
                     if head.size == start:
                         raise UnavailableError(f"the shard stored nothing beyond size {start}")
+                # A replica of the shard can lose a staged file before its leaf arrives.
+                if head.receipted_size is not None and await self._upload_files(
+                    range(head.receipted_size, head.size)
+                ):
+                    head = await mirror.read_head(GENERATION)
+                    if head.receipted_size is not None or head.size < self.mirror_size:
+                        raise UnavailableError(f"no receipt covers size {self.mirror_size} yet")
 
-    async def _upload_files(self, indexes: range) -> None:
-        """Put the files of the leaves at `indexes` on a majority of the mirror."""
-        log = self._log
+    async def _upload_files(self, indexes: range) -> bool:
+        """Put the files of the leaves at `indexes` on a mirror majority. Return False if it skips one."""
+        log, is_complete = self._log, True
         for leaf in log.store.files.leaves:
             # A file that is lost for good must not stop the later versions, once its own is permanent.
-            is_required = leaf.leaf_index >= max(self.mirror_size, log.store.head.witnessed_size)
-            for file in leaf.files if leaf.leaf_index in indexes else ():
+            index = leaf.leaf_index
+            is_lost = index < self.mirror_size and index in self._lost_indexes
+            is_required = index >= log.store.head.witnessed_size and not is_lost
+            for file in leaf.files if index in indexes else ():
                 if is_required or log.file_repairer.check_presence(file):
-                    await self._upload_file(leaf.leaf_index, file)
+                    await self._upload_file(index, file)
+                else:
+                    is_complete = False
+        return is_complete
 
     async def _upload_file(self, index: int, file: PayloadFile) -> None:
         async def send_range(chunks: range) -> list[int]:

@@ -7,7 +7,7 @@ import os
 from pathlib import Path
 
 from egressgate.node.thread_pool import ThreadPool
-from egressgate.storage.files import read_checksummed_range, sync_directory
+from egressgate.storage.files import read_descriptor_range, sync_directory
 
 
 class LocalDirectory:
@@ -39,7 +39,7 @@ class LocalDirectory:
             except FileNotFoundError:
                 return b""
             try:
-                return read_checksummed_range(descriptor, offset, size_bytes)
+                return read_descriptor_range(descriptor, offset, size_bytes)
             finally:
                 os.close(descriptor)
 

@@ -15,7 +15,7 @@ from pathlib import Path
 from egressgate.errors import InputError
 from egressgate.node.directory import LocalDirectory
 from egressgate.node.thread_pool import ThreadPool
-from egressgate.storage.files import create_directory, read_checksummed_range
+from egressgate.storage.files import create_directory, read_checksummed_range, read_descriptor_range
 
 BOOT_ID_FILE = Path("/proc/sys/kernel/random/boot_id")
 MOUNTS_FILE = Path("/proc/self/mounts")
@@ -37,13 +37,7 @@ class LocalFile:
         return os.lseek(self._descriptor, 0, os.SEEK_END)
 
     def read(self, offset: int, size_bytes: int) -> bytes:
-        data = os.pread(self._descriptor, size_bytes, offset)
-        # Linux ends a read before its first unreadable page, and only the next read reports the error.
-        while len(data) < size_bytes and (
-            part := os.pread(self._descriptor, size_bytes - len(data), offset + len(data))
-        ):
-            data += part
-        return data
+        return read_descriptor_range(self._descriptor, offset, size_bytes)
 
     def read_with_zero_fill(self, offset: int, size_bytes: int) -> bytes:
         return read_checksummed_range(self._descriptor, offset, size_bytes)

@@ -1,19 +1,28 @@
 """Payload files in one subdirectory of a node's data directory.
 
 A file is written under its name plus `PARTIAL_SUFFIX`. It gets its final name once it is complete, synced and
-checked against its digest. Damage makes it partial again, so that its intact chunks remain.
+checked against its digest. Damage makes it partial again, so that its intact chunks remain. So does a read
+error, but an unreadable chunk may be intact: it is read again, and is never reported as absent.
 """
 
 import asyncio
 import collections
 import contextlib
+import errno
 import functools
 import hashlib
+import logging
 import weakref
 from collections.abc import Callable, Coroutine, Iterable, Iterator
 from typing import Any
 
-from egressgate.errors import CorruptStateError, InputError, NotFoundError, VerificationError
+from egressgate.errors import (
+    CorruptStateError,
+    InputError,
+    NotFoundError,
+    UnavailableError,
+    VerificationError,
+)
 from egressgate.ledger.payload_file import PayloadFile, compute_chunk_digests, count_chunks
 from egressgate.limits import CHUNK_SIZE_BYTES, MAX_CHUNK_REQUEST_BYTES, MAX_RANGE_CHUNK_COUNT
 from egressgate.node.environment import Environment
@@ -24,6 +33,15 @@ PARTIAL_SUFFIX = ".partial"
 TRANSFER_IDLE_SECONDS = 600.0
 _BLOCK_SIZE_BYTES = 16 * CHUNK_SIZE_BYTES  # Bounds the memory that hashing one file takes.
 _MAX_PARTIAL_COUNT = 1024  # The missing chunks of further partial files are found by reading them again.
+
+logger = logging.getLogger(__name__)
+
+
+class UnreadableFileError(UnavailableError):
+    """A disk cannot read a chunk, which may be intact."""
+
+    # A call between members carries only an error's message, so its receiver looks for this text.
+    TEXT = "its disk cannot read the payload file"
 
 
 class WriteFailure:
@@ -68,9 +86,10 @@ class PayloadStore:
         )  # A write to one of these files is dropped, as if it were complete.
         self._directory = environment.disk.open_directory(directory_name)
         self._run_in_worker = environment.run_in_worker
-        # The keys of all four are file names.
+        # The keys of all five are file names.
         self._locks: weakref.WeakValueDictionary[str, asyncio.Lock] = weakref.WeakValueDictionary()
         self._missing_chunks: dict[str, set[int]] = {}
+        self._unreadable_files: dict[str, PayloadFile] = {}  # The last read of each failed.
         self._hold_counts: collections.Counter[str] = collections.Counter()
         self._transfer_times: dict[str, float] = {}  # In loop time, the oldest first.
         self._unsynced_names: set[str] = set()  # Final names that a power loss could still undo.
@@ -87,16 +106,34 @@ class PayloadStore:
             raise
 
     async def check_file(self, file: PayloadFile) -> bool:
-        """Like `has_file`, but also check the content. A damaged file becomes partial."""
+        """Like `has_file`, but also check the content. A damaged or unreadable file becomes partial."""
         name = file.name
         async with self._get_lock(name):
             if not self.has_file(file):
                 return False
-            if await self._compute_digest(name, file.size_bytes) == file.sha256:
+            if (digest := await self._compute_digest(name, file.size_bytes)) == file.sha256:
                 return True
+            self._record_readability(file, is_readable=digest is not None)
             self._directory.rename_file(name, name + PARTIAL_SUFFIX)
         self.on_damage(file)
         return False
+
+    async def recheck_partial_file(self, file: PayloadFile) -> bool:
+        """Complete a partial file if all of its chunks are intact. Return whether it did."""
+        if self._directory.get_size_bytes(file.name + PARTIAL_SUFFIX) is None:
+            self._unreadable_files.pop(file.name, None)
+            return False
+        await (lock := self._get_lock(file.name)).acquire()
+        await self._run_write(self._write_locked_file(file, 0, b""), lock)
+        return self.has_file(file)
+
+    def list_unreadable_files(self) -> list[PayloadFile]:
+        return list(self._unreadable_files.values())
+
+    def require_readable(self, file: PayloadFile) -> None:
+        """Raise if the last result of `list_missing_chunks` included an unreadable chunk."""
+        if file.name in self._unreadable_files:
+            raise self._build_read_error(file)
 
     async def list_missing_chunks(self, file: PayloadFile) -> list[int]:
         """Return the indexes of the chunks that the store lacks. If there is none, the file is durable."""
@@ -120,7 +157,10 @@ class PayloadStore:
             raise CorruptStateError(f"chunk {missing[0]} of a payload was damaged during its write")
 
     async def read_chunks(self, file: PayloadFile, chunks: range) -> bytes:
-        """Return the verified `chunks` for one reply, also of a partial file, or raise `NotFoundError`."""
+        """Return the verified `chunks` for one reply, also of a partial file.
+
+        Raise `NotFoundError` if one is absent or damaged, and `UnreadableFileError` if that is unknown.
+        """
         if len(chunks) > MAX_RANGE_CHUNK_COUNT:
             raise InputError(f"a request has at most {MAX_RANGE_CHUNK_COUNT} chunks, not {len(chunks)}")
         return await self._read_verified_chunks(file, chunks)
@@ -151,9 +191,7 @@ class PayloadStore:
         in_use = {*self._hold_counts, *self._transfer_times, *self._locks}
         deleted_names = [name for name in names if name not in in_use]
         for name in deleted_names:
-            self._missing_chunks.pop(name, None)
-            self._directory.delete_file(name)
-            self._directory.delete_file(name + PARTIAL_SUFFIX)
+            self._delete_file(name)
         if deleted_names:
             await self._run_write(self._directory.sync_names())
         return deleted_names
@@ -163,12 +201,17 @@ class PayloadStore:
         names = sorted(self.erased_names.intersection([*self.list_names(), *self._locks]))
         for name in names:
             async with self._get_lock(name):
-                for stored_name in (name, name + PARTIAL_SUFFIX) if name in self.erased_names else ():
-                    self._missing_chunks.pop(name, None)
-                    self._directory.delete_file(stored_name)
+                if name in self.erased_names:
+                    self._delete_file(name)
             await asyncio.sleep(0)
         if self.erased_names:  # An earlier process may have died between a deletion and its sync.
             await self._run_write(self._directory.sync_names())
+
+    def _delete_file(self, name: str) -> None:
+        self._missing_chunks.pop(name, None)
+        self._unreadable_files.pop(name, None)
+        self._directory.delete_file(name)
+        self._directory.delete_file(name + PARTIAL_SUFFIX)
 
     async def _run_write(
         self, write: Coroutine[Any, Any, Result], lock: asyncio.Lock | None = None
@@ -193,7 +236,9 @@ class PayloadStore:
         if name in self.erased_names or (name not in self._missing_chunks and self.has_file(file)):
             return []
         # After an error below, the next call reads the partial file again.
-        missing = self._missing_chunks.pop(name, None) or await self._scan_partial_file(file)
+        missing = self._missing_chunks.pop(name, None)
+        if missing is None or (name in self._unreadable_files and not data):
+            missing = await self._scan_partial_file(file, missing)
         if not missing.isdisjoint(chunks):
             await self._directory.write_range(name + PARTIAL_SUFFIX, start * CHUNK_SIZE_BYTES, data)
             missing.difference_update(chunks)
@@ -226,32 +271,39 @@ class PayloadStore:
 
     async def _read_verified_chunks(self, file: PayloadFile, chunks: range) -> bytes:
         name, offsets = file.name, file.locate_chunks(chunks)
-        size_bytes = offsets.stop - offsets.start
+        size_bytes, is_readable = offsets.stop - offsets.start, True
         # The file may get its final name between the first two reads.
         for stored_name in (name, name + PARTIAL_SUFFIX, name):
-            data = await self._directory.read_range(stored_name, offsets.start, size_bytes)
-            if len(data) == size_bytes:
+            if (data := await self._read_range(stored_name, offsets.start, size_bytes)) is None:
+                is_readable = False
+            elif len(data) == size_bytes:
                 with contextlib.suppress(VerificationError):
                     await self._verify_chunks(file, chunks.start, data)
                     return data
-        await self.check_file(file)
+        if await self.check_file(file) or not is_readable:
+            raise self._build_read_error(file)
         raise NotFoundError(
             f"this replica lacks chunks {chunks.start} to {chunks.stop} of payload {file.sha256}"
         )
 
-    async def _scan_partial_file(self, file: PayloadFile) -> set[int]:
-        """Return the missing chunks of a file that is not durable."""
+    async def _scan_partial_file(self, file: PayloadFile, indexes: set[int] | None = None) -> set[int]:
+        """Return the missing and unreadable chunks of a file that is not durable, among any `indexes`."""
         directory, partial_name = self._directory, file.name + PARTIAL_SUFFIX
         if directory.get_size_bytes(file.name) is not None:  # Its size is wrong, or its name is not synced.
             directory.rename_file(file.name, partial_name)
-        missing, size_bytes = set(range(file.chunk_count)), directory.get_size_bytes(partial_name) or 0
-        for index, offset in enumerate(range(0, min(size_bytes, file.size_bytes), CHUNK_SIZE_BYTES)):
-            data = await directory.read_range(
-                partial_name, offset, min(CHUNK_SIZE_BYTES, file.size_bytes - offset)
-            )
-            digest = await self._run_in_worker(functools.partial(compute_chunk_digests, data))
-            if digest == file.get_chunk_digests(range(index, index + 1)):
+        missing, is_readable = set(indexes or range(file.chunk_count)), True
+        stored_count = count_chunks(directory.get_size_bytes(partial_name) or 0)
+        for index in sorted(missing.intersection(range(stored_count))):
+            offsets = file.locate_chunks(chunks := range(index, index + 1))
+            if (
+                data := await self._read_range(partial_name, offsets.start, offsets.stop - offsets.start)
+            ) is None:
+                is_readable = False
+            elif await self._run_in_worker(
+                functools.partial(compute_chunk_digests, data)
+            ) == file.get_chunk_digests(chunks):
                 missing.remove(index)
+        self._record_readability(file, is_readable=is_readable)
         return missing
 
     async def _complete_file(self, file: PayloadFile) -> set[int]:
@@ -261,6 +313,9 @@ class PayloadStore:
         digest = await self._compute_digest(partial_name, file.size_bytes)
         if digest != file.sha256 and (missing := await self._scan_partial_file(file)):
             return missing
+        self._record_readability(file, is_readable=digest is not None)
+        if digest is None:
+            raise self._build_read_error(file)
         file.verify_digest(digest)
         self._unsynced_names.add(name)
         self._directory.rename_file(partial_name, name)
@@ -268,10 +323,34 @@ class PayloadStore:
         self._unsynced_names.remove(name)
         return set()
 
-    async def _compute_digest(self, stored_name: str, size_bytes: int) -> str:
+    async def _compute_digest(self, stored_name: str, size_bytes: int) -> str | None:
+        """Return None after a read error."""
         digest = hashlib.sha256()
         for offset in range(0, size_bytes, _BLOCK_SIZE_BYTES):
             block_size_bytes = min(_BLOCK_SIZE_BYTES, size_bytes - offset)
-            block = await self._directory.read_range(stored_name, offset, block_size_bytes)
+            if (block := await self._read_range(stored_name, offset, block_size_bytes)) is None:
+                return None
             await self._run_in_worker(functools.partial(digest.update, block))
         return digest.hexdigest()
+
+    async def _read_range(self, stored_name: str, offset: int, size_bytes: int) -> bytes | None:
+        """Return None if a page is unreadable."""
+        try:
+            return await self._directory.read_range(stored_name, offset, size_bytes)
+        except OSError as error:
+            if error.errno != errno.EIO:
+                raise
+            return None
+
+    def _record_readability(self, file: PayloadFile, *, is_readable: bool) -> None:
+        if is_readable:
+            self._unreadable_files.pop(file.name, None)
+        elif file.name not in self._unreadable_files:
+            self._unreadable_files[file.name] = file
+            logger.warning("this replica needs another copy, because %s", self._build_read_error(file))
+
+    def _build_read_error(self, file: PayloadFile) -> UnreadableFileError:
+        return UnreadableFileError(
+            f"{UnreadableFileError.TEXT} {self.directory_name}/{file.name}{PARTIAL_SUFFIX}; if that lasts "
+            "and no other copy exists, delete the file, which gives up its payload"
+        )

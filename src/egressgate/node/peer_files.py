@@ -1,15 +1,16 @@
 """Copies payload files between the members of a replica group, for replication and repair."""
 
 import asyncio
+import contextlib
 import functools
 import weakref
-from collections.abc import Callable, Sequence
+from collections.abc import Awaitable, Callable, Sequence
 
 import msgspec
 
 from egressgate.errors import FormatError, NotFoundError, UnavailableError, VerificationError
 from egressgate.ledger.payload_file import PayloadFile
-from egressgate.node.payload_store import PayloadStore
+from egressgate.node.payload_store import PayloadStore, UnreadableFileError
 from egressgate.transport.call_history import ChunkLatency
 from egressgate.transport.chunk_transfer import download_chunks, require_chunk_count
 from egressgate.transport.interfaces import PeerNetwork
@@ -27,8 +28,28 @@ class PeerChunksRequest(msgspec.Struct, frozen=True, array_like=True, tag="chunk
     end: int
 
 
+async def download_missing_chunks(
+    store: PayloadStore,
+    file: PayloadFile,
+    copy_range: Callable[[range], Awaitable[None]],
+    window: TransferWindow | None = None,
+) -> None:
+    """Raise `NotFoundError` only if `copy_range` raises it for the first chunk that `store` still lacks.
+
+    Several sources that fail without progress therefore all lack the same chunk.
+    """
+    while missing := await store.list_missing_chunks(file):
+        with contextlib.suppress(NotFoundError, UnreadableFileError):
+            await download_chunks(file, copy_range, MAX_CALL_SECONDS, missing, fails_fast=True, window=window)
+            return
+        for index in (await store.list_missing_chunks(file))[:1]:
+            await copy_range(range(index, index + 1))
+        if await store.list_missing_chunks(file) == missing:
+            raise UnavailableError(f"payload {file.sha256} was damaged while it was copied")
+
+
 class PeerFiles:
-    """`find_store` returns the store that has a `directory_name`, if this member has one."""
+    """`find_store` returns the store of a `directory_name`, or None if no member can have that directory."""
 
     def __init__(self, peers: PeerNetwork, find_store: Callable[[str], PayloadStore | None]) -> None:
         self.served_range_count = 0
@@ -45,29 +66,28 @@ class PeerFiles:
         """Copy the chunks that `store` lacks, from `member_ids` in that order of preference.
 
         Return True once `file` is durable, and False if every member has answered that it lacks some chunk.
-        Raise `UnavailableError` if a member that may have that chunk has not answered.
+        Raise `UnavailableError` if a member that may have that chunk has not answered, or else
+        `UnreadableFileError` if a disk, which may be that of `store`, cannot read its copy.
         """
+        copy_range = functools.partial(self._copy_range, store, file, list(member_ids))
         async with self._locks.setdefault((store.directory_name, file), asyncio.Lock()):
-            return await self._fetch_missing_chunks(store, file, member_ids)
-
-    async def _fetch_missing_chunks(
-        self, store: PayloadStore, file: PayloadFile, member_ids: Sequence[int]
-    ) -> bool:
-        if missing := await store.list_missing_chunks(file):
-            copy_range = functools.partial(self._copy_range, store, file, list(member_ids))
             try:
-                await download_chunks(
-                    file, copy_range, MAX_CALL_SECONDS, missing, fails_fast=True, window=TransferWindow()
-                )
+                await download_missing_chunks(store, file, copy_range, TransferWindow())
             except NotFoundError:
+                store.require_readable(file)
                 return store.has_file(file)
-            except VerificationError as error:
-                raise UnavailableError(
-                    f"a member's copy of payload {file.sha256} is invalid: {error}"
-                ) from error
-            if not store.has_file(file):
+            if not store.has_file(file) and file.name not in store.erased_names:
+                store.require_readable(file)
                 raise UnavailableError(f"payload {file.sha256} was damaged while it was copied")
         return True
+
+    async def fetch_chunks(
+        self, store: PayloadStore, file: PayloadFile, member_ids: Sequence[int], chunks: range
+    ) -> None:
+        """Copy those of `chunks` that `store` lacks, or raise `NotFoundError` if every member lacks one."""
+        for index in await store.list_missing_chunks(file):
+            if index in chunks:
+                await self._copy_range(store, file, list(member_ids), range(index, index + 1))
 
     async def _handle_call(self, sender_id: int, data: bytes) -> bytes:
         try:
@@ -77,7 +97,7 @@ class PeerFiles:
         return await self.serve_chunks(sender_id, request)
 
     async def serve_chunks(self, _sender_id: int, request: PeerChunksRequest) -> bytes:
-        """Return the requested chunks, or nothing if this member lacks one of them."""
+        """Return the requested chunks, or nothing if this member has looked for them and lacks one."""
         store = self._find_store(request.directory_name)
         try:
             data = await store.read_chunks(request.file, range(request.start, request.end)) if store else b""
@@ -92,8 +112,19 @@ class PeerFiles:
         request = msgspec.msgpack.encode(
             PeerChunksRequest(store.directory_name, file, chunks.start, chunks.stop)
         )
-        if data := await self._fetch_first_copy(request, member_ids):
-            await store.write_chunks(file, chunks.start, require_chunk_count(chunks, data))
+        try:
+            data = await self._fetch_first_copy(request, member_ids)
+        except UnreadableFileError:
+            if len(chunks) == 1:
+                raise
+            data = b""
+        if data:
+            try:
+                await store.write_chunks(file, chunks.start, require_chunk_count(chunks, data))
+            except VerificationError as error:
+                raise UnavailableError(
+                    f"a member's copy of payload {file.sha256} is invalid: {error}"
+                ) from error
         elif len(chunks) == 1:
             raise NotFoundError(f"no member has chunk {chunks.start} of payload {file.sha256}")
         else:  # Each member may lack a different chunk of the range.
@@ -103,7 +134,7 @@ class PeerFiles:
     async def _fetch_first_copy(self, request: bytes, member_ids: list[int]) -> bytes:
         """Ask the next member when one lacks the chunks, fails or is overdue. The supplier becomes first."""
         loop = asyncio.get_running_loop()
-        unasked_ids, failure = member_ids.copy(), None
+        unasked_ids, failures = member_ids.copy(), []
         calls: dict[asyncio.Task[bytes | UnavailableError], tuple[int, float]] = {}
         try:
             while unasked_ids or calls:
@@ -115,7 +146,7 @@ class PeerFiles:
                 for call in [call for call in calls if call.done()]:
                     member_id, start_time = calls.pop(call)
                     if isinstance(outcome := call.result(), UnavailableError):
-                        failure = outcome
+                        failures.append(outcome)
                     elif outcome:
                         self._latency.record_reply(loop.time() - start_time, loop.time())
                         member_ids.insert(0, member_ids.pop(member_ids.index(member_id)))
@@ -123,12 +154,12 @@ class PeerFiles:
         finally:
             for call in calls:
                 call.cancel()
-        if failure is not None:
-            raise failure
+        if failures:  # A member that has not answered may have a readable copy.
+            raise min(failures, key=lambda error: isinstance(error, UnreadableFileError))
         return b""
 
     async def _call_member(self, member_id: int, request: bytes) -> bytes | UnavailableError:
         try:
             return await self._peers.call_bulk(member_id, request, REQUEST_TIMEOUT_SECONDS)
         except UnavailableError as error:
-            return error
+            return UnreadableFileError(str(error)) if UnreadableFileError.TEXT in str(error) else error

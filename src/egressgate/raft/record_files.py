@@ -2,7 +2,8 @@
 
 A member appends an entry only once it has the entry's files, so every acknowledgement covers them. A file
 that goes missing later is damage. As with a damaged entry, the member goes on without a file only when every
-other member has answered that it has no copy.
+other member has answered that it has no readable copy. Waiting for an unreadable one would stop the group,
+and would not make it safer. Its copy is retried in the background, and its loss is not logged.
 """
 
 import asyncio
@@ -10,7 +11,7 @@ from collections.abc import Iterable, Sequence
 from typing import Protocol
 
 from egressgate.ledger.payload_file import PayloadFile
-from egressgate.node.payload_store import PayloadStore
+from egressgate.node.payload_store import PayloadStore, UnreadableFileError
 from egressgate.node.peer_files import PeerFiles
 from egressgate.storage.entries import EntryKind, RaftEntry
 from egressgate.storage.log_window import LogWindow
@@ -28,7 +29,7 @@ class FileIndex(Protocol):
 
 class RecordFiles:
     def __init__(self, payloads: PayloadStore, peer_files: PeerFiles, index: FileIndex) -> None:
-        self.absent_files: set[PayloadFile] = set()  # No member had them when this process asked.
+        self.absent_files: set[PayloadFile] = set()  # No member could read them when this process asked.
         self._payloads = payloads
         self._peer_files = peer_files
         self._index = index
@@ -45,7 +46,7 @@ class RecordFiles:
         )
 
     async def fetch_files(self, files: Sequence[PayloadFile], member_ids: Sequence[int]) -> list[PayloadFile]:
-        """Copy `files` from other members. Return those that none has, or raise `UnavailableError`."""
+        """Copy `files` from other members. Return those that none can read, or raise `UnavailableError`."""
         absent_files = []
         for start in range(0, len(files), CONCURRENT_FILE_COUNT):
             batch = files[start : start + CONCURRENT_FILE_COUNT]
@@ -53,10 +54,10 @@ class RecordFiles:
             for file, outcome in zip(
                 batch, await asyncio.gather(*fetches, return_exceptions=True), strict=True
             ):
-                if isinstance(outcome, BaseException):
-                    raise outcome
-                if not outcome:
+                if outcome is False or isinstance(outcome, UnreadableFileError):
                     absent_files.append(file)
+                elif isinstance(outcome, BaseException):
+                    raise outcome
         return absent_files
 
     def _select_missing(self, files: Iterable[PayloadFile]) -> list[PayloadFile]:

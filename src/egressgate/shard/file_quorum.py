@@ -14,6 +14,7 @@ from egressgate.errors import EgressGateError, UnavailableError
 from egressgate.node.peer_files import PeerFiles
 from egressgate.node.waiting import ChangeSignal, Spawn, open_task_scope
 from egressgate.shard.file_forwarding import ChunkForwarder
+from egressgate.shard.mirror_files import Position
 from egressgate.shard.peer_messages import FILES_FEATURE, FilesAnswer, FilesOffer, Refusal
 from egressgate.shard.peers import Peer
 from egressgate.shard.quorum import CONFIRM_TIMEOUT_SECONDS, Quorum
@@ -52,6 +53,9 @@ class FileQuorum:
         self.changes = ChangeSignal()  # Signals each stored file, each answer and the end of each copy.
         self.copy_sources: dict[str, list[Peer]] = {}  # By key, while copies run.
         self.started_copy_count = 0
+        self.refused_copy_count = (
+            0  # Of those, the ones that ended at a file for which this replica has no space.
+        )
         self.forwarder = forwarder
         self._quorum = quorum
         self._store = quorum.store
@@ -222,13 +226,20 @@ class FileQuorum:
                 for row in files.list_missing_rows(key, mirror.generation):
                     for file in row.files if row.leaf_index < ends[mirror.origin] else ():
                         async with self._copy_slots:
-                            self._quota.reserve_copy(key, (mirror.generation, row.leaf_index))
+                            self._reserve_copy(key, (mirror.generation, row.leaf_index))
                             await self._peer_files.fetch_file(files.open_store(key), file, [peer.member_id])
                         self.record_arrival(key, mirror.generation, row.leaf_index)
         self.copy_sources[key].remove(peer)
         if not self.copy_sources[key]:
             del self.copy_sources[key]
         self._record_change()
+
+    def _reserve_copy(self, key: str, position: Position) -> None:
+        try:
+            self._quota.reserve_copy(key, position)
+        except UnavailableError:
+            self.refused_copy_count += 1
+            raise
 
     def _record_change(self) -> None:
         self._change_count += 1

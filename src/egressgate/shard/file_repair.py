@@ -6,6 +6,7 @@ import random
 from collections.abc import Callable, Iterator
 
 from egressgate.errors import EgressGateError, NotFoundError, UnavailableError
+from egressgate.node.payload_store import UnreadableFileError
 from egressgate.node.peer_files import PeerFiles
 from egressgate.node.waiting import Spawn
 from egressgate.shard.file_forwarding import ForwardedChunks
@@ -29,44 +30,59 @@ class ShardFileRepairer:
         self._file_quorum = file_quorum
         self._peer_files = peer_files
         self._spawn = spawn
-        # The result of each is that of `PeerFiles.fetch_file`, or None if a member has not answered.
-        self._searches: dict[LoggedFile, asyncio.Future[bool | None]] = {}
+        self._searches: dict[LoggedFile, asyncio.Future[bool]] = {}  # See `_search_peers`.
 
-    async def repair_files(self) -> bool:
-        """Start the copies of the files that peers have. Return whether none is left to copy."""
-        started_count = self._file_quorum.started_copy_count
+    async def repair_files(self, *, is_refill: bool) -> bool:
+        """Start the copies of the files that peers have. Return whether answers show that none is left.
+
+        A refill, which follows an unverified start, needs every peer's answer and every file. Otherwise a
+        stopped peer or a full disk must not keep this replica from serving.
+        """
+        copies, group, answered_peers = self._file_quorum, self._quorum.group, []
+
+        def count_copies() -> int:
+            return copies.started_copy_count - (0 if is_refill else copies.refused_copy_count)
+
+        async def exchange_with_peer(peer: Peer) -> None:
+            with contextlib.suppress(EgressGateError):
+                if await self._exchange_differences(peer):
+                    answered_peers.append(peer)
+
+        earlier_count = count_copies()
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(CONFIRM_TIMEOUT_SECONDS):
-                await asyncio.gather(*map(self._exchange_differences, self._quorum.group.peers.values()))
-        return not self._file_quorum.copy_sources and started_count == self._file_quorum.started_copy_count
+                await asyncio.gather(*map(exchange_with_peer, group.peers.values()))
+        has_answers = len(answered_peers) >= (len(group.peers) if is_refill else group.majority - 1)
+        return has_answers and not copies.copy_sources and count_copies() <= earlier_count
 
-    async def _exchange_differences(self, peer: Peer) -> None:
-        """Skip the files that `peer` lacks too. In a burst, those are of most sites."""
-        if self._files.list_incomplete_keys() and (
-            peer.feature_names is None or FILES_FEATURE in peer.feature_names
-        ):
-            with contextlib.suppress(EgressGateError):
-                reply: MissingFiles = await peer.call(MissingFilesRequest())
-                self._quorum.log.require_loaded()
-                exchanges = [
-                    self._file_quorum.exchange_sizes(peer, self._quorum.store.get_snapshot(key))
-                    for key, indexes in self._files.find_first_missing_indexes().items()
-                    if indexes != reply.first_indexes.get(key)
-                ]
-                await asyncio.gather(*exchanges)
+    async def _exchange_differences(self, peer: Peer) -> bool:
+        """Return whether `peer` answered every offer. Skip the files that it lacks too, as in a burst."""
+        lacks_feature = peer.feature_names is not None and FILES_FEATURE not in peer.feature_names
+        if lacks_feature or not self._files.list_incomplete_keys():
+            return True
+        self._quorum.log.require_loaded()
+        reply: MissingFiles = await peer.call(MissingFilesRequest())
+        self._quorum.log.require_loaded()
+        exchanges = [
+            self._file_quorum.exchange_sizes(peer, self._quorum.store.get_snapshot(key))
+            for key, indexes in self._files.find_first_missing_indexes().items()
+            if indexes != reply.first_indexes.get(key)
+        ]
+        return None not in await asyncio.gather(*exchanges)
 
     def is_caught_up(self) -> bool:
         return self._has_copied_files or not self._files.keys
 
     async def repair_forever(self, has_all_entries: Callable[[], bool]) -> None:
         """Run for one incarnation."""
-        self._has_copied_files = False
+        self._has_copied_files, is_refill = False, not has_all_entries()
         while True:
             had_all_entries = has_all_entries()
-            self._has_copied_files |= await self.repair_files() and had_all_entries
+            self._has_copied_files |= await self.repair_files(is_refill=is_refill) and had_all_entries
             with contextlib.suppress(EgressGateError):
+                await self._files.recheck_unreadable_files()
                 self._quorum.log.require_loaded()
-                await self._files.delete_unneeded_files()
+                await self._files.delete_unneeded_files(self._quorum.log.require_loaded)
             await asyncio.sleep(REPAIR_INTERVAL_SECONDS if self.is_caught_up() else URGENT_INTERVAL_SECONDS)
 
     async def scrub_forever(self, random_source: random.Random) -> None:
@@ -83,7 +99,8 @@ class ShardFileRepairer:
         files = [file for mirror in mirrors for row in self._files.iterate_rows(mirror) for file in row.files]
         self._files.schedule_check(key)  # It finds the deleted files, and `check_file` reports damaged ones.
         for file in random_source.sample(files, len(files)):
-            await self._files.open_store(key).check_file(file)
+            if not await self._files.open_store(key).check_file(file):
+                await self._files.recheck_partial_file(key, file)
             await asyncio.sleep(max(REPAIR_INTERVAL_SECONDS, file.size_bytes / SCRUB_BYTES_PER_SECOND))
 
     async def accept_upload(self, logged: LoggedFile, start: int, data: bytes) -> list[int]:
@@ -126,27 +143,36 @@ class ShardFileRepairer:
         if logged.is_erased:
             return b""
         store = self._files.open_store(logged.key)
-        with contextlib.suppress(NotFoundError):
+        with contextlib.suppress(NotFoundError, UnreadableFileError):
             return await store.read_chunks(logged.file, chunks)
         self._files.schedule_check(logged.key)
-        is_found = await self._search_peers(logged)
+        is_search_final = await self._search_peers(logged)
         try:
             return await store.read_chunks(logged.file, chunks)
-        except NotFoundError as error:
-            if is_found is False:
-                return b""
-            raise UnavailableError(f"{error}, and is asking the other replicas") from error
+        except (NotFoundError, UnreadableFileError) as error:
+            if not is_search_final:
+                raise UnavailableError(f"{error}, and is asking the other replicas") from error
+        # The search ends at the first chunk that no replica can read, which may precede `chunks`.
+        try:
+            await self._peer_files.fetch_chunks(store, logged.file, list(self._quorum.group.peers), chunks)
+        except NotFoundError:
+            store.require_readable(logged.file)
+            return b""
+        return await store.read_chunks(logged.file, chunks)
 
-    async def _search_peers(self, logged: LoggedFile) -> bool | None:
-        """Collect chunks from all peers, also from partial files. The search may outlast the call."""
+    async def _search_peers(self, logged: LoggedFile) -> bool:
+        """Collect chunks from all peers, also from partial files. The search may outlast the call.
+
+        Return whether it has ended with the whole file, or with an answer from every peer.
+        """
         if (search := self._searches.get(logged)) is None:
             search = self._searches[logged] = asyncio.get_running_loop().create_future()
             self._spawn(self._run_search(logged))
         await asyncio.wait([search], timeout=COPY_WAIT_SECONDS)
-        return search.result() if search.done() else None
+        return search.done() and search.result()
 
     async def _run_search(self, logged: LoggedFile) -> None:
-        store, is_found = self._files.open_store(logged.key), None
+        store, is_final = self._files.open_store(logged.key), False
         # The wait for a silent peer would delay every other copy of the file.
         peers = self._quorum.group.peers
         member_ids = [member_id for member_id, peer in peers.items() if peer not in self._quorum.silent_peers]
@@ -154,10 +180,12 @@ class ShardFileRepairer:
             position = (logged.generation, logged.leaf_index)
             if not (self._files.is_reserved(logged.key, position) or self._files.has_space(logged.file)):
                 raise UnavailableError(f"the disk has no space for payload {logged.file.sha256}")
-            is_stored = await self._peer_files.fetch_file(store, logged.file, member_ids)
-            is_found = is_stored if is_stored or len(member_ids) == len(peers) else None
+            is_stored = False
+            with contextlib.suppress(UnreadableFileError):
+                is_stored = await self._peer_files.fetch_file(store, logged.file, member_ids)
+            is_final = is_stored or len(member_ids) == len(peers)
         self._file_quorum.record_arrival(logged.key, logged.generation, logged.leaf_index)
-        self._searches.pop(logged).set_result(is_found)
+        self._searches.pop(logged).set_result(is_final)
 
 
 @contextlib.contextmanager

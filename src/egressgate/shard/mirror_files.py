@@ -4,9 +4,11 @@ Each log has its own directory, so no site can name another's file. The marker d
 are checked after each load.
 """
 
+import contextlib
 import datetime
 import functools
 import hashlib
+import re
 import sqlite3
 from collections.abc import Callable, Iterator
 
@@ -14,13 +16,14 @@ import msgspec
 
 from egressgate.ledger.payload_file import PayloadFile
 from egressgate.node.environment import Environment
-from egressgate.node.payload_store import PayloadStore, WriteFailure
+from egressgate.node.payload_store import PayloadStore, UnreadableFileError, WriteFailure
 from egressgate.shard.erasure_index import ErasureIndex
 from egressgate.shard.segments import Mirror
 from egressgate.shard.snapshot import Snapshot
 from egressgate.storage.tables import ScheduleRebuild, Table
 
 _PAGE_ROW_COUNT = 256
+_DIRECTORY_PATTERN = re.compile("payloads-[0-9a-f]{32}")
 
 Position = tuple[int, int]  # The generation and the index of a leaf.
 
@@ -35,6 +38,16 @@ class FileRow(msgspec.Struct, frozen=True, array_like=True):
         return sum(file.size_bytes for file in self.files)
 
 
+class PayloadStores:
+    """By directory name. It needs no derived state, which lacks sites in a replay or after damage."""
+
+    def __init__(self, environment: Environment, write_failure: WriteFailure) -> None:
+        self.open_store = functools.cache(lambda name: PayloadStore(environment, name, write_failure))
+
+    def get(self, directory_name: str) -> PayloadStore | None:
+        return self.open_store(directory_name) if _DIRECTORY_PATTERN.fullmatch(directory_name) else None
+
+
 class MirrorFiles:
     def __init__(
         self,
@@ -46,7 +59,8 @@ class MirrorFiles:
         self._get_snapshot = get_snapshot
         self._schedule_rebuild = schedule_rebuild
         self.write_failure = WriteFailure()
-        self.stores: dict[str, PayloadStore] = {}  # By directory name.
+        self.stores = PayloadStores(environment, self.write_failure)
+        self._stores_by_key: dict[str, PayloadStore] = {}
         self.keys: dict[str, None] = {}  # Those that have files.
         # By key: the leaves that lack a needed file. No value is empty.
         self._missing: dict[str, dict[Position, FileRow]] = {}
@@ -55,22 +69,33 @@ class MirrorFiles:
             str, dict[Position, int]
         ] = {}  # Each size lasts while its leaf lacks a file.
         self._reserved_bytes = 0
-        self._unneeded_names: dict[str, set[str]] = {}  # By key: the files to delete.
+        self._unneeded_files: dict[str, set[PayloadFile]] = {}  # By key: the files to delete.
         self._unchecked_keys: dict[str, None] = {}
 
     def load_state(self, database: sqlite3.Connection, erasures: ErasureIndex) -> None:
         self._erasures = erasures
         self.table: Table[FileRow] = Table(database, self._schedule_rebuild, "files", FileRow)  # By log ID.
         self.keys, self._missing, self._unchecked_keys = {}, {}, {}
-        self._charged_bytes, self._unneeded_names = {}, {}
+        self._charged_bytes, self._unneeded_files = {}, {}
         self._reservations, self._reserved_bytes = {}, 0
 
     def open_store(self, key: str) -> PayloadStore:
-        name = f"payloads-{hashlib.sha256(key.encode()).hexdigest()[:32]}"
-        if name not in self.stores:
-            self.stores[name] = PayloadStore(self._environment, name, self.write_failure)
-            self.stores[name].on_damage = functools.partial(self._handle_damage, key)
-        return self.stores[name]
+        if key not in self._stores_by_key:
+            store = self.stores.open_store(f"payloads-{hashlib.sha256(key.encode()).hexdigest()[:32]}")
+            store.on_damage = functools.partial(self._handle_damage, key)
+            self._stores_by_key[key] = store
+        return self._stores_by_key[key]
+
+    async def recheck_unreadable_files(self) -> None:
+        for key, store in list(self._stores_by_key.items()):
+            for file in store.list_unreadable_files():
+                await self.recheck_partial_file(key, file)
+
+    async def recheck_partial_file(self, key: str, file: PayloadFile) -> None:
+        """A read error makes an intact file partial, and no other replica may have a copy."""
+        with contextlib.suppress(UnreadableFileError):
+            if await self.open_store(key).recheck_partial_file(file):
+                self.schedule_check(key)
 
     def schedule_check(self, key: str) -> None:
         """Look for every file of `key` again before the next answer about it."""
@@ -157,23 +182,34 @@ class MirrorFiles:
         """Return the size of the files that this replica has begun to store."""
         return self._reserved_bytes
 
-    async def delete_unneeded_files(self) -> None:
-        """Delete the partial files of lost payloads. One that a transfer names stays until a later call."""
-        for key in list(self._unneeded_names):
+    async def delete_unneeded_files(self, require_loaded: Callable[[], None]) -> None:
+        """Delete the partial files of lost payloads. One that is unreadable or in a transfer stays."""
+        for key in list(self._unneeded_files):
             self._check_key(key)
-            store, names = self.open_store(key), self._unneeded_names.pop(key, set())
-            if names := names.intersection(store.list_names()):
-                # Two leaves can name the same file.
-                snapshot = self._get_snapshot(key)
-                self._unneeded_names[key] = names = names - {
-                    file.name
-                    for mirror in snapshot.mirrors
-                    for row in self.iterate_rows(mirror)
-                    if snapshot.is_file_needed(mirror.generation, row.leaf_index)
-                    for file in row.files
-                }
-                if await store.delete_files(sorted(names)):
-                    return  # The state may have been unloaded meanwhile.
+            store = self.open_store(key)
+            names = set(store.list_names())
+            files = {file for file in self._unneeded_files.pop(key, ()) if file.name in names}
+            if not files:
+                continue
+            self._unneeded_files[key] = files
+            for file in sorted(files, key=lambda file: file.name):
+                await self.recheck_partial_file(key, file)
+            require_loaded()
+            if key in self._unchecked_keys or self._unneeded_files.get(key) is not files:
+                continue
+            # Two leaves can name the same file.
+            snapshot = self._get_snapshot(key)
+            files -= {
+                file
+                for mirror in snapshot.mirrors
+                for row in self.iterate_rows(mirror)
+                if snapshot.is_file_needed(mirror.generation, row.leaf_index)
+                for file in row.files
+            }
+            await store.delete_files(
+                sorted(file.name for file in files.difference(store.list_unreadable_files()))
+            )
+            require_loaded()
 
     async def delete_erased_files(self, key: str) -> None:
         """Delete all but the files of retained releases, so also those of a dropped branch.
@@ -202,7 +238,7 @@ class MirrorFiles:
 
     def _check_key(self, key: str) -> None:
         if key in self._unchecked_keys:
-            for index in (self._missing, self._charged_bytes, self._unneeded_names):
+            for index in (self._missing, self._charged_bytes, self._unneeded_files):
                 index.pop(key, None)
             for mirror in self._get_snapshot(key).mirrors:
                 for row in self.iterate_rows(mirror):
@@ -222,7 +258,7 @@ class MirrorFiles:
         self.open_store(key).erased_names.difference_update(file.name for file in row.files)
         if not all(map(self.open_store(key).has_file, row.files)):
             if not self._get_snapshot(key).is_file_needed(generation, row.leaf_index):
-                self._unneeded_names.setdefault(key, set()).update(file.name for file in row.files)
+                self._unneeded_files.setdefault(key, set()).update(row.files)
                 return
             self._missing.setdefault(key, {})[generation, row.leaf_index] = row
         self._charged_bytes[key] = self._charged_bytes.get(key, 0) + row.size_bytes

@@ -17,7 +17,7 @@ from egressgate.signedlog.member_calls import CallDispatcher
 from egressgate.transport.timing import MIN_OVERDUE_SECONDS, PEER_TIMEOUT_SECONDS
 
 _COMPLETE_REPLY = b"complete"
-_ABSENT_REPLY = b"absent"  # Every member has answered that it lacks a chunk.
+_ABSENT_REPLY = b"absent"  # Every member has answered that it lacks a chunk, or cannot read it.
 
 
 class _PrefetchRequest(msgspec.Struct, frozen=True, array_like=True, tag="prefetch/1"):

@@ -12,13 +12,13 @@ from egressgate.errors import (
 )
 from egressgate.ledger.log_state import format_roster_key
 from egressgate.ledger.roster import Mirror
+from egressgate.node.peer_files import download_missing_chunks
 from egressgate.signedlog.file_index import LeafFiles
 from egressgate.signedlog.file_repair import FileRepairer
 from egressgate.signedlog.mirror_link import list_move_epochs
 from egressgate.signedlog.outbound import get_mirror
 from egressgate.signedlog.replica import LogReplica
-from egressgate.transport.chunk_transfer import download_chunks, require_chunk_count
-from egressgate.transport.timing import MAX_CALL_SECONDS
+from egressgate.transport.chunk_transfer import require_chunk_count
 
 # By the key of a former shard that the owner has skipped in a recovery.
 # Its value is the newest roster's epoch at that time, in decimal.
@@ -45,7 +45,7 @@ class FileSearch:
             try:
                 is_found = await self._copy_from_any_source(leaf)
             except EgressGateError as error:
-                failures[position] = str(error)
+                failures[position] = f"member {self._replica.node.member_id} is searching for it: {error}"
                 raise
             failures.pop(position, None)
             if not is_found:
@@ -56,13 +56,17 @@ class FileSearch:
     async def _copy_from_any_source(self, leaf: LeafFiles) -> bool:
         """Return False if every source has answered or is skipped, and a file is still incomplete."""
         store = self._store
-        is_witnessed = leaf.leaf_index < store.get_head(leaf.generation).witnessed_size
-        if not is_witnessed and leaf.generation == store.generation:
+        # The model log's mirror gets a leaf before the witnesses do.
+        is_mirrored = (
+            leaf.leaf_index < store.get_head(leaf.generation).witnessed_size
+            or store.state.chain.enrolment.is_model_log
+        )
+        if not is_mirrored and leaf.generation == store.generation:
             raise UnavailableError(f"entry {leaf.leaf_index} is not witnessed yet")
         is_found = True
         for file_index, file in enumerate(leaf.files):
             missing, errors = await self._payloads.list_missing_chunks(file), []
-            for mirror in [None, *(self._list_mirrors(leaf) if is_witnessed else ())]:
+            for mirror in [None, *(self._list_mirrors(leaf) if is_mirrored else ())]:
                 try:
                     await (
                         self._copy_from_mirror(mirror, leaf, file_index)
@@ -77,6 +81,7 @@ class FileSearch:
             if remaining := await self._payloads.list_missing_chunks(file):
                 if errors:
                     raise errors[0]
+                self._payloads.require_readable(file)
                 if remaining != missing or leaf not in store.files.leaves:  # Another pass may complete it.
                     raise UnavailableError(f"{len(remaining)} chunks of entry {leaf.leaf_index} remain")
                 is_found = False  # The leaf's other files are still copied.
@@ -113,6 +118,5 @@ class FileSearch:
             )
             await self._payloads.write_chunks(file, chunks.start, require_chunk_count(chunks, data))
 
-        if missing := await self._payloads.list_missing_chunks(file):
-            with contextlib.suppress(NotFoundError):
-                await download_chunks(file, copy_range, MAX_CALL_SECONDS, missing, fails_fast=True)
+        with contextlib.suppress(NotFoundError):
+            await download_missing_chunks(self._payloads, file, copy_range)

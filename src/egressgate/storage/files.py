@@ -41,6 +41,17 @@ def read_bounded_text(path: Path, kind: str) -> str:
     return io.TextIOWrapper(io.BytesIO(read_bounded_file(path, kind)), "utf-8-sig").read()
 
 
+def read_descriptor_range(descriptor: int, offset: int, size_bytes: int) -> bytes:
+    """Like `os.pread`, but short only at the end of the file. An unreadable page raises `OSError`."""
+    data = os.pread(descriptor, size_bytes, offset)
+    # Linux ends a read before its first unreadable page, and only the next read reports the error.
+    while len(data) < size_bytes and (
+        part := os.pread(descriptor, size_bytes - len(data), offset + len(data))
+    ):
+        data += part
+    return data
+
+
 def read_checksummed_range(descriptor: int, offset: int, size_bytes: int) -> bytes:
     """Like `os.pread`, with zeros for each unreadable page, which the caller's checksums report as damage.
 

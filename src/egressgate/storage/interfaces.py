@@ -43,7 +43,7 @@ class Directory(Protocol):
         """Return None for an absent file. A name that an earlier process left is durable once reported."""
 
     async def read_range(self, name: str, offset: int, size_bytes: int) -> bytes:
-        """Like `File.read_with_zero_fill`. An absent file is empty."""
+        """Like `File.read`. An absent file is empty."""
 
     async def write_range(self, name: str, offset: int, data: bytes) -> None:
         """Write at any offset. It creates the file and the directory if they are absent."""

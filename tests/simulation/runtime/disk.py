@@ -152,7 +152,7 @@ class FakeDirectory:
         await asyncio.sleep(0)
         if self._prefix + name not in self._drive.files:
             return b""
-        return self._open_file(name).read_with_zero_fill(offset, size_bytes)
+        return self._open_file(name).read(offset, size_bytes)
 
     async def write_range(self, name: str, offset: int, data: bytes) -> None:
         await asyncio.sleep(0)

@@ -169,8 +169,11 @@ class SiteClients:
 
     async def resume_releases(self) -> None:
         """Take the next sequence number, so that no pause that is still in flight can be logged later."""
-        with contextlib.suppress(ConflictError):
-            await self.submit_action(Withdraw(queries=("unused",)), HEALED_TIMEOUT_SECONDS)
+        try:
+            with contextlib.suppress(ConflictError):
+                await self.submit_action(Withdraw(queries=("unused",)), HEALED_TIMEOUT_SECONDS)
+        except UnavailableError as error:  # A withdrawal waits for its delivery.
+            raise ViolationError("P7-undelivered", f"{self.site.name} after healing: {error}") from error
         if (await self.fetch_ledger(HEALED_TIMEOUT_SECONDS)).is_paused:
             for action in (Pause(), Resume()):  # The pause replaces any stop, or waits for its entry.
                 await self.submit_action(action, HEALED_TIMEOUT_SECONDS)
