@@ -15,10 +15,8 @@ from egressgate.api.policy_version import PolicyVersion
 from egressgate.errors import (
     ConflictError,
     EgressGateError,
-    ExhaustedError,
     InputError,
     UnavailableError,
-    VerificationError,
 )
 from egressgate.gate.noise_supply import NoiseSupply
 from egressgate.gate.pending_stop import get_pending_stop
@@ -29,6 +27,7 @@ from egressgate.gate.stop import (
     repeat_lost_stop,
 )
 from egressgate.gate.withdrawals import WithdrawalIndex
+from egressgate.ledger.admission import admit_queries
 from egressgate.ledger.cadence import compute_first_window
 from egressgate.ledger.entries import ReleaseEntry
 from egressgate.ledger.formats import LogFeature
@@ -179,8 +178,8 @@ class Sequencer:
             submission.refusals = dict.fromkeys(queries, STOP_REFUSAL)
             return
         withdrawn = self._withdrawals.find_refusals(draft.state.plan, request.window, queries, time_seconds)
-        charges, refusals = _admit_queries(
-            draft, request, [each for each in queries if each not in withdrawn]
+        charges, refusals = admit_queries(
+            draft.state, request.window, [each for each in queries if each not in withdrawn], time_seconds
         )
         if submission.requires_new_window and request.window.toordinal() in draft.state.released_queries:
             charges, refusals = {}, refusals | dict.fromkeys(charges, _PARTIAL_WINDOW_REFUSAL)
@@ -268,26 +267,6 @@ def _list_new_queries(draft: Draft[SiteLedger], submission: _Submission) -> list
         raise InputError(f"window {request.window} is in the future: today is {today} (UTC)")
 
     return [query for query in queries if not ledger.is_released(request.window, query)]
-
-
-def _admit_queries(
-    draft: Draft[SiteLedger], request: ReleaseRequest, queries: list[str]
-) -> tuple[dict[str, Charge], dict[str, str]]:
-    """Return the charge of each query that the ledger admits after the earlier ones, and each refusal."""
-    with contextlib.suppress(VerificationError):  # Usually all are admitted, which one pass shows.
-        all_charges, _ = draft.state.verify_admissions(request.window, queries, draft.time_seconds)
-        return dict(zip(queries, all_charges, strict=True)), {}
-    ledger, time_seconds = draft.state.copy_state(), draft.time_seconds
-    charges: dict[str, Charge] = {}
-    refusals: dict[str, str] = {}
-    for index, query in enumerate(queries):
-        try:
-            charges[query] = ledger.charge_admission(request.window, query, time_seconds)
-        except ExhaustedError as error:  # The rest of the request's queries are refused too.
-            return charges, refusals | dict.fromkeys(queries[index:], str(error))
-        except VerificationError as error:
-            refusals[query] = str(error)
-    return charges, refusals
 
 
 def _build_entry(request: ReleaseRequest, query: str, charge: Charge, time_seconds: int) -> ReleaseEntry:

@@ -158,7 +158,7 @@ async def predict_refusals(log: GateLog, request: WithdrawnRequest) -> Withdrawn
     """Use a new index: without an agreed time, the leader's clock must not reach the one that admits."""
     await log.confirm_leadership()
     ledger, now_seconds = log.store.state, estimate_time(log)
-    plan = ledger.next_plan if ledger.next_plan and ledger.needs_period(now_seconds) else ledger.plan
+    plan = ledger.advance_time(now_seconds).plan
     refusals = WithdrawalIndex(log).find_refusals(plan, request.window, request.queries, now_seconds)
     return WithdrawnReply(refusals=refusals)
 

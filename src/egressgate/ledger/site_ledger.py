@@ -97,6 +97,16 @@ class SiteLedger(LogState, kw_only=True, dict=True):
         """The generation and the sequence number of the next command."""
         return self.chain.roster.generation, self.next_sequence
 
+    @property
+    def newest_budget(self) -> SetBudget | None:
+        """The budget of the next period."""
+        return self.next_budget or self.budget
+
+    @property
+    def newest_plan(self) -> bytes | None:
+        """The plan of the next period, which is the last one that the owner approved."""
+        return self.next_plan or self.plan
+
     @classmethod
     def list_files(cls, leaf: Leaf) -> list[PayloadFile]:
         if _FILE_FIELD not in leaf.entry:
@@ -233,9 +243,26 @@ class SiteLedger(LogState, kw_only=True, dict=True):
             raise ExhaustedError("payload-cap", detail)
         return charges, replace(period, rho_spent=period.rho_spent + rho, payload_size_bytes=size_bytes)
 
-    def verify_budget(self, budget: SetBudget) -> None:
-        """Raise unless `budget` covers the spend of the period in which it would take effect."""
-        self.copy_state()._set_budget(budget)
+    def advance_time(self, time_seconds: int) -> "SiteLedger":
+        """Return the state that a release at `time_seconds` meets, after any due period has opened."""
+        if self.period is None or not self.needs_period(time_seconds):
+            return self
+        ledger = self.copy_state()
+        ledger.period = self.build_next_period(time_seconds)
+        ledger._activate_pending_limits()
+        return ledger
+
+    def predict_budget(self, budget: SetBudget) -> "SiteLedger":
+        """Return the state after a command with `budget`, or raise if its cap is below the spend."""
+        ledger = self.copy_state()
+        ledger._set_budget(budget)
+        return ledger
+
+    def predict_plan(self, plan_bytes: bytes) -> "SiteLedger":
+        """Return the state after an approval of the plan, whether or not the log's format permits it."""
+        ledger = self.copy_state()
+        ledger._set_plan(plan_bytes)
+        return ledger
 
     def verify_lifetime_cap(self, cap: SetLifetimeCap) -> None:
         """Raise unless `cap` covers the spend so far. A successor may start with its cap used up."""
@@ -377,7 +404,7 @@ class SiteLedger(LogState, kw_only=True, dict=True):
 
     def build_next_period(self, time_seconds: int) -> Period:
         """Return the period that an entry at `time_seconds` opens, or raise if none is due."""
-        budget = self.next_budget or self.budget
+        budget = self.newest_budget
         if budget is None or not self.needs_period(time_seconds):
             raise VerificationError("period", f"entry {self.size} opens a period that is not due")
         if self.period is None and self.forfeit is not None:
@@ -417,9 +444,12 @@ class SiteLedger(LogState, kw_only=True, dict=True):
                 self.closed_through = max(self.closed_through, self.forfeit.closed_through)
                 self._raise_earlier_rho(compute_earlier_rho(self.forfeit, entry.time))
         else:
-            self.budget, self.next_budget = self.next_budget or self.budget, None
-            self.plan, self.next_plan = self.next_plan or self.plan, None
+            self._activate_pending_limits()
         self.period = period
+
+    def _activate_pending_limits(self) -> None:
+        self.budget, self.next_budget = self.newest_budget, None
+        self.plan, self.next_plan = self.newest_plan, None
 
     def _apply_stop(self, entry: StopEntry) -> None:
         self.require_feature(LogFeature.STOP_ENTRY)
@@ -526,9 +556,12 @@ class SiteLedger(LogState, kw_only=True, dict=True):
         self.budget, self.next_budget = budget, None
 
     def _approve_plan(self, plan_bytes: bytes) -> None:
-        if (plan := decode_plan(plan_bytes)).format_version > 1:
+        if decode_plan(plan_bytes).format_version > 1:
             self.require_feature(LogFeature.PLAN_VERSION_2)
-        privacy_unit = plan.privacy_unit
+        self._set_plan(plan_bytes)
+
+    def _set_plan(self, plan_bytes: bytes) -> None:
+        privacy_unit = decode_plan(plan_bytes).privacy_unit
         has_spend = self.period is not None and self.period.rho_spent > 0
         if has_spend and self.plan is not None and privacy_unit != decode_plan(self.plan).privacy_unit:
             self.next_plan = plan_bytes

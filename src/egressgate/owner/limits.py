@@ -89,7 +89,7 @@ def _list_actions(ledger: SiteLedger, change: LimitChange, time_seconds: int) ->
         try:  # No command is logged if a later one would be refused.
             ledger.verify_lifetime_cap(cap)
             if budget is not None and not ledger.needs_period(time_seconds):
-                ledger.verify_budget(budget)
+                ledger.predict_budget(budget)
         except VerificationError as error:
             raise RefusedError(error.detail) from error
         # An interruption leaves the stricter of the two lifetime caps.

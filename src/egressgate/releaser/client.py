@@ -47,7 +47,7 @@ from egressgate.releaser.config import ReleaserConfig
 from egressgate.releaser.reports import DECLINED_REASON, DryRunReport, Release, ReleaseReport
 from egressgate.releaser.results import Diagnostics, Totals
 from egressgate.releaser.sending.due_queries import encode_due_plan, list_cadence_warnings
-from egressgate.releaser.sending.estimates import advance_ledger, estimate_charges
+from egressgate.releaser.sending.estimates import estimate_charges
 from egressgate.releaser.sending.file_values import add_file_values
 from egressgate.releaser.sending.manual_days import (
     ManualAttempt,
@@ -431,7 +431,7 @@ class ReleaseClient:
             await self.fetch_plan(timeout_seconds)  # Only this request waits for a new or emptied gate.
             ledger = await self.fetch_ledger(timeout_seconds)
         time_seconds = max(ledger.time, int(read_time_seconds(self.config.clock_file)))
-        ledger = advance_ledger(ledger, time_seconds)
+        ledger = ledger.advance_time(time_seconds)
         encoded_plan = _require_plan(ledger.plan)
         query_names, totals = tuple(query_names), Totals({}, Diagnostics(0, 0, 0, {}))
         if (due_plan := encode_due_plan(encoded_plan, window, query_names)) is not None:

@@ -3,22 +3,13 @@
 import datetime
 from collections.abc import Container, Iterable, Mapping
 
-from msgspec.structs import replace
-
-from egressgate.errors import FutureWindowError, InputError, VerificationError
+from egressgate.errors import InputError
+from egressgate.ledger.admission import admit_queries
+from egressgate.ledger.period import convert_to_date
 from egressgate.ledger.site_ledger import SiteLedger
 from egressgate.privacy.accounting import get_grid_step
-from egressgate.privacy.plan import Query
+from egressgate.privacy.plan import Query, decode_plan
 from egressgate.releaser.reports import Estimate
-
-
-def advance_ledger(ledger: SiteLedger, time_seconds: int) -> SiteLedger:
-    """Return `ledger` as it will be once any period that is due at `time_seconds` has opened."""
-    budget = ledger.next_budget or ledger.budget
-    if budget is None or ledger.period is None or not ledger.needs_period(time_seconds):
-        return ledger
-    period = ledger.build_next_period(time_seconds)
-    return replace(ledger, budget=budget, plan=ledger.next_plan or ledger.plan, period=period)
 
 
 def estimate_charges(
@@ -33,21 +24,26 @@ def estimate_charges(
 
     `released_names` adds the releases of predecessor logs, which `ledger` lacks.
     """
-    ledger, estimates = ledger.copy_state(), []
-    for query in queries:
-        if query.name in released_names or ledger.is_released(window, query.name):
-            estimates.append(Estimate(query=query.name, status="duplicate"))
-            continue
-        if refusals and query.name in refusals:
-            estimates.append(Estimate(query=query.name, status="refused", reason=refusals[query.name]))
-            continue
-        try:
-            charge = ledger.charge_admission(window, query.name, time_seconds)
-        except FutureWindowError as error:
-            raise InputError(error.detail) from None
-        except VerificationError as error:
-            estimates.append(Estimate(query=query.name, status="refused", reason=str(error)))
-            continue
+    if window > (today := convert_to_date(time_seconds)):
+        raise InputError(f"window {window} is after today, {today} (UTC)")
+    queries_by_name, refusals = {query.name: query for query in queries}, refusals or {}
+    duplicates = {
+        name for name in queries_by_name if name in released_names or ledger.is_released(window, name)
+    }
+    plan_names = decode_plan(ledger.plan).queries_by_name if ledger.plan else {}
+    names = [
+        name
+        for name in plan_names | queries_by_name  # The gate admits them in plan order.
+        if name in queries_by_name and name not in duplicates and name not in refusals
+    ]
+    charges, ledger_refusals = admit_queries(ledger, window, names, time_seconds)
+
+    def build_estimate(name: str, query: Query) -> Estimate:
+        if name in duplicates:
+            return Estimate(query=name, status="duplicate")
+        if (charge := charges.get(name)) is None:
+            return Estimate(query=name, status="refused", reason=refusals.get(name) or ledger_refusals[name])
         sigma = charge.grid_sigma * get_grid_step(query)
-        estimates.append(Estimate(query=query.name, status="admissible", rho=charge.rho, sigma=sigma))
-    return estimates
+        return Estimate(query=name, status="admissible", rho=charge.rho, sigma=sigma)
+
+    return [build_estimate(name, query) for name, query in queries_by_name.items()]

@@ -30,7 +30,7 @@ from egressgate.releaser.config import ScheduleConfig
 from egressgate.releaser.options import DEFAULT_READ_OPTIONS, ReadOptions
 from egressgate.releaser.results import Diagnostics, Totals
 from egressgate.releaser.sending.due_queries import encode_due_plan, list_cadence_warnings, list_unread_tables
-from egressgate.releaser.sending.estimates import advance_ledger, estimate_charges
+from egressgate.releaser.sending.estimates import estimate_charges
 from egressgate.releaser.sending.past_days import (
     PastDayMonitor,
     has_no_due_query,
@@ -338,7 +338,7 @@ class Scheduler:
     ) -> list[_PreparedDay]:
         """Read the due days, oldest first, and count those that cannot be sent."""
         time_seconds = max(ledger.time, send_time_seconds)
-        ledger = advance_ledger(ledger, time_seconds).copy_state()  # Each prepared day is charged to it.
+        ledger = ledger.advance_time(time_seconds).copy_state()  # Each prepared day is charged to it.
         windows = self._list_windows(send_time_seconds, self._config.catch_up_days)
         self._withdrawn_windows.intersection_update(windows if ledger.plan == self._encoded_plan else ())
         self._encoded_plan = ledger.plan
@@ -421,9 +421,7 @@ class Scheduler:
         time_seconds = self._find_send_time(ledger.period.end)
         return window in self._list_windows(time_seconds, self._config.catch_up_days) and all(
             estimate.status != "refused"
-            for estimate in estimate_charges(
-                advance_ledger(ledger, time_seconds), queries, window, time_seconds
-            )
+            for estimate in estimate_charges(ledger.advance_time(time_seconds), queries, window, time_seconds)
         )
 
     async def _read_day(self, window: datetime.date, encoded_plan: bytes, marker: Marker) -> _PreparedDay:
