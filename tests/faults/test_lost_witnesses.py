@@ -10,6 +10,7 @@ from tests.history.events import decode_body, inflate_body
 from tests.history.recorder import read_lines_by_site
 from tests.load.clients import Batch
 from tests.support.cluster import SITE, wait_until
+from tests.support.forks import pass_mirror_check
 
 
 def deliver_then_restore(scenario: Scenario) -> Batch:
@@ -49,12 +50,12 @@ def test_gate_that_has_diverged_sends_no_second_copy(create_scenario: Callable[.
     cluster = scenario.cluster
     batch = deliver_then_restore(scenario)
     scenario.release(batch, status="pending", input_index=1)
-    for command in ("pause", "resume"):  # Unlike releases, commands do not wait for the mirror.
+    pass_mirror_check(cluster, cluster.list_members(SHARD))
+    for command in ("pause", "resume"):
         cluster.run_as("owner", "policy", command)
     start_shard_until_halted(scenario)
     assert cluster.run_as("owner", "gate", "recover")["successor"]["origin"].endswith("/1")
     cluster.run_as("owner", "policy", "resume")
-    cluster.run_as("owner", "gate", "recover")  # It returns once the gate has adopted the shard's branch.
     scenario.release(batch, input_index=1)
     cluster.set_clock(NEXT_QUARTER)
     for clients in scenario.clients.values():

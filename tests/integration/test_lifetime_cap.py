@@ -15,6 +15,7 @@ import pytest
 from egressgate.privacy.accounting import compute_rho_cap
 from tests.integration.test_recovery import lose_undelivered_entries
 from tests.support.cluster import SITE, START_TIME, RunningCluster, run_cli, wait_until
+from tests.support.forks import pass_mirror_check
 
 CreateCluster = Callable[..., RunningCluster]
 PLAN = """
@@ -131,9 +132,10 @@ def test_successor_of_a_log_that_diverged_across_periods_counts_each_of_them(
     cluster.erase_disks(*gates, *witnesses)
     for name, directory in directories.items():
         shutil.copytree(tmp_path / name, directory)
-    cluster.set_clock(START_TIME + datetime.timedelta(days=90))
     cluster.start_nodes([*witnesses, *gates])
-    for command in ("pause", "resume"):  # Unlike releases, commands do not wait for the mirror.
+    pass_mirror_check(cluster, shards)
+    cluster.set_clock(START_TIME + datetime.timedelta(days=90))
+    for command in ("pause", "resume"):
         run_policy(cluster, command)
     assert run_policy(cluster, "show")["period"]["start"].startswith("2030-04-01")
     cluster.start_nodes(shards)

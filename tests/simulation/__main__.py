@@ -20,6 +20,7 @@ from concurrent.futures import ProcessPoolExecutor
 from tests.simulation.admin import mutations as admin_mutations
 from tests.simulation.admin.erasure import draw_erasure_steps
 from tests.simulation.admin.generator import draw_steps
+from tests.simulation.admin.lost_sources import draw_recovery_steps, run_admin_recovery_seed
 from tests.simulation.admin.schedule import (
     draw_file_steps,
     run_admin_erasure_seed,
@@ -57,6 +58,7 @@ SIMULATORS = {
     "admin-files": run_admin_file_seed,
     "admin-vendor": run_admin_vendor_seed,
     "admin-erasure": run_admin_erasure_seed,
+    "admin-recovery": run_admin_recovery_seed,
     "shard": run_shard_seed,
     "shard-erasure": run_erasure_seed,
     "rosters": run_roster_seed,
@@ -129,6 +131,7 @@ def shrink_seed(arguments: argparse.Namespace) -> int:
         "admin-files": draw_file_steps,
         "admin-vendor": draw_vendor_steps,
         "admin-erasure": draw_erasure_steps,
+        "admin-recovery": draw_recovery_steps,
     }
     steps = variants.get(arguments.simulator, draw_steps)(seed)
     with apply_mutation(arguments.mutation):

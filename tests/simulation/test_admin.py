@@ -36,7 +36,7 @@ CASES_BY_MUTATION = {
     ),
     "repeated-command-is-not-archived": (
         "closure-lost",
-        "backup a; close; restore a owner; close; restore empty gate witnesses shard-0",
+        "backup a; close; restore a owner; close; empty-auditor; restore empty gate witnesses shard-0",
     ),
     "late-entries-are-not-copied": (
         "release-lost",

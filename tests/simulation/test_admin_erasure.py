@@ -37,19 +37,37 @@ def test_successor_without_an_agreed_time_resends_nothing_past_retention() -> No
 
 
 @pytest.mark.parametrize(
-    "steps", ["retain 400; backup a; retain 10", "retain 10; backup a; retain 400", "backup a; retain 400"]
+    ("steps", "days"),
+    [
+        ("retain 400; backup a; retain 10; restore a gate shard-0", 10),
+        ("retain 10; backup a; retain 400; restore a gate shard-0", 400),
+        ("backup a; retain 400; restore a gate shard-0", 400),
+        ("retain 400; backup a; retain 10; backup b; release 0; restore a owner; restore b gate shard-0", 10),
+        ("retain 400; backup a; retain 10; audit; restore a gate shard-0 owner", 10),
+    ],
 )
-def test_successor_has_the_longest_retention_of_its_sources(steps: str) -> None:
-    counts = run_steps(0, parse_steps(f"{steps}; restore a gate shard-0")).counts
+def test_successor_has_the_newest_logged_retention_of_one_history(steps: str, days: int) -> None:
+    counts = run_steps(0, parse_steps(steps)).counts
+    assert (counts["successors"], counts[f"final retentions of {days} days"]) == (1, 1)
+
+
+def test_successor_has_the_longest_retention_of_two_branches() -> None:
+    steps = (
+        "backup a; retain 400; backup b; restore a gate witnesses shard-0 owner; budget 4 quarter; "
+        "retain 10; restore b shard-0"
+    )
+    counts = run_steps(0, parse_steps(steps)).counts
     assert (counts["successors"], counts["final retentions of 400 days"]) == (1, 1)
 
 
 @pytest.mark.parametrize("move", ["", "propose shard-1; accept"])
-@pytest.mark.parametrize("commands", ["retain 400; backup a; retain 3", "backup a; retain 3; retain 400"])
-def test_successor_revives_no_window_that_a_shorter_retention_ended(move: str, commands: str) -> None:
+@pytest.mark.parametrize(
+    ("commands", "days"), [("retain 400; backup a; retain 3", 3), ("backup a; retain 3; retain 400", 400)]
+)
+def test_successor_revives_no_window_that_a_shorter_retention_ended(move: str, commands: str, days) -> None:
     steps = f"deploy files; release 6; release 2; {move}; {commands}; restore a gate shard-0 shard-1; recover"
     counts = run_steps(0, parse_steps(steps)).counts
-    assert (counts["successors"], counts["final retentions of 400 days"]) == (1, 1)
+    assert (counts["successors"], counts[f"final retentions of {days} days"]) == (1, 1)
 
 
 @pytest.mark.parametrize(

@@ -1,9 +1,10 @@
 """The lifetime spend covers each branch that only a witness, an auditor or an unlisted shard shows."""
 
-import json
+from unittest import mock
 
 import pytest
 
+from egressgate.admin import owner_audit
 from egressgate.admin.owner_audit import audit_earlier_rho
 from egressgate.cli import policy
 from egressgate.gate import branch_spend
@@ -11,18 +12,14 @@ from egressgate.gate.returned_branches import list_returned_branch_charges
 from egressgate.ledger.commands import Forfeit
 from egressgate.owner import successor
 from egressgate.owner.config import AUDITOR_CONFIG_FILE_NAME
+from egressgate.owner.evidence import AuditedLog
 from egressgate.owner.forfeit import build_forfeit
 from tests.simulation.admin import actions, healing
 from tests.simulation.admin.schedule import run_admin_seed, run_steps
 from tests.simulation.admin.simulation import Simulation
-from tests.simulation.admin.spend_check import check_lifetime_spend, compute_known_rho
+from tests.simulation.admin.spend_check import check_lifetime_spend, compute_known_rho, compute_sent_rho
 from tests.simulation.admin.steps import parse_steps
 from tests.simulation.outcome import ViolationError
-
-
-def compute_sent_rho(simulation: Simulation) -> int:
-    facts = simulation.oracle.list_facts("release")
-    return sum(json.loads(entry)["rho"] for fact in facts for entry in fact.value.sent_entries.values())
 
 
 @pytest.mark.parametrize(
@@ -150,9 +147,16 @@ def test_oracle_excuses_a_move_that_no_source_names(monkeypatch):
         run_admin_seed(5205272)
 
 
+@pytest.mark.parametrize("is_state_read", [False, True])
 @pytest.mark.parametrize("release_count", [0, 2])
-def test_lifetime_cap_changes_after_the_auditor_saw_another_roster_branch(monkeypatch, release_count):
+def test_lifetime_cap_changes_after_the_auditor_saw_another_roster_branch(
+    monkeypatch, release_count, is_state_read
+):
     increases = []
+    if is_state_read:
+        monkeypatch.setattr(healing, "compute_known_rho", compute_sent_rho)
+    else:  # The recovery ran on a machine without the auditor's state.
+        monkeypatch.setattr(owner_audit, "read_audited_log", mock.AsyncMock(return_value=AuditedLog()))
 
     def record_increase(config_file, current_policy, timeout_seconds) -> int:
         rho = audit_earlier_rho(config_file, current_policy, timeout_seconds)
@@ -167,4 +171,5 @@ def test_lifetime_cap_changes_after_the_auditor_saw_another_roster_branch(monkey
         "propose shard-1; accept; restore a gate"
     )
     assert run_steps(5205147, parse_steps(steps)).counts["successors"] == 1
-    assert (increases[-1] > 0) == (release_count > 0)  # Only the auditor's state has those releases.
+    # Only the auditor's state has those releases.
+    assert (increases[-1] > 0) == (release_count > 0 and not is_state_read)

@@ -1,7 +1,6 @@
 """Audits that an owner's command runs, with the auditor whose settings are beside the owner's."""
 
 import asyncio
-import logging
 import tempfile
 from pathlib import Path
 
@@ -13,19 +12,18 @@ from egressgate.audit.checks.periods import list_lost_generations
 from egressgate.audit.config import AuditorConfig
 from egressgate.audit.reports.report import AuditReport, ReleaseRow
 from egressgate.errors import EgressGateError, RefusedError, UnavailableError
-from egressgate.ledger.chain import RosterNotes
+from egressgate.ledger.canonical import MAX_COUNT
 from egressgate.ledger.commands import SetBudget
 from egressgate.ledger.forfeit import list_lost_periods
 from egressgate.ledger.period import convert_to_date
 from egressgate.ledger.site_ledger import SiteLedger
 from egressgate.owner.archive import Archive
 from egressgate.owner.client import Owner
+from egressgate.owner.evidence import AuditedCopy, AuditedLog
 from egressgate.owner.policy import Policy
 from egressgate.privacy.accounting import compute_rho_cap
 from egressgate.provision.site import AUDITOR_CONFIG_FILE_NAME
 from egressgate.transport.config import load_config
-
-logger = logging.getLogger(__name__)
 
 
 def load_auditor_config(owner_config_file: Path) -> AuditorConfig:
@@ -36,19 +34,31 @@ def run_owner_audit(owner_config_file: Path, timeout_seconds: float) -> AuditRep
     return _audit_history(load_auditor_config(owner_config_file), timeout_seconds)[0]
 
 
-def read_audited_rosters(owner_config_file: Path) -> RosterNotes:
-    """Return the site's roster chain in the auditor's state directory, if this machine has one."""
-
-    async def read_notes(config: AuditorConfig) -> RosterNotes:
-        async with open_auditor(config) as auditor:
-            return chain.notes if (chain := auditor.records.site.chain) else ()
-
+async def read_audited_log(owner_config_file: Path) -> AuditedLog:
+    """Return the site's log in the auditor's state directory. It is empty if this machine has none."""
+    if not (owner_config_file.parent / AUDITOR_CONFIG_FILE_NAME).exists():
+        return AuditedLog()
+    if not (config := load_auditor_config(owner_config_file)).state_directory.exists():
+        return AuditedLog()
     try:
-        config = load_auditor_config(owner_config_file)
-        return asyncio.run(read_notes(config)) if config.state_directory.exists() else ()
+        # Nothing is evicted, so that each copy computes its roots after the store is closed.
+        async with open_auditor(config, max_cached_entry_count=MAX_COUNT) as auditor:
+            site = auditor.records.site
     except EgressGateError as error:
-        logger.warning("the auditor's state has not shown whether a restore lost a move: %s", error)
-        return ()
+        raise UnavailableError(
+            f"the auditor's state has not shown whether a restore lost entries; repair it, or move "
+            f"{config.state_directory} away. The budget can then omit releases that only it holds: {error}"
+        ) from error
+    copies = (
+        AuditedCopy(
+            copy.state,
+            copy.checkpoint,
+            [entry for _, entry, _ in copy.entries.read_entries(0, copy.size)],
+            copy.compute_root,
+        )
+        for copy in site.copies.values()
+    )
+    return AuditedLog(site.chain.notes if site.chain else (), tuple(copies))
 
 
 def audit_earlier_rho(owner_config_file: Path, policy: Policy, timeout_seconds: float) -> int:

@@ -58,7 +58,9 @@ from egressgate.ledger.roster import Roster, TreeHead, Witness
 from egressgate.ledger.site_removal import map_removals
 from egressgate.owner.archive import Archive
 from egressgate.owner.client import LogClient, Owner
+from egressgate.owner.evidence import find_lost_checkpoint, read_checkpoint
 from egressgate.owner.files import read_json_file, write_json_file
+from egressgate.owner.lost_witnesses import fetch_witness_checkpoints
 from egressgate.owner.recovery import build_next_roster
 from egressgate.owner.session import LogSession, fetch_policy
 from egressgate.owner.signer import SignatureNeededError, list_key_files
@@ -400,6 +402,7 @@ class RosterEditor:
         chain, last_witnessed = await (self._fetch_chain if needs_log else self._refresh_chain)(session)
         if is_override and not self._is_model_log:
             await _check_no_command_is_lost(session)
+            await _check_no_witness_holds_more(session, self._config_file)
         if pending is not None and not is_override:
             require_no_other_change(request, pending, chain)
         if (pending := select_change(request, pending, chain)) is not None:
@@ -528,6 +531,16 @@ async def _check_no_command_is_lost(session: LogSession) -> None:
             "the gate has lost commands that it acknowledged; run `egressgate gate recover` first. "
             f"If the mirror lacks them too, move away {', '.join(map(str, files))}, "
             "and issue those commands again after the override"
+        )
+
+
+async def _check_no_witness_holds_more(session: LogSession, config_file: Path) -> None:
+    """Once a witness is replaced, nothing shows the releases that only it has seen."""
+    notes = await fetch_witness_checkpoints(session, config_file)
+    if (note := await find_lost_checkpoint(session, session.archive.read_chain(), notes)) is not None:
+        raise RefusedError(
+            f"a present witness holds a checkpoint of size {read_checkpoint(note).size} that the gate lacks; "
+            "run `egressgate gate recover --skip-lost-witnesses` first"
         )
 
 

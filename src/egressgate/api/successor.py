@@ -1,8 +1,12 @@
 """What a halted gate tells its owner about the log that a successor replaces."""
 
+from collections.abc import Iterable
+
 from egressgate.api.log import Empty, Message
 from egressgate.ledger.chain import RosterNotes
-from egressgate.ledger.commands import Action, BranchCharge, Withdrawal
+from egressgate.ledger.commands import Action, BranchCharge, Withdraw, Withdrawal
+from egressgate.ledger.entries import CommandEntry
+from egressgate.ledger.period import convert_to_date
 from egressgate.ledger.site_ledger import SiteLedger
 from egressgate.transport.rpc import Endpoint
 
@@ -12,6 +16,16 @@ class BranchState(Message, frozen=True, kw_only=True):
 
     ledger: SiteLedger
     withdrawals: list[Withdrawal]  # Each ends by the date on which it was logged.
+
+
+def summarize_branch(ledger: SiteLedger, entries: Iterable[CommandEntry]) -> BranchState:
+    # A withdrawal that a successor repeated has time 0, and is limited already.
+    withdrawals = [
+        withdrawal.limit_range(convert_to_date(entry.time)) if entry.time else withdrawal
+        for entry in entries
+        if isinstance(withdrawal := entry.parse_command().action, Withdraw)
+    ]
+    return BranchState(ledger=ledger, withdrawals=withdrawals)
 
 
 class Predecessor(Message, frozen=True, kw_only=True):

@@ -16,6 +16,7 @@ from egressgate.api import rosters
 from egressgate.api.log import Message
 from egressgate.ledger.canonical import Count
 from egressgate.ledger.chain import RosterNotes
+from egressgate.ledger.roster import TreeHead
 from egressgate.tlog.checkpoint import Checkpoint
 from egressgate.transport.rpc import Endpoint
 
@@ -45,6 +46,11 @@ class CosignedTree(msgspec.Struct, frozen=True, array_like=True):
     @classmethod
     def from_checkpoint(cls, checkpoint: Checkpoint) -> Self:
         return cls(checkpoint.size, checkpoint.root[:ROOT_PREFIX_BYTES])
+
+
+def is_listed_head(head: TreeHead) -> bool:
+    """Return whether `head` stands for a `CosignedTree` whose entries no copy has: zeros end its root."""
+    return not any(bytes.fromhex(head.root)[ROOT_PREFIX_BYTES:])
 
 
 # Ends each run of `replaced_trees`. A tree extends the earlier ones of its run only.

@@ -16,6 +16,7 @@ from egressgate.cli.common import (
     format_example,
     print_result,
 )
+from egressgate.errors import UnavailableError
 from egressgate.ledger.roster import Roster
 from egressgate.owner.client import Owner
 from egressgate.owner.recovery import Recovery
@@ -76,7 +77,7 @@ def recover_gate(
     diverged, a successor log starts. It forfeits the rest of the period's budget, and is paused until
     `egressgate policy resume`. A healthy gate is left unchanged.
     """
-    from egressgate.admin.owner_audit import read_audited_rosters  # A replica needs no auditor.
+    from egressgate.admin.owner_audit import read_audited_log  # A replica needs no auditor.
 
     owner = Owner(config, timeout_seconds)
     recovery = owner.recover_gate(
@@ -85,20 +86,27 @@ def recover_gate(
         skips_model_log=skips_model_log,
         accepted_branches=tuple(accepted_branches or ()),
         replace_key=functools.partial(_write_successor_key, config),
-        audited_notes=read_audited_rosters(config),
+        read_audited_log=functools.partial(read_audited_log, config),
     )
     if (config.parent / SITE_FILE_NAME).exists():  # The owner's files may be a copy outside the directory.
         site, chain = load_site(config), owner.archive.read_chain()
         install_auditor_key(site, chain)
         site.write_policy_file(chain)  # A successor has another origin.
     stop_text = "\nReleases are stopped. `egressgate policy resume` ends the stop."
+    unfinished_text = (
+        f"\nThe recovery has not finished: {recovery.unfinished_reason}. The gate serves meanwhile. "
+        "Restore no shard, and run this command again until it exits with 0."
+    )
     print_result(
         recovery,
         _describe_recovery(recovery)
         + _describe_omissions(recovery)
-        + stop_text * (recovery.is_stopped and not recovery.successor),
+        + stop_text * (recovery.is_stopped and not recovery.successor)
+        + unfinished_text * bool(recovery.unfinished_reason),
         is_json,
     )
+    if recovery.unfinished_reason:
+        raise typer.Exit(UnavailableError.exit_code)
 
 
 def _write_successor_key(
@@ -137,7 +145,8 @@ def _describe_recovery(recovery: Recovery) -> str:
         f"{refill_text} Even so, {successor.cause or 'the log is incomplete'}.",
         *([f"At least {count} witnessed entries are lost."] if (count := successor.lost_entry_count) else []),
         f"The successor log {successor.origin} has the strictest limits and all the withdrawals that "
-        "the gate, the mirror and the owner's archive show. Its auditors need version 0.5.0 or later.",
+        "the gate, the mirror, the owner's archive and the auditor's state show. Its auditors need version "
+        "0.5.0 or later.",
     ]
     if names := ", ".join(successor.differing_settings or ()):
         lines.append(f"Those sources differ in: {names.replace('_', ' ')}.")

@@ -110,7 +110,7 @@ async def list_successor_charges(
         # A shard may never get the entries after the last receipt.
         receipted_head = _compute_head(log, generation, head.delivered_size)
         charges.append(BranchCharge(generation=generation, head=receipted_head, rho=0))
-        if generation >= receipted_generation and (fork is not None or log.refiller.conflicting_branches):
+        if generation >= receipted_generation:
             charges += await _list_tip_charges(log, generation)  # No later recovery may charge them again.
     return charges + _list_branch_charges(log.refiller.conflicting_branches, charges + covered)
 
@@ -196,10 +196,10 @@ def _find_counted_size(log: GateLog, generation: int, charges: Iterable[BranchCh
     """Return the longest prefix of the gate's copy in `charges`, or None if the copy reaches none of them."""
     size = log.store.heads[generation].witnessed_size
     final_head = map_final_heads(log.store.state.chain).get(generation)
-    if final_head is not None and _has_prefix(log, generation, final_head):
+    if final_head is not None and has_prefix(log, generation, final_head):
         return size  # It is the forfeited branch.
     heads = [each.head for each in charges if each.generation == generation and each.head.size <= size]
-    sizes = (head.size for head in heads if _has_prefix(log, generation, head))
+    sizes = (head.size for head in heads if has_prefix(log, generation, head))
     return max(sizes, default=0) if heads else None
 
 
@@ -212,7 +212,7 @@ async def _build_own_charge(log: GateLog, generation: int, start: int) -> Branch
     return BranchCharge(generation=generation, head=head, rho=min(rho, MAX_COUNT))
 
 
-def _has_prefix(log: GateLog, generation: int, head: TreeHead) -> bool:
+def has_prefix(log: GateLog, generation: int, head: TreeHead) -> bool:
     return head.size <= log.store.heads[generation].size and _compute_head(log, generation, head.size) == head
 
 

@@ -5,21 +5,40 @@ deliverer sends the gate's copy to the current shard.
 """
 
 import asyncio
+import contextlib
 import logging
 
 from msgspec.structs import replace
 
-from egressgate.errors import EgressGateError, NotLeaderError
-from egressgate.gate.branch_spend import log_branch_spend
+from egressgate.errors import EgressGateError, NotLeaderError, VerificationError
+from egressgate.gate.branch_spend import has_prefix, log_branch_spend
 from egressgate.gate.deliverable_entries import list_incomplete_generations
 from egressgate.gate.periods import GateLog
+from egressgate.ledger.abandoned_branches import map_final_heads
 from egressgate.ledger.roster import Mirror
 from egressgate.signedlog.config import DEFAULT_RECHECK_INTERVAL_SECONDS
 from egressgate.signedlog.mirror_copy import Branch
 from egressgate.signedlog.refill import list_shards
 from egressgate.transport.timing import LIVE_SERVER_OVERDUE_SECONDS
 
+UNREAD_SHARD_REASON = "the gate has not yet copied the shard's entries of the ended log"
+_READ_SHARD_SETTING = "ended-logs-read/1/{}"  # By the successor's generation. Its value is empty.
+
 logger = logging.getLogger(__name__)
+
+
+def awaits_shard_entries(log: GateLog) -> bool:
+    """Return whether the shard may hold releases of an ended generation that this successor has not read."""
+    return (
+        log.store.generation > 0
+        and _READ_SHARD_SETTING.format(log.store.generation) not in log.store.settings
+        and bool(_list_differing_generations(log))
+    )
+
+
+def _list_differing_generations(log: GateLog) -> list[int]:
+    final_heads = map_final_heads(log.store.state.chain)
+    return [each for each, head in final_heads.items() if not has_prefix(log, each, head)]
 
 
 class LateEntryCopier:
@@ -53,18 +72,37 @@ class LateEntryCopier:
                 list_shards(log.store.state.chain),
                 loop.time() + DEFAULT_RECHECK_INTERVAL_SECONDS,
             )
+            await self._copy_from_majority(mirrors[0])
             await asyncio.gather(*map(self._copy_shard, mirrors))
-            while list_incomplete_generations(log, log.store.state.chain) and (
-                awaited_mirrors := self._list_awaited_replicas(mirrors)
+            while awaits_shard_entries(log) or (
+                list_incomplete_generations(log, log.store.state.chain)
+                and self._list_awaited_replicas(mirrors)
             ):
                 if (
                     await log.wait_as_leader(is_due, LIVE_SERVER_OVERDUE_SECONDS)
                     or loop.time() > recheck_time
                 ):
                     break
-                await asyncio.gather(*map(self._copy_shard, awaited_mirrors))
+                await self._copy_from_majority(mirrors[0])
+                await asyncio.gather(*map(self._copy_shard, self._list_awaited_replicas(mirrors)))
             else:
                 await log.wait_until_recheck(is_due)
+
+    async def _copy_from_majority(self, mirror: Mirror) -> None:
+        """Read the present shard once as a group, so that no single replica delays a release's retry."""
+        log = self._log
+        if not awaits_shard_entries(log):
+            return
+        chain, name = log.store.state.chain, _READ_SHARD_SETTING.format(log.store.generation)
+        try:
+            for generation in _list_differing_generations(log):
+                with contextlib.suppress(VerificationError):  # The shard has nothing that the log can adopt.
+                    await log.refiller.copier.copy_generation(chain, generation, mirror)
+            await log.commit_setting(name, b"")
+        except NotLeaderError:
+            raise
+        except EgressGateError as error:
+            logger.debug("the ended generations were not read from %s: %s", mirror.shard, error)
 
     def _list_awaited_replicas(self, mirrors: list[Mirror]) -> list[Mirror]:
         """Return the unread replicas, except those of a silent former shard, which may be removed."""

@@ -3,6 +3,8 @@
 from collections.abc import Mapping
 
 from egressgate.api.gate import ChainRecoveryReply, ChainRecoveryRequest, RecoveryReply, WithheldRelease
+from egressgate.api.recovery import TreeQuery, TreeVerdict
+from egressgate.api.witness import ROOT_PREFIX_BYTES, CosignedTree
 from egressgate.errors import (
     ActionNeededError,
     AuthorizationError,
@@ -11,14 +13,14 @@ from egressgate.errors import (
     UnavailableError,
     VerificationError,
 )
-from egressgate.gate.branch_spend import log_branch_spend
+from egressgate.gate.branch_spend import has_prefix, log_branch_spend
 from egressgate.gate.deliverable_entries import (
     commit_proven_sizes,
     iterate_withheld_releases,
     list_incomplete_generations,
 )
 from egressgate.gate.periods import GateLog
-from egressgate.ledger.abandoned_branches import find_fork_epoch
+from egressgate.ledger.abandoned_branches import find_fork_epoch, intersects_every_quorum
 from egressgate.ledger.canonical import MAX_COUNT
 from egressgate.ledger.chain import RosterChain, RosterNotes, verify_chain
 from egressgate.ledger.formats import LogFeature
@@ -30,13 +32,14 @@ from egressgate.signedlog.refill import SURVEYED_SIZE_SETTING, ShardFailure
 from egressgate.signedlog.replaced_branch import REPLACED_BRANCH_SOURCE
 from egressgate.signedlog.rollback_check import (
     ARCHIVE_SOURCE,
+    EVIDENCE_SOURCE,
     KEY_DIRECTORY_SOURCE,
     Rollback,
     find_claimed_size,
     find_forked_mirror,
 )
 from egressgate.signedlog.shard_branches import UnprovenBranchError
-from egressgate.tlog.checkpoint import parse_checkpoint
+from egressgate.tlog.checkpoint import Checkpoint, parse_checkpoint
 from egressgate.tlog.keys import VerifierKey
 from egressgate.tlog.merkle import EMPTY_ROOT
 from egressgate.tlog.note import parse_note
@@ -57,8 +60,7 @@ async def recover_from_chain(log: GateLog, request: ChainRecoveryRequest) -> Cha
     if request.acknowledged_checkpoint is not None:
         with refuse_invalid_entry():
             checkpoint = parse_checkpoint(parse_note(request.acknowledged_checkpoint).text)
-        if checkpoint.origin == log.store.state.chain.roster.origin:
-            refiller.add_archive(ARCHIVE_SOURCE, log.store.state.chain, checkpoint)
+        _add_evidence(log, archived, checkpoint)
     _, failure = await refiller.survey_witnesses(archived)
     are_witnesses_lost = failure is not None and request.skips_lost_witnesses
     if are_witnesses_lost and archived.roster.generation > log.store.generation:
@@ -139,6 +141,40 @@ async def recover_from_chain(log: GateLog, request: ChainRecoveryRequest) -> Cha
     witness_times = [report.time_seconds for report in reports if report.time_seconds]
     return ChainRecoveryReply(
         recovery=recovery, times_seconds=[int(log.environment.get_time_seconds()), *witness_times]
+    )
+
+
+def _add_evidence(log: GateLog, archived: RosterChain, checkpoint: Checkpoint) -> None:
+    """Halt the log while it lacks `checkpoint`, which is of its own generation or of a later one."""
+    chain = log.store.state.chain
+    if checkpoint.origin != chain.roster.origin:
+        epoch = next((each.epoch for each in archived.rosters if each.origin == checkpoint.origin), None)
+        if epoch is None or archived.rosters[epoch].generation < chain.roster.generation:
+            return
+        chain = verify_chain(archived.notes[: epoch + 1])
+    log.refiller.add_archive(EVIDENCE_SOURCE, chain, checkpoint)
+
+
+async def compare_tree(log: GateLog, query: TreeQuery) -> TreeVerdict:
+    await log.confirm_leadership()
+    generation, head, is_contradicted = query.generation, query.head, False
+    if query.asks_witnesses and generation <= (chain := log.refiller.select_chain()).roster.generation:
+        reports = await log.refiller.fetch_tree_reports(chain, generation, requires_quorum=True)
+        tree = CosignedTree(head.size, bytes.fromhex(head.root)[:ROOT_PREFIX_BYTES])
+        keys = [
+            key
+            for key, report in reports.items()
+            if report.trees
+            and report.trees[0].size <= tree.size <= report.trees[-1].size
+            and tree not in report.trees
+        ]
+        is_contradicted = intersects_every_quorum(chain.get_last_roster(generation), keys)
+    return TreeVerdict(
+        is_prefix=generation <= log.store.generation and has_prefix(log, generation, head),
+        is_on_shard_branch=any(
+            each.generation == generation and head in each.heads for each in log.refiller.conflicting_branches
+        ),
+        is_contradicted=is_contradicted,
     )
 
 

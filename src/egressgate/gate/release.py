@@ -9,10 +9,11 @@ import msgspec
 
 from egressgate.api.gate import ReleaseOutcome, ReleaseReply, ReleaseRequest, WindowQueries, WindowRequest
 from egressgate.api.policy_version import PolicyVersion
-from egressgate.errors import InputError, NotFoundError, SignatureError
+from egressgate.errors import InputError, NotFoundError, SignatureError, UnavailableError
 from egressgate.gate.deliverable_entries import get_deliverable_size
 from egressgate.gate.delivery import Deliverer
 from egressgate.gate.event_log import log_release
+from egressgate.gate.late_entries import UNREAD_SHARD_REASON, awaits_shard_entries
 from egressgate.gate.periods import GateLog
 from egressgate.gate.sequencer import Sequencer
 from egressgate.gate.totals_uploads import TotalsUploads
@@ -21,7 +22,7 @@ from egressgate.ledger.entries import ReleaseEntry, format_plan_key, format_rele
 from egressgate.ledger.log_state import is_payload_omitted
 from egressgate.node.waiting import open_task_scope
 from egressgate.tlog.merkle import build_inclusion_proofs
-from egressgate.transport.timing import MIN_OVERDUE_SECONDS
+from egressgate.transport.timing import CALL_TIMEOUT_SECONDS, MIN_OVERDUE_SECONDS
 
 _RELEASE_DECODER = msgspec.json.Decoder(ReleaseEntry)
 _LOSS_REASON = "no replica and no shard has its payload; it stays charged, and cannot be released again"
@@ -70,6 +71,8 @@ async def run_release(
 
     # 2. A known key keeps its stored bytes. For each other key, the charge, the entry and the noised payload
     #    commit as one record. A crash before the commit loses only noise that nobody has seen.
+    if not await _wait_for_ended_logs(log, request, request.totals, request.wait_seconds):
+        return _build_reply(log, request, log.store.generation, {}, {}, UNREAD_SHARD_REASON)
     positions = _find_releases(log, request, request.totals)
     refusals: dict[str, str] = {}
     if new_queries := [query for query in request.totals if query not in positions]:
@@ -109,6 +112,8 @@ async def run_release(
 
     if not new_queries and log.store.heads[generation].delivered_size < end:
         await log.confirm_leadership()  # A later leader may have reported a receipt.
+    if _find_releases(log, request, positions) != positions:
+        raise UnavailableError("a recovery has discarded the release's unwitnessed entry; send it again")
     delay_reason = log.delay_reason or sequencer.delay_reason or deliverer.delay_reason
     return _build_reply(log, request, generation, positions, refusals, delay_reason)
 
@@ -130,11 +135,33 @@ async def _add_uploaded_totals(
 
 async def find_released_queries(log: GateLog, request: WindowRequest) -> WindowQueries:
     await log.confirm_leadership()
+    if not await _wait_for_ended_logs(log, request, None, CALL_TIMEOUT_SECONDS / 2):
+        raise UnavailableError(UNREAD_SHARD_REASON)
     store, prefix = log.store, format_release_key(request.window, "")
     names = set(store.state.query_bits)  # `_find_releases` detects an index that lacks a key of the ledger.
     for generation in range(len(store.heads)):
         names.update(store.list_key_suffixes(generation, prefix))
     return WindowQueries(window=request.window, queries=list(_find_releases(log, request, sorted(names))))
+
+
+async def _wait_for_ended_logs(
+    log: GateLog,
+    request: ReleaseRequest | WindowRequest,
+    queries: Collection[str] | None,
+    timeout_seconds: float,
+) -> bool:
+    """Return False if only the shard may have the original of one of `queries`. None selects all."""
+
+    def is_known() -> bool:
+        closed_through = log.store.state.closed_through
+        return (
+            closed_through is None
+            or request.window > closed_through
+            or not awaits_shard_entries(log)
+            or (queries is not None and len(_find_releases(log, request, queries)) == len(queries))
+        )
+
+    return is_known() or await log.wait_as_leader(is_known, timeout_seconds)
 
 
 def _find_releases(

@@ -3,13 +3,15 @@
 No copy has its entries, so each period since the fork counts in full (journal/branch-spend.md).
 """
 
+import itertools
 from collections.abc import Collection, Iterable, Mapping
 
 from msgspec.structs import replace
 
-from egressgate.api.witness import ROOT_PREFIX_BYTES, RUN_SEPARATOR, CosignedTree, LogReport
+from egressgate.api.witness import ROOT_PREFIX_BYTES, RUN_SEPARATOR, CosignedTree, LogReport, is_listed_head
 from egressgate.gate.leaf_pages import iterate_leaves
 from egressgate.gate.periods import GateLog
+from egressgate.ledger.abandoned_branches import map_final_heads
 from egressgate.ledger.canonical import MAX_COUNT
 from egressgate.ledger.commands import BranchCharge, PeriodLength, SetBudget, StartSuccessor
 from egressgate.ledger.entries import CommandEntry
@@ -17,9 +19,9 @@ from egressgate.ledger.forfeit import list_lost_periods
 from egressgate.ledger.roster import TreeHead
 from egressgate.ledger.site_ledger import SiteLedger
 from egressgate.privacy.accounting import compute_rho_cap
-from egressgate.signedlog.replaced_branch import find_replaced_branch
+from egressgate.signedlog.replaced_branch import find_lost_tips, find_replaced_branch
 from egressgate.tlog.keys import VerifierKey
-from egressgate.tlog.merkle import EMPTY_ROOT
+from egressgate.tlog.merkle import EMPTY_ROOT, compute_root
 
 
 def build_tree_charge(generation: int, tree: CosignedTree, rho: int) -> BranchCharge:
@@ -31,12 +33,11 @@ def build_tree_charge(generation: int, tree: CosignedTree, rho: int) -> BranchCh
 async def list_returned_branch_charges(
     log: GateLog, generation: int, counted_heads: Iterable[TreeHead]
 ) -> list[BranchCharge]:
-    """Return a charge for each run that contradicts the gate's copy, and precedes no counted head."""
+    """Return a charge for each run that the gate's copy lacks, and that precedes no counted head."""
     chain, charges = log.store.state.chain, []
     reports = await log.refiller.fetch_tree_reports(chain, generation, requires_quorum=True)
-    counted = {
-        CosignedTree(head.size, bytes.fromhex(head.root)[:ROOT_PREFIX_BYTES]) for head in counted_heads
-    }
+    counted_heads = list(counted_heads)
+    counted = set(map(_convert_to_tree, counted_heads))
     roster, size = chain.get_last_roster(generation), log.store.heads[generation].witnessed_size
     earliest_branch = find_replaced_branch(log.store, roster, _remove_counted_trees(reports, (), size))
     while branch := find_replaced_branch(log.store, roster, _remove_counted_trees(reports, counted, size)):
@@ -46,7 +47,42 @@ async def list_returned_branch_charges(
         for index, tree in enumerate(sorted(last_trees, key=lambda each: (each.size, each.root_prefix))):
             charges.append(build_tree_charge(generation, tree, 0 if index else rho))
         counted |= last_trees
+    # The copy cannot contradict a run beyond its own end. A charge in full also covers each continuation.
+    final_head = map_final_heads(chain)[generation]
+    forfeited = {
+        _convert_to_tree(each) for each in counted_heads if each == final_head or is_listed_head(each)
+    }
+    runs = [run for report in reports.values() for run in _split_runs(report)]
+    for tip in sorted(
+        find_lost_tips(log.store, roster, reports), key=lambda each: (each.size, each.root_prefix)
+    ):
+        tip_runs = [run for run in runs if tip in run]
+        if tip.size > size and all(
+            counted.isdisjoint(run[run.index(tip) :]) and forfeited.isdisjoint(run) for run in tip_runs
+        ):
+            shared_size = max(_find_shared_size(log, generation, run) for run in tip_runs)
+            charges.append(
+                build_tree_charge(generation, tip, await _compute_max_rho(log, generation, shared_size))
+            )
     return charges
+
+
+def _convert_to_tree(head: TreeHead) -> CosignedTree:
+    return CosignedTree(head.size, bytes.fromhex(head.root)[:ROOT_PREFIX_BYTES])
+
+
+def _split_runs(report: LogReport) -> list[list[CosignedTree]]:
+    groups = itertools.groupby((*report.replaced_trees, *report.trees), lambda tree: tree == RUN_SEPARATOR)
+    return [list(run) for is_separator, run in groups if not is_separator]
+
+
+def _find_shared_size(log: GateLog, generation: int, run: Iterable[CosignedTree]) -> int:
+    size, read_subtree = log.store.heads[generation].size, log.store.get_subtree_reader(generation)
+    trees = (each for each in run if each.size <= size)
+    sizes = (
+        each.size for each in trees if compute_root(each.size, read_subtree).startswith(each.root_prefix)
+    )
+    return max(sizes, default=0)
 
 
 def _find_run_end(report: LogReport, tree: CosignedTree) -> CosignedTree:

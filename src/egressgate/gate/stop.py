@@ -43,7 +43,7 @@ async def read_stop_state(log: GateLog) -> StopState:
     unchecked_reason = None if log.is_checked else "the witnesses have not answered yet"
     return StopState(
         stop=stop.build_message() if (stop := get_pending_stop(log)) else None,
-        delay_reason=log.delay_reason or unchecked_reason,
+        delay_reason=log.delay_reason or unchecked_reason or log.mirror_delay_reason,
     )
 
 

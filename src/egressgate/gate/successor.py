@@ -3,7 +3,7 @@
 from collections.abc import Iterable, Sequence
 
 from egressgate.api.log import Acknowledgement, Bootstrap
-from egressgate.api.successor import BranchState, Predecessor
+from egressgate.api.successor import BranchState, Predecessor, summarize_branch
 from egressgate.errors import ConflictError, RefusedError, UnavailableError
 from egressgate.gate.branch_spend import (
     WitnessedFork,
@@ -16,7 +16,7 @@ from egressgate.gate.periods import GateLog
 from egressgate.gate.recovery import prepare_successor
 from egressgate.gate.withdrawals import read_withdrawals
 from egressgate.ledger.chain import verify_chain
-from egressgate.ledger.commands import Action, Forfeit, Withdraw
+from egressgate.ledger.commands import Action, Forfeit
 from egressgate.ledger.entries import CommandEntry
 from egressgate.ledger.log_state import Entry, build_genesis_leaf
 from egressgate.ledger.period import convert_to_date
@@ -39,23 +39,13 @@ async def read_predecessor(log: GateLog) -> Predecessor:
         entry for branch in branches for entry in branch.command_entries if entry.time >= min_time
     )
     return Predecessor(
-        branches=[own_branch, *(_summarize_branch(each.state, each.command_entries) for each in branches)],
+        branches=[own_branch, *(summarize_branch(each.state, each.command_entries) for each in branches)],
         receipted_ledger=receipted,
         blocking_chains=tuple(chain.notes for chain in log.refiller.list_blocking_chains()),
         later_actions=later_actions + _list_actions(later_entries),
         branch_charges=await list_successor_charges(log, receipted, forks[-1]),
         lost_branch_count=1 + sum(fork.lost_branch_count - 1 for fork in forks if fork),
     )
-
-
-def _summarize_branch(ledger: SiteLedger, entries: Iterable[CommandEntry]) -> BranchState:
-    # A withdrawal that a successor repeated has time 0, and is limited already.
-    withdrawals = [
-        withdrawal.limit_range(convert_to_date(entry.time)) if entry.time else withdrawal
-        for entry in entries
-        if isinstance(withdrawal := entry.parse_command().action, Withdraw)
-    ]
-    return BranchState(ledger=ledger, withdrawals=withdrawals)
 
 
 async def _read_receipted_ledger(

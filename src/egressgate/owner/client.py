@@ -28,12 +28,14 @@ from egressgate.ledger.remaining_runs import find_exhausted_cap
 from egressgate.owner.archive import Archive
 from egressgate.owner.config import OwnerConfig
 from egressgate.owner.erasure import build_retention, submit_retention
+from egressgate.owner.evidence import AuditedLog, Evidence
 from egressgate.owner.files import hold_lock
 from egressgate.owner.limits import BuildChange, LimitChange, submit_activation, submit_limits
 from egressgate.owner.lost_moves import fetch_lost_chains
 from egressgate.owner.lost_rotation import restore_owner_rotation
+from egressgate.owner.lost_witnesses import fetch_witness_checkpoints
 from egressgate.owner.policy import Policy, summarize_policy
-from egressgate.owner.recovery import Recovery, recover_log, restore_stop_before_refill
+from egressgate.owner.recovery import Recovery, recover_log, restore_stop_before_refill, wait_for_copies
 from egressgate.owner.repeated_commands import confirm_logged_action
 from egressgate.owner.session import (
     LogSession,
@@ -206,18 +208,25 @@ class Owner(LogClient):
         skips_model_log: bool = False,
         accepted_branches: tuple[str, ...] = (),
         replace_key: ReplaceKey = refuse_new_key,
-        audited_notes: RosterNotes = (),
+        read_audited_log: Callable[[], Awaitable[AuditedLog]] | None = None,
     ) -> Recovery:
         """`replace_key` writes a successor's new key, if it must repeat a rotation of another branch.
 
-        `audited_notes` is the auditor's copy of the roster chain, which can show a lost move.
+        `read_audited_log` returns the auditor's copy, which can show lost entries and a lost move.
         `accepted_branches` has the digests of `--accept-branch`.
         """
 
         async def recover_stop_and_log(session: LogSession) -> Recovery:
             is_stopped = await restore_stop_before_refill(session)  # A recovered gate admits releases.
+            audited = await read_audited_log() if read_audited_log else AuditedLog()
+            witness_checkpoints = (
+                await fetch_witness_checkpoints(session, self._config_file) if skips_lost_witnesses else ()
+            )
             lost_chains = await self._fetch_lost_chains(
-                session, audited_notes, skips_former_shard=skips_former_shard, skips_model_log=skips_model_log
+                session,
+                audited.roster_notes,
+                skips_former_shard=skips_former_shard,
+                skips_model_log=skips_model_log,
             )
             recovery = await recover_log(
                 session,
@@ -226,13 +235,22 @@ class Owner(LogClient):
                 skips_former_shard=skips_former_shard,
                 skips_lost_witnesses=skips_lost_witnesses,
                 replace_key=replace_key,
+                evidence=Evidence(audited.copies, witness_checkpoints),
             )
+            # The refill may have copied back the resume that ended the pause which the gate showed at first.
+            is_stopped = is_stopped or await restore_stop_before_refill(session)
             # The pending stop is read first, because the gate may log it at any time.
             is_stopped = is_stopped or (await session.call_endpoint(GET_STOP, Empty())).stop is not None
             ledger = (await fetch_policy(session)).ledger
             is_paused_successor = ledger.forfeit is not None and ledger.is_paused and not recovery.successor
             is_stopped = is_stopped or ledger.stop_id is not None or is_paused_successor
-            return msgspec.structs.replace(recovery, is_stopped=is_stopped and not ledger.is_closed)
+            progress = await wait_for_copies(session)
+            return msgspec.structs.replace(
+                recovery,
+                is_stopped=is_stopped and not ledger.is_closed,
+                unfinished_reason=progress.delay_reason,
+                missing_file_count=progress.missing_file_count,
+            )
 
         try:
             return self.run_operation(recover_stop_and_log)

@@ -7,7 +7,7 @@ import dataclasses
 import datetime
 from collections.abc import Iterator, Sequence
 from decimal import Decimal
-from typing import get_args
+from typing import Any, get_args
 
 from msgspec.structs import replace
 
@@ -32,6 +32,7 @@ class SourcePolicy:
 
     position: tuple[int, int]  # Its generation, and its number of commands.
     log_time: int = 0
+    is_logged: bool = True  # False for an archived command whose outcome is unknown.
     budget: SetBudget | None = None  # The pending one, if there is one.
     lifetime_cap: SetLifetimeCap | None = None
     plan: bytes | None = None
@@ -65,6 +66,17 @@ def combine_policies(policies: Sequence[SourcePolicy]) -> SourcePolicy:
         withdrawals=frozenset().union(*(each.withdrawals for each in policies)),
         is_closed=any(each.is_closed for each in policies),
     )
+
+
+def drop_replaced_retention(policies: Sequence[SourcePolicy]) -> list[SourcePolicy]:
+    """Remove each retention period that precedes the newest logged one. `policies` share one history."""
+    position = max(
+        (each.position for each in policies if each.is_logged and each.retention_days), default=(0, 0)
+    )
+    return [
+        dataclasses.replace(each, retention_days=None) if each.position < position else each
+        for each in policies
+    ]
 
 
 def split_pending_budget(
@@ -115,7 +127,9 @@ def iterate_archived_policies(
         for copy in reversed(copies):
             is_logged = is_logged or copy.acknowledgement is not None
             policies = [_read_copy_policy(generation, each, gate_position) for each in copy.list_candidates()]
-            yield from (dataclasses.replace(each, **dict.fromkeys(replaced_names)) for each in policies)  # type: ignore[arg-type]
+            changes: dict[str, Any] = dict.fromkeys(replaced_names)
+            changes["is_logged"] = is_logged and not copy.alternatives
+            yield from (dataclasses.replace(each, **changes) for each in policies)
             names = set.intersection(*(each.list_settings() for each in policies))
             seen_names |= names
             replaced_names |= names if is_logged else set()

@@ -3,11 +3,13 @@
 import asyncio
 import contextlib
 import datetime
+import logging
 
 import msgspec
 
 from egressgate.api import gate
 from egressgate.api.log import Empty
+from egressgate.api.recovery import GET_RECOVERY_PROGRESS, RecoveryProgress
 from egressgate.api.successor import GET_PREDECESSOR
 from egressgate.errors import ConflictError, NotFoundError, RefusedError, UnavailableError, UpgradeNeededError
 from egressgate.ledger.abandoned_branches import find_fork_epoch
@@ -16,9 +18,22 @@ from egressgate.ledger.commands import SUCCESSOR_START_SEQUENCE
 from egressgate.ledger.roster import Roster, TreeHead
 from egressgate.owner.acknowledgement import verify_acknowledgement
 from egressgate.owner.bootstrap import sign_bootstrap
+from egressgate.owner.evidence import (
+    Evidence,
+    archive_audited_rosters,
+    find_lost_checkpoint,
+    list_known_checkpoints,
+    list_lost_copies,
+)
 from egressgate.owner.legacy_recovery import submit_deferred_budget
 from egressgate.owner.policy import summarize_policy
-from egressgate.owner.session import LogSession, abort_on_failure, fetch_policy, submit_note
+from egressgate.owner.session import (
+    LogSession,
+    abort_on_failure,
+    fetch_policy,
+    find_diverged_sequence,
+    submit_note,
+)
 from egressgate.owner.stop import require_stop, restore_stop
 from egressgate.owner.successor import draft_successor
 from egressgate.owner.supersession import (
@@ -40,6 +55,9 @@ _OVERRIDE_ADVICE = (
     "no witness quorum answers; run `egressgate roster set-witnesses FILE --override`, "
     "and then `egressgate gate recover` again"
 )
+_NO_EVIDENCE = Evidence()
+
+logger = logging.getLogger(__name__)
 
 
 class Successor(msgspec.Struct, frozen=True, kw_only=True):
@@ -64,6 +82,8 @@ class Recovery(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     is_stopped: bool = False  # A stop is in force: the archive's, or one that the gate's disks hold.
     withheld_releases: tuple[gate.WithheldRelease, ...] = ()
     abandoned_roster_count: int = 0  # The archive's last rosters, which the log has replaced by others.
+    unfinished_reason: str | None = None  # The gate serves, but has not copied all that the shards hold.
+    missing_file_count: int = 0  # Of the payload files that are neither copied nor logged as lost.
 
 
 async def restore_stop_before_refill(session: LogSession) -> bool:
@@ -88,6 +108,7 @@ async def recover_log(
     replace_key: ReplaceKey = refuse_new_key,
     lost_chains: tuple[RosterNotes, ...] = (),
     accepted_branches: tuple[str, ...] = (),
+    evidence: Evidence = _NO_EVIDENCE,
 ) -> Recovery:
     """Refill the log from its mirror, and start a successor log if that leaves it halted."""
     options = gate.ChainRecoveryRequest(
@@ -99,14 +120,30 @@ async def recover_log(
     for _ in range(_MAX_RETRY_COUNT):
         # The leader, which alone knows why the log is halted, or its log can change between two requests.
         with contextlib.suppress(ConflictError, RefusedError):
-            return await _attempt_recovery(session, options, replace_key)
-    return await _attempt_recovery(session, options, replace_key)
+            return await _attempt_recovery(session, options, evidence, replace_key)
+    return await _attempt_recovery(session, options, evidence, replace_key)
+
+
+async def wait_for_copies(session: LogSession) -> RecoveryProgress:
+    """Return once the gate has copied or given up all that it lacks, or else just before the deadline."""
+    loop, progress = asyncio.get_running_loop(), None
+    try:
+        while (progress := await session.call_endpoint(GET_RECOVERY_PROGRESS, Empty())).delay_reason:
+            if loop.time() + POLL_INTERVAL_SECONDS >= session.deadline:
+                break
+            await asyncio.sleep(POLL_INTERVAL_SECONDS)
+    except NotFoundError:
+        logger.warning("the gate's leader has version 0.5.0, and does not report its missing payload files")
+        return RecoveryProgress(missing_file_count=0, delay_reason=None)
+    except UnavailableError as error:
+        return progress or RecoveryProgress(missing_file_count=0, delay_reason=str(error))
+    return progress
 
 
 async def _attempt_recovery(
-    session: LogSession, options: gate.ChainRecoveryRequest, replace_key: ReplaceKey
+    session: LogSession, options: gate.ChainRecoveryRequest, evidence: Evidence, replace_key: ReplaceKey
 ) -> Recovery:
-    refill = await _request_refill(session, options)
+    refill = await _request_refill(session, options, evidence)
     abandoned_roster_count = 0
     for refill_index in range(_MAX_REFILL_COUNT):
         discarded_count = _archive_selected_chain(session, refill)
@@ -119,10 +156,14 @@ async def _attempt_recovery(
                 (await session.call_endpoint(gate.GET_POLICY, Empty())).ledger
             )
         )
+        is_extended = not refill.needs_link and archive_audited_rosters(
+            session, refill.roster_notes, evidence
+        )
         # Without witnesses, the gate leaves its log unchecked until the archive has its branch.
-        if not (is_outgrown or refill.needs_link or (discarded_count and options.skips_lost_witnesses)):
+        is_unchecked = discarded_count and options.skips_lost_witnesses
+        if not (is_outgrown or is_extended or refill.needs_link or is_unchecked):
             break
-        repeated = await _request_refill(session, options)
+        repeated = await _request_refill(session, options, evidence)
         refill = msgspec.structs.replace(
             repeated, refilled_count=refill.refilled_count + repeated.refilled_count
         )
@@ -138,7 +179,7 @@ async def _attempt_recovery(
             await session.submit_roster(roster_note)
         await _repeat_lost_revocations(session, chain, replace_key)
     else:
-        started = await _start_successor(session, refill, replace_key)
+        started = await _start_successor(session, refill, refill.last_witnessed, evidence, replace_key)
     session.archive.remove_lost_branches()  # After a crash before this, the next run rotates once more.
     await submit_deferred_budget(session)
     return Recovery(
@@ -182,36 +223,43 @@ def _append_needed_link(session: LogSession, refill: gate.RecoveryReply) -> Rost
     return (*chain.notes, *session.signer.sign_statements([roster], chain.roster.owner_key))
 
 
-async def _request_refill(session: LogSession, options: gate.ChainRecoveryRequest) -> gate.RecoveryReply:
+async def _request_refill(
+    session: LogSession, options: gate.ChainRecoveryRequest, evidence: Evidence
+) -> gate.RecoveryReply:
     chain, owner_keys = session.archive.find_chain(), session.signer.list_verifier_keys()
     request = msgspec.structs.replace(
         options,
         roster_notes=chain.notes if chain else (),
-        # Without witnesses, a gate that nothing else halts cannot finish its check.
-        acknowledged_checkpoint=await _find_lost_checkpoint(session)
-        if options.skips_lost_witnesses
-        else None,
+        # It keeps the log halted until a shard has supplied that checkpoint.
+        acknowledged_checkpoint=await _find_lost_checkpoint(session, evidence),
         # A gate of 0.4.0 rejects the field, so it is omitted for a directory with only the current key.
         owner_keys=() if chain is None or owner_keys == (chain.roster.owner_key,) else owner_keys,
     )
     reply = (await session.call_endpoint(gate.RECOVER_FROM_CHAIN, request)).recovery
-    # If the witnesses and the mirror were restored too, only an archived acknowledgement proves the loss.
-    if (checkpoint := await _find_lost_checkpoint(session)) is None:
+    # The refill may have added a generation, and a new leader has forgotten the first checkpoint.
+    checkpoint = await _find_lost_checkpoint(session, evidence)
+    if checkpoint is None or (checkpoint == request.acknowledged_checkpoint and reply.last_witnessed):
         return reply
     request = msgspec.structs.replace(request, acknowledged_checkpoint=checkpoint)
     refill = (await session.call_endpoint(gate.RECOVER_FROM_CHAIN, request)).recovery
     return msgspec.structs.replace(refill, refilled_count=reply.refilled_count + refill.refilled_count)
 
 
-async def _find_lost_checkpoint(session: LogSession) -> bytes | None:
-    """Return the checkpoint that acknowledged the last archived command which the gate lacks."""
-    ledger = (await session.call_endpoint(gate.GET_POLICY, Empty())).ledger
-    lost_copies = reversed(session.archive.list_commands(*ledger.command_position))
-    return next((copy.acknowledgement.checkpoint for copy in lost_copies if copy.acknowledgement), None)
+async def _find_lost_checkpoint(session: LogSession, evidence: Evidence) -> bytes | None:
+    """If the witnesses and the mirror were restored too, only such a checkpoint proves the loss."""
+    chain = (await session.call_endpoint(gate.GET_POLICY, Empty())).ledger.chain
+    if (archived := session.archive.find_chain()) and find_fork_epoch(chain.notes, archived.notes) is None:
+        chain = chain.select_longer(archived)
+    notes = list_known_checkpoints(session, chain.roster.generation, evidence)
+    return await find_lost_checkpoint(session, chain, notes)
 
 
 async def _start_successor(
-    session: LogSession, refill: gate.RecoveryReply, replace_key: ReplaceKey
+    session: LogSession,
+    refill: gate.RecoveryReply,
+    last_witnessed: TreeHead,
+    evidence: Evidence,
+    replace_key: ReplaceKey,
 ) -> Successor:
     halt_reason = (await fetch_policy(session)).halt_reason
     chain = session.archive.extend_chain(refill.roster_notes, witnessed_count=0)
@@ -221,7 +269,9 @@ async def _start_successor(
         raise UpgradeNeededError(
             "a successor log needs every replica to be upgraded, and the leader is older than 0.5.0"
         ) from error
-    roster = _build_successor_roster(chain, refill.last_witnessed)
+    lost_copies = await list_lost_copies(session, evidence, predecessor, chain, last_witnessed)
+    diverged_sequence = await find_diverged_sequence(session, predecessor.branches[0].ledger)
+    roster = _build_successor_roster(chain, last_witnessed)
     roster = supersede_branches(
         session.signer,
         chain,
@@ -230,7 +280,7 @@ async def _start_successor(
         replace_key,
         session.archive.list_lost_branches(),
     )
-    draft = draft_successor(session.archive, predecessor, roster.generation)
+    draft = draft_successor(session.archive, predecessor, roster.generation, lost_copies, diverged_sequence)
     bootstrap = sign_bootstrap(session.signer, session.archive, chain.notes, roster, draft.actions)
     # An interruption leaves either the halted log or the complete successor.
     call = session.call_endpoint(gate.START_SUCCESSOR, bootstrap)

@@ -9,8 +9,8 @@ from typing import TypeVar
 import msgspec
 
 from egressgate.api import gate
-from egressgate.api.commands import GET_TIME
-from egressgate.api.log import CHANGE_ROSTER, Acknowledgement, Empty, LeavesRequest, RosterChange
+from egressgate.api.commands import GET_TIME, READ_COMMAND, CommandQuery
+from egressgate.api.log import CHANGE_ROSTER, Acknowledgement, Empty, RosterChange
 from egressgate.errors import (
     AuthorizationError,
     InputError,
@@ -106,10 +106,10 @@ async def fetch_current_ledger(session: LogSession) -> SiteLedger:
     ledger = reply.ledger
     if ledger.budget is None:
         raise UnavailableError("the gate has not yet logged the budget that the owner signed when it joined")
-    if session.archive.list_lost_command_files(ledger):
+    if (sequence := await find_lost_sequence(session, ledger)) is not None:
         raise VerificationError(
             "rollback",
-            f"the gate lacks command {ledger.next_sequence}, which it acknowledged earlier; "
+            f"the gate lacks command {sequence}, which it acknowledged earlier; "
             "run `egressgate gate recover`",
         )
     if archived_chain is not None and len(archived_chain.notes) > len(ledger.roster_notes):
@@ -118,6 +118,13 @@ async def fetch_current_ledger(session: LogSession) -> SiteLedger:
             "run `egressgate gate recover`"
         )
     return ledger
+
+
+async def find_lost_sequence(session: LogSession, ledger: SiteLedger) -> int | None:
+    """Return the sequence number from which `ledger` lacks acknowledged commands of the archive."""
+    if (sequence := await find_diverged_sequence(session, ledger)) is not None:
+        return sequence
+    return ledger.next_sequence if session.archive.list_lost_command_files(ledger) else None
 
 
 async def find_diverged_sequence(session: LogSession, ledger: SiteLedger) -> int | None:
@@ -130,9 +137,8 @@ async def find_diverged_sequence(session: LogSession, ledger: SiteLedger) -> int
         if copy.command.sequence >= ledger.next_sequence:
             continue
         if (proof := copy.acknowledgement) is not None:
-            request = LeavesRequest(generation=generation, start=proof.index, end=proof.index + 1)
-            leaves = (await session.call_endpoint(gate.READ_LEAVES, request)).leaves
-            if leaves and leaves[0].entry == proof.entry:
+            logged = await session.call_endpoint(READ_COMMAND, CommandQuery(sequence=copy.command.sequence))
+            if logged.command == copy.note:
                 break
         if proof is not None or (sequence is not None and copy.log_time):
             sequence = copy.command.sequence

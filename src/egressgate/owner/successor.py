@@ -1,18 +1,24 @@
 """Builds and signs the one record with which a successor log begins, complete and paused."""
 
 import itertools
+from collections.abc import Sequence
 from typing import NamedTuple
 
-from egressgate.api.successor import Predecessor
+from msgspec.structs import replace
+
+from egressgate.api.successor import Predecessor, summarize_branch
 from egressgate.errors import RefusedError
 from egressgate.ledger.canonical import encode_canonical
 from egressgate.ledger.commands import Action, ActivateFormat, SetRetention, StartSuccessor
 from egressgate.ledger.formats import LOG_FORMAT
 from egressgate.ledger.log_state import compute_payload_digest
+from egressgate.ledger.roster import TreeHead
 from egressgate.owner.archive import Archive, CommandCopy
+from egressgate.owner.evidence import LostCopy
 from egressgate.owner.forfeit import build_forfeit, compute_earlier_rho_increase
 from egressgate.owner.policy_sources import (
     combine_policies,
+    drop_replaced_retention,
     iterate_archived_policies,
     list_differing_settings,
     read_branch_policy,
@@ -33,13 +39,36 @@ class SuccessorDraft(NamedTuple):
         )
 
 
-def draft_successor(archive: Archive, predecessor: Predecessor, generation: int) -> SuccessorDraft:
-    """Return the start of `generation`. It depends on no clock, so detached signatures stay valid."""
+def draft_successor(
+    archive: Archive,
+    predecessor: Predecessor,
+    generation: int,
+    lost_copies: Sequence[LostCopy] = (),
+    diverged_sequence: int | None = None,
+) -> SuccessorDraft:
+    """Return the start of `generation`. It depends on no clock, so detached signatures stay valid.
+
+    From `diverged_sequence` on, the gate has other commands than the archive.
+    """
+    own_ledger = predecessor.branches[0].ledger
+    own_head = TreeHead(own_ledger.size, own_ledger.build_checkpoint().root.hex())
+    has_one_history = (
+        diverged_sequence is None
+        and len(predecessor.branches) == 1
+        and all(
+            each.copy.has_prefix(own_head)
+            for each in lost_copies
+            if each.copy.generation == own_ledger.chain.roster.generation
+        )
+    )
+    predecessor = _add_lost_copies(predecessor, lost_copies)
     generations = [archive.list_commands(each) for each in range(generation)]
     policies = [read_branch_policy(branch) for branch in predecessor.branches]
     gate_position = policies[0].position
+    if diverged_sequence is not None:
+        gate_position = gate_position[0], diverged_sequence
     policies += iterate_archived_policies(generations, gate_position)
-    policy = combine_policies(policies)
+    policy = combine_policies(drop_replaced_retention(policies) if has_one_history else policies)
     if policy.budget is None:
         raise RefusedError(
             f"neither the gate nor the mirror has a budget; restore {archive.directory} from a backup"
@@ -54,7 +83,7 @@ def draft_successor(archive: Archive, predecessor: Predecessor, generation: int)
         ]
 
     ledgers, receipted = [branch.ledger for branch in predecessor.branches], predecessor.receipted_ledger
-    signed_copies = list_copies(receipted.command_position if receipted else (0, 0))
+    signed_copies = list_copies(min(receipted.command_position, gate_position) if receipted else (0, 0))
     signed_actions = [each.command.action for copy in signed_copies for each in copy.list_candidates()]
     omitted_rho = _compute_omitted_rho(archive, predecessor)
     budget, next_budget = split_pending_budget(ledgers, policy.budget)
@@ -88,6 +117,26 @@ def draft_successor(archive: Archive, predecessor: Predecessor, generation: int)
             if rule.days < policy.retention_days
         ]
     return SuccessorDraft(actions, list_copies(gate_position), list_differing_settings(policies))
+
+
+def _add_lost_copies(predecessor: Predecessor, lost_copies: Sequence[LostCopy]) -> Predecessor:
+    """The auditor's copy counts as a shard's conflicting branch does, unless a successor has replaced it."""
+    own_generation = predecessor.branches[0].ledger.chain.roster.generation
+    copies = [each.copy for each in lost_copies if each.copy.generation >= own_generation]
+    min_time = predecessor.receipted_ledger.time if predecessor.receipted_ledger else 0
+    later_entries = (
+        entry
+        for copy in copies
+        for entry in copy.list_command_entries()
+        if entry.time >= min_time or copy.generation > own_generation
+    )
+    return replace(
+        predecessor,
+        branches=predecessor.branches
+        + [summarize_branch(copy.ledger, copy.list_command_entries()) for copy in copies],
+        later_actions=predecessor.later_actions + [entry.parse_command().action for entry in later_entries],
+        branch_charges=predecessor.branch_charges + [each.charge for each in lost_copies if each.charge],
+    )
 
 
 def _compute_omitted_rho(archive: Archive, predecessor: Predecessor) -> int:

@@ -9,6 +9,7 @@ from egressgate.ledger.chain import RosterChain, verify_chain
 from egressgate.ledger.log_state import format_roster_key
 from egressgate.signedlog.rollback_check import (
     ARCHIVE_SOURCE,
+    EVIDENCE_SOURCE,
     MIN_CLAIM_COUNT,
     MIRROR_SOURCE,
     SHARD_SOURCE,
@@ -35,7 +36,11 @@ def select_chain(store: LogStore[Any], reports: list[Report], archived: RosterCh
         or (report.source == MIRROR_SOURCE and report.generation > store.generation)
     ]
     reported = sorted(
-        (each.chain for each in reports if each.source != ARCHIVE_SOURCE and not is_overtaken(each, reports)),
+        (
+            each.chain
+            for each in reports
+            if each.source not in (ARCHIVE_SOURCE, EVIDENCE_SOURCE) and not is_overtaken(each, reports)
+        ),
         key=lambda chain: (chain.roster.generation, count_holders(chain)),
         reverse=True,
     )

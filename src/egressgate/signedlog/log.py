@@ -28,6 +28,7 @@ from egressgate.ledger.log_state import RosterEntry, build_genesis_leaf
 from egressgate.ledger.payload_file import PayloadFile
 from egressgate.ledger.roster import Roster, TreeHead, Witness
 from egressgate.ledger.statement import parse_statement
+from egressgate.ledger.vendor_trust import find_accepted_authority
 from egressgate.node.environment import Environment
 from egressgate.raft.node import LeaderTask
 from egressgate.signedlog.draft import Draft, State
@@ -187,6 +188,13 @@ class SignedLog(Generic[State]):
         return self._publisher.rollback.reason if self._publisher and self._publisher.rollback else None
 
     @property
+    def mirror_delay_reason(self) -> str | None:
+        """On the leader, why a new entry could fork the log from its mirror. A refill compares them too."""
+        if self.get_mirror().is_checked or self.refiller.has_refilled():
+            return None
+        return "most replicas were rebooted or restored, and the shard has not confirmed the log yet"
+
+    @property
     def may_deliver(self) -> bool:
         return self._publisher is not None and self._publisher.may_deliver
 
@@ -342,9 +350,16 @@ class SignedLog(Generic[State]):
         self._get_publisher().start_round()
 
     @contextlib.asynccontextmanager
-    async def open_draft(self, *, is_time_required: bool = True) -> AsyncIterator[Draft[State]]:
+    async def open_draft(
+        self, *, is_time_required: bool = True, is_mirror_required: bool = True
+    ) -> AsyncIterator[Draft[State]]:
         """Yield a draft under the append lock, and commit its leaves in one record when the block ends."""
         publisher = self._get_publisher()
+        # Witnesses that were restored with the log would cosign an entry that contradicts the mirror.
+        if is_mirror_required and not await self.wait_as_leader(
+            lambda: self.mirror_delay_reason is None, CALL_TIMEOUT_SECONDS
+        ):
+            raise UnavailableError(self.halt_reason or self.mirror_delay_reason or "")
         async with self._append_lock:
             if not await self.wait_as_leader(lambda: self._may_admit(publisher), CALL_TIMEOUT_SECONDS):
                 raise UnavailableError(publisher.delay_reason or "earlier entries are not witnessed yet")
@@ -405,6 +420,8 @@ class SignedLog(Generic[State]):
                 with refuse_invalid_entry():
                     chain = verify_chain((*state.roster_notes, roster_note))
                 await self._commit_for_handover(chain)
+        elif roster.epoch < state.chain.roster.epoch or self.halt_reason is not None:
+            self.require_complete_log()  # The stored checkpoint of a restored log may lack later rosters.
         index = self.store.find_roster_index(roster.epoch)
         if index is None:
             raise ConflictError(f"roster epoch {roster.epoch} belongs to an earlier log")
@@ -444,7 +461,11 @@ class SignedLog(Generic[State]):
             elif not self.is_checked:
                 await self._commit_without_witnesses(roster_note, None)
                 return
-        async with self.open_draft(is_time_required=False) as draft:
+        # Otherwise a shard that is gone, or has another URL or authority, would block its own replacement.
+        keeps_mirror = roster.mirror == current.mirror and (
+            find_accepted_authority(chain) == find_accepted_authority(self.store.state.chain)
+        )
+        async with self.open_draft(is_time_required=False, is_mirror_required=keeps_mirror) as draft:
             if roster_note not in draft.state.roster_notes:  # A duplicate may have had the lock.
                 with refuse_invalid_entry():
                     draft.add_entry(RosterEntry(time=draft.time_seconds, roster=roster_note))

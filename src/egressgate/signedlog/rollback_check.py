@@ -34,6 +34,8 @@ MIN_CLAIM_COUNT = 2
 MIRROR_SOURCE = "the mirror"
 SHARD_SOURCE = "the shard"  # Its report has the rosters that a shard stores. The shard's name may follow.
 ARCHIVE_SOURCE = "the owner's archive"
+# Its report has a checkpoint that the owner has read in the archive, the auditor's state or a witness.
+EVIDENCE_SOURCE = "the owner's archive, the auditor's state or a rebooted witness"
 KEY_DIRECTORY_SOURCE = "key_directory"  # Its report has a chain whose last handover nobody can sign.
 
 
@@ -196,7 +198,9 @@ def describe_difference(report: Report, store: LogView[Any]) -> str | None:
         is_pending = state.outgoing_epoch is not None and state.roster_notes == report.chain.notes
         return f"too few keys for the handover from roster {state.outgoing_epoch}" if is_pending else None
     # The mirror holds only the rosters under its checkpoint. Its report has the chain of the request.
-    is_chain_proven = report.source != MIRROR_SOURCE or report.generation > store.generation
+    is_chain_proven = (
+        report.source not in (MIRROR_SOURCE, EVIDENCE_SOURCE) or report.generation > store.generation
+    )
     if is_chain_proven and state.roster_notes[: len(report.chain.notes)] != report.chain.notes:
         return f"roster epoch {report.chain.roster.epoch}, which this log lacks"
     if checkpoint is None or checkpoint.origin != state.chain.roster.origin:

@@ -6,6 +6,7 @@ Every step is valid in every state, so any subsequence of a sequence can run.
 import datetime
 import json
 import re
+import shutil
 from collections.abc import Callable, Sequence
 from pathlib import Path
 from typing import NamedTuple
@@ -19,6 +20,7 @@ from tests.simulation.admin.cluster import SITE_NAME
 from tests.simulation.admin.command_runner import CommandKilled, CommandResult
 from tests.simulation.admin.directories import read_snapshot, write_files
 from tests.simulation.admin.facts import HOLDERS, SHARDS, Fact, Selection
+from tests.simulation.admin.recovery_check import check_files_are_copied, is_refill_sufficient
 from tests.simulation.admin.simulation import ClusterBackup, Simulation
 from tests.simulation.admin.stale_reader import StaleReader
 from tests.simulation.runtime.disk import EMPTY_BACKUP
@@ -84,7 +86,10 @@ def check_version(simulation: Simulation, version: int) -> None:
 
 @register_action("audit", weight=1, message_count=60)
 def audit_site(simulation: Simulation) -> CommandResult:
-    return simulation.run_as("auditor", "audit")
+    result = simulation.run_as("auditor", "audit")
+    for row in result.output["releases"] if result.exit_code == 0 else ():
+        simulation.oracle.audited_releases[row["payload_sha256"]] = row["window"], row["query"]
+    return result
 
 
 # The owner's policy.
@@ -348,7 +353,7 @@ def recover_gate(simulation: Simulation, option: str = "") -> CommandResult:
     witnesses = simulation.cluster.list_hosts("witnesses")
     if option == "skip-lost-witnesses" and not all(host.is_running for host in witnesses):
         oracle.begin_override()
-    recovery = oracle.add_fact("recovery")
+    recovery, needs_no_successor = oracle.add_fact("recovery"), is_refill_sufficient(simulation)
     arguments = ("gate", "recover", *([f"--{option}"] if option else []))
     key_files = set(simulation.cluster.site_directory.glob("gate-*/keys/*"))
     result = simulation.run_as("owner", *arguments)
@@ -363,13 +368,16 @@ def recover_gate(simulation: Simulation, option: str = "") -> CommandResult:
         simulation.cluster.copy_gate_keys()  # The command has named the new files.
     if is_waiting:
         result = simulation.run_as("owner", *arguments)
-    if result.exit_code == 0:
+    if "successor" in result.output:  # It can exit with 75 after all but the copies has finished.
         if not recovery.restored_holders:
             oracle.record_recovery("owner", *(() if option else SHARDS))
+            if result.exit_code == 0:
+                check_files_are_copied(simulation)
         oracle.withheld_windows |= {each["window"] for each in result.output.get("withheld_releases", ())}
         if result.output["successor"]:
             simulation.counts["successors"] += 1
             require(simulation.counts["restores of gate"], "needless-successor", f"{result.output}")
+            require(recovery.restored_holders or not needs_no_successor, "log-forked", f"{result.output}")
     return result
 
 
@@ -475,6 +483,13 @@ def restore_backup(simulation: Simulation, name: str, *holders: str) -> None:
         simulation.oracle.restore_holder(holder, backup.facts[holder] if backup else set())
         simulation.counts[f"restores of {holder}"] += 1
     simulation.oracle.record_loss()
+
+
+@register_action("empty-auditor")
+def remove_auditor_state(simulation: Simulation) -> None:
+    for directory in list(simulation.cluster.site_directory.rglob("state")):
+        shutil.rmtree(directory)
+    simulation.oracle.audited_releases.clear()
 
 
 @register_action("restore-member")

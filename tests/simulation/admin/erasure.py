@@ -93,11 +93,6 @@ def check_erasures(simulation: Simulation) -> None:
         )
         require(is_kept, "erasure-lost", f"{selection} is not in {ranges}")
     days, expected_days = policy["retention_days"], oracle.list_possible_values("retention", None)
-    if policy["generation"]:  # A successor takes the longest of its sources, of which one may be old.
-        shortest_days = min(each or 0 for each in expected_days)
-        expected_days += tuple(
-            fact.value for fact in oracle.list_facts("retention") if fact.value > shortest_days
-        )
     require(days in expected_days or oracle.may_fork, "retention-lost", f"{days}")
     simulation.counts[f"final retentions of {days} days"] += days is not None
     if oracle.may_fork:

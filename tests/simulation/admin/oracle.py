@@ -31,6 +31,7 @@ class Submission:
     prohibitions: list[Fact]
     withdrawals: list[Fact]
     charge: Charge
+    audited_queries: set[str]  # A recovery has read the auditor's copy of their releases of this window.
     sent_entries: dict[str, bytes] = field(default_factory=dict)  # By query, those that reached a shard.
     logged_digests: set[str] = field(default_factory=set)  # Of the payloads that the releaser got proofs of.
 
@@ -55,6 +56,9 @@ class Oracle(FactTable):
         self._revoked_requests: set[str] = set()  # The nonces of requests that must be refused.
         self._files: dict[str, bytes] = {}  # The payloads that gates have stored as files, by digest.
         self.payloads: dict[str, bytes] = {}  # Those that a releaser or a shard could have, by digest.
+        self.audited_releases: dict[str, tuple[str, str]] = {}  # Each window and query, by payload digest.
+        self._recovered_releases: set[tuple[str, str]] = set()  # Those at the gate's last recovery.
+        self.has_roster_command = False
         self.has_removal_command = False  # `vendor remove-site` began.
         self.has_erasing_removal = False  # It had `--erase`, so a refilled gate lacks the payloads.
         self._declinable_digests: set[str] = set()  # Of the payloads that were sent after it began.
@@ -103,7 +107,9 @@ class Oracle(FactTable):
             max(self.list_possible_values("lifetime-cap", math.inf)),
         )
         withdrawals = self.list_held_facts("withdrawal", "gate")
-        return self.add_fact("release", Submission(window.isoformat(), prohibitions, withdrawals, charge))
+        queries = {query for each, query in self._recovered_releases if each == window.isoformat()}
+        submission = Submission(window.isoformat(), prohibitions, withdrawals, charge, queries)
+        return self.add_fact("release", submission)
 
     def record_file(self, payload: bytes) -> None:
         self._files[hashlib.sha256(payload).hexdigest()] = payload
@@ -154,7 +160,8 @@ class Oracle(FactTable):
 
     def restore_holder(self, holder: str, backup: set[Fact]) -> None:
         """A restored shard's receipts cover the releases that its backup has at those indexes."""
-        self._was_gate_restored |= holder == "gate"
+        if holder == "gate":
+            self._was_gate_restored, self._recovered_releases = True, set()
         super().restore_holder(holder, backup)
         positions = {key: fact for key, fact in self._releases_by_position.items() if key[0] != holder}
         saved_positions = next((fact.value for fact in backup if fact.kind == "positions"), {})
@@ -162,6 +169,7 @@ class Oracle(FactTable):
 
     def record_recovery(self, *sources: str) -> None:
         """A successful `gate recover` gives the gate whatever `sources` hold."""
+        self._recovered_releases = set(self.audited_releases.values())
         for fact in self.facts:
             if fact.is_held_by(*sources) or (fact.kind == "checkpoint" and fact.is_held_by("witnesses")):
                 fact.holders.add("gate")
@@ -334,6 +342,7 @@ class Oracle(FactTable):
             fact.confirm_holders("gate", "witnesses")
             require(fields["time"] <= self._get_time_seconds() + 300, "log-time-ahead", f"{fields}")
         submission: Submission = fact.value
+        require(fields["query"] not in submission.audited_queries, "audited-release-repeated", f"{fields}")
         for prohibition in submission.prohibitions:
             require(False, f"released-after-{prohibition.kind}", f"{fields}")
         for withdrawal in submission.withdrawals:

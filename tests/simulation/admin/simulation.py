@@ -64,6 +64,7 @@ class Simulation:
         options = ("--config", directory / f"{role}.toml")
         if arguments[1:2] in (("rotate-key",), ("revoke-certificate",)) and "--resume" not in arguments:
             self.last_roster_change = () if "--prepare" in arguments else arguments
+        self.oracle.has_roster_command |= arguments[0] == "roster"
         if arguments[:2] != ("roster", "cancel"):
             options += ("--timeout", self.timeout_seconds)
         return self._check_result(arguments, self.runner.run_command(*arguments, *options))

@@ -10,6 +10,11 @@ from tests.simulation.runtime.host import Host
 from tests.simulation.system.checks import require
 
 
+def compute_sent_rho(simulation: Simulation) -> int:
+    facts = simulation.oracle.list_facts("release")
+    return sum(json.loads(entry)["rho"] for fact in facts for entry in fact.value.sent_entries.values())
+
+
 def compute_known_rho(simulation: Simulation) -> int:
     """Sum the releases that have reached a shard, on any branch, and of which a recovery can learn."""
     oracle = simulation.oracle
@@ -26,6 +31,7 @@ def compute_known_rho(simulation: Simulation) -> int:
         for fact in oracle.list_facts("release")
         for entry in fact.value.sent_entries.values()
         if fact.holders.intersection(holders)  # It counts again if a backup brings it back.
+        or json.loads(entry)["payload_sha256"] in oracle.audited_releases
         # After a lost move, no fact lists a shard as its holder.
         or (oracle.list_facts("move") and any(_is_on_majority(simulation, each, entry) for each in shards))
     )

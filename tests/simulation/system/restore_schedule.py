@@ -13,6 +13,7 @@ import datetime
 import tempfile
 from collections import Counter
 from pathlib import Path
+from unittest import mock
 
 import msgspec
 
@@ -23,6 +24,7 @@ from egressgate.owner.session import LogSession, fetch_policy
 from egressgate.owner.signer import Signer, write_key_file
 from egressgate.owner.stop import submit_resume
 from egressgate.privacy.accounting import compute_rho_cap
+from egressgate.signedlog.log import SignedLog
 from tests.simulation.outcome import RunSummary
 from tests.simulation.runtime.disk import EMPTY_BACKUP
 from tests.simulation.runtime.loop import get_loop_seconds
@@ -39,6 +41,8 @@ class RestoreSchedule(SystemSchedule):
     def __init__(self, seed: int, cleanup: contextlib.ExitStack) -> None:
         super().__init__(seed, cleanup)
         self._clients = self._sites[0]
+        # A leader of 0.5.0 logs all but releases before it has read the mirror, and so can fork the log.
+        self._logs_before_mirror_check = seed % 2 == 0
         self._site = site = self._clients.site
         self._snapshots = [[EMPTY_BACKUP] * len(site.hosts)]
         self._recovery_lock = asyncio.Lock()  # The owner's command holds a file lock.
@@ -103,7 +107,9 @@ class RestoreSchedule(SystemSchedule):
 
     async def _run_healed_phase(self) -> RunSummary:
         await self._recover_and_check()
-        await self._restore_without_witnesses()
+        skipped_check = mock.patch.object(SignedLog, "mirror_delay_reason", None)
+        with skipped_check if self._logs_before_mirror_check else contextlib.nullcontext():
+            await self._restore_without_witnesses()
         await self._recover_and_check()
         counts = self._history.counts + Counter(faults=self._nemesis.fault_count)
         return RunSummary(self.world.compute_run_digest(), counts)

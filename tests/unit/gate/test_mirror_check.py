@@ -7,6 +7,7 @@ from typing import Any
 from unittest import mock
 
 import msgspec
+import pytest
 from msgspec.structs import replace
 
 from egressgate.api import gate, shard
@@ -145,7 +146,9 @@ async def test_restored_gate_admits_no_release_until_a_leader_has_read_the_mirro
         ] * 2
         for host in site.gates:
             host.start_process()
-    assert (await site.submit_action(Pause())).index == 6
+    with pytest.raises(UnavailableError, match="the shard has not confirmed the log"):
+        await site.submit_action(Pause())
+    assert (await site.fetch_ledger()).size == 6
 
 
 @simulate_site()
@@ -159,9 +162,13 @@ async def test_check_of_the_mirror_after_a_power_loss_outlasts_its_leader(site: 
     assert list_statuses(await site.release_window()) == ["logged"] * 2
 
 
+def skip_mirror_check():
+    """Log without a check of the mirror, as version 0.3.0 does for releases, and 0.5.0 for commands."""
+    return mock.patch.object(MirrorLink, "is_checked", True)
+
+
 async def fork_log(site: SimulatedSite, window_count: int) -> None:
-    """Release without a check of the mirror, as a leader of version 0.3.0 does."""
-    with mock.patch.object(MirrorLink, "is_checked", True):
+    with skip_mirror_check():
         for age_days in range(window_count):
             assert list_statuses(await site.release_window(age_days)) == ["logged"] * 2
 

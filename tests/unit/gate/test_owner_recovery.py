@@ -44,7 +44,7 @@ from tests.simulation.runtime.disk import EMPTY_BACKUP
 from tests.simulation.runtime.host import Host
 from tests.support.site_log import START_DATE, START_TIME_SECONDS, VENDOR_KEY, derive_key
 from tests.unit.gate.site import SimulatedSite, list_statuses, simulate_site
-from tests.unit.gate.test_mirror_check import take_backups
+from tests.unit.gate.test_mirror_check import skip_mirror_check, take_backups
 from tests.unit.gate.test_recovery import start_new_witnesses
 
 QUARTER_SECONDS = 91 * 86_400
@@ -561,7 +561,8 @@ def test_successor_forfeits_a_year_whose_command_the_diverged_gate_repeated(tmp_
         kill_hosts(hosts + site.shards)
         restore_hosts(hosts, backups)
         await asyncio.sleep(120)
-        await submit_action(session, await site.fetch_ledger(), YEARLY_BUDGET)
+        with skip_mirror_check():
+            await submit_action(session, await site.fetch_ledger(), YEARLY_BUDGET)
         assert (await site.fetch_ledger()).period.end < lost_period.end
         start_hosts(site.shards)
         await asyncio.sleep(120)
@@ -814,8 +815,9 @@ def test_diverged_archive_does_not_override_an_undelivered_command_that_it_lacks
         kill_hosts(site.shards)  # The mirror keeps the abandoned branch, so it accepts no later command.
         restore_hosts(hosts, backups)
         await asyncio.sleep(120)
-        for action in (SetBudget(epsilon="2", delta="1e-6"), Pause()):
-            await submit_action(session, await site.fetch_ledger(), action)
+        with skip_mirror_check():
+            for action in (SetBudget(epsilon="2", delta="1e-6"), Pause()):
+                await submit_action(session, await site.fetch_ledger(), action)
         start_hosts(site.shards)
         await asyncio.sleep(120)
         assert (await recover_site(site, stale_session)).successor is not None

@@ -34,7 +34,7 @@ from egressgate.signedlog.draft import Draft
 from tests.support.site_log import START_DATE
 from tests.support.successor import build_start, list_opening_actions
 from tests.unit.gate.site import SimulatedSite, simulate_site
-from tests.unit.gate.test_mirror_check import take_backups
+from tests.unit.gate.test_mirror_check import skip_mirror_check, take_backups
 from tests.unit.gate.test_owner_recovery import (
     QUARTER_SECONDS,
     kill_hosts,
@@ -209,7 +209,8 @@ def test_conflicting_mirror_is_a_source(tmp_path: Path, changes_leader: bool) ->
         kill_hosts(site.shards)
         restore_hosts(hosts, backups)
         await asyncio.sleep(120)
-        await submit_action(session, await site.fetch_ledger(), replace(BUDGET, lookback_days=3))
+        with skip_mirror_check():
+            await submit_action(session, await site.fetch_ledger(), replace(BUDGET, lookback_days=3))
         start_hosts(site.shards)
         call_gate, pending_transfers = session.client.call, [True] * changes_leader
 

@@ -5,6 +5,7 @@ import itertools
 
 import msgspec
 
+from egressgate.api.witness import is_listed_head
 from egressgate.audit.checks.log_copy import Copy, LogCopy, LogHistory, SiteCopy, SiteHistory, State
 from egressgate.audit.checks.receipts import ReceiptIndex
 from egressgate.audit.findings import Assessment, Finding
@@ -236,6 +237,12 @@ def assess_forfeits(history: SiteHistory, receipts: ReceiptIndex) -> Assessment:
         if stated_rho < rho:
             detail = (
                 f"the lifetime cap counts rho {stated_rho}, but the periods add up to {rho}; set it again"
+            )
+            assessment.warnings.append(Finding("lifetime-understated", detail))
+        elif charges := [each for each in ledger.branch_charges if each.rho and is_listed_head(each.head)]:
+            detail = (
+                f"the lifetime cap counts rho {stated_rho}, which is a lower bound: only witnesses have "
+                f"shown a branch of generation {charges[0].generation}, which may have had a higher budget"
             )
             assessment.warnings.append(Finding("lifetime-understated", detail))
     return assessment

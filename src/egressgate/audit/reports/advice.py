@@ -127,8 +127,8 @@ _ADVICE = {
         "Run `egressgate policy pause`, and resume when that period has ended.",
     ),
     "lifetime-understated": Advice(
-        "The lifetime cap does not count all that earlier logs spent.",
-        "Run `egressgate policy set-budget --lifetime-epsilon` again.",
+        "The lifetime cap may not count all that earlier logs spent.",
+        "Run `egressgate policy set-budget --lifetime-epsilon` again, less any lost budget that you know of.",
     ),
     "stopped": Advice(
         "Releases are stopped, and the witnessed log does not record that yet.",

@@ -1,0 +1,28 @@
+"""The gate's endpoints with which `gate recover` compares its sources, and learns that it has finished."""
+
+from egressgate.api.log import Empty, Message
+from egressgate.ledger.canonical import Count
+from egressgate.ledger.roster import TreeHead
+from egressgate.transport.rpc import Endpoint
+
+
+class TreeQuery(Message, frozen=True, kw_only=True):
+    generation: Count
+    head: TreeHead
+    asks_witnesses: bool = False
+
+
+class TreeVerdict(Message, frozen=True, kw_only=True):
+    is_prefix: bool  # Of the committed log, witnessed or not.
+    is_on_shard_branch: bool = False  # A shard's conflicting branch, which the last refill read, has it.
+    is_contradicted: bool = False  # With `asks_witnesses`: a member of every quorum has passed it by.
+
+
+class RecoveryProgress(Message, frozen=True, kw_only=True):
+    missing_file_count: int  # Of the releases whose file is neither on a replica majority nor logged as lost.
+    delay_reason: str | None  # None if nothing remains to be copied.
+
+
+# Role owner. Leader only. A leader of 0.5.0 lacks both.
+COMPARE_TREE = Endpoint("/v1/compare-tree", TreeQuery, TreeVerdict)
+GET_RECOVERY_PROGRESS = Endpoint("/v1/recovery-progress", Empty, RecoveryProgress)

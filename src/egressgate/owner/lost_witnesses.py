@@ -1,0 +1,45 @@
+"""Reads the witnesses that an override replaces. A rebooted one refuses the gate until its peers reply."""
+
+import asyncio
+import contextlib
+from pathlib import Path
+
+from egressgate.api.gate import GET_POLICY
+from egressgate.api.log import Empty
+from egressgate.api.witness import READ_KNOWN_CHECKPOINTS, LogQuery
+from egressgate.errors import EgressGateError
+from egressgate.ledger.roster import Witness
+from egressgate.owner.config import AUDITOR_CONFIG_FILE_NAME
+from egressgate.owner.lost_rotation import AuditorRouteConfig
+from egressgate.owner.session import LogSession
+from egressgate.tlog.note import parse_note
+from egressgate.transport.config import OutboundConfig, load_config
+from egressgate.transport.http_client import create_outbound_client
+from egressgate.transport.rpc import call_endpoint
+from egressgate.transport.timing import CALL_TIMEOUT_SECONDS
+
+
+async def fetch_witness_checkpoints(session: LogSession, owner_config_file: Path) -> tuple[bytes, ...]:
+    """Return what a mandatory witness holds, and what any other holds beyond the size of the gate's log."""
+    ledger = (await session.call_endpoint(GET_POLICY, Empty())).ledger
+    roster, notes = (session.archive.find_chain() or ledger.chain).roster, list[bytes]()
+    own_size = ledger.size if ledger.chain.roster.origin == roster.origin else 0
+    route_file = owner_config_file.parent / AUDITOR_CONFIG_FILE_NAME
+    outbound = (
+        load_config(route_file, AuditorRouteConfig).outbound if route_file.exists() else OutboundConfig()
+    )
+    # Most of these witnesses are gone, so they get a small share of the command's time.
+    timeout_seconds = min(CALL_TIMEOUT_SECONDS, (session.deadline - asyncio.get_running_loop().time()) / 6)
+
+    async def read_witness(witness: Witness) -> None:
+        with contextlib.suppress(EgressGateError):
+            query = LogQuery(origin=roster.origin)
+            reply = await call_endpoint(http, witness.url, READ_KNOWN_CHECKPOINTS, query, timeout_seconds)
+            for note in reply.checkpoints:
+                # A smaller tree of one optional witness may be a branch that a quorum has abandoned.
+                if roster.verify_replica_signatures(parse_note(note)).size > own_size or witness.is_mandatory:
+                    notes.append(note)
+
+    async with create_outbound_client(outbound) as http:
+        await asyncio.gather(*(read_witness(each) for each in roster.witnesses if not each.is_standard))
+    return tuple(notes)
