@@ -130,7 +130,8 @@ def write_day(site: AdapterSite, window: datetime.date) -> Reference:
         np.add(clipped_sum, values, out=clipped_sum)
         return {name: gradient[start:end].reshape(shape) for name, shape, start, end in query.tensor_ranges}
 
-    writer, contract_ids = OutcomeWriter(site.outcome_file, window), table["contract_id"].unique().to_pylist()
+    writer = OutcomeWriter(site.outcome_file, window, tables={query.table: {query.column: query.tensors}})
+    contract_ids = table["contract_id"].unique().to_pylist()
     if site.input_format == "parts":
         writer.write_table(table)
     else:

@@ -64,7 +64,6 @@ DAYS = {
     "cut surrogate pair": Day({"a.jsonl": append_json_row(verdict="\ud83d", hours=0)}, (10, 20)),
     "large unused value": Day({"a.jsonl": append_json_row(note="x" * 5_000_000)}, (11, 22)),
     "keys that differ in case": Day({"a.jsonl": append_json_row(Hours=3)}, (11, 20), "duplicate_key"),
-    "copy": Day({"a.csv": CSV, "a (1).csv": CSV}, (10, 40), "copy_name"),
     # One contract must count as one unit.
     "float units": Day({"a.csv": CSV, "b.csv": CSV.replace(",accepted", ".0,accepted")}, (10, 40)),
     "units that differ in case": Day(CASE_VARIANTS, (10, 20), "ambiguous_unit"),
@@ -98,6 +97,7 @@ DAYS = {
     "empty parts": Day({"a.jsonl": JSONL, "b.jsonl": "", "c.csv": "\n"}, (10, 20)),
     "no files": Day({}, (0, 0)),
     # Names, headers, schemas and containers hold a day back.
+    "copy": Day({"a.csv": CSV, "a (1).csv": CSV}, "named as copies"),
     "temporary name": Day({"0.part": CSV}, "0.part: '0.part' is a hidden or temporary name"),
     "empty gzip part": Day({"a.jsonl": JSONL, "b.jsonl.gz": b""}, "b.jsonl.gz: the file has 0 bytes"),
     "truncated Parquet": Day({"a.parquet": encode_parquet(TABLE)[:-9]}, "a.parquet: unreadable parquet file"),

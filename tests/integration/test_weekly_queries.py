@@ -34,7 +34,8 @@ SUNDAYS = [TODAY + offset * DAY for offset in (-12, -5, 2, 9)]  # TODAY is a Fri
 
 
 def write_day(directory: Path, window: datetime.date) -> Path:
-    writer, units = OutcomeWriter(directory, window), [{"contract_id": f"c{index}"} for index in range(50)]
+    writer = OutcomeWriter(directory, window, tables={"gradients": {"gradient": {"a": (2, 2)}}})
+    units = [{"contract_id": f"c{index}"} for index in range(50)]
     writer.write_rows(units)
     if window in SUNDAYS:
         writer.write_rows([unit | {"gradient": [0.5, 0, 0, 0]} for unit in units], table_name="gradients")

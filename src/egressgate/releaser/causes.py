@@ -91,7 +91,7 @@ class Cause(Enum):
     )
     COPY_NAME = (
         "files are named as copies of one file, or differ only in format or compression, so their rows may "
-        "count twice; remove the copy, or rename one if their rows differ"
+        "count twice; remove the copy, or if their rows differ, rename one"
     )
     OVERSIZED_ROW = (
         f"a row is longer than the limit of {MAX_ROW_SIZE_BYTES // 2**20} MiB "

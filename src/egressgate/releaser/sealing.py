@@ -2,7 +2,8 @@
 
 import os
 import posixpath
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
+from itertools import islice
 from pathlib import Path, PureWindowsPath
 from typing import TYPE_CHECKING, cast
 from urllib.parse import unquote, urlsplit
@@ -10,20 +11,25 @@ from urllib.parse import unquote, urlsplit
 import msgspec
 
 from egressgate.errors import FileChangedError, InputError
-from egressgate.releaser.parts.completion import build_manifest
-from egressgate.releaser.parts.local_day import LocalDay
+from egressgate.releaser.parts.completion import add_writer_records, build_manifest
+from egressgate.releaser.parts.local_day import LocalDay, sync_files
+from egressgate.releaser.parts.part_format import is_writer_part
 from egressgate.releaser.parts.store_day import StoreDay
 from egressgate.releaser.sources.checksums import compute_sha256_digests, verify_checksums
-from egressgate.releaser.sources.copies import find_copies_without_plan
-from egressgate.releaser.sources.day_names import list_day_names
+from egressgate.releaser.sources.copies import (
+    build_copy_name_anomaly,
+    find_copies_without_plan,
+    group_copy_names,
+)
+from egressgate.releaser.sources.day_names import list_day_names, list_other_day_warnings
 from egressgate.releaser.sources.file_names import is_ignored_path, list_checksum_names
 from egressgate.releaser.sources.files import FileListing, OutcomeFile, build_listing
 from egressgate.releaser.sources.locations import Location, is_url
 from egressgate.releaser.sources.lookups import Lookup, create_lookups, run_lookups
-from egressgate.releaser.sources.manifests import ManifestChecker, is_writer_part
+from egressgate.releaser.sources.manifests import ManifestChecker
 from egressgate.releaser.sources.marker import MARKER_FILE_NAME, Marker, check_base_version, read_marker
 from egressgate.releaser.sources.scopes import list_inner_scopes
-from egressgate.releaser.sources.store import convert_file_errors
+from egressgate.releaser.sources.store import FileEntry, convert_file_errors
 from egressgate.transport.redaction import redact_url
 
 if TYPE_CHECKING:
@@ -59,20 +65,28 @@ def seal_outcomes(
         listing = (
             _select_present_files(lookup, previous) if files is None else _select_named_files(lookup, files)
         )
-        _check_single_day(lookup, listing, are_files_named=files is not None)
+        paths = {file.path.removeprefix(f"{lookup.path}/") for file in listing}
+        has_named_files = files is not None or (previous.has_named_files and paths == previous.list_paths())
+        warnings = _check_single_day(lookup, listing, has_named_files)
         if base_version is None:
             base_version = listing.choose_base_version(previous.base_version)
 
         verify_checksums(listing.checksums)
         entries = [file.entry for file in listing]
         digests = compute_sha256_digests(lookup.store, entries)
-        if files is None:
-            _check_copies(dict(zip(listing, digests, strict=True)))
+        if not has_named_files:
+            warnings += _list_copy_warnings(dict(zip(listing, digests, strict=True)))
+        if lookup.store.is_local:
+            sync_files(Path(lookup.path), paths)
 
-        declaration = Marker(base_version=base_version, tables=previous.tables)
-        manifest = build_manifest(lookup.path, dict(zip(entries, digests, strict=True)), declaration)
-        excluded_paths = sorted(lookup.outcome_entries.keys() - manifest.list_paths())
-        if (manifest := msgspec.structs.replace(manifest, excluded_paths=tuple(excluded_paths))) != previous:
+        manifest = Marker(
+            base_version=base_version,
+            excluded_paths=tuple(excluded_paths := sorted(lookup.outcome_entries.keys() - paths)),
+            tables=previous.tables,
+            has_named_files=has_named_files,
+        )
+        manifest = build_manifest(lookup.path, dict(zip(entries, digests, strict=True)), manifest)
+        if add_writer_records(lookup.store, lookup.path, manifest, lookup.entries) != previous:
             _publish_manifest(lookup, manifest)
     return SealReport(
         directory=lookup.path,
@@ -80,15 +94,17 @@ def seal_outcomes(
         size_bytes=sum(entry.size_bytes for entry in entries),
         base_version=base_version,
         excluded_files=excluded_paths,
-        warnings=_list_warnings(previous, manifest),
+        warnings=warnings + _list_warnings(previous, manifest),
     )
 
 
-def _check_copies(digests: dict[OutcomeFile, str]) -> None:
+def _list_copy_warnings(digests: dict[OutcomeFile, str]) -> Iterator[str]:
+    """Only the releaser, which knows the unit column and any `row_id_column`, can judge these files."""
     for table in dict.fromkeys(file.table for file in digests):
         table_digests = {file: digest for file, digest in digests.items() if file.table == table}
-        for cause, location, _ in find_copies_without_plan(table_digests):
-            raise InputError(f"{location}: {cause.value}; or pass the day's files with --files-from")
+        name_anomalies = map(build_copy_name_anomaly, group_copy_names(list(table_digests)))
+        for anomalies in (name_anomalies, find_copies_without_plan(table_digests)):
+            yield from (f"{location}: {cause.value}" for cause, location, _ in islice(anomalies, 1))
 
 
 def _select_present_files(lookup: Lookup, previous: Marker) -> FileListing:
@@ -144,32 +160,39 @@ def _find_relative_path(lookup: Lookup, text: str) -> str:
     raise InputError(f"{text!r} is in the list of files, but {lookup.name} has no such file")
 
 
-def _check_single_day(lookup: Lookup, listing: FileListing, are_files_named: bool) -> None:
-    """A date in a partition is a cell only if the caller or the directory's name states one day."""
-    is_stated_day = are_files_named or any(list_day_names(lookup.named_path))
+def _check_single_day(lookup: Lookup, listing: FileListing, has_named_files: bool) -> list[str]:
+    """Return warnings. If the caller or the directory's name states one day, any date may be a cell."""
+    if names := list(list_day_names(lookup.named_path)):
+        return list_other_day_warnings(names[-1].day, lookup.path, (file.path for file in listing))
     directories = {
         name.day: name.directory
         for directory in {posixpath.dirname(file.path) for file in listing}
         for name in list_day_names(directory)
-        if not (name.is_partition and is_stated_day) and len(name.directory) >= len(lookup.path)
+        if not (name.is_partition and has_named_files) and len(name.directory) >= len(lookup.path)
     }
-    if len(directories) > 1:
-        first, second, *_ = sorted(directories.values())
-        raise InputError(f"{first} and {second} are different days; seal each day's own directory")
+    if len(directories) < 2:
+        return []
+    first, second, *_ = sorted(directories.values())
+    message = f"{first} and {second} are different days; seal each day's own directory"
+    if not has_named_files:
+        raise InputError(f"{message}, or if they are one day, list its files with --files-from")
+    return [message]
 
 
 def _publish_manifest(lookup: Lookup, manifest: Marker) -> None:
-    def check_files() -> None:
-        current_entries = [entry for entry in store.list_files(path) if not is_ignored_path(entry.path)]
-        if current_entries != list(lookup.outcome_entries.values()):
+    def check_files() -> list[FileEntry]:
+        entries = store.list_files(path)
+        outcome_entries = [entry for entry in entries if not is_ignored_path(entry.path)]
+        if outcome_entries != list(lookup.outcome_entries.values()):
             raise FileChangedError(
                 f"{lookup.name} changed while it was read; seal it once its export has finished"
             )
+        return entries
 
     store, path = lookup.store, lookup.path
     check_files()  # A day that is evidently unfinished stays open to OutcomeWriter.
     day = LocalDay(Path(path)) if store.is_local else StoreDay(cast("ObjectStore", store), path)
-    day.replace_marker(manifest, check_files)
+    day.replace_marker(manifest, lambda: add_writer_records(store, path, manifest, check_files()))
 
 
 def _list_warnings(previous: Marker, manifest: Marker) -> list[str]:

@@ -6,7 +6,7 @@ import zlib
 from collections import Counter
 from collections.abc import Generator, Iterable, Iterator
 from contextlib import closing
-from itertools import count
+from itertools import chain, count, islice
 
 import msgspec
 
@@ -26,8 +26,8 @@ from egressgate.releaser.readers.segments import list_segments, read_segments
 from egressgate.releaser.results import Diagnostics, QueryDiagnostics, RowStatus, Totals
 from egressgate.releaser.sources.checksums import count_hashing_threads, verify_while_reading
 from egressgate.releaser.sources.concurrency import check_cancellation
-from egressgate.releaser.sources.copies import find_copies
-from egressgate.releaser.sources.day_tables import check_table_schemas, describe_table, split_files_by_table
+from egressgate.releaser.sources.copies import check_copy_names, find_copies, group_copy_names
+from egressgate.releaser.sources.day_tables import describe_table, split_files_by_table
 from egressgate.releaser.sources.files import (
     FileListing,
     Location,
@@ -36,6 +36,7 @@ from egressgate.releaser.sources.files import (
     convert_file_errors,
     find_outcome_files,
 )
+from egressgate.releaser.sources.schema_checks import check_table_schemas, list_unknown_tables
 from egressgate.releaser.sums.batches import EncodedBatch
 from egressgate.releaser.sums.layout import Layout, compile_layout, compile_unit_layout
 from egressgate.releaser.sums.part_hashing import attach_part_digests, create_part_digests
@@ -102,12 +103,20 @@ async def compute_totals_in_thread(
     query_names: Iterable[str] = (),
     *,
     options: ReadOptions = DEFAULT_READ_OPTIONS,
+    approved_plan: bytes | None = None,
 ) -> Totals:
     """Run `compute_file_totals` off the event loop. If this is cancelled, reading stops at the next batch."""
     cancellation = threading.Event()
     try:
         return await asyncio.to_thread(
-            compute_file_totals, encoded_plan, files, query_names, None, cancellation, options=options
+            compute_file_totals,
+            encoded_plan,
+            files,
+            query_names,
+            None,
+            cancellation,
+            options=options,
+            approved_plan=approved_plan,
         )
     finally:
         cancellation.set()
@@ -121,13 +130,20 @@ def compute_file_totals(
     cancellation: threading.Event | None = None,
     *,
     options: ReadOptions = DEFAULT_READ_OPTIONS,
+    approved_plan: bytes | None = None,
 ) -> Totals:
-    """Like `compute_totals`, for files that are already listed. Each query reads its own table."""
-    layout = compile_layout(encoded_plan, frozenset(query_names), options)
+    """Like `compute_totals`, for files that are already listed. Each query reads its own table.
+
+    If `encoded_plan` has only the queries that are due, `approved_plan` is the plan with all of them.
+    """
+    layout = compile_layout(encoded_plan, selected_names := frozenset(query_names), options)
     plan, causes = decode_plan(encoded_plan), CauseCounter(options.is_unattended)
-    check_table_schemas(files, layout.queries)
-    files_by_table = split_files_by_table(files, plan, layout.queries)
-    if not files.table_schemas and (ignored_tables := _list_ignored_tables(files, plan)):
+    whole_plan = decode_plan(approved_plan or encoded_plan)
+    check_table_schemas(files, whole_plan, layout.queries, options.is_unattended)
+    # Only the caller's selection says which table named files are. The day of the week does not.
+    candidates = layout.queries if selected_names and files.has_only_named_files else whole_plan.queries
+    files_by_table = split_files_by_table(files, {query.table for query in candidates}, layout.queries)
+    if not files.table_schemas and (ignored_tables := list_unknown_tables(files, whole_plan)):
         causes.add_anomalies(
             Anomaly(Cause.UNKNOWN_TABLE, f"expected {describe_table(table)}, and found {ignored_tables}")
             for table, table_files in files_by_table.items()
@@ -154,10 +170,6 @@ def compute_file_totals(
     return _merge_totals(totals_by_table, plan, layout.queries, files, causes)
 
 
-def _list_ignored_tables(files: FileListing, plan: Plan) -> list[str]:
-    return sorted({file.table for file in files if file.table} - {query.table for query in plan.queries})
-
-
 def _encode_table_plan(encoded_plan: bytes, table: str | None) -> bytes:
     plan = decode_plan(encoded_plan)
     queries = tuple(query for query in plan.queries if query.table == table)
@@ -182,7 +194,7 @@ def _merge_totals(
             is_table_empty=bool(files) and not totals.diagnostics.file_count,
         )
     tables = [totals.diagnostics for totals in totals_by_table.values()]
-    ignored_tables = _list_ignored_tables(files, plan)
+    ignored_tables = list_unknown_tables(files, plan)
     ignored_paths = [file.path for file in files if file.table in ignored_tables]
     diagnostics = msgspec.structs.replace(
         tables[0],
@@ -246,7 +258,12 @@ def _compute_table_totals(
                 check_cancellation(cancellation)
                 yield batch
 
-    counts, pass_indexes, formats = _RowCounts(), count(), {file.format for file in files}
+    copy_groups = group_copy_names(files) if options.row_id_column is None else []
+    counts, pass_indexes, formats = (
+        _RowCounts(chain.from_iterable(copy_groups)),
+        count(),
+        {file.format for file in files},
+    )
     is_wide = any(column.is_wide for column in layout.value_columns)
     digests = create_part_digests(files) if is_wide else {}
     unit_index = index_units(read_units()) if digests else None
@@ -270,6 +287,7 @@ def _compute_table_totals(
         else:
             sums = sum_rows(read_batches, layout, max(1, thread_count), budget.sums_bytes)
     if options.row_id_column is None:  # Otherwise the rows of a copy count once.
+        causes.add_anomalies(check_copy_names(copy_groups, counts.first_unit_hashes, files.declared_paths))
         column_names = compile_layout(encoded_plan, frozenset(), options).column_names
         keys = counts.boundary_unit_hashes, counts.unit_checksums
         with convert_file_errors("cannot compare the outcome files"):
@@ -294,7 +312,9 @@ def _compute_table_totals(
 
 
 class _RowCounts:
-    def __init__(self) -> None:
+    def __init__(self, sampled_files: Iterable[OutcomeFile]) -> None:
+        # Of the used rows of each. A few stand for any larger number.
+        self.first_unit_hashes = {file: set[bytes]() for file in sampled_files}
         self.by_file = Counter[OutcomeFile]()
         self.boundary_unit_hashes: dict[OutcomeFile, tuple[bytes, bytes]] = {}  # Of the first and last rows.
         self.unit_checksums = Counter[OutcomeFile]()  # Of plain text files. They ignore the order of rows.
@@ -310,6 +330,8 @@ class _RowCounts:
             if row_count:
                 first_hash, _ = self.boundary_unit_hashes.get(file) or (get_unit_hash(row), b"")
                 self.boundary_unit_hashes[file] = first_hash, get_unit_hash(row + row_count - 1)
+            if (unit_hashes := self.first_unit_hashes.get(file)) is not None and len(unit_hashes) < 2:
+                unit_hashes.update(islice({*map(get_unit_hash, range(row, row + row_count))} - {b""}, 2))
             if file.format in ("csv", "jsonl") and file.codec is None:
                 hashes = batch.units.key_hashes[8 * row : 8 * (row + row_count)]
                 # The low half of Adler-32 is a sum of the bytes.

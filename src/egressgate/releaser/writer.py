@@ -31,6 +31,7 @@ from egressgate.releaser.parts.table_input import (
     refuse_empty_iterator,
 )
 from egressgate.releaser.parts.table_schemas import convert_table_schemas, refuse_unreadable_columns
+from egressgate.releaser.sources.declared_tables import encode_declaration
 from egressgate.releaser.sources.locations import check_location, has_url_component, is_url, resolve_location
 from egressgate.releaser.sources.marker import (
     MARKER_FILE_NAME,
@@ -60,6 +61,7 @@ class OutcomeWriter:
 
     `tables` declares every named table that the agent writes, as {TABLE: {COLUMN: {NAME: tensor or shape}}},
     with only the columns that have tensors. The releaser then holds back a day that contradicts its plan.
+    In a named table, a declared tensor that is None or absent in a cell is zero.
     """
 
     def __init__(
@@ -70,6 +72,7 @@ class OutcomeWriter:
         tables: Mapping[str, Mapping[str, Mapping[str, Any]]] | None = None,
     ) -> None:
         self._tables: TableSchemas = UNSET if tables is None else convert_table_schemas(tables)
+        self._is_declaration_stored = False
         self._day = open_day(directory, f"{window:%Y-%m-%d}")
         self.directory: OutcomePath = self._day.directory
 
@@ -87,7 +90,7 @@ class OutcomeWriter:
         with open_rows(rows) as iterator:
             if may_be_consumed(rows):
                 iterator = refuse_empty_iterator(iterator, partial(self._has_row_part, name, table_name))
-            return self._publish_rows(refuse_unreadable_columns(iterator, schema), name, table_name)
+            return self._publish_rows(refuse_unreadable_columns(iterator, schema), name, table_name, schema)
 
     def write_table(
         self,
@@ -112,7 +115,9 @@ class OutcomeWriter:
 
         refuse_unreadable_tensors(table := converted, schema)
         if table_name is not None:
-            return self._publish_part(name, TABLE_PART_SUFFIX, partial(write_tensor_table, table), table_name)
+            return self._publish_part(
+                name, TABLE_PART_SUFFIX, partial(write_tensor_table, table, schema), table_name
+            )
         if self._has_part(name, ".parquet"):
             import pyarrow.parquet as pq
 
@@ -132,18 +137,27 @@ class OutcomeWriter:
         if marker.base_version != base_version:
             raise build_completion_error(self.directory)
 
-    def _publish_rows(self, rows: Iterable[Row], name: str | None, table_name: str | None) -> OutcomePath:
+    def _publish_rows(
+        self, rows: Iterable[Row], name: str | None, table_name: str | None, schema: TableSchema
+    ) -> OutcomePath:
         if table_name is not None:
             # An agent that writes only the main table need not load NumPy.
             from egressgate.releaser.parts.tensor_cells import write_tensor_rows
 
-            return self._publish_part(name, ROW_PART_SUFFIX, partial(write_tensor_rows, rows), table_name)
+            return self._publish_part(
+                name, ROW_PART_SUFFIX, partial(write_tensor_rows, rows, schema), table_name
+            )
         if self._has_part(name, ".jsonl"):
             lines = (encode_row(row) + b"\n" for row in rows)
             return self._publish_part(name, ".jsonl", lambda file: file.writelines(lines))
         return self._publish_part(
             name, ROW_PART_SUFFIX, lambda file: write_frames(file, ROW_PART_MAGIC, encode_row_frames(rows))
         )
+
+    def _store_declaration(self) -> None:
+        if isinstance(self._tables, dict) and not self._is_declaration_stored:
+            self._day.create_file(*encode_declaration(self._tables))
+            self._is_declaration_stored = True
 
     def _has_row_part(self, name: str | None, table_name: str | None) -> bool:
         path = name and _get_table_prefix(table_name) + name
@@ -176,6 +190,7 @@ class OutcomeWriter:
                     raise ConflictError(
                         f"{self.directory}/{prefix}{name}{other_suffix} has the same name in another format"
                     )
+            self._store_declaration()  # Only now, so that a write that is refused leaves none.
 
         prefix = _get_table_prefix(table_name)
         file_name = prefix + (name or uuid.uuid4().hex) + suffix

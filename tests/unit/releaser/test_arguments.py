@@ -226,3 +226,39 @@ def test_named_file_is_not_compared_with_the_list_of_another_export(
     write_files(root, "sales_manifest", text='{"entries": [{"url": "s3://b/sales_000.csv"}]}')
     write_files(root, f"{uuid.UUID(int=1)}-manifest.csv", text="s3://b/sales/0.parquet\n")
     assert find_names("outcomes.csv") == ["outcomes.csv"]
+
+
+@pytest.mark.parametrize(
+    "template",
+    [
+        *("2027-02-{}T03/a.csv", "dt=2027-02-{}-03/a.csv", "export_2027-02-{}/a.csv", "2027-02-{}.csv"),
+        *("202702{}03/a.csv", "a_2027_02_{}.csv", "2027/02/{}.csv", "run_20270301/day_202702{}.csv"),
+    ],
+)
+def test_dates_in_other_names_must_agree_unless_the_day_is_stated(
+    root: Path, find_names: FindNames, template: str
+) -> None:
+    write_files(root, template.format("09"))
+    if not template.startswith("run"):
+        assert "named for another day" in find_outcome_files(root, window=WINDOW).warnings[0]
+    write_files(root, template.format(10))
+    for pattern in ("", "**/*.csv"):
+        with pytest.raises(InputError, match="have different dates in their names"):
+            find_names(pattern)
+    assert find_outcome_files(root / template.format(10), window=WINDOW).warnings == []
+    stated_day = shutil.copytree(root, root.with_name(str(WINDOW)))
+    seal_outcomes(root)
+    for directory in (stated_day, root):
+        assert len(find_outcome_files(directory, window=WINDOW)) == 2
+
+
+def test_digits_of_an_id_are_no_date(root: Path, find_names: FindNames) -> None:
+    names = [
+        "20270208-0000-4000-8000-000000000000",
+        f"20270209{'a' * 24}",
+        "202702071",
+        "20991231",
+        "2027-02-10",
+    ]
+    write_files(root, *(f"part-{name}.csv" for name in names))
+    assert len(find_names()) == 5

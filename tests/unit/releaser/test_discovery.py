@@ -119,15 +119,14 @@ def test_file_name_that_is_not_utf8_is_an_input_error(tmp_path: Path) -> None:
 @pytest.mark.parametrize(
     "name", ["a.csv.gz", "a.parquet", "a.txt", "a (1).csv", "a copy.csv", "a - Copy.csv", "Copy of a.csv"]
 )
-def test_file_that_is_named_as_a_copy_is_refused_unless_unattended(tmp_path: Path, name: str) -> None:
+def test_file_that_is_named_as_a_copy_is_refused(tmp_path: Path, name: str) -> None:
     write_files(tmp_path, "a.csv")
     (tmp_path / name).write_bytes(gzip.compress(CSV.encode()) if name.endswith(".gz") else CSV.encode())
     if name.endswith(".parquet"):
         write_table(tmp_path / name, {"unit": ["a", "b"]})
-    with pytest.raises(InputError, match="named as copies"):
-        compute_totals(PLAN, tmp_path)
-    diagnostics = compute_totals(PLAN, tmp_path, is_unattended=True).diagnostics
-    assert (diagnostics.row_count, diagnostics.causes) == (4, {"copy_name": 1})
+    for is_unattended in (False, True):
+        with pytest.raises(InputError, match="named as copies"):
+            compute_totals(PLAN, tmp_path, is_unattended=is_unattended)
 
 
 @pytest.mark.parametrize("row_count", [2, 9999])
@@ -349,7 +348,7 @@ def test_export_of_small_parts_that_is_repeated_in_a_run_partition_is_a_copy(tmp
     assert compute_totals(PLAN, tmp_path, is_unattended=True).diagnostics.causes == {"equal_files": 34}
     with pytest.raises(InputError, match="same content"):
         compute_totals(PLAN, tmp_path)
-    with pytest.raises(InputError, match="same content"):
-        seal_outcomes(tmp_path)
+    assert "same content" in seal_outcomes(tmp_path).warnings[0]
+    (tmp_path / "_SUCCESS").unlink()
     write_files(tmp_path, "c.csv")
     assert compute_totals(PLAN, tmp_path).diagnostics.file_count == seal_outcomes(tmp_path).file_count == 69

@@ -43,6 +43,7 @@ def test_marker_lists_every_outcome_file(writer: OutcomeWriter, tmp_path: Path) 
         "egressgate_sha256": {name: hashlib.sha256(data).hexdigest() for name, data in contents.items()},
         "egressgate_excluded": None,
         "egressgate_restored_sha256": {},
+        "egressgate_named_files": False,
     }
     assert json.loads((writer.directory / "_SUCCESS").read_text()) == expected
     (tmp_path / "2027-02-10.jsonl").write_text('{"unit": "b", "x": [10, 10]}\n')

@@ -4,7 +4,10 @@ import datetime
 import gzip
 import itertools
 import json
+import os
+import threading
 from collections.abc import Callable, Iterator
+from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import suppress
 from pathlib import Path
 
@@ -18,7 +21,8 @@ from egressgate.releaser.parts import local_day, store_day
 from egressgate.releaser.sources.local_store import LocalStore
 from egressgate.releaser.sources.marker import encode_marker
 from egressgate.releaser.sources.object_store import ObjectStore
-from tests.support.object_store import StoreRequest, serve_object_store
+from egressgate.releaser.sources.store import FileEntry
+from tests.support.object_store import StoreRequest, StoreResponse, serve_object_store
 from tests.unit.releaser.outcomes import FORMATS, write_table
 from tests.unit.releaser.test_discovery import PLAN, write_files
 
@@ -126,11 +130,9 @@ def test_files_that_were_left_out_stay_out_when_a_day_is_sealed_again(day: Path)
     ("name", "text", "files", "expected_error"),
     [
         ("_temporary/b.csv", "unit\n", None, "hidden or temporary"),
-        ("a copy.csv", "unit\n", None, "named as copies.*--files-from"),
         ("MD5SUMS", f"{'0' * 32}  b.csv", None, "it is missing"),
         ("a.csv.md5", "0" * 32, ["a.csv"], "does not match"),
         ("_delta_log/0.json", "{}", ["a.csv"], "Delta Lake"),
-        ("2027-02-09/b.csv", "unit\n", None, "different days"),
         ("b.log", "", ["b.log"], "unknown format"),
         ("../b.csv", "unit\n", ["../b.csv"], "has no such file"),
         ("b.csv", "unit\n", "a.csv", "not one path"),
@@ -147,7 +149,7 @@ def test_refused_day_gets_no_marker(
 
 
 @pytest.mark.parametrize("file_format", [*FORMATS, "csv.gz"])
-def test_equal_files_with_rows_are_sealed_only_if_they_are_named(day: Path, file_format: str) -> None:
+def test_equal_files_with_rows_give_a_warning_unless_they_are_named(day: Path, file_format: str) -> None:
     def export_twice(units: list[str]) -> None:
         for index, name in enumerate(names):
             path = write_table(day / name, {"unit": pa.array(units, pa.string())})
@@ -156,18 +158,18 @@ def test_equal_files_with_rows_are_sealed_only_if_they_are_named(day: Path, file
 
     names = [f"a.{file_format}", f"b.{file_format}"]
     export_twice([])
-    assert seal_outcomes(day).file_count == 2
+    assert seal_outcomes(day).warnings == []
     export_twice(["a"])
+    assert "same content" in seal_outcomes(day).warnings[0]
     with pytest.raises(InputError, match="same content"):
-        seal_outcomes(day)
-    assert seal_outcomes(day, names).file_count == 2
+        compute_totals(PLAN, day)
+    assert seal_outcomes(day, names).warnings == []
 
 
-def test_export_with_its_lines_in_another_order_is_not_sealed(day: Path) -> None:
+def test_export_with_its_lines_in_another_order_gives_a_warning(day: Path) -> None:
     write_table(day / "a.csv", {"unit": range(200)})
     write_table(day / "b.csv", {"unit": range(200)[::-1]})
-    with pytest.raises(InputError, match="same content"):
-        seal_outcomes(day)
+    assert "same content" in seal_outcomes(day).warnings[0]
 
 
 def test_empty_day_needs_a_marker_or_an_empty_list(location: str) -> None:
@@ -235,3 +237,78 @@ def test_command_reads_a_list_as_shells_and_editors_save_it(
     report = json.loads(capsys.readouterr().out)
     assert (report["file_count"], report["base_version"], report["excluded_files"]) == (3, 2, ["old.csv"])
     assert run_command(["outcomes", "seal", day.name, "--files-from", "absent"]) == 2
+
+
+@pytest.mark.parametrize("is_writer", [False, True])
+def test_exported_files_are_durable_before_their_marker(
+    day: Path, monkeypatch: pytest.MonkeyPatch, is_writer: bool
+) -> None:
+    def record_sync(descriptor: int) -> None:
+        if not (day / "_SUCCESS").exists():
+            synced_inodes.add(os.fstat(descriptor).st_ino)
+
+    synced_inodes: set[int] = set()
+    write_files(day, "a.csv", "k=1/b.csv")
+    monkeypatch.setattr(os, "fsync", record_sync)
+    if is_writer:
+        OutcomeWriter(day.parent, datetime.date(2027, 2, 10)).mark_complete()
+    else:
+        seal_outcomes(day)
+    assert {(day / name).stat().st_ino for name in ("", "a.csv", "k=1", "k=1/b.csv")} <= synced_inodes
+
+
+@pytest.mark.parametrize("next_call", ["seal", "seal another list", "mark_complete"])
+def test_writer_does_not_finish_a_seal_that_failed(tmp_path: Path, day: Path, next_call: str) -> None:
+    def refuse_marker(request: StoreRequest) -> StoreResponse | None:
+        is_marker = request.method == "PUT" and request.path.endswith("/_SUCCESS")
+        return StoreResponse(403) if is_marker and is_failing else None
+
+    write_table(day / "old.csv", {"unit": ["a"]})
+    write_table(day / "new.csv", {"unit": ["a", "b"]})
+    with serve_object_store(tmp_path, refuse_marker) as template:
+        url, is_failing = template.format(f"bucket/{day.name}"), True
+        with pytest.raises(InputError):
+            seal_outcomes(url, ["new.csv"])
+        writer, is_failing = OutcomeWriter(template.format("bucket"), datetime.date(2027, 2, 10)), False
+        with pytest.raises(ConflictError):
+            writer.write_rows([{"unit": "c"}])
+        assert {path.name for path in day.glob("[!.]*")} == {"old.csv", "new.csv"}
+        if next_call == "mark_complete":
+            writer.mark_complete()
+        else:
+            seal_outcomes(url, ["new.csv" if next_call == "seal" else "old.csv"])
+        assert count_rows(url) == {"seal": 2, "seal another list": 1, "mark_complete": 3}[next_call]
+    assert not list(day.glob(".*"))
+
+
+@pytest.mark.parametrize("step_index", range(3))
+def test_replacement_that_overlaps_sealing_leaves_a_readable_day(
+    tmp_path: Path, day: Path, monkeypatch: pytest.MonkeyPatch, step_index: int
+) -> None:
+    """It starts before one of the command's listings, and its upload arrives after the marker."""
+
+    def delay_upload(request: StoreRequest) -> None:
+        if request.method == "PUT" and request.path.endswith("/a.egrows") and "if-match" in request.headers:
+            is_waiting.set()
+            assert is_sealed.wait(60)
+
+    def list_files(store: ObjectStore, directory: str) -> list[FileEntry]:
+        if next(step_indexes) == step_index:
+            replacements.append(executor.submit(writer.write_rows, [{"unit": "b"}, {"unit": "c"}], "a"))
+            replacements[0].add_done_callback(lambda _: is_waiting.set())
+            assert is_waiting.wait(60)
+        return original_list_files(store, directory)
+
+    is_waiting, is_sealed, step_indexes = threading.Event(), threading.Event(), itertools.count()
+    replacements: list[Future[object]] = []
+    with serve_object_store(tmp_path, delay_upload) as template, ThreadPoolExecutor(1) as executor:
+        writer = OutcomeWriter(template.format("bucket"), datetime.date(2027, 2, 10))
+        writer.write_rows([{"unit": "a"}], "a")
+        original_list_files = ObjectStore.list_files
+        monkeypatch.setattr(ObjectStore, "list_files", list_files)
+        try:
+            seal_outcomes(url := template.format(f"bucket/{day.name}"))
+        finally:
+            is_sealed.set()
+        assert isinstance(replacements[0].exception(), ConflictError)
+        assert count_rows(url) == 1

@@ -9,6 +9,8 @@ import subprocess
 import sys
 import threading
 import time
+from collections.abc import Awaitable, Callable
+from concurrent.futures import Future
 from fnmatch import fnmatch
 from functools import partial
 from pathlib import Path
@@ -23,6 +25,7 @@ from egressgate.releaser.config import ScheduleConfig
 from egressgate.releaser.sealing import seal_outcomes
 from egressgate.releaser.sending.scheduler import Scheduler
 from egressgate.releaser.sources import object_store, store_urls
+from egressgate.releaser.sources.client_calls import ClientCalls
 from egressgate.releaser.sources.day_directories import DayDirectories
 from egressgate.releaser.sources.files import find_outcome_files
 from egressgate.releaser.sources.locations import resolve_location
@@ -578,3 +581,75 @@ def test_marker_above_a_partition_applies_if_it_is_readable(root: Path, name: st
         with pytest.raises(InputError, match="--allow-partial"):
             compute_totals(PLAN, url)
         assert compute_totals(PLAN, url, allow_partial=True).diagnostics.row_count == 2
+
+
+class CutBody(bytes):
+    def __len__(self) -> int:
+        """Return the Content-Length, which the body does not reach."""
+        return 1000
+
+
+@pytest.mark.parametrize("has_delimiter", [False, True])
+def test_listing_whose_body_is_cut_is_repeated(root: Path, has_delimiter: bool) -> None:
+    def cut_first_listing(request: StoreRequest) -> StoreResponse | None:
+        return responses.pop() if "list-type" in request.query and responses else None
+
+    responses = [StoreResponse(200, CutBody(b"<ListBucketResult>"))]
+    with serve_object_store(root, cut_first_listing) as template:
+        store, path = resolve_location(template.format("bucket/day"))
+        assert len(store.list_file_names(path) if has_delimiter else store.list_files(path)) == 1
+    assert not responses
+
+
+def test_listing_that_loses_to_its_hedge_is_not_cancelled(
+    root: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """The client can panic, and then refuse every listing, if Python frees a stream in mid-request."""
+
+    def stall_first_listing(request: StoreRequest) -> None:
+        if next(request_indexes) == 0:
+            has_returned.wait(TIMEOUT_SECONDS)
+
+    async def record_call(calls: ClientCalls, start_call: Callable[[], Awaitable[object]]) -> object:
+        results.append(result := Future[bool]())
+        try:
+            return await run_call(calls, start_call)
+        finally:
+            result.set_result(isinstance(sys.exception(), asyncio.CancelledError))
+
+    request_indexes, has_returned, run_call = itertools.count(), threading.Event(), ClientCalls.run_call
+    results: list[Future[bool]] = []
+    monkeypatch.setattr(ClientCalls, "run_call", record_call)
+    with serve_object_store(root, stall_first_listing) as template:
+        store, path = resolve_location(template.format("bucket/day"))
+        assert store.is_directory(path)
+        has_returned.set()
+        assert {result.result(TIMEOUT_SECONDS) for result in results} == {False}
+
+
+@pytest.mark.parametrize(
+    "start_code", ["atexit.register(write_day)", "threading.Thread(target=write_day).start()"]
+)
+@pytest.mark.parametrize("is_local", [False, True])
+def test_wide_cell_is_written_after_the_main_thread_returns(
+    root: Path, start_code: str, is_local: bool
+) -> None:
+    script = f"""
+import atexit, datetime, sys, threading
+import numpy as np
+from egressgate.releaser import OutcomeWriter
+writer = OutcomeWriter(sys.argv[1], datetime.date(2027, 2, 10))
+def write_part():
+    writer.write_rows([dict(unit="a", x=np.ones(2**17, np.float32))], table_name="g")
+def write_day():
+    while threading.main_thread().is_alive():
+        threading.main_thread().join()
+    write_part()
+    writer.mark_complete()
+write_part()
+{start_code}
+"""
+    with serve_object_store(root) as template:
+        command = [sys.executable, "-c", script, root / "bucket" if is_local else template.format("bucket")]
+        subprocess.run(command, check=True, timeout=TIMEOUT_SECONDS)
+    assert (root / f"bucket/{WINDOW}/_SUCCESS").read_text().count(".egrows") == 2

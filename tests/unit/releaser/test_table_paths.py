@@ -137,8 +137,11 @@ def check_totals(case: TableCase, outcomes: Any) -> None:
 
 @pytest.mark.parametrize("seed", range(SEED_COUNT))
 def test_day_from_two_paths_has_the_reference_totals_or_is_refused(tmp_path: Path, seed: int) -> None:
-    generator, writer = random.Random(seed), OutcomeWriter(tmp_path, WINDOW)
+    generator = random.Random(seed)
     case = generate_case(generator, table_name := generator.choice((None, "gradients")))
+    query = case.plan.queries[-1]
+    tables = {table_name: {query.column: query.tensors}} if table_name and query.tensors else None
+    writer = OutcomeWriter(tmp_path, WINDOW, tables=tables)
     path_names = generator.choices(list_paths(case), k=2)
     has_struct_in_csv = case.unit_kind == "struct" and path_names.count("csv") == 1
     if has_struct_in_csv:  # For a struct in rows, see test_object_unit_in_rows_and_in_csv_counts_once.

@@ -96,6 +96,7 @@ def write_random_day(directory: Path, seed: int) -> Path:
 
 
 @pytest.mark.parametrize("seed", range(12))
+@mock.patch("egressgate.releaser.totals.check_table_schemas", mock.Mock())  # No declaration fits all queries.
 def test_totals_and_diagnostics_equal_those_of_the_kernel(tmp_path: Path, seed: int) -> None:
     common: dict[str, Any] = {"kind": "vector_sum", "column": "x", "table": "gradients"}
     plan = build_plan(
@@ -150,7 +151,8 @@ def test_unusable_tensor_cell_skips_only_its_row(tmp_path: Path, width: int, tab
 @pytest.mark.parametrize("width", [3, MIN_WIDE_LENGTH])
 def test_day_without_the_tensors_of_the_plan_is_an_error_if_attended(tmp_path: Path, width: int) -> None:
     tensors = {f"{name}.default": tensor for name, tensor in split_tensors(np.ones(4 * width, "f4")).items()}
-    writer, plan = OutcomeWriter(tmp_path, WINDOW), build_plan(build_tensor_query(width))
+    plan = build_plan(query := build_tensor_query(width))
+    writer = OutcomeWriter(tmp_path, WINDOW, tables={"gradients": {"x": query.tensors}})
     writer.write_rows([{"unit": 1, "x": tensors}, {"unit": 2, "x": None}], table_name="gradients")
     writer.mark_complete()
     with pytest.raises(InputError, match=r"query 'q', column 'x': .* other tensor names or shapes"):
@@ -179,8 +181,9 @@ def test_only_row_of_a_unit_may_be_huge_or_not_finite(tmp_path: Path, is_complet
 def test_dropped_line_does_not_shift_later_cells(tmp_path: Path) -> None:
     first, second = np.random.default_rng(0).integers(-99, 99, (2, 4 * MIN_WIDE_LENGTH)).astype(np.float32)
     rows = [{"unit": 1, "x": first, "note": "x" * 2**24}, {"unit": 2, "x": second}]
-    OutcomeWriter(tmp_path, WINDOW).write_rows(rows, table_name="gradients")
-    plan = build_plan(build_tensor_query(MIN_WIDE_LENGTH))
+    plan = build_plan(query := build_tensor_query(MIN_WIDE_LENGTH))
+    writer = OutcomeWriter(tmp_path, WINDOW, tables={"gradients": {"x": query.tensors}})
+    writer.write_rows(rows, table_name="gradients")
     totals = compute_totals(plan, tmp_path / str(WINDOW), is_unattended=True)
     assert (totals.payloads["q"], totals.diagnostics.causes) == (
         compute_expected_payload(second),

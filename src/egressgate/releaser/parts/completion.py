@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from egressgate.errors import ConflictError
 from egressgate.releaser.parts.part_spool import PartData, add_nonce, download_part
 from egressgate.releaser.sources.checksums import compute_sha256_digests
+from egressgate.releaser.sources.declared_tables import merge_declarations, read_declarations
 from egressgate.releaser.sources.file_names import is_ignored_path
 from egressgate.releaser.sources.marker import Marker
 from egressgate.releaser.sources.store import FileEntry, Store
@@ -34,6 +35,17 @@ def build_manifest(directory: str, digests: Mapping[FileEntry, str], declaration
     )
 
 
+def add_writer_records(store: Store, directory: str, manifest: Marker, entries: list[FileEntry]) -> Marker:
+    """Return `manifest` with what writers left among the day's `entries`: declarations and flags."""
+    entries_by_path, restored_digests = {entry.path: entry for entry in entries}, {}
+    for name in manifest.sha256_digests:
+        if get_replacement_flag_path(directory, name) in entries_by_path:
+            data = build_restored_part(name, download_part(store, entries_by_path[f"{directory}/{name}"]))
+            restored_digests[name] = hashlib.sha256(data).hexdigest()
+    tables = merge_declarations([manifest.tables, *read_declarations(store, entries).values()])
+    return replace(manifest, restored_digests=restored_digests, tables=tables)
+
+
 def build_marker(
     store: Store,
     directory: str,
@@ -44,17 +56,12 @@ def build_marker(
 
     Only the files for which `find_digests` has no SHA-256 digest are read.
     """
-    entries = {entry.path: entry for entry in store.list_files(directory)}
-    outcome_entries = [entry for path, entry in entries.items() if not is_ignored_path(path)]
+    entries = store.list_files(directory)
+    outcome_entries = [entry for entry in entries if not is_ignored_path(entry.path)]
     digests = find_digests(outcome_entries)
     other_entries = [entry for entry in outcome_entries if entry not in digests]
     digests.update(zip(other_entries, compute_sha256_digests(store, other_entries), strict=True))
-    manifest = build_manifest(directory, digests, declaration)
-    for name in manifest.sha256_digests:
-        if get_replacement_flag_path(directory, name) in entries:
-            data = build_restored_part(name, download_part(store, entries[f"{directory}/{name}"]))
-            manifest.restored_digests[name] = hashlib.sha256(data).hexdigest()
-    return manifest
+    return add_writer_records(store, directory, build_manifest(directory, digests, declaration), entries)
 
 
 def build_restored_part(name: str, data: PartData) -> PartData:

@@ -6,9 +6,10 @@ parts. Only one rename of a staged file succeeds, so a part is either listed or 
 No call waits for another, so a fork, a signal handler or a paused process blocks nobody.
 """
 
+import errno
 import os
 import uuid
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import BinaryIO
@@ -18,14 +19,34 @@ from egressgate.releaser.parts.completion import (
     build_completion_error,
     build_marker,
 )
+from egressgate.releaser.parts.part_format import is_writer_part
+from egressgate.releaser.sources.concurrency import map_requests
 from egressgate.releaser.sources.local_store import LOCAL_STORE
 from egressgate.releaser.sources.marker import MARKER_FILE_NAME, Marker, encode_marker, read_marker
-from egressgate.releaser.sources.store import build_change_error
+from egressgate.releaser.sources.store import build_change_error, convert_file_errors
 from egressgate.storage.files import create_directory, sync_directory
 
 _STAGED_PREFIX = (
     "._egressgate-staged"  # Before a temporary name. Every version of the releaser ignores both names.
 )
+
+
+def sync_files(directory: Path, relative_paths: Iterable[str]) -> None:
+    """Make the files and their names durable. Exporters rarely do, and a marker must not outlast them."""
+
+    def sync_path(path: Path) -> None:
+        with convert_file_errors(str(path)):
+            descriptor = os.open(path, os.O_RDONLY)
+            try:
+                os.fsync(descriptor)
+            except OSError as error:
+                if error.errno not in (errno.EINVAL, errno.EROFS):  # A link may lead to a read-only mount.
+                    raise
+            finally:
+                os.close(descriptor)
+
+    paths = {directory / each for path in map(Path, relative_paths) for each in (path, *path.parents)}
+    map_requests(sync_path, sorted(paths), is_local=True)
 
 
 class LocalDay:
@@ -57,6 +78,11 @@ class LocalDay:
         for parent in Path(name).parents:
             sync_directory(self.directory / parent)
 
+    def create_file(self, name: str, data: bytes) -> None:
+        """Publish a file whose name determines its content, unless the day is complete."""
+        if not self.has_file(name):
+            self.publish_part(name, lambda file: file.write(data), lambda: None)
+
     def publish_marker(self, declaration: Marker) -> Marker:
         """Return the day's marker, which may be an earlier one."""
         while (marker := read_marker(LOCAL_STORE, str(self._marker_path))) is None:
@@ -64,10 +90,10 @@ class LocalDay:
         self._remove_pending_marker()
         return marker
 
-    def replace_marker(self, marker: Marker, check_files: Callable[[], None]) -> None:
-        """`check_files` runs once no part can be published. If it raises, completion stays pending."""
+    def replace_marker(self, _: Marker, confirm_manifest: Callable[[], Marker]) -> None:
+        """`confirm_manifest` runs once no part can be published. If it raises, completion stays pending."""
         self._block_writers()
-        check_files()
+        marker = confirm_manifest()
         with self._stage_file(lambda file: file.write(encode_marker(marker))) as path:
             try:
                 path.replace(self._marker_path)
@@ -87,7 +113,9 @@ class LocalDay:
 
     def _attempt_completion(self, declaration: Marker) -> None:
         self._block_writers()
-        data = encode_marker(build_marker(LOCAL_STORE, str(self.directory), declaration))
+        marker = build_marker(LOCAL_STORE, str(self.directory), declaration)
+        sync_files(self.directory, (path for path in marker.list_paths() if not is_writer_part(path)))
+        data = encode_marker(marker)
         with self._stage_file(lambda file: file.write(data)) as path:
             self._revoke_staged_files(own_path=path)  # A concurrent call must not replace this marker.
             if not self._marker_path.is_file():

@@ -35,6 +35,10 @@ class FrameContent(NamedTuple):
     body: bytes | memoryview  # A multiple of 8 bytes.
 
 
+def is_writer_part(path: str) -> bool:
+    return path.endswith((ROW_PART_SUFFIX, TABLE_PART_SUFFIX))
+
+
 def is_tensor_part(head: bytes | memoryview) -> bool:
     """`head` is at least the first 6 bytes of a part."""
     return int.from_bytes(head[4:6], "little") == TENSOR_PART_FORMAT

@@ -10,6 +10,9 @@ Completing a day takes four steps, which any writer may finish:
 A writer uploads its part, and then looks for the pending marker and the marker, in that order. If it finds
 neither, step 2 has not started, and will list the part. Otherwise it looks its part up in the marker.
 
+The pending marker of `outcomes seal` holds its manifest instead, which only that command may publish. Until
+then, writers look their parts up there.
+
 Every upload names the version that it replaces, so a delayed copy of a request undoes no later write. A
 replacement can still arrive after step 2. Its writer therefore first flags the part, and step 2 also records
 the digest that it has once restored. The writer then restores those rows, and the releaser accepts no others.
@@ -32,7 +35,14 @@ from egressgate.releaser.parts.completion import (
 )
 from egressgate.releaser.parts.part_spool import PartData, add_nonce, download_part, spool_part
 from egressgate.releaser.sources.concurrency import map_requests
-from egressgate.releaser.sources.marker import MARKER_FILE_NAME, Marker, encode_marker, read_marker
+from egressgate.releaser.sources.marker import (
+    MARKER_FILE_NAME,
+    Marker,
+    encode_marker,
+    parse_marker,
+    read_list_file,
+    read_marker,
+)
 from egressgate.releaser.sources.store import (
     BadRequestError,
     FileEntry,
@@ -111,22 +121,42 @@ class StoreDay:
                 return _Upload(self._store.write_file(path, data, entry), data, replaced_data)
         raise OSError(f"the store refused {_MAX_ATTEMPT_COUNT} conditional writes")
 
+    def create_file(self, name: str, data: bytes) -> None:
+        """Publish a file whose name determines its content."""
+        if not self.has_file(name):
+            with convert_file_errors(path := f"{self.directory}/{name}"):
+                self._create_file(path, data)
+
     def publish_marker(self, declaration: Marker) -> Marker:
         """Return the day's marker, which may be an earlier one."""
         with convert_file_errors(self._marker_path):
-            data = encode_marker(declaration)
-            self._retry_after_denial(lambda: self._create_file(self._pending_path, data))
-            if (marker := self._finish_completion()) is None:
+            self._retry_after_denial(lambda: self._create_pending_marker(declaration))
+            if (marker := self._finish_completion(accepts_pending_manifest=False)) is None:
                 raise build_change_error(self._marker_path)
         return marker
 
-    def replace_marker(self, marker: Marker, check_files: Callable[[], None]) -> None:
-        """Complete the day with `check_files` as step 2. If it raises, completion stays pending."""
+    def _create_pending_marker(self, marker: Marker) -> None:
+        """It replaces that of `outcomes seal`, which may have failed, but not one that writers can finish."""
+        store, path, data = self._store, self._pending_path, encode_marker(marker)
+        entry = None
+        for _ in range(_MAX_ATTEMPT_COUNT):
+            # A concurrent call can also delete `entry`.
+            with suppress(FileExistsError, *([FileNotFoundError] if entry else [])):
+                store.write_file(path, data, entry)
+                return
+            with suppress(FileChangedError):
+                if (entry := store.find_file(path)) is not None:
+                    stored_data = read_list_file(store, entry)
+                    if stored_data == data or parse_marker(stored_data, path).parts is None:
+                        return
+        raise OSError(f"the store refused {_MAX_ATTEMPT_COUNT} conditional writes")
+
+    def replace_marker(self, manifest: Marker, confirm_manifest: Callable[[], Marker]) -> None:
+        """Complete the day with `confirm_manifest` as step 2. If it raises, completion stays pending."""
         store, path = self._store, self._marker_path
-        declaration = Marker(base_version=marker.base_version, tables=marker.tables)
-        self._create_file(self._pending_path, encode_marker(declaration))
+        self._create_pending_marker(manifest)
         replaced_entry = store.find_file(path)  # A later marker may confirm a part that step 2 did not list.
-        check_files()
+        marker = confirm_manifest()
         try:
             store.write_file(path, encode_marker(marker), replaced_entry)
         except FileExistsError:  # It may be from an attempt of this call whose reply was lost.
@@ -143,13 +173,17 @@ class StoreDay:
         digests = map_requests(self._store.fetch_recorded_digest, entries, is_local=False)
         return {entry: digest for entry, digest in zip(entries, digests, strict=True) if digest}
 
-    def _finish_completion(self) -> Marker | None:
-        """Run steps 2 to 4 if there is a pending marker. Return the marker, if the day then has one."""
-        pending_marker = None
-        with suppress(FileChangedError):  # Another writer has run step 4.
-            pending_marker = read_marker(self._store, self._pending_path)
-        if pending_marker is None:
-            return read_marker(self._store, self._marker_path)
+    def _read_pending_marker(self) -> Marker | None:
+        for _ in range(_MAX_ATTEMPT_COUNT):
+            with suppress(FileChangedError):  # Another call has removed or replaced it.
+                return read_marker(self._store, self._pending_path)
+        raise build_change_error(self._pending_path)
+
+    def _finish_completion(self, accepts_pending_manifest: bool = True) -> Marker | None:
+        """Run steps 2 to 4 if a writer has run step 1. Return the marker, or else a pending manifest."""
+        if (pending_marker := self._read_pending_marker()) is None or pending_marker.parts is not None:
+            marker = read_marker(self._store, self._marker_path)
+            return pending_marker if marker is None and accepts_pending_manifest else marker
         # S3 also refuses a conditional write while another is in progress, which may yet fail.
         for _ in range(_MAX_ATTEMPT_COUNT):
             with suppress(FileChangedError):  # A flagged part was replaced after the listing.

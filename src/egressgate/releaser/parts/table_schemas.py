@@ -67,14 +67,30 @@ def _build_column_error(column: str, error: str) -> InputError:
     return InputError(f"in every row, column {column!r} has {error}")
 
 
-def _find_cell_error(cell: Any, shapes: Mapping[str, object] | None) -> str | None:
+def _find_cell_error(cell: Any, shapes: Mapping[str, tuple[int, ...]] | None) -> str | None:
     if _is_matrix(cell):
         return (
             "a matrix or several arrays; write one flat vector, as from reshape(-1), or map names to tensors"
         )
-    if shapes is not None and isinstance(cell, Mapping) and (names := cell.keys() - shapes.keys()):
+    if shapes is None:
+        return None
+    if not isinstance(cell, Mapping):
+        is_other_size = _has_other_shape(cell, (sum(map(math.prod, shapes.values())),), is_flat=True)
+        return "a vector with another length than tables declares" if is_other_size else None
+    if names := cell.keys() - shapes.keys():
         return f"a tensor that tables does not declare, such as {min(map(repr, names))}"
+    if other_names := [name for name, tensor in cell.items() if _has_other_shape(tensor, shapes[name])]:
+        return f"a tensor with another shape than tables declares, such as {other_names[0]!r}"
     return None
+
+
+def _has_other_shape(tensor: Any, expected_shape: tuple[int, ...], is_flat: bool = False) -> bool:
+    """A flat Arrow list has a length as its shape. An empty array is a null, and one of objects has rows."""
+    if (shape := getattr(tensor, "shape", None)) is None or str(getattr(tensor, "dtype", "")) == "object":
+        return False
+    size = shape if isinstance(shape, int) else math.prod(shape)
+    is_equal = size == math.prod(expected_shape) if is_flat or size == shape else shape == expected_shape
+    return size > 0 and not is_equal
 
 
 def _is_matrix(cell: Any) -> bool:

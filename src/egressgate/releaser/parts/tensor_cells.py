@@ -22,6 +22,7 @@ from egressgate.releaser.parts.tensor_format import (
     encode_tensors,
     write_tensor_part,
 )
+from egressgate.releaser.sources.marker import TableSchema
 
 # NumPy has no bfloat16, so an array holds its bits.
 _STORED_TYPES: dict[CellType, str] = {"float16": "<f2", "bfloat16": "<u2", "float32": "<f4", "float64": "<f8"}
@@ -38,26 +39,37 @@ class TensorValues(NamedTuple):
         return self.values.size
 
 
-def write_tensor_rows(rows: Iterable[Mapping[str, Any]], file: BinaryIO) -> None:
+def write_tensor_rows(rows: Iterable[Mapping[str, Any]], schema: TableSchema, file: BinaryIO) -> None:
     write_tensor_part(
-        file, ROW_PART_MAGIC, lambda writer: encode_row_frames(_extract_vector_cells(rows, writer))
+        file, ROW_PART_MAGIC, lambda writer: encode_row_frames(_extract_vector_cells(rows, schema, writer))
     )
 
 
-def _extract_vector_cells(rows: Iterable[Mapping[str, Any]], writer: CellWriter) -> Iterator[dict[str, Any]]:
+def _extract_vector_cells(
+    rows: Iterable[Mapping[str, Any]], schema: TableSchema, writer: CellWriter
+) -> Iterator[dict[str, Any]]:
     """Write the vector cells of each row before the next is requested, and yield the column part's rows."""
     for index, row in enumerate(rows):
         yield {
-            column: None if writer.write_cell(index, _encode_cell(column, cell)) else cell
+            column: None
+            if writer.write_cell(index, _encode_cell(column, cell, schema.get(column, {})))
+            else cell
             for column, cell in row.items()
         }
 
 
-def _encode_cell(column: str, cell: Any) -> EncodedCell | None:
+def _encode_cell(column: str, cell: Any, shapes: Mapping[str, tuple[int, ...]]) -> EncodedCell | None:
     if cell is None or isinstance(cell, str | int | float):
         return None
     if isinstance(cell, Mapping):
         tensors = {name: convert_tensor(value) for name, value in cell.items()}
+        if cell and (absent_names := [name for name in shapes if cell.get(name) is None]):
+            # PyTorch leaves the gradient of a parameter that the loss does not depend on as None.
+            dtype: CellType = next((tensor.dtype for tensor in tensors.values() if tensor), "float16")
+            for name in absent_names:
+                tensors[name] = TensorValues(
+                    np.zeros(shapes[name], _STORED_TYPES[dtype]), dtype, shapes[name]
+                )
         return encode_tensors(column, tensors, _concatenate_tensors)
     return encode_tensors(column, convert_tensor(cell), _concatenate_tensors)
 

@@ -4,7 +4,7 @@ The writer and the reader of parts share it, so it needs no NumPy, which the rel
 """
 
 import math
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 from itertools import chain
 from types import SimpleNamespace
 from typing import BinaryIO, NamedTuple
@@ -16,6 +16,7 @@ from egressgate.releaser.parts.part_format import TABLE_PART_MAGIC
 from egressgate.releaser.parts.table_encoding import encode_table_frames
 from egressgate.releaser.parts.table_schemas import refuse_unreadable_cells
 from egressgate.releaser.parts.tensor_format import (
+    CellLayout,
     CellType,
     CellWriter,
     EncodedCell,
@@ -46,7 +47,7 @@ def refuse_unreadable_tensors(table: pa.Table, schema: TableSchema) -> None:
 
     def describe_cell(cell: pa.Scalar) -> object:
         if isinstance(cell, pa.StructScalar | pa.MapScalar):
-            return {name: None for name, member in _list_members(cell) if member.is_valid}
+            return {name: _convert_member(member) for name, member in _list_members(cell) if member.is_valid}
         tensor = _convert_tensor(cell)
         if tensor is None or not pa.types.is_floating(tensor.values.type):  # Integers may be a nested unit.
             return None
@@ -59,19 +60,24 @@ def refuse_unreadable_tensors(table: pa.Table, schema: TableSchema) -> None:
             )
 
 
-def write_tensor_table(table: pa.Table, file: BinaryIO) -> None:
+def write_tensor_table(table: pa.Table, schema: TableSchema, file: BinaryIO) -> None:
     write_tensor_part(
-        file, TABLE_PART_MAGIC, lambda writer: encode_table_frames(_extract_vector_columns(table, writer))
+        file,
+        TABLE_PART_MAGIC,
+        lambda writer: encode_table_frames(_extract_vector_columns(table, schema, writer)),
     )
 
 
-def _extract_vector_columns(table: pa.Table, writer: CellWriter) -> pa.Table:
+def _extract_vector_columns(table: pa.Table, schema: TableSchema, writer: CellWriter) -> pa.Table:
     """Write the vector cells of `table`, and return the table of the column part."""
     for index, field in enumerate(table.schema):
         if not _has_vectors(field.type):
             continue
+        if isinstance(field.type, pa.StructType | pa.MapType):
+            writer.add_layout(_describe_column_type(field))
+        shapes = schema.get(field.name)
         inline_rows = [
-            None if writer.write_cell(row_index, encode_arrow_cell(field.name, cell)) else row_index
+            None if writer.write_cell(row_index, encode_arrow_cell(field.name, cell, shapes)) else row_index
             for row_index, cell in enumerate(table[index])
         ]
         if None in inline_rows:
@@ -79,6 +85,22 @@ def _extract_vector_columns(table: pa.Table, writer: CellWriter) -> pa.Table:
             column = _clear_cells(table[index], inline_rows) if has_inline_cell else pa.nulls(len(table))
             table = table.set_column(index, field.name, column)
     return table
+
+
+def _describe_column_type(field: pa.Field) -> CellLayout:
+    """The column part loses the type, which the releaser compares with its plan unless `tables` has it."""
+
+    def get_shape(data_type: pa.DataType) -> tuple[int, ...] | int:
+        if isinstance(data_type, pa.FixedShapeTensorType):
+            return tuple(
+                data_type.shape[axis] for axis in data_type.permutation or range(len(data_type.shape))
+            )
+        is_fixed = isinstance(data_type, pa.FixedSizeListType) and is_number_type(data_type.value_type)
+        return data_type.list_size if is_fixed else 0
+
+    is_map = isinstance(field.type, pa.MapType)
+    shapes = None if is_map else tuple((member.name, get_shape(member.type)) for member in field.type)
+    return CellLayout(field.name, "float64", 0, shapes, is_schema=True)
 
 
 def _clear_cells(column: pa.ChunkedArray, inline_rows: list[int | None]) -> pa.Array:
@@ -98,8 +120,10 @@ def _has_vectors(column_type: pa.DataType) -> bool:
     return is_number_type(column_type.value_type) or _has_vectors(column_type.value_type)
 
 
-def encode_arrow_cell(column: str, cell: pa.Scalar) -> EncodedCell | None:
-    """Return None unless `cell` is a vector or has tensors."""
+def encode_arrow_cell(
+    column: str, cell: pa.Scalar, shapes: Mapping[str, tuple[int, ...]] | None = None
+) -> EncodedCell | None:
+    """Return None unless `cell` is a vector or has tensors. Those of `shapes` that it lacks are zero."""
     if not cell.is_valid or not isinstance(cell, pa.StructScalar | pa.MapScalar):
         if (tensor := _convert_tensor(cell)) and isinstance(cell.type, pa.FixedShapeTensorType):
             tensor = tensor._replace(shape=(tensor.value_count,))  # As in any Arrow file, it is a vector.
@@ -107,11 +131,20 @@ def encode_arrow_cell(column: str, cell: pa.Scalar) -> EncodedCell | None:
     tensors: dict[object, _ArrowTensor | None] = {}
     for name, member in _list_members(cell):
         if member.is_valid:  # A struct has a null member for each name that only other rows have.
-            tensor = _convert_tensor(member)
-            if tensor and isinstance(member.type, LIST_TYPES) and is_number_type(member.type.value_type):
-                tensor = tensor._replace(shape=tensor.value_count)
-            tensors[name] = None if name in tensors else tensor
+            tensors[name] = None if name in tensors else _convert_member(member)
+    for name, shape in shapes.items() if shapes and tensors else ():
+        if name not in tensors:
+            size = math.prod(shape)  # The narrowest type widens no other tensor.
+            zeros = pa.Array.from_buffers(pa.float16(), size, [None, pa.py_buffer(bytes(2 * size))])
+            tensors[name] = _ArrowTensor(zeros, shape)
     return encode_tensors(column, tensors, _concatenate_tensors)
+
+
+def _convert_member(member: pa.Scalar) -> _ArrowTensor | None:
+    tensor = _convert_tensor(member)
+    if tensor and isinstance(member.type, LIST_TYPES) and is_number_type(member.type.value_type):
+        return tensor._replace(shape=tensor.value_count)
+    return tensor
 
 
 def _list_members(cell: pa.StructScalar | pa.MapScalar) -> Iterable[tuple[str | None, pa.Scalar]]:

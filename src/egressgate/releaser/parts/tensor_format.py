@@ -25,6 +25,7 @@ from egressgate.releaser.parts.part_format import (
     FrameContent,
     write_frames,
 )
+from egressgate.releaser.sources.concurrency import submit_call
 
 CellType = Literal["float16", "bfloat16", "float32", "float64"]
 ITEM_SIZES_BYTES: dict[CellType, int] = {"float16": 2, "bfloat16": 2, "float32": 4, "float64": 8}
@@ -41,16 +42,18 @@ _TRAILER_SIZE_BYTES = _OFFSETS.size + _CHECKSUM.size
 _MIN_CONCURRENT_SIZE_BYTES = 2**18  # The checksum of a smaller cell takes less time than waking a thread.
 
 
-class CellLayout(msgspec.Struct, frozen=True):
+class CellLayout(msgspec.Struct, frozen=True, omit_defaults=True):
     """`tensors` has the sorted names with their shapes, and is None for a flat vector.
 
     A tensor from a flat Arrow list has only its number of values in place of a shape.
+    With `is_schema`, no cell has the layout, which describes an Arrow struct, or without `tensors` a map.
     """
 
     column: str
     dtype: CellType
     value_count: Annotated[int, msgspec.Meta(ge=0, le=MAX_QUERY_VALUE_COUNT)]
     tensors: tuple[tuple[str, tuple[int, ...] | int], ...] | None
+    is_schema: bool = False
 
     @property
     def size_bytes(self) -> int:
@@ -130,6 +133,9 @@ class CellWriter:
         self.records = bytearray()
         self.layout_indexes: dict[CellLayout, int] = {}
 
+    def add_layout(self, layout: CellLayout) -> int:
+        return self.layout_indexes.setdefault(layout, len(self.layout_indexes))
+
     def write_cell(self, row_index: int, cell: EncodedCell | None) -> bool:
         """Return whether the column part must leave the cell out. The caller may then change its data."""
         if cell is None:
@@ -137,13 +143,11 @@ class CellWriter:
         layout, data, is_inline = cell
         self._file.write(bytes(-self._file.tell() % CELL_ALIGNMENT_BYTES))
         offset = self._file.tell()
-        future = (
-            self._executor.submit(zlib.crc32, data) if data.nbytes >= _MIN_CONCURRENT_SIZE_BYTES else None
-        )
+        is_concurrent = data.nbytes >= _MIN_CONCURRENT_SIZE_BYTES
+        future = submit_call(self._executor, zlib.crc32, data) if is_concurrent else None
         self._file.write(data)
-        layout_index = self.layout_indexes.setdefault(layout, len(self.layout_indexes))
         checksum = future.result() if future else zlib.crc32(data)
-        self.records += _RECORD.pack(row_index, offset, layout_index, checksum)
+        self.records += _RECORD.pack(row_index, offset, self.add_layout(layout), checksum)
         return not is_inline
 
 

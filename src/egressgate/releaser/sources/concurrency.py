@@ -5,6 +5,7 @@ import threading
 import time
 from collections.abc import Callable, Coroutine, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
+from contextlib import suppress
 from functools import cache
 from typing import TYPE_CHECKING, TypeVar
 
@@ -43,8 +44,6 @@ def map_requests(
     thread_count: int = _THREAD_COUNT,
 ) -> list[Result]:
     """Call `function` on threads. If `is_local`, stay on this thread for as long as the calls do not wait."""
-    if not threading.main_thread().is_alive():  # From then on, a ThreadPoolExecutor refuses work.
-        return list(map(function, items))
     results: list[Result] = []
     wait_count = 0
     for item in items if is_local else ():
@@ -55,8 +54,22 @@ def map_requests(
             break
     if remaining_items := items[len(results) :]:
         with ThreadPoolExecutor(thread_count, "store") as executor:
-            results += executor.map(function, remaining_items)
+            try:
+                futures = [submit_call(executor, function, item) for item in remaining_items]
+                results += (future.result() for future in futures)
+            finally:
+                executor.shutdown(cancel_futures=True)
     return results
+
+
+def submit_call(
+    executor: ThreadPoolExecutor, function: Callable[[Item], Result], item: Item
+) -> Future[Result]:
+    """An executor refuses work once the main thread has returned, so the call then runs on this thread."""
+    with suppress(RuntimeError):
+        return executor.submit(function, item)
+    (future := Future[Result]()).set_result(function(item))
+    return future
 
 
 @cache

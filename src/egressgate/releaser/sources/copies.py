@@ -1,7 +1,7 @@
 """Finds outcome files that may hold the same rows as another, which would then be counted twice.
 
-One unit can decide whether two files are equal, so each finding is an Anomaly, which holds no scheduled day
-back.
+One unit can decide whether two files are equal, so that is an Anomaly, which holds no scheduled day back. The
+name of a copy does hold it back, unless the names may come from cells.
 """
 
 import hashlib
@@ -16,6 +16,7 @@ from functools import partial
 
 import pyarrow as pa
 
+from egressgate.errors import InputError
 from egressgate.privacy.plan import normalize_label
 from egressgate.releaser.causes import Anomaly, Cause
 from egressgate.releaser.sources.concurrency import map_requests
@@ -45,7 +46,7 @@ def find_copies(
     line_keys: Mapping[OutcomeFile, Hashable],
     column_names: Collection[str],
 ) -> Iterator[Anomaly]:
-    """Yield an Anomaly for each group of files that are named as copies, or have the same bytes or lines.
+    """Yield an Anomaly for each group of files that have the same bytes or lines.
 
     Only files of one size are compared: by bytes if they have equal `byte_keys`, and by lines if they have
     equal `line_keys`. Files are no copies if they differ in a partition, unless it names a run of the
@@ -60,7 +61,6 @@ def find_copies(
     def group_candidates(keys: Mapping[OutcomeFile, Hashable]) -> list[list[OutcomeFile]]:
         return _group_files(_group_files([list(keys)], lambda file: (file.size_bytes, keys[file])), get_key)
 
-    yield from _find_copy_names(files)
     line_keys = {
         file: key for file, key in line_keys.items() if row_counts[file] >= _MIN_REPEATED_EXPORT_ROW_COUNT
     }
@@ -112,16 +112,41 @@ def find_copies_without_plan(digests: Mapping[OutcomeFile, str]) -> Iterator[Ano
     return find_copies(list(digests), row_counts, byte_keys, line_keys, column_names=())
 
 
-def _find_copy_names(files: Sequence[OutcomeFile]) -> Iterator[Anomaly]:
-    """Yield an Anomaly for each file whose name marks it as a copy or a conversion of another."""
+def group_copy_names(files: Sequence[OutcomeFile]) -> list[list[OutcomeFile]]:
+    """Return each group of files whose names mark them as copies or conversions of one file."""
+    groups = []
     for related_files in _group_files([files], _get_original_stem):
-        groups = _group_files([related_files], lambda file: split_file_name(file.path)[0]) or [
+        groups += _group_files([related_files], lambda file: split_file_name(file.path)[0]) or [
             group
             for group in _group_files([related_files], lambda file: split_file_name(file.path)[1])
             # "a (1).csv" beside "a (2).csv" is a numbered series unless "a.csv" is there too.
             if any(split_file_name(file.path)[0] == _get_original_stem(file) for file in group)
         ]
-        yield from (Anomaly(Cause.COPY_NAME, _join_paths(group), len(group) - 1) for group in groups)
+    return groups
+
+
+def build_copy_name_anomaly(group: list[OutcomeFile]) -> Anomaly:
+    return Anomaly(Cause.COPY_NAME, _join_paths(group), len(group) - 1)
+
+
+def check_copy_names(
+    groups: list[list[OutcomeFile]],
+    unit_hashes: Mapping[OutcomeFile, Collection[bytes]],
+    declared_paths: Collection[str],
+) -> list[Anomaly]:
+    """Raise InputError unless names may come from cells: they are declared, or each file is another unit's.
+
+    `unit_hashes` has the units of each file's rows, or any two or more of them.
+    """
+    for group in groups:
+        units = [hashes for file in group if (hashes := unit_hashes[file])]
+        has_own_units = sum(map(len, units)) == len(units) == len(set[bytes]().union(*units))
+        if len(units) > 1 and not has_own_units and not all(file.path in declared_paths for file in group):
+            raise InputError(
+                f"{_join_paths(group)}: {Cause.COPY_NAME.value}; if such names come from cells, list each "
+                "day's files with `egressgate outcomes seal --files-from`"
+            )
+    return list(map(build_copy_name_anomaly, groups))
 
 
 def _select_partitions(file: OutcomeFile, column_names: Collection[str]) -> Hashable:

@@ -11,6 +11,7 @@ from typing import NamedTuple
 
 from egressgate.errors import InputError
 from egressgate.releaser.sources.client_calls import ClientCalls
+from egressgate.releaser.sources.day_names import list_other_day_warnings
 from egressgate.releaser.sources.file_names import is_ignored_path
 from egressgate.releaser.sources.files import FileListing, convert_file_errors, list_outcome_files
 from egressgate.releaser.sources.locations import Location, resolve_location
@@ -53,6 +54,7 @@ class DayDirectories:
 
     def list_files(self, window: datetime.date) -> tuple[FileListing, DayVersions]:
         files = list_outcome_files(self._store, path := self._get_day_path(window))
+        files.warnings += list_other_day_warnings(window, path, (file.path for file in files))
         return files, _hash_versions(path, files.entries)
 
     def list_versions(self, window: datetime.date) -> DayVersions:

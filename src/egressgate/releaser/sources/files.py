@@ -16,7 +16,8 @@ from egressgate.releaser.sources.arrow_data import ArrowData, create_memory_file
 from egressgate.releaser.sources.checksums import Checksum
 from egressgate.releaser.sources.client_calls import ClientCalls
 from egressgate.releaser.sources.concurrency import map_requests
-from egressgate.releaser.sources.day_names import list_day_names
+from egressgate.releaser.sources.day_names import find_path_dates, list_day_names
+from egressgate.releaser.sources.declared_tables import read_declarations
 from egressgate.releaser.sources.download_log import DownloadLog
 from egressgate.releaser.sources.file_names import FileFormat
 from egressgate.releaser.sources.locations import Location
@@ -53,13 +54,14 @@ class FileListing(list[OutcomeFile]):
         self.ignored_paths: list[str] = []
         self.entries: list[FileEntry] = []  # Everything that was found, read or ignored.
         self.base_versions: dict[str, int | None] = {}  # By the path of each marker that covers a file.
-        self.table_schemas: dict[str, dict[str, TableSchema]] = {}  # Of those markers that declare tables.
+        self.table_schemas: dict[str, dict[str, TableSchema]] = {}  # By the path of each declaration.
         self.checksums: list[Checksum] = []
         self.warnings: list[str] = []  # About the arguments.
         self.unlisted_file_count = 0  # Ignored, because their manifest does not know them.
         self.omitted_file_count = 0  # Listed by a manifest, but left out under `allow_partial`.
         self.is_completed_day = False  # A marker shows that a table without files is empty.
         self.has_only_named_files = False  # No argument is a directory.
+        self.declared_paths: set[str] = set()  # The producer named each of these when it sealed the day.
 
     def choose_base_version(self, requested_version: int | None) -> int | None:
         """Return `requested_version`, by default that of the markers. Raise InputError if they disagree."""
@@ -182,7 +184,9 @@ def build_listing(lookups: list[Lookup], checker: ManifestChecker) -> FileListin
         {entry.path for entry in listing.entries} - {file.path for file in listing}
     )
     listing.base_versions, listing.checksums = checker.base_versions, checker.checksums
-    listing.table_schemas = checker.table_schemas
+    listing.table_schemas, listing.declared_paths = checker.table_schemas, checker.declared_paths
+    for lookup in lookups:
+        listing.table_schemas |= read_declarations(lookup.store, lookup.list_named_entries())
     listing.unlisted_file_count = len(checker.unlisted_entries)
     listing.omitted_file_count = len(checker.omitted_paths)
     listing.has_only_named_files = not any(selected.relative_path for selected in selected_files)
@@ -202,7 +206,7 @@ def _select_files(lookups: list[Lookup], checker: ManifestChecker) -> list[_Sele
 
 def _check_days(lookups: list[Lookup], checker: ManifestChecker, window: datetime.date) -> list[str]:
     """Refuse a file of another day, unless every argument names that day. Return a warning in that case."""
-    argument_paths, directories = [], set()
+    argument_paths, directories, dated_paths = [], set(), set()
     for lookup in lookups:
         if not (entries := set(lookup.outcome_entries.values()) - checker.excluded_entries):
             argument_paths.append(lookup.path)
@@ -211,6 +215,7 @@ def _check_days(lookups: list[Lookup], checker: ManifestChecker, window: datetim
             argument_paths.append(target_path or lookup.path)
             path = target_path or entry.path
             directories.add((posixpath.dirname(path), checker.listed_entries.get(entry, path)))
+            dated_paths.add(checker.listed_entries.get(entry, path))
     common_directory = posixpath.commonprefix([f"{path}/" for path in argument_paths]).rpartition("/")[0]
     for directory, marker_directory in sorted(directories):
         is_inside_day = False
@@ -226,10 +231,34 @@ def _check_days(lookups: list[Lookup], checker: ManifestChecker, window: datetim
     for lookup in lookups:
         _check_sealed_directories(lookup, checker)
     names = list(list_day_names(common_directory))
-    if not names or any(name.day == window for name in names):
+    if any(name.day == window for name in names):
         return []
+    warnings = _check_path_dates(dated_paths, common_directory, window)
+    if not names:
+        return warnings
     return [
         f"the files are in {names[-1].directory}, which is named for another day than the window {window}"
+    ]
+
+
+def _check_path_dates(paths: set[str], common_directory: str, window: datetime.date) -> list[str]:
+    """Refuse `paths` if they differ in the dates in their names. Warn if none of those is `window`."""
+    paths_by_dates: dict[frozenset[datetime.date], str] = {}
+    for path in sorted(paths):
+        if any(name.day == window for name in list_day_names(path)):
+            paths_by_dates.setdefault(frozenset([window]), path)
+        elif dates := find_path_dates(path, len(common_directory), window):
+            paths_by_dates.setdefault(dates, path)
+    if len(paths_by_dates) > 1:
+        first_path, second_path, *_ = paths_by_dates.values()
+        raise InputError(
+            f"{first_path} and {second_path} have different dates in their names; name only the files of the "
+            f"window {window}, or if all belong to it, seal them or move them to a directory named {window}"
+        )
+    return [
+        f"{path} is named for another day than the window {window}"
+        for dates, path in paths_by_dates.items()
+        if window not in dates
     ]
 
 

@@ -7,7 +7,7 @@ from contextlib import suppress
 from typing import TypeVar
 
 from egressgate.errors import InputError
-from egressgate.releaser.parts.part_format import ROW_PART_SUFFIX, TABLE_PART_SUFFIX
+from egressgate.releaser.parts.part_format import is_writer_part
 from egressgate.releaser.sources.checksums import Checksum, check_size
 from egressgate.releaser.sources.concurrency import map_requests
 from egressgate.releaser.sources.file_names import is_ignored_path
@@ -38,6 +38,7 @@ class ManifestChecker:
         self.checksums: list[Checksum] = []
         self.listed_entries: dict[FileEntry, str] = {}  # With the directory of the first marker to list each.
         self.sealed_entries: set[FileEntry] = set()
+        self.declared_paths: set[str] = set()  # Of the files of a marker with `has_named_files`.
         self.sealed_directories: list[str] = []  # None is inside another.
         self.excluded_entries: set[FileEntry] = set()  # They are not read.
         self.unlisted_entries: set[FileEntry] = set()  # Those of them that their manifest does not know.
@@ -84,6 +85,8 @@ class ManifestChecker:
         if marker.is_sealed:
             self.sealed_entries.update(scope.files.values())
             self.sealed_directories.append(scope.path)
+        if marker.has_named_files:
+            self.declared_paths.update(entry.path for entry in scope.files.values())
         self._require_files(scope, listed_paths, "the marker")
         for path, size_bytes in (marker.sizes_bytes or {}).items():
             if entry := scope.files.get(posixpath.normpath(path)):
@@ -155,10 +158,6 @@ class ManifestChecker:
             f"{message} no argument includes it; name the whole directory, "
             "or pass --allow-partial to release the window without it for good"
         )
-
-
-def is_writer_part(path: str) -> bool:
-    return path.endswith((ROW_PART_SUFFIX, TABLE_PART_SUFFIX))
 
 
 def _read_marker(scope: DirectoryScope) -> Marker | None:

@@ -39,6 +39,8 @@ class Marker(msgspec.Struct, frozen=True):
     excluded_paths: tuple[str, ...] | None = msgspec.field(default=None, name="egressgate_excluded")
     # Every named table that the producer writes, whether or not this day has rows in it.
     tables: TableSchemas = msgspec.field(default=msgspec.UNSET, name="egressgate_tables")
+    # The producer named each file, so the name of a copy, which may come from a cell, holds no day back.
+    has_named_files: bool = msgspec.field(default=False, name="egressgate_named_files")
 
     @property
     def is_manifest(self) -> bool:

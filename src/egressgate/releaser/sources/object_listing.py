@@ -3,7 +3,7 @@
 import asyncio
 import re
 from collections import Counter
-from typing import TYPE_CHECKING
+from typing import TYPE_CHECKING, Any
 
 import obstore
 from obstore.exceptions import BaseError
@@ -24,6 +24,13 @@ if TYPE_CHECKING:
 
 PAGE_KEY_COUNT = 1000
 _REJECTION_PATTERN = re.compile(r"status code: (400|501) ")  # From a store without `start-after`.
+_PAGE_TASKS = set[asyncio.Future[Any]]()  # An event loop refers to its tasks only weakly.
+
+
+def _discard_page_task(task: asyncio.Future[Any]) -> None:
+    _PAGE_TASKS.remove(task)
+    if not task.cancelled():
+        task.exception()  # Otherwise asyncio logs it, with the URL and its token.
 
 
 class UnconfirmedListingError(OSError):
@@ -82,6 +89,13 @@ class _ListingCursor:
         return obstore.list(client, self._prefix, offset=self._last_key, chunk_size=PAGE_KEY_COUNT)
 
     async def _read_page(self, stream: "AsyncIterator[Page]") -> "tuple[AsyncIterator[Page], Page]":
+        """An abandoned attempt runs to its end. Freeing a stream in mid-request can make the client panic."""
+        task = asyncio.ensure_future(self._finish_page(stream))
+        _PAGE_TASKS.add(task)
+        task.add_done_callback(_discard_page_task)
+        return await asyncio.shield(task)
+
+    async def _finish_page(self, stream: "AsyncIterator[Page]") -> "tuple[AsyncIterator[Page], Page]":
         try:
             return stream, await self._calls.run_call(stream.__anext__)
         except StopAsyncIteration:

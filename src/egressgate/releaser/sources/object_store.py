@@ -38,6 +38,7 @@ _USUAL_UPLOAD_BYTES_PER_SECOND = 2**18
 _MIN_UPLOAD_BYTES_PER_SECOND = 2**13 / 3  # An upload shares the link with its two hedges.
 _LATE_LISTING_HEDGE_SECONDS = 15  # A listing has no read timeout, and its other hedges start within 1 s.
 _BROKEN_CONNECTION_PATTERN = re.compile(r"HttpError \{\s*kind: (Interrupted|Timeout|Unknown)")
+_CUT_LISTING_MESSAGE = "Error getting list response body"
 _URL_PATTERN = re.compile(r"https?://[^\s)]+")
 # The client reports a refused listing as a generic error.
 _DENIAL_PATTERN = re.compile(r"status code: (401|403) ")
@@ -204,18 +205,30 @@ class ObjectStore:
 
     def _fetch_first_page(self, key: str, start_after: str | None = None) -> "Sequence[ObjectMeta]":
         request = partial(fetch_first_page, self._clients, self._calls, self._listings, key, start_after)
-        return self._run_request(_retry_after_expiry(request))
+        return self._run_listing(partial(_retry_after_expiry, request))
 
     def _list_objects(self, key: str, start_after: str | None = None) -> "list[ObjectMeta]":
         request = partial(list_objects, self._clients, self._calls, self._listings, key, start_after)
-        return self._run_request(_retry_after_expiry(request))
+        return self._run_listing(partial(_retry_after_expiry, request))
 
     def _list_children(self, key: str) -> "ListResult[Sequence[ObjectMeta]]":
-        return self._run_request(
-            self._run_hedged_call(
-                self._listings, lambda: obstore.list_with_delimiter_async(self._clients.listings, key)
-            )
-        )
+        def start_call() -> "Awaitable[ListResult[Sequence[ObjectMeta]]]":
+            return obstore.list_with_delimiter_async(self._clients.listings, key)
+
+        return self._run_listing(partial(self._run_hedged_call, self._listings, start_call))
+
+    def _run_listing(self, request: Callable[[], Awaitable[Result]]) -> Result:
+        async def list_with_retries() -> Result:
+            """The client repeats no listing whose body is cut."""
+            for _ in range(_MAX_BODY_RETRY_COUNT):
+                try:
+                    return await request()
+                except BaseError as error:
+                    if _CUT_LISTING_MESSAGE not in str(error):
+                        raise
+            return await request()
+
+        return self._run_request(list_with_retries())
 
     async def _run_upload(self, start_upload: Callable[[], Awaitable[Result]], size_bytes: int) -> Result:
         async def upload_with_retries() -> Result:

@@ -4,8 +4,10 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 
 from egressgate.errors import InputError
-from egressgate.releaser.parts.part_format import HEADER
+from egressgate.releaser.parts.part_format import HEADER, is_tensor_part
+from egressgate.releaser.parts.tensor_format import read_tensor_index
 from egressgate.releaser.sources.outcome_file import OutcomeFile
+from egressgate.releaser.sources.store import convert_file_errors
 
 _BLOCK_SIZE_BYTES = 2**16
 
@@ -20,16 +22,22 @@ def count_rows(file: OutcomeFile, limit: int) -> int:
                 case "arrow":
                     return _count_arrow_rows(source, limit)
                 case "egrows" | "egtable":
-                    _, _, is_last, _, row_count, *_ = HEADER.unpack(
-                        source.read(HEADER.size).ljust(HEADER.size)
-                    )
-                    return int(row_count) if is_last else limit
+                    return _count_part_rows(file, limit)
                 case "jsonl":
                     return _count_lines(source, limit)
                 case "csv":
                     return max(0, _count_lines(source, limit + 1) - 1)
     except (OSError, EOFError, pa.ArrowException) as error:
         raise InputError(f"{file.path}: unreadable {file.format} file ({type(error).__name__})") from None
+
+
+def _count_part_rows(file: OutcomeFile, limit: int) -> int:
+    if is_tensor_part(header := file.read_range(0, HEADER.size)):
+        with convert_file_errors(file.path):
+            offset = read_tensor_index(file.read_range, file.size_bytes).column_range.start
+        header = file.read_range(offset, offset + HEADER.size)
+    _, _, is_last, _, row_count, *_ = HEADER.unpack(bytes(header).ljust(HEADER.size))
+    return int(row_count) if is_last else limit
 
 
 def _count_arrow_rows(source: pa.NativeFile, limit: int) -> int:

@@ -1,0 +1,13 @@
+# A writer finished a failed seal with every file
+
+**Found by** an independent tester (a model).
+
+**How it showed.** After `outcomes seal --files-from` got a 503, the next write sealed the superseded file too: 190 in place of 100.
+
+**Cause.** In a store, any writer completes a pending marker, and that of the command had no list.
+
+**Fix.** The command's pending marker holds its manifest. A writer looks its part up there, and never publishes it, because the command may have failed for an unfinished export. Another seal or `mark_complete` replaces it.
+
+**Test.** `test_writer_does_not_finish_a_seal_that_failed`.
+
+**Cost.** The manifest is uploaded twice. A writer of 0.5.0 still completes the pending marker.

@@ -1,0 +1,255 @@
+"""Names, schemas and settings may hold a day back, and cells never do, however the day is completed."""
+
+import datetime
+import itertools
+import json
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+import pyarrow as pa
+import pytest
+
+from egressgate.errors import InputError
+from egressgate.privacy.payload import decode_values
+from egressgate.privacy.plan import Plan, Query, encode_plan
+from egressgate.releaser import OutcomeWriter, seal_outcomes
+from egressgate.releaser.options import ReadOptions
+from egressgate.releaser.sources.day_directories import DayDirectories
+from egressgate.releaser.totals import compute_file_totals
+from tests.unit.releaser.outcomes import build_plan, write_table
+
+WINDOW = datetime.date(2027, 2, 10)
+COUNT_PLAN = build_plan(Query(name="q", kind="count", clip_norm=8))
+SHAPES = {"a": (2, 40), "b": (3,)}
+TENSOR_PLAN = build_plan(
+    Query(name="q", kind="vector_sum", table="g", column="x", tensors=SHAPES, clip_norm=64, encoding="int64")
+)
+TENSORS = {name: np.ones(shape, np.float32) for name, shape in SHAPES.items()}
+UNIT_LABELS = [
+    *("c2", "c1 (1)", "c1 copy", "Copy of c1", "c1.csv"),
+    *("20270101", "20270210", "2027-02-09", "export_2027-02-09"),
+]
+EXPORT_PATHS = ["task-{index}.jsonl", "{unit}.jsonl", "{unit}/{index}.jsonl", "unit={unit}/{index}.jsonl"]
+
+CompleteDay = Callable[[Path], object]
+COMPLETIONS: dict[str, CompleteDay] = {
+    "seal": seal_outcomes,
+    "mark_complete": lambda day: OutcomeWriter(day.parent, WINDOW).mark_complete(),
+    "success-file": lambda day: (day / "_SUCCESS").touch(),
+}
+
+
+@pytest.fixture(params=COMPLETIONS)
+def complete_day(request: pytest.FixtureRequest) -> CompleteDay:
+    return COMPLETIONS[request.param]
+
+
+@pytest.fixture
+def day(tmp_path: Path) -> Path:
+    (directory := tmp_path / str(WINDOW)).mkdir()
+    return directory
+
+
+def read_scheduled_day(plan: Plan, day: Path, **options: Any) -> tuple[list[float], list[str]]:
+    """Return the total and the warnings that the scheduler would have."""
+    files, *_ = DayDirectories(day.parent).list_files(WINDOW)
+    totals = compute_file_totals(encode_plan(plan), files, options=ReadOptions(is_unattended=True, **options))
+    values = [round(value, 3) for value in decode_values(plan.queries[0], totals.payloads["q"])]
+    return values, files.warnings + totals.diagnostics.list_warnings()
+
+
+def export_units(day: Path, path_template: str, units: list[str]) -> None:
+    for index, unit in enumerate(units):
+        (path := day / path_template.format(unit=unit, index=index)).parent.mkdir(exist_ok=True)
+        with path.open("a") as file:
+            file.write(json.dumps({"unit": unit}) + "\n")
+
+
+@pytest.mark.parametrize("path_template", EXPORT_PATHS)
+def test_no_unit_holds_back_an_export_that_names_files_after_units(
+    tmp_path: Path, complete_day: CompleteDay, path_template: str
+) -> None:
+    for index, (unit, row_count) in enumerate(itertools.product(UNIT_LABELS, (1, 2))):
+        (day := tmp_path / f"{index}/{WINDOW}").mkdir(parents=True)
+        export_units(day, path_template, ["c1", "20270102", *[unit] * row_count])
+        complete_day(day)
+        assert read_scheduled_day(COUNT_PLAN, day)[0] == [2 + row_count], unit
+
+
+@pytest.mark.parametrize("units", [["a"], ["a", "b"], [None, "a", "b", None]])
+@pytest.mark.parametrize("name", ["a (1).csv", "Copy of a.csv", "a.parquet"])
+def test_named_copy_holds_back_its_day_until_the_files_are_declared(
+    day: Path, complete_day: CompleteDay, name: str, units: list[str | None]
+) -> None:
+    for each in ("a.csv", name):
+        write_table(day / each, {"unit": units, "id": range(len(units))})
+    complete_day(day)
+    with pytest.raises(InputError, match=r"named as copies.*--files-from"):
+        read_scheduled_day(COUNT_PLAN, day)
+    row_count = len(units) - units.count(None)
+    assert read_scheduled_day(COUNT_PLAN, day, row_id_column="id")[0] == [row_count]
+    seal_outcomes(day, ["a.csv", name])
+    seal_outcomes(day)
+    values, warnings = read_scheduled_day(COUNT_PLAN, day)
+    assert values == [2 * row_count] and any(warning.startswith("copy_name: ") for warning in warnings)
+    write_table(day / "a (2).csv", {"unit": ["c", "d"]})
+    assert "named as copies" in seal_outcomes(day).warnings[0]
+    with pytest.raises(InputError, match="named as copies"):
+        read_scheduled_day(COUNT_PLAN, day)
+
+
+def test_directory_of_another_day_raises_an_alert(day: Path, complete_day: CompleteDay) -> None:
+    export_units(day, "{unit}/a.jsonl", ["c1", "2027-02-09"])
+    complete_day(day)
+    values, [warning] = read_scheduled_day(COUNT_PLAN, day)
+    assert values == [2] and warning.startswith("other_day: ")
+    assert seal_outcomes(day).warnings == [warning]
+    staged_day = day.rename(day.with_name("staged"))
+    export_units(staged_day, "{unit}/a.jsonl", ["2027-02-08"])
+    with pytest.raises(InputError, match=r"different days.*--files-from"):
+        seal_outcomes(staged_day)
+    assert "different days" in seal_outcomes(staged_day, staged_day.glob("*/a.jsonl")).warnings[0]
+
+
+def write_gradients(day: Path, table_name: str, column: str, cells: list[Any], **options: Any) -> None:
+    writer = OutcomeWriter(day.parent, WINDOW, **options)
+    writer.write_rows([{"unit": "main"}])
+    for index, cell in enumerate(cells):
+        writer.write_rows([{"unit": index, column: cell}], table_name=table_name)
+
+
+@pytest.mark.parametrize("row_count", [0, 1])
+@pytest.mark.parametrize(
+    ("table_name", "column", "tensors", "message"),
+    [
+        ("other", "x", TENSORS, r"declares only \['other'\]"),
+        ("g", "other", TENSORS, r"declares tensors in \['other'\]"),
+        ("g", "x", {"a": TENSORS["a"]}, "tensor 'b' is absent"),
+        ("g", "x", TENSORS | {"a": TENSORS["a"].T}, r"tensor 'a' is \[40, 2\]"),
+    ],
+)
+def test_wrong_declaration_holds_back_the_day_whoever_completes_it(
+    day: Path,
+    complete_day: CompleteDay,
+    table_name: str,
+    column: str,
+    tensors: dict[str, Any],
+    message: str,
+    row_count: int,
+) -> None:
+    write_gradients(day, table_name, column, [tensors] * row_count, tables={table_name: {column: tensors}})
+    complete_day(day)
+    with pytest.raises(InputError, match=message):
+        read_scheduled_day(TENSOR_PLAN, day)
+
+
+def test_declarations_of_all_writers_apply(day: Path, complete_day: CompleteDay) -> None:
+    write_gradients(day, "reviews", "x", [1], tables={"reviews": {}})
+    write_gradients(day, "g", "x", [TENSORS], tables={"g": {"x": SHAPES}})
+    complete_day(day)
+    assert read_scheduled_day(TENSOR_PLAN, day)[0] == [1] * 83
+    (day / "_SUCCESS").unlink()
+    write_gradients(day, "g", "x", [], tables={"g": {"x": {"a": (4, 40), "b": (3,)}}})
+    complete_day(day)
+    with pytest.raises(InputError, match=r"tensor 'a' is \[4, 40\]"):
+        read_scheduled_day(TENSOR_PLAN, day)
+
+
+@pytest.mark.parametrize("completion", ["seal", "mark_complete"])
+def test_marker_keeps_the_declaration_in_a_copy_without_hidden_files(day: Path, completion: str) -> None:
+    write_gradients(day, "g", "x", [TENSORS], tables={"g": {"x": SHAPES}})
+    COMPLETIONS[completion](day)
+    [path] = day.glob(".*")
+    path.unlink()
+    assert read_scheduled_day(TENSOR_PLAN, day)[0] == [1] * 83
+
+
+@pytest.mark.parametrize("tables", [None, {"g": {}, "other": {}}])
+@pytest.mark.parametrize("cell", [TENSORS, {"a.default": TENSORS["a"]}, np.ones(83), None])
+def test_rows_for_tensors_need_a_declaration(
+    day: Path, complete_day: CompleteDay, cell: Any, tables: Any
+) -> None:
+    write_gradients(day, "g", "x", [cell], tables=tables)
+    complete_day(day)
+    with pytest.raises(InputError, match=r'nothing declares the tensors .* tables=\{"g": \{"x"'):
+        read_scheduled_day(TENSOR_PLAN, day)
+
+
+def test_undeclared_table_is_empty_unless_the_day_has_one_that_no_query_reads(day: Path) -> None:
+    write_gradients(day, "g", "x", [])
+    (day / "_SUCCESS").touch()
+    assert read_scheduled_day(TENSOR_PLAN, day)[0] == [0] * 83
+    (day / "_SUCCESS").unlink()
+    write_gradients(day, "gradient", "x", [TENSORS])
+    (day / "_SUCCESS").touch()
+    with pytest.raises(InputError, match=r"no query reads, \['gradient'\], and nothing declares"):
+        read_scheduled_day(TENSOR_PLAN, day)
+
+
+FLOATS = pa.list_(pa.float32())
+FLAT_TENSORS = {name: tensor.ravel().tolist() for name, tensor in TENSORS.items()}
+
+
+@pytest.mark.parametrize("row_count", [0, 1])
+@pytest.mark.parametrize(
+    ("column_type", "cell", "message"),
+    [
+        (FLOATS, [1] * 83, None),
+        (pa.struct({"a": FLOATS, "b": pa.list_(pa.float32(), 3), "c": FLOATS}), FLAT_TENSORS, None),
+        (pa.struct({"a.default": FLOATS, "b": FLOATS}), FLAT_TENSORS, "tensor 'a' is absent"),
+        (pa.struct({"a": FLOATS, "b": pa.list_(pa.float32(), 2)}), {"b": [1, 1]}, r"tensor 'b' is \[2\]"),
+        (pa.map_(pa.string(), FLOATS), FLAT_TENSORS, "nothing declares the tensors"),
+    ],
+)
+def test_arrow_schema_is_a_declaration(
+    day: Path, column_type: pa.DataType, cell: Any, message: str | None, row_count: int
+) -> None:
+    table = pa.table({"unit": ["u"], "x": pa.array([cell], column_type)})
+    OutcomeWriter(day.parent, WINDOW).write_table(table[:row_count], table_name="g")
+    seal_outcomes(day)
+    if message is None:
+        assert read_scheduled_day(TENSOR_PLAN, day)[0] == [row_count] * 83
+    else:
+        with pytest.raises(InputError, match=message):
+            read_scheduled_day(TENSOR_PLAN, day)
+
+
+@pytest.mark.parametrize("dtype", [np.float16, np.float32, np.float64])
+@pytest.mark.parametrize("form", ["none", "absent", "struct"])
+def test_declared_tensor_without_a_gradient_is_zero(day: Path, form: str, dtype: Any) -> None:
+    a, b = (TENSORS[name].astype(dtype) for name in "ab")
+    cells: list[dict[str, Any]] = [{"a": a}, {"b": b}, {"b": b}]
+    writer = OutcomeWriter(day.parent, WINDOW, tables={"g": {"x": SHAPES}})
+    if form == "struct":
+        column = pa.array([{name: each.ravel() for name, each in cell.items()} for cell in cells])
+        writer.write_table(pa.table({"unit": range(3), "x": column}), table_name="g")
+    else:
+        defaults = dict.fromkeys(SHAPES) if form == "none" else {}
+        rows = [{"unit": index, "x": defaults | cell} for index, cell in enumerate(cells)]
+        writer.write_rows(rows, table_name="g")
+    writer.mark_complete()
+    assert read_scheduled_day(TENSOR_PLAN, day) == ([1] * 80 + [2] * 3, [])
+
+
+@pytest.mark.parametrize("cell", [TENSORS | {"a": TENSORS["a"].T}, np.ones(84)])
+def test_writer_refuses_a_part_in_which_no_cell_has_the_declared_shapes(day: Path, cell: Any) -> None:
+    writer = OutcomeWriter(day.parent, WINDOW, tables={"g": {"x": SHAPES}})
+    with pytest.raises(InputError, match=r"in every row, column 'x' has a .* than tables declares"):
+        writer.write_rows([{"unit": "u", "x": cell}] * 2, table_name="g")
+    assert not list(day.iterdir())
+    writer.write_rows([{"unit": "u", "x": cell}, {"unit": "v", "x": TENSORS}], table_name="g")
+    assert read_scheduled_day(TENSOR_PLAN, day)[0] == [1] * 83
+
+
+@pytest.mark.parametrize("is_arrow", [False, True])
+def test_empty_parts_of_a_named_table_are_no_copies(day: Path, is_arrow: bool) -> None:
+    writer = OutcomeWriter(day.parent, WINDOW)
+    for units, warning_count in (([], 0), (["u"], 1)):
+        for name in "ab":
+            writer.write_table(
+                pa.table({"unit": units}) if is_arrow else {"unit": units}, name, table_name="g"
+            )
+        assert len(seal_outcomes(day).warnings) == warning_count
+        (day / "_SUCCESS").unlink()
