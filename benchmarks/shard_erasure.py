@@ -20,7 +20,7 @@ from benchmarks.fleet_measurements import read_cpu_seconds, sum_metric
 from benchmarks.scripted_site import ScriptedSite, Vendor
 from benchmarks.shard_history import TIMEOUT_SECONDS, add_history, list_replicas
 from benchmarks.shard_refill import measure_cpu_seconds
-from egressgate.api.erasure import ADD_ERASURE, READ_ERASURE, ErasureNotice
+from egressgate.api.erasure import ADD_ERASURE_PROOF, READ_ERASURE
 from egressgate.api.shard import MirrorRequest
 from egressgate.cluster.control import NodeStatus
 from egressgate.cluster.local import ClusterOptions, start_cluster
@@ -46,9 +46,9 @@ async def time_erasure(vendor: Vendor, log: SiteLogBuilder, night_count: int) ->
         log.replica_keys[0], mirror.shard, parse_verifier_key(mirror.key), random.Random()
     )
     group = GroupClient(PooledHttpClient(vendor.context, vendor.outbound), mirror.urls, credentials)
-    notice = ErasureNotice(roster_notes=notes, generation=0, entry=log.leaves[-1].entry, start_time=0)
+    proof = log.prove_erasure()
     request, start_time = MirrorRequest(roster_notes=notes, generation=0), time.monotonic()
-    await group.call(ADD_ERASURE, notice, TIMEOUT_SECONDS)
+    await group.call(ADD_ERASURE_PROOF, proof, TIMEOUT_SECONDS)
     while not (await group.call(READ_ERASURE, request, TIMEOUT_SECONDS)).statement:  # noqa: ASYNC110
         await asyncio.sleep(0.1)
     return time.monotonic() - start_time

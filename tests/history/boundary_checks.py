@@ -4,6 +4,7 @@ The exceptions are nonces, signatures, cosignature times, and the sizes at which
 """
 
 import base64
+import json
 import math
 import re
 import zlib
@@ -17,7 +18,9 @@ from tests.history.events import Exchange, decode_body, inflate_body
 from tests.history.formats import (
     Checkpoint,
     compute_digest,
+    compute_proof_root,
     decode_canonical,
+    hash_leaf,
     parse_checkpoint,
     parse_note,
     parse_statement,
@@ -60,6 +63,8 @@ def check_exchanges(history: SiteHistory) -> None:
                 for index in range(request.start, request.start + len(request.leaves)):
                     position = request.generation, index
                     sent_at[position] = min(exchange.invoked_at, sent_at.get(position, math.inf))
+            if isinstance(request, schema.AddErasureProofRequest):
+                _check_erasure_proof(history, request, subject)
             if isinstance(request, schema.ChunkRequest):
                 chunk_checker.check_request(exchange, request, subject)
             if exchange.status == 200 and exchange.path in ("/v1/deliver", "/v1/mirror-head"):
@@ -149,6 +154,24 @@ def _check_delivery(history: SiteHistory, request: schema.DeliverRequest, subjec
             history.violations.add(Kind.RENOISED, f"{subject} has a second version of {entry.key}")
         elif not history.is_declared_lost(request.generation, index):
             history.violations.add(Kind.UNLOGGED, f"leaf {index} of {subject} is not in the final log")
+
+
+def _check_erasure_proof(history: SiteHistory, request: schema.AddErasureProofRequest, subject: str) -> None:
+    log = history.logs[request.generation]
+    checkpoint = _parse_sent_checkpoint(history, request.checkpoint.decode())
+    if checkpoint.origin != log.origin or not log.is_witnessed(checkpoint):
+        history.violations.add(Kind.UNLOGGED, f"no witnessed checkpoint covers the entries of {subject}")
+    if not history.check_checkpoint(checkpoint, subject):
+        return
+    indexes = [index for index, _, _ in request.entries]
+    if not indexes or indexes[0] not in log.erasures:
+        raise ValueError("it is not an erase or set-retention command of the log")
+    start = next(index for index, (entry, _) in enumerate(log.leaves) if json.loads(entry)["time"])
+    if indexes[1:] != ([start - 1, start] if indexes[0] < start else []):
+        raise ValueError(f"entries {indexes[1:]} do not date the command")
+    for index, entry, proof in request.entries:
+        if compute_proof_root(hash_leaf(entry), index, checkpoint.size, proof) != checkpoint.root:
+            raise ValueError(f"its hashes are not the inclusion proof of entry {index}")
 
 
 def _check_receipt(history: SiteHistory, exchange: Exchange, subject: str) -> None:

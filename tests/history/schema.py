@@ -347,6 +347,11 @@ class AddErasureRequest(GenerationRequest):
     start_time: Count
 
 
+class AddErasureProofRequest(GenerationRequest):
+    checkpoint: bytes
+    entries: list[tuple[Count, bytes, list[bytes]]]
+
+
 class MirrorRequest(GenerationRequest):
     start: Count
 
@@ -384,6 +389,7 @@ REQUEST_TYPES: dict[tuple[str, str], type[Closed]] = {
     ("witness", "/v1/report"): ReportRequest,
     ("shard", "/v1/add-roster"): AddRosterRequest,
     ("shard", "/v1/add-erasure"): AddErasureRequest,
+    ("shard", "/v1/add-erasure-proof"): AddErasureProofRequest,
     ("shard", "/v1/deliver"): DeliverRequest,
     ("shard", "/v1/deliver-chunks"): DeliverChunksRequest,
     ("shard", "/v1/mirror-chunks"): MirrorChunksRequest,

@@ -191,7 +191,7 @@ def test_site_recovers_if_witnesses_have_a_checkpoint_and_a_rotation_of_differen
 
 
 def test_replica_rotation_revokes_the_key_of_an_earlier_branch():
-    steps = format_fork_steps("rotate-replicas 0", "rotate-replicas 0; restore b gate")
+    steps = format_fork_steps("rotate-replicas 0; wait 1", "rotate-replicas 0; restore b gate")
     assert run_steps(55, parse_steps(f"deploy delete-retired-keys; {steps}")).counts["successors"] == 1
 
 

@@ -6,10 +6,13 @@ import pytest
 
 from egressgate.admin.owner_audit import load_auditor_config
 from egressgate.admin.revocation import send_to_vendor
+from egressgate.api.link_confirmation import Confirmation, LinkConfirmer
+from egressgate.api.witness import READ_KNOWN_CHECKPOINTS, LogQuery
 from egressgate.ledger.chain import verify_chain
 from egressgate.owner.client import Owner
 from egressgate.owner.recovery import build_next_roster
 from egressgate.tlog.keys import KeyType, generate_signing_key
+from egressgate.transport.rpc import call_endpoint
 from tests.simulation.admin import actions, schedule
 from tests.simulation.admin.schedule import run_steps
 from tests.simulation.admin.simulation import Simulation
@@ -112,6 +115,9 @@ def test_recovery_counts_a_branch_that_a_rotated_owner_key_began(
 def test_branch_of_a_stolen_former_owner_key_changes_nothing(monkeypatch, rotates_key):
     forged_chains = []
 
+    async def confirm_every_link(_confirmer, chain, *_arguments, **_options) -> Confirmation:
+        return Confirmation(len(chain.notes))
+
     def sign_branch(simulation: Simulation) -> None:
         owner = Owner(simulation.cluster.site_directory / "owner.toml")
         chain, key = (
@@ -127,7 +133,9 @@ def test_branch_of_a_stolen_former_owner_key_changes_nothing(monkeypatch, rotate
         expected_notes, http = archive.read_chain().notes, simulation.world.create_client("thief")
         deadline = simulation.runner.loop.time() + 3
         urls = load_auditor_config(simulation.cluster.site_directory / "owner.toml").model_log_urls
-        simulation.runner.run_coroutine(send_to_vendor(http, urls, forged_chains[0], deadline))
+        with monkeypatch.context() as patch:  # As a shard of 0.5.0, which asked no witness.
+            patch.setattr(LinkConfirmer, "confirm_links", confirm_every_link)
+            simulation.runner.run_coroutine(send_to_vendor(http, urls, forged_chains[0], deadline))
         for options in ((), ("--accept-branch", "0" * 64)):
             result = simulation.run_as("owner", "gate", "recover", *options)
             assert result.exit_code == 75
@@ -142,6 +150,17 @@ def test_branch_of_a_stolen_former_owner_key_changes_nothing(monkeypatch, rotate
     add_action(monkeypatch, "store-branch-and-recover", store_branch_and_recover)
     monkeypatch.setattr(schedule, "heal_and_check", lambda _: None)  # It would accept the branch.
     run_steps(1, parse_steps(f"release 4; sign-branch; backup b; {LEAVING_STEPS}; store-branch-and-recover"))
+
+
+def test_proposed_shard_holds_the_first_link_before_the_site_accepts(monkeypatch):
+    def check_first_link(simulation: Simulation) -> None:
+        chain = Owner(simulation.cluster.site_directory / "owner.toml").archive.read_chain()
+        http, query = simulation.world.create_client("any"), LogQuery(origin=chain.enrolment.origin)
+        call = call_endpoint(http, "https://shard-1-0:1", READ_KNOWN_CHECKPOINTS, query, 5)
+        assert simulation.runner.run_coroutine(call).roster_notes == chain.notes[:1]
+
+    add_action(monkeypatch, "check-first-link", check_first_link)
+    run_steps(1, parse_steps("rotate-owner; release 1; propose shard-1; wait 5; check-first-link; accept"))
 
 
 def audit_superseded_branch(monkeypatch, first_branch: str) -> dict:

@@ -8,7 +8,7 @@ from unittest import mock
 import pytest
 
 from egressgate.api import shard
-from egressgate.api.erasure import ADD_ERASURE
+from egressgate.api.erasure import ADD_ERASURE_PROOF
 from egressgate.ledger.commands import SetRetention
 from egressgate.shard.log_rewrite import ENTRY_FILE_NAME, INDEX_FILE_NAME
 from tests.simulation.outcome import ViolationError
@@ -162,7 +162,8 @@ async def test_notice_erases_without_its_entry_also_on_a_replica_that_missed_it(
     site = schedule.site
     schedule.shard.hosts[2].kill_process()
     schedule.append_erasure(2, 1)
-    await site.call_shard(0, ADD_ERASURE, entry=site.log.leaves[-1].entry, start_time=site.log.time_seconds)
+    proof = site.log.prove_erasure()
+    await site.call_shard(0, ADD_ERASURE_PROOF, checkpoint=proof.checkpoint, entries=proof.entries)
     await site.wait_for_removal(schedule.erased_indexes)
     await schedule.shard.start_hosts()
     assert site.list_stored_indexes(schedule.shard.hosts[2]).isdisjoint(schedule.erased_indexes)

@@ -9,6 +9,7 @@ import pytest
 from msgspec import UNSET
 from msgspec.structs import replace
 
+from egressgate.api.erasure import ErasureProof
 from egressgate.errors import VerificationError
 from egressgate.ledger.cadence import compute_first_window, list_due_names
 from egressgate.ledger.canonical import compute_digest
@@ -126,6 +127,17 @@ class SiteLogBuilder:
             times = [self.time_seconds] * len(keys) if times is None else times
             signatures += [cosign_text(text, key, time) for key, time in zip(keys, times, strict=False)]
         return Note(text, tuple(signatures)).encode()
+
+    def prove_erasure(self, index: int = -1) -> ErasureProof:
+        """Return the proof of entry `index` under the current checkpoint."""
+        return ErasureProof.from_log(
+            self.ledger.roster_notes,
+            self.ledger.chain.roster.generation,
+            index % self.tree.size,
+            self.sign_checkpoint(),
+            lambda each: self.leaves[each].entry,
+            self.tree.read_subtree,
+        )
 
     def sign_receipt(self) -> str:
         head = self.ledger.build_checkpoint()

@@ -14,6 +14,7 @@ from tests.upgrade.model_files import check_model_files
 from tests.upgrade.payload_files import check_payload_files
 from tests.upgrade.plan_rollout import check_plan_rollout
 from tests.upgrade.rolling import RollingUpgrade
+from tests.upgrade.site_rosters import check_site_rosters
 
 parser = argparse.ArgumentParser(prog="python -m tests.upgrade", description=__doc__)
 parser.add_argument(
@@ -27,6 +28,7 @@ parser.add_argument(
         "model-files",
         "erasure",
         "plan-rollout",
+        "site-rosters",
         "interface",
     ],
 )
@@ -52,6 +54,8 @@ elif options.check == "erasure":
     check_erasure(fleet)
 elif options.check == "plan-rollout":
     check_plan_rollout(fleet)
+elif options.check == "site-rosters":
+    check_site_rosters(fleet)
 else:
     RollingUpgrade(fleet).run()
 print(f"{fleet.command_count} commands, {len(fleet.failures)} failed checks", *fleet.failures, sep="\n")

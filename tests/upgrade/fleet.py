@@ -92,12 +92,12 @@ class Fleet:
             command = [self.get_python(version), *map(str, arguments)]
             return subprocess.Popen(command, stdout=out, stderr=err, cwd=self.directory)
 
-    def create_cluster(self, site_count: int) -> None:
+    def create_cluster(self, site_count: int, extra_options: tuple[object, ...] = ()) -> None:
         self.directory.mkdir(parents=True)
         (self.directory / "plan.toml").write_text(PLAN)
         (self.directory / "outcomes.jsonl").write_text(OUTCOMES)
         options = ("--plan", "plan.toml", "--clock", START_TIME.isoformat(), "--recheck-interval", 2)
-        self.run("old", "cluster", "up", "--dir", ".", "--sites", site_count, *options)
+        self.run("old", "cluster", "up", "--dir", ".", "--sites", site_count, *options, *extra_options)
         for site in range(site_count):  # The upgrade step that precedes any use of the new releaser.
             self.run_as("new", "owner", site, "roster", "write-serials")
 

@@ -19,10 +19,11 @@ from egressgate.aggregator.proposals import (
 from egressgate.aggregator.registry_repair import rebuild_registry
 from egressgate.aggregator.removed_sites import select_removed_sites
 from egressgate.aggregator.session import Session, run_operation
+from egressgate.api.rosters import ADD_FIRST_LINK, ChainRequest
 from egressgate.errors import InputError, NotFoundError, RefusedError
 from egressgate.ledger.canonical import compute_digest
 from egressgate.ledger.chain import RosterChain
-from egressgate.ledger.roster import Witness
+from egressgate.ledger.roster import Mirror, Witness
 from egressgate.ledger.service_proposal import ServiceProposal, describe_roster_changes, get_key_name
 from egressgate.ledger.statement import select_signature
 from egressgate.ledger.vendor_trust import list_vendor_keys
@@ -34,6 +35,7 @@ from egressgate.provision.vendor import (
     load_vendor_record,
 )
 from egressgate.transport.config import load_config
+from egressgate.transport.group_client import ShardClient
 
 
 class PublishedProposals(msgspec.Struct, frozen=True, kw_only=True):
@@ -59,6 +61,15 @@ def propose_services(
         proposer = _ServiceProposer(config_file, shard, witness_group)
         return run_operation(
             config_file, lambda session: proposer.publish_proposals(session, sites), timeout_seconds
+        )
+
+
+async def _store_first_link(session: Session, mirror: Mirror, chain: RosterChain) -> None:
+    """Anyone can read a proposal's enrolment, so its shard must know the site's first link before that."""
+    if all(each.key != mirror.key for each in chain.list_mirrors()):
+        client = ShardClient(session.http, session.get_shard_urls(mirror))
+        await client.call(
+            ADD_FIRST_LINK, ChainRequest(roster_notes=chain.notes[:1]), session.shard_timeout_seconds
         )
 
 
@@ -106,7 +117,9 @@ class _ServiceProposer:
                 result.skipped_sites.append(enrolment.site)
                 continue
             record = self._build_record(chain, previous_records.get(slot))
-            if describe_roster_changes(proposal := record.parse_proposal(), chain):
+            if (mirror := (proposal := record.parse_proposal()).parse_mirror()) != chain.enrolment.mirror:
+                await _store_first_link(session, mirror, chain)
+            if describe_roster_changes(proposal, chain):
                 result.pending_sites[enrolment.site] = proposal.compute_sha256()
             # Without a serial, the registry may hold another proposal, which this one must replace.
             if record != previous_records.get(slot) or not record.serial:

@@ -1,7 +1,7 @@
 """How a request names its log's roster chain, and how a server that lacks links of it gets them.
 
-A request names one link by its epoch and digest, and carries only the links after it. Those authorise that
-request alone. A server stores links only from `ADD_ROSTER` or from a log's entries.
+A request names one link by its epoch and digest, and carries only the links after it. A server stores
+links only from `ADD_ROSTER` or from a log's entries. `api/link_confirmation.py` limits their authority.
 """
 
 import functools
@@ -53,11 +53,13 @@ class ChainRequest(Message, frozen=True, kw_only=True, omit_defaults=True):
 
 SiteRequest = TypeVar("SiteRequest", bound=ChainRequest)
 
-# On witnesses, shards and the model log. The last two get only witnessed links. Anyone may send it, because
-# the owner signed each link; a shard needs any key's signature, and signs its reply. It is durable by then.
+# On witnesses, shards and the model log. The last two store only confirmed links. Anyone may send it,
+# because the owner signed each link; a shard needs any key's signature, and signs its durable reply.
 ADD_ROSTER = Endpoint("/v1/add-roster", ChainRequest, Empty, MAX_ROSTER_CHAIN_BYTES)
 # On shards and the model log; role operator. The replica enforces these witnessed links of the model log.
 ADD_VENDOR_ROSTER = Endpoint("/v1/add-vendor-roster", ChainRequest, Empty, MAX_ROSTER_CHAIN_BYTES)
+# On a shard that the vendor is about to propose to a site; role operator. It stores that site's first link.
+ADD_FIRST_LINK = Endpoint("/v1/add-first-link", ChainRequest, Empty, MAX_ROSTER_CHAIN_BYTES)
 
 
 def shorten_chain(request: SiteRequest, first_epoch: int) -> SiteRequest:
@@ -114,6 +116,6 @@ async def call_with_chain(
         if link_count < first_epoch:
             try:
                 await add_rosters(functools.partial(call, ADD_ROSTER), notes[:first_epoch], link_count)
-            except ConflictError:  # A shard leaves a superseded branch only for the successor's entries.
+            except ConflictError:  # The shard accepts these links only with the log's entries.
                 first_epoch, stores_links = select_first_epoch(notes, link_count), False
     raise UnavailableError(f"{endpoint.path} failed: the server lacks roster epoch {first_epoch - 1}")

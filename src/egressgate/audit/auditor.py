@@ -20,6 +20,7 @@ import msgspec
 from egressgate.api.replica_serials import refuse_replaced_replicas
 from egressgate.audit.bundles.records import FILES_BUNDLE_FORMAT, VerdictRecord
 from egressgate.audit.bundles.writer import BundleWriter
+from egressgate.audit.checks.erasures import find_unlogged_windows
 from egressgate.audit.checks.log_copy import Eviction, create_site_history
 from egressgate.audit.checks.periods import assess_forfeits, assess_recoveries
 from egressgate.audit.checks.receipts import ReceiptIndex
@@ -342,6 +343,8 @@ class Auditor:
             # The mirror may have extended the copy far enough to turn the gate's view into evidence.
             findings.violations += violations
             await self._site.refresh_view(timeout_seconds)
+        elif any(find_unlogged_windows(site, each.body) for each in self._erasures.statements.values()):
+            await self._site.refresh_view(timeout_seconds)  # The command may have been logged since step 1.
         # 3. The gate must now serve everything that they showed.
         await self._site.reconcile_witnesses(reports, timeout_seconds)
         merged_position = find_merged_position(model)

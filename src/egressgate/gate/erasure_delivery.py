@@ -4,7 +4,7 @@ import asyncio
 import functools
 import logging
 
-from egressgate.api.erasure import ErasureNotice, find_start_time
+from egressgate.api.erasure import ErasureProof
 from egressgate.errors import EgressGateError, NotLeaderError
 from egressgate.gate.periods import GateLog
 from egressgate.gate.roster_delivery import MAX_FORMER_RETRY_SECONDS
@@ -16,6 +16,9 @@ from egressgate.ledger.roster import Mirror
 from egressgate.ledger.site_ledger import SiteLedger
 from egressgate.signedlog.mirror_link import list_move_epochs
 from egressgate.transport.timing import MIN_PAUSE_SECONDS
+
+# A replica without it would not relay a proof, or would serve its record to an auditor that rejects it.
+ERASURE_PROOF_FEATURE = "erasure-proofs"
 
 logger = logging.getLogger(__name__)
 
@@ -31,6 +34,7 @@ async def deliver_erasures_forever(log: GateLog) -> None:
         state = log.store.state
         return (state.erasure_policy, state.roster_notes) != (ledger.erasure_policy, ledger.roster_notes)
 
+    await log.wait_as_leader(lambda: log.features.is_enabled(ERASURE_PROOF_FEATURE))
     while await log.wait_as_leader(has_work):
         ledger = log.store.state
         async with asyncio.TaskGroup() as group:
@@ -48,8 +52,8 @@ async def _update_mirror_forever(log: GateLog, ledger: SiteLedger, mirror: Mirro
     retry_seconds = MIN_PAUSE_SECONDS
     while await log.wait_as_leader(lambda: log.may_deliver and log.store.head.witnessed_size >= ledger.size):
         try:
-            for index, notice in _list_notices(log, ledger):
-                await log.get_mirror().send_erasure(mirror, index, notice)
+            for proof in _list_proofs(log, ledger):
+                await log.get_mirror().send_erasure(mirror, proof)
         except NotLeaderError:
             raise
         except EgressGateError as error:
@@ -60,19 +64,22 @@ async def _update_mirror_forever(log: GateLog, ledger: SiteLedger, mirror: Mirro
             await asyncio.sleep(SECONDS_PER_DAY)
 
 
-def _list_notices(log: GateLog, ledger: SiteLedger) -> list[tuple[int, ErasureNotice]]:
-    """Return each command's index and notice. A successor log has repeated those of its predecessors."""
-    generation, notices = ledger.chain.roster.generation, []
+def _list_proofs(log: GateLog, ledger: SiteLedger) -> list[ErasureProof]:
+    """Prove each command of the witnessed `ledger`. A successor log has repeated its predecessors' ones."""
+    generation, checkpoint, proofs = ledger.chain.roster.generation, log.store.head.checkpoint, []
+    if checkpoint is None or generation != log.store.generation:
+        return []
 
     def read_entry(index: int) -> bytes:
         return log.store.read_leaf(generation, index)[0].entry
 
-    start_time = find_start_time(ledger.decode_entry(read_entry(index)) for index in range(ledger.size))
-    for sequence in range(ledger.next_sequence if generation == log.store.generation else 0):
-        entry = ledger.decode_entry(data := read_entry(index := find_command_index(log, sequence)))
+    read_subtree = log.store.get_subtree_reader(generation)
+    for sequence in range(ledger.next_sequence):
+        entry = ledger.decode_entry(read_entry(index := find_command_index(log, sequence)))
         if isinstance(entry, CommandEntry) and isinstance(entry.parse_command().action, Erase | SetRetention):
-            notice = ErasureNotice(
-                roster_notes=ledger.roster_notes, generation=generation, entry=data, start_time=start_time
+            proofs.append(
+                ErasureProof.from_log(
+                    ledger.roster_notes, generation, index, checkpoint.note, read_entry, read_subtree
+                )
             )
-            notices.append((index, notice))
-    return notices
+    return proofs

@@ -41,7 +41,7 @@ from egressgate.gate.commands import (
 )
 from egressgate.gate.config import GateConfig
 from egressgate.gate.delivery import Deliverer
-from egressgate.gate.erasure_delivery import deliver_erasures_forever
+from egressgate.gate.erasure_delivery import ERASURE_PROOF_FEATURE, deliver_erasures_forever
 from egressgate.gate.file_readers import check_requested_files, check_returned_files
 from egressgate.gate.late_entries import LateEntryCopier
 from egressgate.gate.missed_rosters import MissedRosters
@@ -91,7 +91,13 @@ class GateService:
         peers: PeerNetwork,
         draw_noise: DrawNoise,
     ) -> None:
-        feature_names = [STOP_FEATURE, *FORMAT_FEATURES.values(), ROSTER_DELIVERY_FEATURE, DISCARD_FEATURE]
+        feature_names = [
+            STOP_FEATURE,
+            *FORMAT_FEATURES.values(),
+            ROSTER_DELIVERY_FEATURE,
+            DISCARD_FEATURE,
+            ERASURE_PROOF_FEATURE,
+        ]
         self.log = log = GateLog(settings, SiteLedger, environment, peers, feature_names)
         self._bootstrap = settings.bootstrap
         self._noise_supply = noise_supply = NoiseSupply(log, draw_noise)

@@ -4,6 +4,7 @@ A checkpoint can reach a minority of the witnesses before a restore loses its en
 cosigns another checkpoint, that minority holds an abandoned branch.
 """
 
+import contextlib
 import itertools
 from collections.abc import Callable, Collection
 
@@ -21,6 +22,11 @@ def find_fork_epoch(notes: RosterNotes, other_notes: RosterNotes) -> int | None:
     return next((epoch for epoch, (note, other_note) in pairs if note != other_note), None)
 
 
+def count_shared_links(notes: RosterNotes, other_notes: RosterNotes) -> int:
+    fork_epoch = find_fork_epoch(notes, other_notes)
+    return min(len(notes), len(other_notes)) if fork_epoch is None else fork_epoch
+
+
 def list_revoked_readers(chain: RosterChain) -> set[str]:
     """Return the auditor and replica keys that an earlier roster of `chain` lists, and its newest omits."""
     keys = [{*roster.auditor_keys, *(each.key for each in roster.replicas)} for roster in chain.rosters]
@@ -34,6 +40,15 @@ def map_final_heads(chain: RosterChain) -> dict[int, TreeHead]:
         for previous, roster in itertools.pairwise(chain.rosters)
         if roster.generation > previous.generation and roster.last_witnessed is not None
     }
+
+
+def find_witnessed_checkpoint(chain: RosterChain, generation: int, note: Note) -> Checkpoint | None:
+    """Return the checkpoint of `note` if the quorums of any roster of `generation` signed it."""
+    for roster in reversed(chain.rosters):
+        if roster.generation == generation:
+            with contextlib.suppress(VerificationError):
+                return roster.verify_checkpoint(note)
+    return None
 
 
 def has_quorum_cosignatures(chain: RosterChain, note: Note) -> bool:

@@ -129,7 +129,7 @@ class RosterChain:
 
     def authorize_reader(self, signer: VerifierKey) -> None:
         """Accept a current auditor key or replica key."""
-        if signer.encode() not in self.roster.auditor_keys and signer not in self.roster.list_replica_keys():
+        if not self.roster.lists_reader(signer):
             raise AuthorizationError(f"{signer.name} is not a current key of {self.enrolment.site}")
 
 

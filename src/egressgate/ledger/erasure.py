@@ -38,6 +38,9 @@ class ErasurePolicy(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fi
         rules = self.retention_rules
         return rules[-1].days if rules and rules[-1].last_window == datetime.date.max else None
 
+    def count_rules(self) -> int:
+        return len(self.ranges) + len(self.retention_rules)
+
     def find_last_ended_window(self, today: datetime.date) -> datetime.date | None:
         """Return the last window whose retention has ended: `today` is more than `days` days after it."""
         ordinals = (
@@ -67,7 +70,7 @@ class ErasurePolicy(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fi
             is_repeated = time_seconds == 0 and action.last_window is not None  # By a successor log.
             selection = action if is_repeated else action.limit_range(date)
             policy = replace(self, ranges=_merge_ranges([*self.ranges, selection]))
-        if len(policy.ranges) + len(policy.retention_rules) > MAX_ERASURE_RULE_COUNT:
+        if policy.count_rules() > MAX_ERASURE_RULE_COUNT:
             detail = f"a log has at most {MAX_ERASURE_RULE_COUNT} separate erased ranges; erase a wider range"
             raise VerificationError("erasure-count", detail)
         return policy

@@ -107,6 +107,9 @@ class Roster(Statement, frozen=True, kw_only=True, dict=True):
     def list_witness_keys(self) -> list[VerifierKey]:
         return list(self.signer_keys[len(self.internal_keys) :])
 
+    def lists_reader(self, key: VerifierKey) -> bool:
+        return key.encode() in self.auditor_keys or key in self.list_replica_keys()
+
     def compute_successor_digest(self) -> str:
         """Return the `successor_sha256` of this roster's supersessions."""
         return compute_digest(msgspec.structs.replace(self, supersessions=msgspec.UNSET).encode_text())

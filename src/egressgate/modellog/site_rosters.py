@@ -2,26 +2,31 @@
 
 It has three sources: the links that the site has sent, which are replicated settings; the site's shard; and
 the last merge. A rotated owner key can sign a second branch, so the last two overrule the first.
-After a restore of the shard, its branch overrules that of the merge.
+After a restore of the shard, its branch overrules that of the merge. No shard overrules a known first
+enrolment, and any later link needs the rule of `api/link_confirmation.py`.
 """
 
 import asyncio
 import zlib
+from collections.abc import Callable
 
 import msgspec
 
 from egressgate.api.admission import SiteAdmission
+from egressgate.api.link_confirmation import LinkConfirmer
 from egressgate.api.log import Empty
 from egressgate.api.rosters import ChainRequest
 from egressgate.api.witness import KnownCheckpoints, LogQuery
 from egressgate.errors import AuthorizationError, UnavailableError
-from egressgate.ledger.abandoned_branches import find_fork_epoch, list_revoked_readers
+from egressgate.ledger.abandoned_branches import count_shared_links, find_fork_epoch, list_revoked_readers
 from egressgate.ledger.chain import RosterChain, RosterNotes, verify_chain
+from egressgate.ledger.roster import Roster
 from egressgate.lineage.model_ledger import ModelLedger
 from egressgate.modellog.mirrored_chains import MirroredChains
 from egressgate.modellog.version_reader import VersionReader
 from egressgate.signedlog.log import SignedLog
 from egressgate.tlog.keys import VerifierKey
+from egressgate.tlog.note import Note, verify_signatures
 from egressgate.transport.fair_share import FairShare
 from egressgate.transport.interfaces import Request
 from egressgate.transport.timing import STRAGGLER_SECONDS
@@ -42,11 +47,12 @@ class SiteRosters:
         self._log = log
         self._versions = versions
         self._mirrored_chains = MirroredChains(log.environment)
+        self._confirmer = LinkConfirmer(log.environment)
         self._share = FairShare()
         self._commit_lock = asyncio.Lock()
 
     async def add_rosters(self, message: ChainRequest, request: Request) -> Empty:
-        """Store the links. That needs neither the site's shard nor the witnesses."""
+        """Store the links, which either the site's shard or its witnesses must hold."""
         log = self._log
         log.require_leadership()
         await self._versions.load_cursors()
@@ -54,14 +60,17 @@ class SiteRosters:
         origin, notes = chain.enrolment.origin, chain.notes
         # Anyone can replay stored links, so a replay does not use the share of new ones.
         await self._share.wait_for_turn((origin, notes[-1] in self._read_notes(origin)[0]), len(request.body))
+        if (mirrored := self._mirrored_chains.find_chain(origin)) and find_fork_epoch(mirrored.notes, notes):
+            await asyncio.sleep(STRAGGLER_SECONDS)  # The shard gets the links too, and first asks witnesses.
         await self._overrule_merged_head(chain)
         confirmed_count = await self._count_confirmed_links(chain)
+        await self._confirm_roster(chain, confirmed_count, lambda roster: roster == chain.roster)
         async with self._commit_lock:
             await log.confirm_leadership()
             stored_notes, starts = self._read_notes(origin)
             start = len(stored_notes)
             if (fork_epoch := find_fork_epoch(stored_notes, notes)) is not None:
-                if fork_epoch >= confirmed_count:
+                if fork_epoch >= confirmed_count and self._find_stored_chain(origin) is not None:
                     raise UnavailableError(_describe_fork(chain, fork_epoch))
                 # The new branch may list a key that the replaced one has revoked.
                 keys = {*chain.roster.auditor_keys, *(replica.key for replica in chain.roster.replicas)}
@@ -87,7 +96,9 @@ class SiteRosters:
         """Record that the site's shard now holds `chain`, if the last merge has read another branch there."""
         usage = self._versions.find_cursor(chain.enrolment.slot or 0)
         head = usage.roster_head if usage and usage.origin == chain.enrolment.origin else None
-        if head and head.epoch < len(chain.notes) and chain.get_link_digest(head.epoch) != head.sha256:
+        if head and 0 < head.epoch < len(chain.notes) and chain.get_link_digest(head.epoch) != head.sha256:
+            if self._has_other_enrolment(chain):
+                return
             name = _OVERRULED_SETTING_NAME.format(chain.enrolment.origin)
             mirrored = await self._mirrored_chains.check_chain(chain)
             async with self._commit_lock:
@@ -100,7 +111,8 @@ class SiteRosters:
         await self._require_service()
         notes = request.expand_notes(self.find_chain)
         slot, chain = self._authorize_site(notes, signer), verify_chain(notes)
-        await self.confirm_branch(chain)
+        confirmed_count = await self.confirm_branch(chain)
+        await self._confirm_roster(chain, confirmed_count, lambda roster: roster.lists_reader(signer))
         for known_chain in self._list_chains(chain.enrolment.origin):
             if find_fork_epoch(known_chain.notes, notes) is None:
                 chain.select_longer(known_chain).authorize_reader(signer)
@@ -108,12 +120,37 @@ class SiteRosters:
             raise AuthorizationError(f"another branch of the roster chain has revoked {signer.name}")
         return slot
 
+    async def confirm_checkpoint(self, chain: RosterChain, confirmed_count: int, note: Note) -> None:
+        """Raise unless a confirmed roster's witnesses cosigned `note`. Any other can name its own."""
+
+        def has_quorum(roster: Roster) -> bool:
+            return roster.has_witness_quorum(verify_signatures(note, roster.list_witness_keys()))
+
+        await self._confirm_roster(chain, confirmed_count, has_quorum)
+
+    async def _confirm_roster(
+        self, chain: RosterChain, confirmed_count: int, is_sufficient: Callable[[Roster], bool]
+    ) -> None:
+        """Raise unless the last confirmed roster `is_sufficient`. Ask the witnesses only if it is not yet."""
+        stored_count = count_shared_links(chain.notes, self._read_notes(chain.enrolment.origin)[0])
+        link_count = max(1, confirmed_count, stored_count)
+        if not is_sufficient(chain.rosters[link_count - 1]):
+            confirmation = await self._confirmer.confirm_links(chain, link_count)
+            if not is_sufficient(chain.rosters[confirmation.link_count - 1]):
+                raise confirmation.build_error(chain)
+
+    def _find_stored_chain(self, origin: str) -> RosterChain | None:
+        """Ignore a chain whose enrolment a rotation of the vendor key has dropped."""
+        notes = self._read_notes(origin)[0]
+        chain = verify_chain(notes) if notes else None
+        return chain if chain and self.admission.is_enrolled(chain.enrolment) else None
+
     def _list_revoked_keys(self, chain: RosterChain) -> set[str]:
         """Return the readers' keys that the site's stored chain, or a branch that it replaced, revoked."""
         origin = chain.enrolment.origin
         keys = set(self._log.store.settings.get(_REVOKED_SETTING_NAME.format(origin), b"").decode().split())
-        if stored_notes := self._read_notes(origin)[0]:
-            keys |= list_revoked_readers(verify_chain(stored_notes))
+        if (stored := self._find_stored_chain(origin)) and stored.anchor == chain.anchor:
+            keys |= list_revoked_readers(stored)
         return keys
 
     async def confirm_branch(self, chain: RosterChain) -> int:
@@ -131,9 +168,16 @@ class SiteRosters:
     async def _count_confirmed_links(self, chain: RosterChain) -> int:
         """Return how many links of `chain` the site's shard or a merge has seen. Raise if it forks there."""
         merged_count = self._count_merged_links(chain)
+        if not merged_count and self._has_other_enrolment(chain):
+            raise AuthorizationError(f"the model log holds another enrolment of {chain.enrolment.site}")
         mirrored = await self._mirrored_chains.check_chain(chain)
         mirrored_count = min(len(chain.notes), len(mirrored.notes)) if mirrored else 0
         return max(mirrored_count, merged_count if merged_count <= len(chain.notes) else 0)
+
+    def _has_other_enrolment(self, chain: RosterChain) -> bool:
+        """A stolen vendor key or first owner key can sign a first link for a shard that lacks the site."""
+        stored = self._find_stored_chain(chain.enrolment.origin)
+        return stored is not None and stored.rosters[0].enrolment != chain.rosters[0].enrolment
 
     def verify_site_chain(self, roster_notes: RosterNotes) -> RosterChain:
         """Return the chain of an enrolled site, unless a merge has seen a newer roster of that site."""
@@ -173,9 +217,9 @@ class SiteRosters:
     def _list_chains(self, origin: str) -> list[RosterChain]:
         """Return the shard's last answer, and the stored chain unless it contradicts that."""
         chains = [mirrored] if (mirrored := self._mirrored_chains.find_chain(origin)) else []
-        notes = self._read_notes(origin)[0]
-        if notes and (mirrored is None or find_fork_epoch(mirrored.notes, notes) is None):
-            chains.append(verify_chain(notes))
+        stored = self._find_stored_chain(origin)
+        if stored and (mirrored is None or find_fork_epoch(mirrored.notes, stored.notes) is None):
+            chains.append(stored)
         return chains
 
     def _read_notes(self, origin: str) -> tuple[RosterNotes, list[int]]:

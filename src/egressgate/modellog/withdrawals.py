@@ -73,7 +73,8 @@ class WithdrawalRegistry:
             selection=selection.limit_range(convert_to_date(entry.time)),
         )
         confirmed_link_count = await self._rosters.confirm_branch(chain)
-        # An unconfirmed branch can name its own witnesses. No owner could repeat a withdrawal of later dates.
+        await self._rosters.confirm_checkpoint(chain, confirmed_link_count, parse_note(proof.checkpoint))
+        # A restore can still lose an unmirrored branch. No owner could repeat a withdrawal of later dates.
         max_time_seconds = log.environment.get_time_seconds() + SECONDS_PER_DAY
         if confirmed_link_count < len(chain.notes) and entry.time > max_time_seconds:
             raise UnavailableError(f"entry {proof.index} is over a day ahead of the model log's clock")

@@ -2,7 +2,8 @@
 
 import asyncio
 import contextlib
-from collections.abc import AsyncIterator, Callable, Iterator
+from collections.abc import AsyncIterator, Callable, Coroutine, Iterator
+from typing import Any
 
 from egressgate.transport.calls import Spawn as Spawn
 from egressgate.transport.stall import StallTimer
@@ -81,6 +82,22 @@ async def open_timeout_scope(timeout_seconds: float) -> AsyncIterator[Callable[[
             raise
     finally:
         may_start = False
+
+
+async def run_with_background_tasks(
+    main: Coroutine[Any, Any, None], *background: Coroutine[Any, Any, None]
+) -> None:
+    """Run a service. The first error of any task cancels the others, and is raised with its exit code."""
+    try:
+        async with asyncio.TaskGroup() as tasks:
+            for coroutine in background:
+                tasks.create_task(coroutine)
+            await main
+    except ExceptionGroup as group:
+        error = group.exceptions[0]
+    else:
+        return
+    raise error
 
 
 @contextlib.contextmanager

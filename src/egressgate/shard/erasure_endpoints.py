@@ -1,4 +1,4 @@
-"""The endpoints of erasure: notices to a former shard, statements, and the sizes that versions have read."""
+"""The endpoints of erasure: proofs for a former shard, statements, and the sizes that versions have read."""
 
 import asyncio
 from collections.abc import Awaitable, Callable
@@ -6,16 +6,24 @@ from collections.abc import Awaitable, Callable
 import msgspec
 
 from egressgate.api.admission import SiteAdmission
-from egressgate.api.erasure import ADD_ERASURE, READ_ERASURE, ErasureNotice, ErasureReply
+from egressgate.api.erasure import (
+    ADD_ERASURE,
+    ADD_ERASURE_PROOF,
+    READ_ERASURE,
+    ErasureNotice,
+    ErasureProof,
+    ErasureReply,
+)
 from egressgate.api.expiry import ADD_MERGED_HEADS, ExpirySettings, MergedHeads
 from egressgate.api.log import Empty
 from egressgate.api.shard import MirrorRequest
 from egressgate.api.vendor import OPERATOR_ROLES
-from egressgate.ledger.chain import RosterChain
-from egressgate.ledger.erasure import ErasureStatement
+from egressgate.errors import UpgradeNeededError, VerificationError
+from egressgate.ledger.chain import RosterChain, verify_chain
+from egressgate.ledger.erasure import MAX_ERASURE_RULE_COUNT, ErasureStatement
 from egressgate.ledger.roster import TreeHead
 from egressgate.shard.erasure_rule import ErasedPayloads, ErasureFacts
-from egressgate.shard.log_kinds import authorize_reader
+from egressgate.shard.link_rule import LinkRule
 from egressgate.shard.payload_remover import Selections
 from egressgate.shard.replica import ShardReplica
 from egressgate.shard.snapshot import ERASURE_KEY_PREFIX
@@ -28,28 +36,41 @@ class ErasureEndpoints:
     """`confirm_chain` returns the majority's roster chain of a present or former site."""
 
     def __init__(
-        self, replica: ShardReplica, confirm_chain: Callable[[MirrorRequest], Awaitable[RosterChain]]
+        self,
+        replica: ShardReplica,
+        confirm_chain: Callable[[MirrorRequest, VerifierKey], Awaitable[RosterChain]],
+        links: LinkRule,
     ) -> None:
         self._replica = replica
         self._store = replica.store
         self._confirm_chain = confirm_chain
+        self._links = links
 
     def add_routes(self, router: Router, admission: SiteAdmission) -> None:
-        settings = self._replica.settings
-        router.add_signed(ADD_ERASURE, self._add_notice, settings.shard, settings.key, admission)
-        router.add_signed(READ_ERASURE, self._read_statement, settings.shard, settings.key, admission)
+        options = (self._replica.settings.shard, self._replica.settings.key, admission)
+        router.add_signed(ADD_ERASURE, _refuse_notice, *options)
+        router.add_signed(ADD_ERASURE_PROOF, self._add_proof, *options)
+        router.add_signed(READ_ERASURE, self._read_statement, *options)
         router.add_endpoint(ADD_MERGED_HEADS, self._add_merged_heads, OPERATOR_ROLES)
 
-    async def _add_notice(self, notice: ErasureNotice, signer: VerifierKey) -> Empty:
-        chain = await self._confirm_chain(notice)
+    async def _add_proof(self, proof: ErasureProof, signer: VerifierKey) -> Empty:
+        chain = await self._confirm_chain(proof, signer)
         chain.authorize_replica(signer)
-        await self._replicate_facts(chain.enrolment.origin, ErasureFacts(notice.verify_policy(chain)))
+        key = chain.enrolment.origin
+        link_count = (await self._links.confirm_links(chain, self._store.get_snapshot(key))).link_count
+        facts = ErasureFacts(proof.verify_policy(verify_chain(chain.notes[:link_count])))
+        # Each replica checks this alone, so their union can exceed the limit. Nothing else depends on it.
+        stored = self._store.erasures.get_facts(key)
+        rule_limit = max(MAX_ERASURE_RULE_COUNT, stored.policy.count_rules())
+        if stored.merge_facts(facts).policy.count_rules() > rule_limit:
+            detail = f"a shard stores at most {MAX_ERASURE_RULE_COUNT} separate erased ranges of a site"
+            raise VerificationError("erasure-count", detail)
+        await self._replicate_facts(key, facts)
         return Empty()
 
     async def _read_statement(self, request: MirrorRequest, signer: VerifierKey) -> ErasureReply:
         """State what a majority, and every other replica that answers, has removed from its disk."""
-        chain = await self._confirm_chain(request)
-        authorize_reader(chain, signer)
+        chain = await self._confirm_chain(request, signer)
         await self._replica.confirm_state(ERASURE_KEY_PREFIX + (key := chain.enrolment.origin))
         if not (common := await self._find_common_removals(key)):
             return ErasureReply(statement=None)
@@ -100,6 +121,13 @@ class ErasureEndpoints:
     async def _replicate_facts(self, key: str, facts: ErasureFacts) -> None:
         record = self._replica.store_erasure_facts(key, facts)
         await self._replica.confirm_state(ERASURE_KEY_PREFIX + key, record)
+
+
+async def _refuse_notice(_notice: ErasureNotice, _signer: VerifierKey) -> Empty:
+    raise UpgradeNeededError(
+        "upgrade needed: a former shard accepts an erasure only with a witnessed checkpoint, which a gate "
+        "sends once all its replicas run 0.6.0 or later"
+    )
 
 
 def _covers_selections(selections: Selections, other: Selections) -> bool:

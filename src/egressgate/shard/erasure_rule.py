@@ -17,7 +17,7 @@ from egressgate.ledger.site_ledger import SiteLedger
 class ErasureFacts(msgspec.Struct, frozen=True, omit_defaults=True):
     """What a shard knows of one site's erasure, apart from its leaves. Each field only grows."""
 
-    policy: ErasurePolicy = ErasurePolicy()  # From notices. It applies to every generation.
+    policy: ErasurePolicy = ErasurePolicy()  # From `ErasureProof`s. It applies to every generation.
     ended_through: datetime.date | None = None  # The last window past retention, by a majority's clocks.
     merged_sizes: tuple[int, ...] = ()  # By generation: versions have used or excluded the earlier releases.
     expired_sizes: tuple[int, ...] = ()  # By generation: the earlier ones are past `payload_retention_days`.

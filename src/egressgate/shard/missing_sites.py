@@ -3,8 +3,9 @@
 import asyncio
 import contextlib
 import datetime
+import logging
 
-from egressgate.errors import UnavailableError
+from egressgate.errors import EgressGateError, UnavailableError
 from egressgate.ledger.period import convert_to_date
 from egressgate.shard.removed_sites import find_site_removal
 from egressgate.shard.replica import ShardReplica
@@ -13,6 +14,8 @@ from egressgate.shard.site_status import build_window_status
 COUNT_INTERVAL_SECONDS = 300
 # Each site chooses its own send time, so its delivery is due a day after its previous one.
 OVERDUE_SECONDS = 26 * 3600
+
+logger = logging.getLogger(__name__)
 
 
 class MissingSiteCounter:
@@ -27,7 +30,17 @@ class MissingSiteCounter:
             await asyncio.sleep(COUNT_INTERVAL_SECONDS)
             with contextlib.suppress(UnavailableError):
                 keys = [snapshot.key for snapshot in self._replica.store.list_changed_snapshots(0)]
-                self.site_count = sum([await self._is_overdue(key) for key in keys])
+                self.site_count = sum([await self._is_counted(key) for key in keys])
+
+    async def _is_counted(self, key: str) -> bool:
+        """An error in one site's log must not end the task, which would stop the node."""
+        try:
+            return await self._is_overdue(key)
+        except UnavailableError:
+            raise
+        except EgressGateError as error:
+            logger.warning("%s counts as missing, because its status is unknown: %s", key, error)
+            return True
 
     async def _is_overdue(self, key: str) -> bool:
         replica, now_seconds = self._replica, self._replica.get_time_seconds()

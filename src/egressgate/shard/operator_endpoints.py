@@ -96,6 +96,8 @@ class OperatorEndpoints:
             chain.roster
             for chain in chains
             if not chain.enrolment.is_model_log and revocations.is_enrolled(chain.enrolment, key)
+            # `ADD_FIRST_LINK` stores a chain of a site that has not joined this shard.
+            if any(mirror.shard == self._replica.settings.shard for mirror in chain.list_mirrors())
         ]
         return vendor.Inventory(
             enrolments={roster.enrolment: roster.epoch for roster in rosters},
@@ -118,18 +120,28 @@ class OperatorEndpoints:
         for origin, snapshot in snapshots.items():
             if (reason := self._replica.quota.find_refusal(snapshot)) is not None:
                 reasons[origin] = reason
-        sizes = {origin: _count_log_bytes(snapshot) for origin, snapshot in snapshots.items()}
+        sizes = {origin: self._count_log_bytes(snapshot) for origin, snapshot in snapshots.items()}
         while sum(sizes.values()) > MAX_LOGS_REPLY_BYTES:
             largest = max(sizes, key=sizes.__getitem__)
             logger.warning(
-                "omitting %s, whose rosters and checkpoints have %d bytes", largest, sizes[largest]
+                "omitting %s, whose rosters, checkpoints and erasures have %d bytes", largest, sizes[largest]
             )
-            reasons[largest] = f"its rosters and checkpoints of {sizes[largest]:,} bytes do not fit the reply"
+            reasons[largest] = (
+                f"its rosters, checkpoints and erasures of {sizes[largest]:,} bytes do not fit the reply"
+            )
             del sizes[largest], snapshots[largest]
         logs = [
             log for each in await _gather_results(map(self._list_logs, snapshots.values())) for log in each
         ]
         return vendor.SiteLogs(logs=logs, unavailable_sites=reasons)
+
+    def _count_log_bytes(self, snapshot: Snapshot) -> int:
+        return sum(
+            len(mirror.checkpoint)
+            + sum(len(note.encode()) for note in mirror.ledger.roster_notes)
+            + len(msgspec.msgpack.encode(self._store.erasures.get_selection(snapshot.key, mirror.generation)))
+            for mirror in snapshot.mirrors
+        )
 
     async def _list_logs(self, snapshot: Snapshot) -> list[vendor.MirroredLog]:
         sizes, logs = await self._replica.file_quorum.confirm_sizes(snapshot), []
@@ -285,10 +297,3 @@ async def _gather_results(calls: Iterable[Awaitable[Result]]) -> list[Result]:
             raise result
         results.append(result)
     return results
-
-
-def _count_log_bytes(snapshot: Snapshot) -> int:
-    return sum(
-        len(mirror.checkpoint) + sum(len(note.encode()) for note in mirror.ledger.roster_notes)
-        for mirror in snapshot.mirrors
-    )

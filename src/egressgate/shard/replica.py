@@ -10,8 +10,7 @@ from typing import Any
 import msgspec
 
 from egressgate.api.node_status import StopVerdict
-from egressgate.errors import EgressGateError, FormatError, UnavailableError, VerificationError
-from egressgate.ledger.erasure import MAX_ERASURE_RULE_COUNT
+from egressgate.errors import EgressGateError, FormatError, UnavailableError
 from egressgate.node.environment import Environment
 from egressgate.node.peer_files import PeerChunksRequest, PeerFiles
 from egressgate.node.waiting import ChangeSignal
@@ -177,10 +176,6 @@ class ShardReplica:
     def store_erasure_facts(self, key: str, facts: ErasureFacts) -> bytes | None:
         """Like `store_record`. The key to confirm is `ERASURE_KEY_PREFIX + key`."""
         self.require_feature(ERASURE_FEATURE)
-        policy = self.store.erasures.get_facts(key).merge_facts(facts).policy
-        if len(policy.ranges) + len(policy.retention_rules) > MAX_ERASURE_RULE_COUNT:
-            detail = f"a shard stores at most {MAX_ERASURE_RULE_COUNT} separate erased ranges of a site"
-            raise VerificationError("erasure-count", detail)
         return self.store_record(StoreErasure(key, facts))
 
     async def collect_removal_reports(self, key: str) -> list[RemovalReport]:

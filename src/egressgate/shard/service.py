@@ -5,7 +5,7 @@ from collections.abc import Mapping
 from egressgate.api.node_status import CHECK_STOP
 from egressgate.errors import EgressGateError
 from egressgate.node.environment import Environment
-from egressgate.node.waiting import open_task_scope
+from egressgate.node.waiting import run_with_background_tasks
 from egressgate.shard.access import ShardAccess
 from egressgate.shard.erasure_endpoints import ErasureEndpoints
 from egressgate.shard.missing_sites import MissingSiteCounter
@@ -31,7 +31,7 @@ class ShardService:
         self._access = ShardAccess(self.replica)
         self._access.add_routes(self._router)
         self._retention = RetentionClock(self.replica)
-        erasures = ErasureEndpoints(self.replica, self._sites.confirm_former_chain)
+        erasures = ErasureEndpoints(self.replica, self._sites.confirm_former_chain, self._sites.links)
         erasures.add_routes(self._router, self._sites.admission)
         operator = OperatorEndpoints(self.replica, self._retention)
         operator.add_routes(self._router)
@@ -39,12 +39,13 @@ class ShardService:
         usage.add_routes(self._router, self._sites.admission)
 
     async def run(self) -> None:
-        with open_task_scope() as spawn:
-            spawn(self._missing_sites.count_forever())
-            spawn(self._sites.admit_stored_signers())
-            spawn(self._retention.advance_forever())
-            spawn(enforce_removals_forever(self.replica))
-            await self.replica.run()
+        await run_with_background_tasks(
+            self.replica.run(),
+            self._missing_sites.count_forever(),
+            self._sites.admit_stored_signers(),
+            self._retention.advance_forever(),
+            enforce_removals_forever(self.replica),
+        )
 
     def get_max_request_bytes(self, request: Request) -> int:
         return self._router.get_max_request_bytes(request)

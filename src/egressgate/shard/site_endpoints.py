@@ -11,7 +11,8 @@ from egressgate.api import shard
 from egressgate.api.admission import SiteAdmission
 from egressgate.api.log import PAGE_SIZE_BYTES, Empty
 from egressgate.api.payloads import Chunks, MissingChunks
-from egressgate.api.rosters import ADD_ROSTER, ChainRequest
+from egressgate.api.rosters import ADD_FIRST_LINK, ADD_ROSTER, ChainRequest
+from egressgate.api.vendor import OPERATOR_ROLES
 from egressgate.api.witness import (
     READ_KNOWN_CHECKPOINTS,
     READ_KNOWN_CHECKPOINTS_BATCH,
@@ -29,6 +30,7 @@ from egressgate.errors import (
     UnavailableError,
     VerificationError,
 )
+from egressgate.ledger.abandoned_branches import find_witnessed_checkpoint
 from egressgate.ledger.chain import RosterChain, RosterNotes, verify_chain
 from egressgate.ledger.commands import Receipt
 from egressgate.ledger.formats import LOG_FORMAT, LogFeature
@@ -36,6 +38,7 @@ from egressgate.ledger.log_state import Leaf, LogState
 from egressgate.ledger.site_ledger import SiteLedger
 from egressgate.ledger.statement import select_signature
 from egressgate.ledger.vendor_trust import list_vendor_keys
+from egressgate.shard.link_rule import LinkRule, select_authority
 from egressgate.shard.log_kinds import (
     MirroredLedger,
     authorize_reader,
@@ -91,6 +94,7 @@ class SiteEndpoints:
             self._find_chain,
             replica.environment,
         )
+        self.links = LinkRule(replica)
         self._query_share = FairShare()  # By the site that an unsigned query names.
         self._roster_share = FairShare()
 
@@ -115,15 +119,32 @@ class SiteEndpoints:
         router.add_signed(shard.RAISE_PROPOSAL_REVISION, self._raise_revision, *options)
         router.add_signed(shard.READ_LOG_FORMAT, self._read_log_format, settings.shard, settings.key)
         router.add_signed(ADD_ROSTER, self._add_rosters, settings.shard, settings.key)
+        router.add_endpoint(ADD_FIRST_LINK, self._add_first_link, OPERATOR_ROLES)
         router.add_endpoint(READ_KNOWN_CHECKPOINTS, self._read_known_checkpoints, None)
         router.add_endpoint(READ_KNOWN_CHECKPOINTS_BATCH, self._read_known_batch, None)
 
-    async def confirm_former_chain(self, request: shard.MirrorRequest) -> RosterChain:
-        """Return the chain that authorises `request`, also if its site has left this shard."""
+    async def confirm_former_chain(self, request: shard.MirrorRequest, signer: VerifierKey) -> RosterChain:
+        """Return the chain that admits `signer` as a reader, also if its site has left this shard."""
         notes = request.expand_notes(self._find_chain)
-        return (await self._confirm_site(notes, None, accepts_former_site=True))[1]
+        snapshot, chain = await self._confirm_site(notes, None, accepts_former_site=True)
+        authorize_reader(chain, signer)
+        await self.links.confirm_signer(chain, snapshot, signer)
+        return chain
 
-    async def _add_rosters(self, message: ChainRequest, _signer: VerifierKey) -> Empty:
+    async def _add_first_link(self, message: ChainRequest, _: Request) -> Empty:
+        """Otherwise the site's first owner key, although rotated, could sign another one for this shard."""
+        chain = self.admission.verify_site_chain(message.expand_notes(self._find_chain)[:1])
+        snapshot = await self._replica.confirm_state(key := chain.enrolment.origin)
+        if snapshot.chain is None:
+            self._replica.require_feature(ROSTERS_FEATURE)
+            record = self._replica.store_record(StoreRosters(key, 0, chain.notes))
+            snapshot = await self._replica.confirm_state(key, record)
+        if snapshot.chain is None:
+            raise UnavailableError("no majority of the shard has stored roster epoch 0")
+        chain.select_longer(snapshot.chain)
+        return Empty()
+
+    async def _add_rosters(self, message: ChainRequest, signer: VerifierKey) -> Empty:
         """Put the links on a majority, whatever the site's quota, and also if it has left this shard."""
         self._replica.log.require_loaded()
         notes = message.expand_notes(self._find_chain)
@@ -136,6 +157,10 @@ class SiteEndpoints:
         if snapshot.chain is not None and chain.supersedes_branch(snapshot.chain):
             raise ConflictError("the shard keeps its roster branch until the successor log delivers an entry")
         if (start := _count_links(snapshot)) < len(notes):
+            if (confirmation := await self.links.confirm_links(chain, snapshot)).link_count < len(notes):
+                error = confirmation.build_error(chain)
+                # After a conflict, a gate sends the links with its entries, which can prove them.
+                raise ConflictError(str(error)) if signer in chain.roster.list_replica_keys() else error
             self._replica.require_feature(ROSTERS_FEATURE)
             record = self._replica.store_record(StoreRosters(key, start, notes[start:]))
             snapshot, _ = await self._confirm_site(notes, record, accepts_former_site=True)
@@ -148,8 +173,8 @@ class SiteEndpoints:
         roster_notes = delivery.expand_notes(self._find_chain)
         key = verify_chain(roster_notes).enrolment.origin
         self._replica.require_service(key)
-        chain = self._select_chain(roster_notes, self._store.get_snapshot(key))
-        chain.authorize_replica(signer)
+        chain = self._select_chain(roster_notes, snapshot := self._store.get_snapshot(key))
+        select_authority(chain, snapshot, signer).authorize_replica(signer)
         origin = chain.enrolment.format_origin(delivery.generation)
         await enforce_removal(self._replica, key)
 
@@ -161,7 +186,7 @@ class SiteEndpoints:
         snapshot, chain = await self._confirm_site(roster_notes, record)
 
         # 3. This replica may have been behind, so only the majority's state can justify an answer.
-        chain.authorize_replica(signer)
+        select_authority(chain, snapshot, signer).authorize_replica(signer)
         await self._refuse_conflict(chain, mirror := snapshot.find_mirror(origin), delivery)
         if _continues_mirror(delivery, mirror):
             record = await self._store_leaves(delivery, chain, origin)
@@ -175,7 +200,7 @@ class SiteEndpoints:
         self, delivery: shard.ChunkDelivery, signer: VerifierKey
     ) -> shard.ChunkDeliveryReply:
         """A file without a stored entry could be a second draw of noise, so the leaf comes first."""
-        read = await self._read_mirror(delivery, signer)
+        read = await self._read_mirror(delivery, signer, confirms_signer=False)  # The leaf has their digests.
         if not read.is_replica:
             raise AuthorizationError("only a replica of the log may deliver chunks")
         if (
@@ -230,6 +255,7 @@ class SiteEndpoints:
         record_type = AppendModelLeaves if chain.enrolment.is_model_log else MirrorLeaves
         shard_name = None if delivery.start else self._replica.settings.shard
         record = record_type(origin, delivery.start, 0, delivery.checkpoint, delivery.leaves, shard_name)
+        mirror = self._store.find_mirror(origin)
         # 1. The leaves obey the ledger's rules, and lead to the checkpoint's root.
         if not is_replay_costly(record):
             replay = self._store.replay_leaves(record)
@@ -240,12 +266,18 @@ class SiteEndpoints:
         # 2. The log's quorums signed the checkpoint.
         verify_delivered_checkpoint(chain, replay.ledger, delivery.checkpoint)
         # 3. The log is the named generation of the signer's own site.
-        chain.select_longer(replay.ledger.chain)
+        chain = chain.select_longer(replay.ledger.chain)
         if replay.head.origin != origin:
             raise VerificationError("checkpoint-origin", f"the leaves are not those of {origin}")
-        # 4. A new roster keeps the log within its share of a reply to the operator.
+        # 4. An owner key alone cannot have made its new rosters.
+        snapshot = self._store.get_snapshot(chain.enrolment.origin)
+        await self.links.confirm_delivery(chain, replay.ledger.chain, snapshot, delivery)
+        self._replica.log.require_loaded()
+        if self._store.find_mirror(origin) is not mirror:
+            raise UnavailableError(f"the mirror of {origin} changed while its new rosters were confirmed")
+        # 5. A new roster keeps the log within its share of a reply to the operator.
         _check_chain_size(self._store.get_snapshot(chain.enrolment.origin), replay.ledger.chain)
-        # 5. Every replica can store the leaves' payload files.
+        # 6. Every replica can store the leaves' payload files.
         if replay.file_rows:
             self._replica.require_feature(FILES_FEATURE)
         if isinstance(replay.ledger, SiteLedger):
@@ -286,7 +318,8 @@ class SiteEndpoints:
         )
 
     async def _read_head(self, request: shard.MirrorRequest, signer: VerifierKey) -> shard.MirrorHead:
-        read = await self._read_mirror(request, signer, accepts_read_grant=True)
+        # The checkpoint is public, and a gate reads it before it delivers the entries that prove its keys.
+        read = await self._read_mirror(request, signer, accepts_read_grant=True, confirms_signer=False)
         # A replica's log may be a prefix of its own generation's mirror, so no head shows a lost successor.
         known_generation = read.request_chain.roster.generation
         mirrored_generation = (read.snapshot.mirrored_chain or read.request_chain).roster.generation
@@ -382,15 +415,19 @@ class SiteEndpoints:
         *,
         accepts_former_site: bool = False,
         accepts_read_grant: bool = False,
+        confirms_signer: bool = True,
     ) -> _AuthorizedRead:
         """Return the requested log as a majority holds it, if that state's roster admits `signer`."""
         request_chain = verify_chain(request.expand_notes(self._find_chain))
         snapshot, chain = await self._confirm_site(
             request_chain.notes, None, accepts_former_site, accepts_read_grant
         )
-        if not (is_replica := signer in chain.roster.list_replica_keys()):
+        authority = select_authority(chain, snapshot, signer)
+        if not (is_replica := signer in authority.roster.list_replica_keys()):
             self._select_chain(chain.notes, snapshot)  # Only a recovery needs a former shard's copy.
-        authorize_reader(chain, signer)
+        authorize_reader(authority, signer)
+        if confirms_signer:
+            await self.links.confirm_signer(authority, snapshot, signer, is_refill=accepts_former_site)
         mirror = snapshot.find_mirror(chain.enrolment.format_origin(request.generation))
         later_notes = chain.notes[len(request_chain.notes) :] if request.roster_base else ()
         return _AuthorizedRead(snapshot, mirror, request_chain, later_notes, is_replica)
@@ -416,10 +453,9 @@ class SiteEndpoints:
     def _authorize_site(self, roster_notes: RosterNotes, signer: VerifierKey) -> str:
         """Refuse an unlisted `signer` from local state, before it causes traffic between the replicas."""
         key = verify_chain(roster_notes).enrolment.origin
-        chain = self._select_chain(
-            roster_notes, self._store.get_snapshot(key), accepts_former_site=True, accepts_read_grant=True
-        )
-        authorize_reader(chain, signer)
+        snapshot = self._store.get_snapshot(key)
+        chain = self._select_chain(roster_notes, snapshot, accepts_former_site=True, accepts_read_grant=True)
+        authorize_reader(select_authority(chain, snapshot, signer), signer)
         return key
 
     def _select_chain(
@@ -500,13 +536,4 @@ def _check_chain_size(snapshot: Snapshot, chain: RosterChain) -> None:
 
 
 def _is_witnessed(chain: RosterChain, delivery: shard.Delivery) -> bool:
-    """Return whether the quorums of any roster of the delivery's generation signed its checkpoint."""
-    note = parse_note(delivery.checkpoint)
-    for roster in chain.rosters:
-        if roster.generation == delivery.generation:
-            try:
-                roster.verify_checkpoint(note)
-            except VerificationError:
-                continue
-            return True
-    return False
+    return find_witnessed_checkpoint(chain, delivery.generation, parse_note(delivery.checkpoint)) is not None

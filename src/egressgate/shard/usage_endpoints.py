@@ -19,7 +19,7 @@ class UsageEndpoints:
     def __init__(
         self,
         replica: ShardReplica,
-        confirm_chain: Callable[[MirrorRequest], Awaitable[RosterChain]],
+        confirm_chain: Callable[[MirrorRequest, VerifierKey], Awaitable[RosterChain]],
         confirm_sites: Callable[[list[str]], Awaitable[dict[str, Snapshot]]],
     ) -> None:
         self._replica = replica
@@ -34,7 +34,7 @@ class UsageEndpoints:
         router.add_signed(CONFIRM_MODEL_USAGE, self._serve_model_log, settings.shard, settings.key, admission)
 
     async def _serve_model_log(self, request: ModelClaimsRequest, signer: VerifierKey) -> ClaimsReply:
-        chain = await self._confirm_chain(request)
+        chain = await self._confirm_chain(request, signer)
         chain.authorize_replica(signer)
         if not chain.enrolment.is_model_log:
             raise AuthorizationError("only a replica of the model log may request a usage confirmation")

@@ -4,7 +4,7 @@ import itertools
 from collections.abc import Callable, Sequence
 from typing import Any
 
-from egressgate.api.erasure import ErasureNotice
+from egressgate.api.erasure import ErasureProof
 from egressgate.api.shard import ChunkDeliveryReply, MirrorHead, Proposal
 from egressgate.errors import UnavailableError, VerificationError
 from egressgate.ledger.chain import RosterChain
@@ -88,8 +88,8 @@ class MirrorLink:
         """Store the final `chain` on `mirror`, by default its own. It then authorises every request there."""
         await self._replica.outbound.send_mirror_rosters(chain, mirror or chain.list_mirrors()[-1])
 
-    async def send_erasure(self, mirror: Mirror, index: int, notice: ErasureNotice) -> None:
-        await self._replica.outbound.send_erasure(mirror, index, notice)
+    async def send_erasure(self, mirror: Mirror, proof: ErasureProof) -> None:
+        await self._replica.outbound.send_erasure(mirror, proof)
 
     async def stage_model_chunks(self, index: int, file: PayloadFile, start: int, data: bytes) -> list[int]:
         return await self._replica.outbound.stage_model_chunks(index, file, start, data)

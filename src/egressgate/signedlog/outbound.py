@@ -13,7 +13,7 @@ from collections.abc import Awaitable, Callable, Iterator, Sequence
 from typing import Any, Protocol, TypeVar
 
 from egressgate.api import shard, witness
-from egressgate.api.erasure import ADD_ERASURE, ErasureNotice
+from egressgate.api.erasure import ADD_ERASURE_PROOF, ErasureProof
 from egressgate.api.gate import SendRecord
 from egressgate.api.roster_proof import SignedReport
 from egressgate.api.rosters import ADD_ROSTER, ChainRequest, add_rosters, call_with_chain, select_first_epoch
@@ -64,7 +64,7 @@ _OUTBOUND_PATHS = frozenset((witness.ADD_CHECKPOINT_PATH, ADD_ROSTER.path, witne
         shard.READ_MIRROR_CHUNKS,
         shard.STAGE_MODEL_CHUNKS,
         CONFIRM_MODEL_USAGE,
-        ADD_ERASURE,
+        ADD_ERASURE_PROOF,
         witness.READ_KNOWN_CHECKPOINTS,
     )
 }
@@ -468,9 +468,11 @@ class Outbound:
         )
         return (await self._call_mirror(shard.STAGE_MODEL_CHUNKS, message)).indexes
 
-    async def send_erasure(self, mirror: Mirror, index: int, notice: ErasureNotice) -> None:
-        """Send the witnessed entry `index` to `mirror`, a former shard."""
-        await self._call_mirror(ADD_ERASURE, notice, mirror, leaf_index=index)
+    async def send_erasure(self, mirror: Mirror, proof: ErasureProof) -> None:
+        """Send a witnessed command to `mirror`, a former shard."""
+        await self._call_mirror(
+            ADD_ERASURE_PROOF, proof, mirror, leaf_index=proof.entries[0].index, checkpoint=proof.checkpoint
+        )
 
     async def fetch_proposal(self) -> shard.Proposal:
         chain = self._get_chain()

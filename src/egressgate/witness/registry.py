@@ -183,7 +183,7 @@ class LogRegistry:
         """The first batch has one log, so a pass is cheap while a server is down. A failed batch ends it."""
 
         async def try_catch_up(origin: str) -> bool:
-            with contextlib.suppress(UnavailableError):
+            with contextlib.suppress(EgressGateError):  # A request for the log reports the error.
                 await self._catch_up_log(origin, needs_every_reply=True)
                 return True
             return False

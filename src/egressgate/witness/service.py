@@ -16,6 +16,7 @@ from egressgate.api.proposals import LIST_OUTBOUND_AUTHORITIES, OutboundAuthorit
 from egressgate.errors import AuthorizationError, FormatError, InputError, NotFoundError, VerificationError
 from egressgate.ledger.chain import RosterChain
 from egressgate.node.environment import Environment
+from egressgate.node.waiting import run_with_background_tasks
 from egressgate.tlog.checkpoint import Checkpoint, parse_checkpoint
 from egressgate.tlog.encoding import parse_decimal
 from egressgate.tlog.keys import KeyType, SigningKey, VerifierKey
@@ -71,11 +72,9 @@ class WitnessService:
     async def run(self) -> None:
         await self._logs.load_state()
         self._loaded.set()
-        idle_catch_ups = asyncio.create_task(self._logs.catch_up_idle_logs())
         try:
-            await self._logs.store.run()
+            await run_with_background_tasks(self._logs.store.run(), self._logs.catch_up_idle_logs())
         finally:
-            idle_catch_ups.cancel()
             self._logs.cancel_catch_ups()
 
     def get_max_request_bytes(self, request: Request) -> int:

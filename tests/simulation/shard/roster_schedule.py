@@ -1,21 +1,41 @@
 """A shard's schedule in which each site's revocation can arrive before its entry."""
 
 import contextlib
+import functools
 
 from egressgate.api import shard
-from egressgate.api.rosters import ADD_ROSTER, add_rosters
+from egressgate.api.rosters import ADD_ROSTER, ChainRequest, add_rosters
 from egressgate.errors import AuthorizationError
+from egressgate.transport.rpc import call_endpoint
 from tests.simulation.outcome import RunSummary
+from tests.simulation.runtime.host import Host
 from tests.simulation.runtime.loop import run_simulation
+from tests.simulation.shard.fleet import REQUEST_TIMEOUT_SECONDS
 from tests.simulation.shard.schedule import ShardSchedule, SiteHistory
 from tests.simulation.system.checks import require
 from tests.simulation.system.schedule import forbid_error_logs
+from tests.support.site_log import WITNESS_KEYS
+from tests.unit.aggregator.vendor import create_witness
 
 
 class RosterSchedule(ShardSchedule):
     def __init__(self, seed: int) -> None:
         super().__init__(seed)
         self._revoked_origins: set[str] = set()
+        self._witnesses = [
+            Host(self.shard.world, f"{key.verifier.name}.example", functools.partial(create_witness, key))
+            for key in WITNESS_KEYS
+        ]
+
+    async def run_schedule(self) -> RunSummary:
+        """A shard stores a link before its entry only if the witnesses hold it."""
+        http = self.shard.world.create_client("gate")
+        for host in self._witnesses:
+            host.start_process()
+            for branch in (site.sent_branches[0] for site in self._sites):
+                message = ChainRequest(roster_notes=branch.checkpoints[branch.sizes[-1]][1])
+                await call_endpoint(http, host.url, ADD_ROSTER, message, REQUEST_TIMEOUT_SECONDS)
+        return await super().run_schedule()
 
     async def _read_head(self, member_id: int, site: SiteHistory) -> None:
         branch = site.sent_branches[0]

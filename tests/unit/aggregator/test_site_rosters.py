@@ -21,6 +21,8 @@ NEW_KEY = derive_key("replacement")
 
 
 async def send_chain(vendor: SimulatedVendor, chain: RosterChain) -> list[str]:
+    """The witnesses hold `chain`, so only a conflict with a stored branch can fail the request."""
+    await vendor.replace_witness_chains(chain.notes)
     http, deadline = vendor.world.create_client("owner"), asyncio.get_running_loop().time() + 20
     return await send_to_vendor(http, vendor.session.model_log_urls, chain, deadline)
 
@@ -134,6 +136,7 @@ def test_shard_stores_no_rosters_until_every_replica_reads_them(monkeypatch: pyt
     async def run_scenario(vendor: SimulatedVendor) -> None:
         await vendor.deliver_log(site := vendor.sites[0])
         request = ChainRequest(roster_notes=sign_rotation(site).notes)
+        await vendor.replace_witness_chains(request.roster_notes)
         with pytest.raises(UnavailableError, match="every replica of the shard to be upgraded"):
             await vendor.call_shard(site, ADD_ROSTER, request)
         monkeypatch.undo()

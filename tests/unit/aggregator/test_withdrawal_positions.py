@@ -200,6 +200,7 @@ async def test_rotated_owner_key_neither_defers_the_site_nor_hides_a_later_withd
     site.append_roster()
     site.append_handover()
     client = GroupClient(vendor.world.create_client("owner"), vendor.session.model_log_urls)
+    await vendor.replace_witness_chains(site.ledger.roster_notes)
     await client.call(ADD_ROSTER, ChainRequest(roster_notes=site.ledger.roster_notes), TIMEOUT_SECONDS)
     with pytest.raises(AuthorizationError, match="another roster 1"):
         await register_proof(vendor, prove_last_entry(fork))

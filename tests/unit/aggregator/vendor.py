@@ -12,7 +12,7 @@ from msgspec.structs import replace
 from egressgate.aggregator.session import Session
 from egressgate.api import model_log, shard, witness
 from egressgate.api.log import Bootstrap
-from egressgate.ledger.chain import verify_chain
+from egressgate.ledger.chain import RosterNotes, verify_chain
 from egressgate.ledger.roster import Mirror, TreeHead
 from egressgate.lineage.site_lineage import SiteLineage, VersionUsage
 from egressgate.modellog.service import ModelLogService
@@ -30,6 +30,7 @@ from egressgate.transport.rpc import call_endpoint
 from egressgate.transport.signed import Credentials
 from egressgate.witness.config import WitnessConfig
 from egressgate.witness.service import WitnessService
+from tests.simulation.runtime.disk import EMPTY_BACKUP
 from tests.simulation.runtime.host import Host, World
 from tests.simulation.runtime.loop import run_simulation, wait_until
 from tests.support.site_log import (
@@ -118,7 +119,7 @@ class SimulatedVendor:
         self.model_keys = change_enrolment(SiteLogBuilder("model-log"), slot=None, mirror=None)
         self.model_log = self._create_group("model-log", self._create_model_log)
         self.witnesses = [
-            Host(self.world, f"{key.verifier.name}.example", functools.partial(_create_witness, key))
+            Host(self.world, f"{key.verifier.name}.example", functools.partial(create_witness, key))
             for key in WITNESS_KEYS
         ]
         self.enrolments = {}
@@ -168,6 +169,15 @@ class SimulatedVendor:
         if start < head.size < len(site.leaves):
             return await self.deliver_log(site, head.size, **changes)
         return head
+
+    async def replace_witness_chains(self, roster_notes: RosterNotes) -> None:
+        """Empty each witness, and give it `roster_notes`, as a gate does before their handover."""
+        for host in self.witnesses:
+            host.restore_backup(EMPTY_BACKUP)
+        await self.start_hosts(self.witnesses)
+        http, message = self.world.create_client("site"), witness.AddRoster(roster_notes=roster_notes)
+        for host in self.witnesses:
+            await call_endpoint(http, host.url, witness.ADD_ROSTER, message, TIMEOUT_SECONDS)
 
     async def witness_log(self, site: SiteLogBuilder, witness_count: int = 3) -> None:
         """Have the first `witness_count` witnesses cosign the site's log, as its gate would."""
@@ -233,7 +243,7 @@ def _create_shard(name: str, member_id: int, environment, peers) -> ShardService
     )
 
 
-def _create_witness(key: SigningKey, environment, _peers) -> WitnessService:
+def create_witness(key: SigningKey, environment, _peers) -> WitnessService:
     unused = Path("unused")
     config = WitnessConfig(
         name=key.verifier.name,

@@ -89,6 +89,17 @@ def test_removal_of_every_payload_confirms_an_erasure(
     assert summarize_report(site.run_audit())[0] == [expected_status]
 
 
+@pytest.mark.parametrize("kind", ["range", "retention"])
+def test_statement_that_claims_more_than_the_log_commands_is_reported(site: ErasingSite, kind: str) -> None:
+    site.deliver_command(SetRetention(days=400))
+    ranges = (Erase(last_window=site.today),) * (kind == "range")
+    site.sign_statement(windows=ErasedWindows(ranges=ranges, ended_through=None if ranges else site.today))
+    (warning,) = site.run_audit().warnings
+    assert warning.check == "erasure-unlogged" and str(site.today) in warning.detail
+    site.deliver_command(Erase())
+    assert site.run_audit().warnings == []
+
+
 def test_retention_needs_a_new_statement_for_each_ended_window(site: ErasingSite) -> None:
     site.deliver_command(SetRetention(days=1))
     site.advance_time(SECONDS_PER_DAY)

@@ -4,11 +4,9 @@ import datetime
 import random
 
 import pytest
-from msgspec.structs import replace
 
-from egressgate.api.erasure import ErasureNotice
 from egressgate.errors import VerificationError
-from egressgate.ledger.commands import Close, Erase, SetRetention, Withdraw
+from egressgate.ledger.commands import Close, Erase, SetRetention
 from egressgate.ledger.entries import CommandEntry
 from egressgate.ledger.erasure import MAX_ERASURE_RULE_COUNT, ErasurePolicy
 from egressgate.ledger.period import SECONDS_PER_DAY
@@ -61,21 +59,3 @@ def test_wider_range_is_accepted_at_the_limit_of_separate_ranges() -> None:
     with pytest.raises(VerificationError, match="wider range"):
         policy.apply_command(Erase(first_window=START_DATE), START_TIME_SECONDS)
     assert policy.apply_command(Erase(), START_TIME_SECONDS).ranges == (Erase(last_window=START_DATE),)
-
-
-def test_notice_erases_only_what_the_sites_owner_signed() -> None:
-    log, other = (SiteLogBuilder(name).enable_releases().activate_format() for name in ("site-0000", "other"))
-
-    def build_notice(source: SiteLogBuilder, action: Withdraw | SetRetention) -> ErasureNotice:
-        source.append_command(action)
-        return ErasureNotice(roster_notes=(), generation=0, entry=source.leaves[-1].entry, start_time=1)
-
-    notice = build_notice(log, SetRetention(days=5))
-    assert notice.verify_policy(log.ledger.chain).find_last_ended_window(add_days(99)) == START_DATE
-    for invalid in (
-        replace(notice, generation=1),
-        build_notice(log, Withdraw()),
-        build_notice(other, Erase()),
-    ):
-        with pytest.raises(VerificationError):
-            invalid.verify_policy(log.ledger.chain)

@@ -9,10 +9,17 @@ from egressgate.api.erasure import find_start_time
 from egressgate.audit.checks.log_copy import Position, SiteHistory
 from egressgate.audit.checks.receipts import ReceiptIndex
 from egressgate.errors import VerificationError
+from egressgate.ledger.canonical import MAX_TIMESTAMP
 from egressgate.ledger.chain import RosterChain
 from egressgate.ledger.commands import Erase, SetRetention
 from egressgate.ledger.entries import CommandEntry
-from egressgate.ledger.erasure import ErasedWindows, ErasurePolicy, ErasureStatement, RetentionRule
+from egressgate.ledger.erasure import (
+    ErasedWindows,
+    ErasurePolicy,
+    ErasureStatement,
+    RetentionRule,
+    combine_erasure_policies,
+)
 from egressgate.ledger.log_state import GenesisEntry, RosterEntry
 from egressgate.ledger.period import SECONDS_PER_DAY, convert_to_date
 from egressgate.ledger.roster import Mirror
@@ -108,6 +115,22 @@ def list_payload_holders(site: SiteHistory) -> list[PayloadHolder]:
             link_count = len(rosters)
         time_seconds = max(time_seconds, log.state.time)
     return list(holders.values())
+
+
+def find_unlogged_windows(site: SiteHistory, statement: ErasureStatement) -> ErasedWindows:
+    """Return what `statement` attributes to the owner, although no command in the copies erases it."""
+    policy = combine_erasure_policies(each.state.erasure_policy for each in site.copies.values())
+    # The statement has the time of one replica, and `ended_through` that of a majority.
+    logged = policy.select_windows(
+        convert_to_date(min(statement.time + RETENTION_TIMEOUT_SECONDS, MAX_TIMESTAMP))
+    )
+    ranges, ended_through = statement.windows.ranges, statement.windows.ended_through
+    is_ended = ended_through is None or logged.covers_retention(Erase(last_window=ended_through))
+    other_ranges = set(ranges).difference(logged.ranges)
+    return ErasedWindows(
+        ranges=tuple(each for each in ranges if each in other_ranges and not logged.covers_range(each)),
+        ended_through=None if is_ended else ended_through,
+    )
 
 
 def list_erasures(site: SiteHistory, receipts: ReceiptIndex, statements: Statements) -> list[LoggedErasure]:

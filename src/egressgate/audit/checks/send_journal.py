@@ -16,7 +16,13 @@ from itertools import pairwise
 import msgspec
 
 from egressgate.api import shard, witness
-from egressgate.api.erasure import ADD_ERASURE, ErasureNotice, find_start_time
+from egressgate.api.erasure import (
+    ADD_ERASURE,
+    ADD_ERASURE_PROOF,
+    ErasureNotice,
+    ErasureProof,
+    find_start_time,
+)
 from egressgate.api.gate import JournalReply, SendRecord
 from egressgate.api.rosters import ADD_ROSTER, ChainRequest, select_first_epoch, shorten_chain
 from egressgate.audit.checks.chunk_records import rebuild_chunk_request
@@ -24,6 +30,7 @@ from egressgate.audit.checks.log_copy import SiteHistory
 from egressgate.audit.findings import Finding
 from egressgate.audit.store import AuditStore
 from egressgate.errors import UpgradeNeededError, VerificationError
+from egressgate.ledger.abandoned_branches import find_witnessed_checkpoint
 from egressgate.ledger.canonical import encode_canonical
 from egressgate.ledger.chain import MAX_FORMAT_2_LINK_COUNT, RosterChain, RosterNotes, verify_chain
 from egressgate.ledger.entries import CommandEntry
@@ -58,7 +65,14 @@ _SHARD_ENDPOINTS = (
     shard.DELIVER_CHUNKS,
     shard.READ_MIRROR_CHUNKS,
     ADD_ERASURE,
+    ADD_ERASURE_PROOF,
     witness.READ_KNOWN_CHECKPOINTS,
+)
+_ENTRY_PATHS = (
+    shard.DELIVER_CHUNKS.path,
+    shard.READ_MIRROR_CHUNKS.path,
+    ADD_ERASURE.path,
+    ADD_ERASURE_PROOF.path,
 )
 _PROTOCOL_PATHS = (*_WITNESS_PATHS, *(endpoint.path for endpoint in _SHARD_ENDPOINTS))
 
@@ -366,7 +380,7 @@ class SendChecker:
         # 3. The body is one that the log determines.
         if path == shard.DELIVER.path:
             return self._verify_delivery(record)
-        if path in (shard.DELIVER_CHUNKS.path, shard.READ_MIRROR_CHUNKS.path, ADD_ERASURE.path):
+        if path in _ENTRY_PATHS:
             return self._verify_entry_request(record, path)
         if path == witness.ADD_CHECKPOINT_PATH:
             if record.size_bytes > MAX_CHECKPOINT_REQUEST_BYTES:
@@ -469,6 +483,8 @@ class SendChecker:
             return any(generation > record.generation for generation in self._history.copies)
         log = self._history.copies[record.generation]
         entry = log.entries.read_entry(index)
+        if path == ADD_ERASURE_PROOF.path:
+            return self._verify_erasure_proof(record, index, self._chain.notes[: epoch + 1])
         if path == ADD_ERASURE.path:
             notice = ErasureNotice(
                 roster_notes=self._chain.notes[: epoch + 1],
@@ -483,6 +499,25 @@ class SendChecker:
         has_chunks = isinstance(request, shard.ChunkDelivery) and bool(request.data)
         if not _has_body(record, request, compares_digest=not has_chunks):
             raise VerificationError("journal", f"the body has more than a range of the file of entry {index}")
+        return True
+
+    def _verify_erasure_proof(self, record: SendRecord, index: int, notes: RosterNotes) -> bool:
+        log, note = self._history.copies[record.generation], record.checkpoint or b""
+        checkpoint = find_witnessed_checkpoint(self._chain, record.generation, parse_note(note))
+        if checkpoint is None:
+            return self._defer_for_chain(record, f"the proof of entry {index} has no witnessed checkpoint")
+        if checkpoint.size > log.size or not log.has_prefix(checkpoint.size, checkpoint.root):
+            tree_record = msgspec.structs.replace(record, tree_size=checkpoint.size, root=checkpoint.root)
+            return self._verify_tree(tree_record, is_witnessed=True)
+
+        def read_entry(entry_index: int) -> bytes:
+            return encode_canonical(log.entries.read_entry(entry_index))
+
+        is_command = index < checkpoint.size and isinstance(log.entries.read_entry(index), CommandEntry)
+        if not is_command or not _has_body(
+            record, ErasureProof.from_log(notes, record.generation, index, note, read_entry, log.read_subtree)
+        ):
+            raise VerificationError("journal", f"the body is not the proof of the command of entry {index}")
         return True
 
     def _is_witnessed(self, note: bytes, checkpoint: Checkpoint) -> bool:

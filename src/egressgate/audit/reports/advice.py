@@ -168,6 +168,11 @@ _ADVICE = {
         "Check that the gate and the auditor reach that shard, even a former one. Then ask the vendor. "
         "A shard that was retired never signs, so ask the vendor what became of its disks.",
     ),
+    "erasure-unlogged": Advice(
+        "A shard has removed payloads in the owner's name, although the log has no such command.",
+        "If the gate has lost entries, run `egressgate gate recover`. Otherwise the owner's key or a "
+        "replica's may be stolen: replace them, and ask the vendor for another shard.",
+    ),
     "still-mergeable": Advice(
         "The site is closed, but the vendor may still train on some of its releases.",
         "Run `egressgate policy withdraw --all`.",

@@ -1,6 +1,6 @@
 """Warnings about a site whose records verify, but whose releases are stuck, refused or still usable."""
 
-from egressgate.audit.checks.erasures import list_erasures
+from egressgate.audit.checks.erasures import find_unlogged_windows, list_erasures
 from egressgate.audit.checks.log_copy import SiteCopy
 from egressgate.audit.checks.payload_losses import list_lost_positions
 from egressgate.audit.checks.usage import find_pending_releases
@@ -14,6 +14,7 @@ from egressgate.ledger.period import SECONDS_PER_DAY, convert_to_date
 from egressgate.ledger.remaining_runs import count_lifetime_runs, find_exhausted_cap
 
 DELIVERY_TIMEOUT_SECONDS = 3600
+MAX_LISTED_RANGE_COUNT = 8
 
 
 def assess_conditions(records: VerifiedRecords) -> Assessment:
@@ -25,6 +26,7 @@ def assess_conditions(records: VerifiedRecords) -> Assessment:
         _find_overdue_releases(log, delivered_size),
         _find_lost_payloads(records),
         *_list_overdue_erasures(records),
+        *_list_unlogged_erasures(records),
         _find_exhausted_cap(log),
         _find_removal(records) or (_find_mergeable_releases(records) if log.state.is_closed else None),
     )
@@ -60,6 +62,21 @@ def _list_overdue_erasures(records: VerifiedRecords) -> list[Finding]:
         )
         if row.status == "overdue"
     ]
+
+
+def _list_unlogged_erasures(records: VerifiedRecords) -> list[Finding]:
+    findings = []
+    for statement in records.erasure_statements.values():
+        if windows := find_unlogged_windows(records.site, statement.body):
+            ranges = [f"{each.first_window or 'the first'} to {each.last_window}" for each in windows.ranges]
+            ranges += [f"up to {windows.ended_through}, as past retention"] * bool(windows.ended_through)
+            detail = (
+                f"{statement.mirror.shard} states that it erased windows which no logged command covers: "
+                + "; ".join(ranges[:MAX_LISTED_RANGE_COUNT])
+                + "; and more" * (len(ranges) > MAX_LISTED_RANGE_COUNT)
+            )
+            findings.append(Finding("erasure-unlogged", detail))
+    return findings
 
 
 def _find_exhausted_cap(log: SiteCopy) -> Finding | None:

@@ -117,7 +117,7 @@ class JournalReader:
         async def fetch_page(attempt: Attempt[int]) -> JournalReply:
             http, url = attempt.bind_client(self._peers.gate_http), self._urls[attempt.target]
             call = Call(READ_JOURNAL, JournalRequest(offset=states[attempt.target].offset), None)
-            request = replace(call.request, headers={**call.request.headers, JOURNAL_VERSION_HEADER: "2"})
+            request = replace(call.request, headers={**call.request.headers, JOURNAL_VERSION_HEADER: "3"})
             return call.decode_reply(await http.send_request(url, request, attempt.timeout_seconds))
 
         answers = await run_call(

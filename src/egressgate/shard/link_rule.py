@@ -1,0 +1,135 @@
+"""Applies `api/link_confirmation.py` to a shard's requests. Delivered entries can prove a link too."""
+
+from collections.abc import Iterator
+from typing import NamedTuple
+
+from egressgate.api.link_confirmation import Confirmation, LinkConfirmer
+from egressgate.api.shard import Delivery
+from egressgate.ledger.abandoned_branches import count_shared_links
+from egressgate.ledger.chain import RosterChain
+from egressgate.ledger.log_state import HandoverEntry, LogState, RosterEntry
+from egressgate.ledger.roster import Roster
+from egressgate.ledger.statement import parse_statement
+from egressgate.shard.replica import ShardReplica
+from egressgate.shard.snapshot import Snapshot
+from egressgate.tlog.keys import VerifierKey
+from egressgate.tlog.note import Note, parse_note, verify_signatures
+
+_ROSTER_CHANGE_PREFIXES = (b'{"type":"roster",', b'{"type":"handover",')
+
+
+class _SignedChain(NamedTuple):
+    """A checkpoint, and the number of links in its tree."""
+
+    link_count: int
+    note: Note
+
+
+class LinkRule:
+    def __init__(self, replica: ShardReplica) -> None:
+        self._confirmer = LinkConfirmer(replica.environment, replica.settings.shard)
+        self._witness_confirmer = LinkConfirmer(replica.environment)
+
+    async def confirm_links(
+        self, chain: RosterChain, snapshot: Snapshot, proven_count: int = 0
+    ) -> Confirmation:
+        """It sends no request if `snapshot` has all of `chain`."""
+        trusted_count = max(proven_count, _count_stored_links(chain, snapshot))
+        return await self._confirmer.confirm_links(
+            chain, trusted_count, skips_silent_rosters=not snapshot.mirrors
+        )
+
+    async def confirm_signer(
+        self, chain: RosterChain, snapshot: Snapshot, signer: VerifierKey, *, is_refill: bool = False
+    ) -> None:
+        """Raise unless a confirmed roster lists `signer` too. The last link of `chain` does.
+
+        With `is_refill`, only a denial refuses a replica's key: a recovery may have lost the witnesses too.
+        """
+        if snapshot.chain is not None and snapshot.chain.roster.lists_reader(signer):
+            return
+        is_replica = signer in chain.roster.list_replica_keys()
+        confirmation = await self._confirmer.confirm_links(
+            chain,
+            _count_stored_links(chain, snapshot),
+            skips_silent_rosters=not snapshot.mirrors or (is_replica and is_refill),
+            replica_key=signer if is_replica else None,
+        )
+        if not chain.rosters[confirmation.link_count - 1].lists_reader(signer):
+            raise confirmation.build_error(chain)
+
+    async def confirm_delivery(
+        self, chain: RosterChain, logged_chain: RosterChain, snapshot: Snapshot, delivery: Delivery
+    ) -> None:
+        """Raise unless each link whose keys signed `delivery` is proven or confirmed.
+
+        `logged_chain` is the prefix of `chain` that the leaves lead to.
+
+        A handover has the quorums of both rosters, and so proves its link. An override or a successor names
+        its own witnesses, so a replica majority of the last proven roster must sign a tree that has it.
+        """
+        link_count = len((chain if chain.enrolment.is_model_log else logged_chain).notes)
+        if (proven_count := max(1, _count_stored_links(chain, snapshot))) >= link_count:
+            return
+        for signed in (
+            *_iterate_handovers(chain, delivery),
+            _SignedChain(link_count, parse_note(delivery.checkpoint)),
+        ):
+            if not _is_proven(chain, snapshot, proven_count, signed):
+                confirmation = await self.confirm_links(chain, snapshot, proven_count)
+                proven_count = confirmation.link_count
+                if not _is_proven(chain, snapshot, proven_count, signed):
+                    if await self._has_replaced_lost_witnesses(chain, proven_count):
+                        return
+                    raise confirmation.build_error(chain)
+            proven_count = max(proven_count, signed.link_count)
+
+    async def _has_replaced_lost_witnesses(self, chain: RosterChain, proven_count: int) -> bool:
+        """The last resort, for a log that has lost both the keys and the witnesses that this shard knows."""
+        confirmer = self._witness_confirmer
+        confirmation = await confirmer.confirm_links(chain, proven_count, skips_silent_rosters=True)
+        return confirmation.link_count == len(chain.notes) and await confirmer.is_held_by_own_witnesses(chain)
+
+
+def select_authority(chain: RosterChain, snapshot: Snapshot, signer: VerifierKey) -> RosterChain:
+    """Return the chain that authorises `signer`. A replica could omit unstored links that replace its key.
+
+    A restored gate needs that: the keys of its last link read nothing if no witness has seen that link.
+    """
+    stored = snapshot.chain
+    if (
+        stored
+        and chain.notes[: len(stored.notes)] == stored.notes
+        and signer in stored.roster.list_replica_keys()
+    ):
+        return stored
+    return chain
+
+
+def _count_stored_links(chain: RosterChain, snapshot: Snapshot) -> int:
+    return count_shared_links(chain.notes, snapshot.chain.notes) if snapshot.chain else 0
+
+
+def _is_proven(chain: RosterChain, snapshot: Snapshot, proven_count: int, signed: _SignedChain) -> bool:
+    new_rosters = chain.rosters[proven_count : signed.link_count]
+    # The model log's checkpoints precede their cosignatures, and have only its newest roster's signatures.
+    if not any(chain.enrolment.is_model_log or each.last_witnessed for each in new_rosters):
+        return True
+    rosters = [chain.rosters[proven_count - 1]]
+    if snapshot.chain is not None and chain.supersedes_branch(snapshot.chain):
+        rosters.append(snapshot.chain.roster)
+    return any(
+        each.has_replica_quorum(verify_signatures(signed.note, each.list_replica_keys())) for each in rosters
+    )
+
+
+def _iterate_handovers(chain: RosterChain, delivery: Delivery) -> Iterator[_SignedChain]:
+    """Omit one whose roster an earlier delivery had."""
+    link_count = 0
+    for leaf in delivery.leaves:
+        if leaf.entry.startswith(_ROSTER_CHANGE_PREFIXES) and not chain.enrolment.is_model_log:
+            entry = LogState.decode_entry(leaf.entry)
+            if isinstance(entry, RosterEntry):
+                link_count = parse_statement(entry.roster, Roster).body.epoch + 1
+            elif isinstance(entry, HandoverEntry) and link_count:
+                yield _SignedChain(link_count, parse_note(entry.checkpoint.encode()))

@@ -1,0 +1,303 @@
+"""The vendor acts only on what witnesses cosigned: an owner key alone reads, stores and erases nothing.
+
+Each forgery is tried at each endpoint that acts on a roster chain. The thief has its own witnesses' keys.
+"""
+
+import asyncio
+import copy
+import functools
+import re
+from collections.abc import Awaitable, Callable
+
+import pytest
+from msgspec.structs import replace
+
+from egressgate.admin.revocation import send_to_vendor
+from egressgate.aggregator.versions import merge_releases
+from egressgate.api import shard
+from egressgate.api.erasure import ADD_ERASURE, READ_ERASURE, ErasureNotice
+from egressgate.api.rosters import ADD_ROSTER, ChainRequest, call_with_chain
+from egressgate.errors import AuthorizationError, EgressGateError
+from egressgate.ledger.commands import Erase
+from egressgate.ledger.roster import Replica, TreeHead, Witness
+from egressgate.shard.retention import RetentionClock
+from egressgate.tlog.keys import KeyType
+from egressgate.transport.group_client import GroupClient
+from egressgate.transport.rpc import call_endpoint
+from egressgate.witness.registry import LogRegistry
+from tests.simulation.runtime.host import Host
+from tests.support.site_log import VENDOR_KEY, SiteLogBuilder, derive_key
+from tests.unit.aggregator.test_withdrawal_positions import prove_last_entry, register_proof
+from tests.unit.aggregator.vendor import (
+    TIMEOUT_SECONDS,
+    SimulatedVendor,
+    append_update,
+    create_witness,
+    run_scenario,
+    simulate_vendor,
+)
+
+REFUSAL_PATTERN = "is not (logged|confirmed)|upgrade needed"
+REFILL_PATTERN = (
+    "/v1/mirror(-chunks)? as other/replica"  # A recovery that has lost its witnesses sends these.
+)
+
+
+def copy_log(site: SiteLogBuilder) -> SiteLogBuilder:
+    other = copy.copy(site)
+    other.ledger, other.leaves, other.tree = (
+        site.ledger.copy_state(),
+        [*site.leaves],
+        copy.deepcopy(site.tree),
+    )
+    other.replica_keys = [*site.replica_keys]
+    return other
+
+
+def replace_witnesses(log: SiteLogBuilder, name: str) -> dict[str, object]:
+    """Give `log` other witnesses' keys, and return the fields of the roster that lists them."""
+    log.witness_keys = [derive_key(f"{name}-{index}", KeyType.COSIGNATURE) for index in range(4)]
+    witnesses = (
+        Witness(key.verifier.encode(), f"https://{key.verifier.name}.example", name)
+        for key in log.witness_keys
+    )
+    return {"witnesses": tuple(witnesses)}
+
+
+def replace_keys(log: SiteLogBuilder) -> dict[str, object]:
+    """Like `replace_witnesses`, for the replicas' and the auditor's keys."""
+    log.replica_keys = [derive_key(f"other/replica-{index}", KeyType.COSIGNATURE) for index in range(3)]
+    log.auditor_key = derive_key("other/auditor")
+    replicas = tuple(Replica(key.verifier.encode()) for key in log.replica_keys)
+    return {"replicas": replicas, "auditor_keys": (log.auditor_key.verifier.encode(),)}
+
+
+def append_override(log: SiteLogBuilder, **changes: object) -> None:
+    log.append_roster(last_witnessed=TreeHead(log.tree.size, log.tree.compute_root().hex()), **changes)
+
+
+def forge_override(log: SiteLogBuilder) -> None:
+    append_override(log, **replace_witnesses(log, "thief"), **replace_keys(log))
+
+
+def forge_link_after_override(log: SiteLogBuilder) -> None:
+    append_override(log, **replace_witnesses(log, "thief"))
+    append_override(log, **replace_keys(log))
+
+
+def forge_override_after_link(log: SiteLogBuilder) -> None:
+    log.append_roster(**replace_keys(log))
+    append_override(log, **replace_witnesses(log, "thief"))
+
+
+def forge_successor(log: SiteLogBuilder) -> None:
+    log.log_key = log.log_key.rename_key(log.ledger.chain.enrolment.format_origin(1))
+    changes = replace_witnesses(log, "thief") | replace_keys(log)
+    head = TreeHead(log.tree.size, log.tree.compute_root().hex())
+    note = log.sign_roster(
+        generation=1, log_key=log.log_key.verifier.encode(), last_witnessed=head, **changes
+    )
+    log.start_log((*log.ledger.roster_notes, note))
+    log.activate_format()
+
+
+async def start_own_witnesses(vendor: SimulatedVendor, log: SiteLogBuilder) -> None:
+    hosts = [
+        Host(vendor.world, f"{key.verifier.name}.example", functools.partial(create_witness, key))
+        for key in log.witness_keys
+    ]
+    await vendor.start_hosts(hosts)
+    http, message = vendor.world.create_client("site"), ChainRequest(roster_notes=log.ledger.roster_notes)
+    for host in hosts:
+        await call_endpoint(http, host.url, ADD_ROSTER, message, TIMEOUT_SECONDS)
+
+
+async def add_to_model_log(vendor: SimulatedVendor, log: SiteLogBuilder) -> None:
+    client = GroupClient(vendor.world.create_client("site"), vendor.session.model_log_urls)
+    await client.call(ADD_ROSTER, ChainRequest(roster_notes=log.ledger.roster_notes), TIMEOUT_SECONDS)
+
+
+async def send_revocation(vendor: SimulatedVendor, site: SiteLogBuilder) -> list[str]:
+    http, deadline = vendor.world.create_client("owner"), asyncio.get_running_loop().time() + TIMEOUT_SECONDS
+    return await send_to_vendor(http, vendor.session.model_log_urls, site.ledger.chain, deadline)
+
+
+def list_attempts(
+    vendor: SimulatedVendor, log: SiteLogBuilder, start: int
+) -> dict[str, Callable[[], Awaitable[object]]]:
+    """`log` ends with an `erase`, and the shard has its first `start` leaves."""
+    notes, generation = log.ledger.roster_notes, log.ledger.chain.roster.generation
+    request, call = {"roster_notes": notes, "generation": 0}, functools.partial(vendor.call_shard, log)
+    notice = ErasureNotice(
+        roster_notes=notes, generation=generation, entry=log.leaves[-1].entry, start_time=1
+    )
+    attempts: dict[str, Callable[[], Awaitable[object]]] = {
+        "deliver": lambda: vendor.deliver_log(log, 0 if generation else start),
+        "add-erasure": lambda: call(ADD_ERASURE, notice),
+        "add-roster at the model log": lambda: add_to_model_log(vendor, log),
+        "register-withdrawal": lambda: register_proof(vendor, prove_last_entry(log)),
+    }
+    for key in (log.replica_keys[0], log.auditor_key):
+        attempts[f"lineage as {key.verifier.name}"] = functools.partial(vendor.read_lineage, log, key)
+        for endpoint, message in (
+            (ADD_ROSTER, ChainRequest(roster_notes=notes)),
+            (shard.READ_MIRROR, shard.MirrorReadRequest(**request, start=0)),
+            (
+                shard.READ_MIRROR_CHUNKS,
+                shard.MirrorChunksRequest(**request, index=5, file_index=0, start=0, end=1),
+            ),
+            (shard.READ_PROPOSAL, shard.MirrorRequest(**request)),
+            (READ_ERASURE, shard.MirrorRequest(**request)),
+        ):
+            attempts[f"{endpoint.path} as {key.verifier.name}"] = functools.partial(
+                call, endpoint, message, key
+            )
+    return attempts
+
+
+@pytest.mark.parametrize("are_witnesses_up", [True, False])
+@pytest.mark.parametrize(
+    "forge_links", [forge_override, forge_link_after_override, forge_override_after_link, forge_successor]
+)
+def test_owner_key_alone_has_no_effect(
+    forge_links: Callable[[SiteLogBuilder], None], are_witnesses_up: bool
+) -> None:
+    async def try_each_endpoint(vendor: SimulatedVendor) -> None:
+        append_update(site := vendor.sites[0].activate_format())
+        await vendor.witness_log(site, 4)
+        size = (await vendor.deliver_log(site)).size
+        forge_links(forged := copy_log(site))
+        forged.append_command(Erase())
+        if are_witnesses_up:  # Even those of another group of the vendor, which pass a shard's TLS check.
+            await start_own_witnesses(vendor, forged)
+        for host in (stopped_hosts := [] if are_witnesses_up else vendor.witnesses):
+            host.kill_process()
+        for name, send_request in list_attempts(vendor, forged, size).items():
+            if not are_witnesses_up and re.match(REFILL_PATTERN, name):
+                continue
+            with pytest.raises(EgressGateError, match=REFUSAL_PATTERN):
+                await send_request()
+                pytest.fail(f"{name} succeeded")
+        await vendor.start_hosts(stopped_hosts)
+
+        site.append_roster(auditor_keys=())
+        site.append_handover()
+        await vendor.witness_log(site)
+        assert await send_revocation(vendor, site) == []
+        await vendor.deliver_log(site, size)
+        result = await merge_releases(vendor.session, "week")
+        assert (result.release_count, result.deferred_sites) == (2, {})
+
+    run_scenario(try_each_endpoint)
+
+
+@simulate_vendor()
+async def test_one_witness_confirms_no_link(vendor: SimulatedVendor) -> None:
+    await vendor.witness_log(site := vendor.sites[0], 4)
+    await vendor.deliver_log(site)
+    site.append_roster(auditor_keys=())
+    await vendor.witness_log(site, 1)
+    assert len(await send_revocation(vendor, site)) == 2
+    await vendor.witness_log(site, 2)  # No other link can have a quorum now.
+    assert await send_revocation(vendor, site) == []
+
+
+@pytest.mark.parametrize("has_pending_rotation", [False, True])
+def test_override_reaches_every_service_without_the_former_witnesses(has_pending_rotation: bool) -> None:
+    async def override_after_move(vendor: SimulatedVendor) -> None:
+        await vendor.deliver_log(site := vendor.sites[0])
+        enrolment = replace(site.ledger.chain.enrolment, mirror=vendor.mirrors[1])
+        site.append_roster(enrolment=enrolment.sign_note(VENDOR_KEY))
+        site.append_handover()
+        await vendor.witness_log(site)
+        call_former = functools.partial(vendor.call_shard, site, mirror=vendor.mirrors[0])
+        await call_former(ADD_ROSTER, ChainRequest(roster_notes=site.ledger.roster_notes))
+        size, former_key = (await vendor.deliver_log(site)).size, site.replica_keys[0]
+        for host in vendor.witnesses:
+            host.kill_process()
+        if has_pending_rotation:
+            site.replica_keys[0] = derive_key("next-replica", KeyType.COSIGNATURE)
+            replica = Replica(site.replica_keys[0].verifier.encode())
+            site.append_roster(replicas=(replica, *site.ledger.chain.roster.replicas[1:]))
+        append_override(site, **replace_witnesses(site, "next"), auditor_keys=())
+        if has_pending_rotation:  # Only one former replica key signs.
+            await start_own_witnesses(vendor, site)
+        checkpoint = site.sign_checkpoint(replica_times=[site.time_seconds] * 2)
+        assert (await vendor.deliver_log(site, size, checkpoint=checkpoint)).size == site.tree.size
+        assert await send_revocation(vendor, site) == []
+        await call_former(ADD_ROSTER, ChainRequest(roster_notes=site.ledger.roster_notes))
+        if has_pending_rotation:
+            request = shard.MirrorReadRequest(
+                roster_notes=site.ledger.roster_notes[:1], generation=0, start=0
+            )
+            with pytest.raises(AuthorizationError, match="not enrolled on shard-0"):
+                await call_former(shard.READ_MIRROR, request, key=former_key)
+
+    run_scenario(override_after_move, shard_count=2)
+
+
+@simulate_vendor()
+async def test_empty_shard_is_refilled_after_its_first_witnesses_were_retired(
+    vendor: SimulatedVendor,
+) -> None:
+    append_override(site := vendor.sites[0], **replace_witnesses(site, "next"))
+    for _ in range(40):  # More than one request can carry.
+        site.append_roster()
+        site.append_handover()
+    await start_own_witnesses(vendor, site)
+    for host in vendor.witnesses:
+        host.kill_process()
+    delivery = shard.Delivery(
+        roster_notes=site.ledger.roster_notes,
+        generation=0,
+        start=0,
+        leaves=site.leaves,
+        checkpoint=site.sign_checkpoint(),
+    )
+    call, link_count = functools.partial(vendor.call_shard, site), len(delivery.roster_notes)
+    head = await call_with_chain(call, shard.DELIVER, delivery, link_count, stores_links=True)
+    assert head.size == site.tree.size
+
+
+@pytest.mark.parametrize("source", ["merge", "revocation"])
+def test_other_enrolment_of_an_origin_revokes_none_of_its_keys(source: str) -> None:
+    async def enrol_again(vendor: SimulatedVendor) -> None:
+        await vendor.deliver_updates()
+        site = vendor.sites[0]
+        await (
+            merge_releases(vendor.session, "week") if source == "merge" else add_to_model_log(vendor, site)
+        )
+        other = SiteLogBuilder()
+        chain, other.owner_key = other.ledger.chain, derive_key("other/owner")
+        owner_key = other.owner_key.verifier.encode()
+        enrolment = replace(chain.enrolment, owner_key=owner_key, mirror=vendor.mirrors[1])
+        roster = replace(chain.roster, owner_key=owner_key, enrolment=enrolment.sign_note(VENDOR_KEY))
+        other.start_log((roster.sign_note(other.owner_key),))
+        other.append_roster(auditor_keys=())
+        await vendor.call_shard(other, ADD_ROSTER, ChainRequest(roster_notes=other.ledger.roster_notes))
+        with pytest.raises(AuthorizationError):
+            await add_to_model_log(vendor, other)
+        assert len(await vendor.read_lineage(site)) == (source == "merge")
+
+    run_scenario(enrol_again, shard_count=2)
+
+
+@pytest.mark.parametrize(
+    ("owner", "name", "group"),
+    [(RetentionClock, "advance_forever", "shard"), (LogRegistry, "catch_up_idle_logs", "witness")],
+)
+def test_failed_background_task_stops_its_node(
+    monkeypatch: pytest.MonkeyPatch, owner: type, name: str, group: str
+) -> None:
+    async def raise_error(_self: object) -> None:
+        raise ZeroDivisionError
+
+    async def restart_host(vendor: SimulatedVendor) -> None:
+        host = vendor.witnesses[0] if group == "witness" else vendor.shards[0][0]
+        host.kill_process()
+        monkeypatch.setattr(owner, name, raise_error)
+        host.start_process()
+        await asyncio.sleep(5)
+
+    with pytest.raises(ZeroDivisionError):
+        run_scenario(restart_host)
