@@ -1,6 +1,7 @@
 """Reads the entries before a site's cursors that decide whether its new releases may be used.
 
-A gate releases each window once for each query name, so a renamed update can repeat one that is merged.
+A gate releases each window once for each query name, so an update with a new name or cadence can repeat one
+that is merged.
 A predecessor log can be refilled after a version has read the withdrawals of its successor. And a version can
 read a withdrawal in mid-week, before the weekly release that it covers. That search needs no predecessor
 log, because a successor's ledger rejects each week that has a day of one.
@@ -18,7 +19,7 @@ from egressgate.aggregator.mirror_heads import SiteRead
 from egressgate.aggregator.model_log_client import ModelLogClient
 from egressgate.api.vendor import READ_RANGES, LeafRange, RangesRequest
 from egressgate.errors import FormatError, VerificationError
-from egressgate.ledger.cadence import compute_first_window
+from egressgate.ledger.cadence import compute_first_window, list_covered_days
 from egressgate.ledger.log_state import Leaf
 from egressgate.ledger.period import convert_to_date
 from egressgate.ledger.site_ledger import SiteLedger
@@ -34,6 +35,7 @@ class _EntryFields(msgspec.Struct):
     time: int
     # Only a release has a window.
     window: datetime.date | None = None
+    first_window: datetime.date | None = None
     query: str = ""
     plan_sha256: str = ""
 
@@ -47,8 +49,8 @@ class _Search:
 
     read: SiteRead
     generation: int
-    digests: Mapping[datetime.date, set[str]]  # The definitions of the new updates, by window.
-    first_day: datetime.date  # Of those windows, and of the days that the new weekly releases cover.
+    digests: Mapping[datetime.date, set[str]]  # The definitions of the new updates, by each of their days.
+    first_day: datetime.date  # Of those days, and of the days that the new weekly releases cover.
     releases: SiteReleases
     start: int  # Of the next page.
     end: int
@@ -79,11 +81,14 @@ class EarlierEntryReader:
             for (generation, window, plan_sha256, _), names in verifier.runs.items():
                 plan = await self._load_plan(plan_sha256)
                 query_count = len(plan.queries)
-                if read.includes_earlier_entries and (update_digests := list_update_digests(plan, names)):
-                    digests[generation].setdefault(window, set()).update(update_digests)
                 for query in filter(None, map(plan.queries_by_name.get, names)):
                     if monday := compute_first_window(query.cadence, window):
                         mondays[generation].add(monday)
+                    if read.includes_earlier_entries and query.kind == "vector_sum":
+                        for day in list_covered_days(monday, window):
+                            digests[generation].setdefault(day, set()).add(
+                                plan.definition_digests[query.name]
+                            )
             first_generation = min((run[0] for run in verifier.runs), default=len(read.cursors))
             for generation, cursor in enumerate(read.cursors):
                 if (end := cursor.size) and generation > first_generation and read.includes_earlier_entries:
@@ -133,12 +138,12 @@ class EarlierEntryReader:
             if entry.window is None:
                 entries = [(search.generation, index, SiteLedger.decode_entry(leaf.entry))]
                 search.releases.week_withdrawals.extend(list_withdrawals(entries, is_before_ranges=True))
-            elif entry.window in search.digests:
-                digests = list_update_digests(await self._load_plan(entry.plan_sha256), [entry.query])
-                for digest in search.digests[entry.window].intersection(digests):
-                    search.releases.earlier_updates.append(
-                        EarlierUpdate(search.generation, index, digest, entry.window)
-                    )
+            elif days := search.digests.keys() & list_covered_days(entry.first_window, entry.window):
+                for digest in list_update_digests(await self._load_plan(entry.plan_sha256), [entry.query]):
+                    if any(digest in search.digests[day] for day in days):
+                        search.releases.earlier_updates.append(
+                            EarlierUpdate(search.generation, index, digest, entry.first_window, entry.window)
+                        )
 
     async def _read_ranges(
         self, ranges: Sequence[tuple[SiteRead, int, int, int]]

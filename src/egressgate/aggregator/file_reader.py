@@ -5,17 +5,16 @@ import io
 from collections import deque
 from collections.abc import Collection, Iterable, Mapping
 
-import numpy as np
-
 from egressgate.aggregator.mirror_heads import SiteRead
 from egressgate.api.vendor import READ_SITE_CHUNKS, SiteChunksRequest
 from egressgate.errors import NotFoundError, UnavailableError, VerificationError
 from egressgate.ledger.payload_file import ChunkList, PayloadFile
 from egressgate.lineage.manifest import Manifest, compute_staleness
 from egressgate.lineage.recipe import Recipe
-from egressgate.lineage.release_table import NO_BASE_VERSION, ReleaseStore
+from egressgate.lineage.release_table import ReleaseStore
 from egressgate.lineage.releases import DecodedRelease, RangeVerifier, SiteReleases
 from egressgate.lineage.spool import Spool
+from egressgate.lineage.staleness import find_stale_rows
 from egressgate.privacy.plan import Plan
 from egressgate.transport.chunk_transfer import download_chunks, require_chunk_count
 from egressgate.transport.group_client import ShardClient
@@ -32,13 +31,10 @@ def limit_downloads(
     parent_version: int,
 ) -> None:
     """Make `reads` skip the files that a merge with the recorded `recipe` excludes, or all without one."""
-    fresh_versions = None
-    if recipe is not None:
-        staleness = compute_staleness(manifests, parent_version, recipe.algorithm)
-        fresh_versions = [version for version, count in staleness.items() if count <= recipe.max_staleness]
+    staleness = compute_staleness(manifests, parent_version, recipe.algorithm) if recipe else None
     for read in reads:
         read.downloads_files = recipe is not None and read.enrolment.site not in excluded_sites
-        read.fresh_versions = fresh_versions
+        read.staleness, read.max_staleness = staleness, recipe.max_staleness if recipe else 0
 
 
 class FileReader:
@@ -95,8 +91,9 @@ class FileReader:
         withdrawals = {read.slot: site.withdrawals + site.week_withdrawals + site.earlier_withdrawals}
         for definition in entries.take_definitions(self._plans, [read.slot]).values():
             is_usable = ~definition.find_withdrawn(withdrawals)
-            if definition.query.kind == "vector_sum" and read.fresh_versions is not None:
-                is_usable &= np.isin(definition.rows["base_version"], [NO_BASE_VERSION, *read.fresh_versions])
+            if definition.query.kind == "vector_sum" and read.staleness is not None:
+                allowances = {read.slot: read.allowance}
+                is_usable &= ~find_stale_rows(definition, read.staleness, read.max_staleness, allowances)
             positions.update(definition.rows[is_usable][["generation", "index"]].tolist())
         return positions - site.lost_positions
 

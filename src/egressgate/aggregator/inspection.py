@@ -31,6 +31,7 @@ from egressgate.lineage.manifest import compute_staleness, decode_manifest, list
 from egressgate.lineage.model_ledger import LoggedVersion, verify_sites
 from egressgate.lineage.recipe import Recipe
 from egressgate.lineage.release_table import Definitions, ReleaseStore, sort_definitions
+from egressgate.lineage.releases import DeferralAllowance
 from egressgate.lineage.statistics import Statistic
 from egressgate.lineage.usage import ExclusionReason
 from egressgate.lineage.usage_file import split_version
@@ -273,6 +274,11 @@ async def _read_listed_ranges(
                     error=errors.get(usage.slot),
                 )
             )
+    if recipe is not None and recipe.rules.excuses_deferrals:
+        # The log does not say which merges deferred a site, so only the version can say what was excused.
+        stale = _select_exclusions(payload, lambda reason: reason == "stale")
+        for read in reads:
+            read.allowance = DeferralAllowance(len(history.versions), stale[read.slot])
     limit_downloads(reads, recipe, payload.excluded_sites, history.manifests, logged.manifest.parent_version)
     completed, plans = await read_releases(session, reads, store)
     for read in completed.values():
@@ -283,7 +289,8 @@ async def _read_listed_ranges(
             await check_lost_payloads(session, payload, read)
             raise UnavailableError(f"{read.enrolment.site}: {read.error}")
     sites = {slot: read.releases for slot, read in completed.items() if read.releases}
-    return MergeInput(cursors, sites, store.take_definitions(plans, sites))
+    allowances = {read.slot: read.allowance for read in reads}
+    return MergeInput(cursors, sites, store.take_definitions(plans, sites), allowances)
 
 
 async def _check_lost_entries(session: Session, read: SiteRead) -> None:

@@ -1,10 +1,12 @@
 """Selects and reads the releases of the next version: everything new, or what a dry run used."""
 
+import dataclasses
 import datetime
 from collections.abc import Collection, Iterable, Mapping, Sequence
 
 from msgspec.structs import replace
 
+from egressgate.aggregator.deferrals import count_deferrals
 from egressgate.aggregator.earlier_entries import drop_excluded_updates
 from egressgate.aggregator.file_reader import limit_downloads
 from egressgate.aggregator.inventory import locate_sites
@@ -18,12 +20,11 @@ from egressgate.aggregator.session import Session
 from egressgate.aggregator.version_attempt import VersionAttempt
 from egressgate.api.merge_state import RegisteredWithdrawal
 from egressgate.errors import InputError, RefusedError, UnavailableError
-from egressgate.lineage.algorithms import MERGE_ALGORITHM
-from egressgate.lineage.manifest import compute_staleness
 from egressgate.lineage.merge import resolve_recipe
 from egressgate.lineage.preview import MergePin
 from egressgate.lineage.recipe import Recipe
 from egressgate.lineage.release_table import Definitions, ReleaseStore
+from egressgate.lineage.releases import DeferralAllowance
 from egressgate.lineage.version_builder import MergeInput
 from egressgate.privacy.plan import Plan
 
@@ -47,40 +48,31 @@ async def read_new_releases(
     reads, plans = await read_releases(session, site_reads, store, attempt.history)
     await _fail_unconfirmed_moves(session, attempt, reads)
     await fail_lost_withdrawals(session.model_log_client, reads, reads)
-    staleness = compute_staleness(attempt.history.manifests, attempt.version - 1, MERGE_ALGORITHM)
-    expiring_versions = {version for version, count in staleness.items() if count == recipe.max_staleness}
-    _apply_input_limit(reads.values(), excluded_sites, max_input_bytes, expiring_versions)
+    attempt.unreachable_shards.update(_list_silent_shards(reads.values()))
+    _apply_input_limit(reads.values(), excluded_sites, max_input_bytes)
     # No merge will use a removed site, so it is never deferred.
     reads = {
         slot: read
         for slot, read in reads.items()
         if read.releases or read.enrolment.site not in removed_sites
     }
-    errors = [read.error for read in reads.values() if isinstance(read.error, UnavailableError | InputError)]
-    if errors and not any(read.releases and read.releases.release_count for read in reads.values()):
-        raise errors[0]  # An empty version would only use up the label.
     enrolled_sites = {enrolment.site for enrolment in attempt.enrolments.values()}
     for cursor in attempt.cursors:
         if (read := reads.get(cursor.slot)) is None:
             if cursor.site not in enrolled_sites:  # Otherwise it has enrolled again, with another slot.
-                attempt.deferred_sites[cursor.site] = f"the registry has no enrolment; {REBUILD_ADVICE}"
-        elif read.releases is None:
-            attempt.deferred_sites[cursor.site] = str(read.error)
-        elif not read.witnessed.is_conclusive and cursor.site not in removed_sites:
-            attempt.unchecked_sites.append(cursor.site)
-    for site in sorted(attempt.deferred_sites.keys() & excluded_sites):
-        # The version could not list its releases as excluded, so a later merge would use them.
-        raise UnavailableError(
-            f"cannot exclude {site} while its releases cannot be read: {attempt.deferred_sites[site]}; "
-            "merge again later, or omit this exclusion until the site is no longer deferred"
-        )
-    for read in reads.values():
-        # If the shard has lost a file, the entries after it may even have receipts.
-        if read.releases is not None and read.unreceipted_heads and read.enrolment.site not in removed_sites:
-            attempt.deferred_sites[read.enrolment.site] = (
-                "its newest entries follow a payload file that its mirror lacks, and only the earlier ones "
-                "were read; the site's gate delivers that file, or logs its loss"
-            )
+                attempt.deferrals[cursor.site] = UnavailableError(
+                    f"the registry has no enrolment; {REBUILD_ADVICE}"
+                )
+        elif read.error is not None:
+            attempt.deferrals[cursor.site] = read.error
+        elif cursor.site not in removed_sites:
+            if not read.witnessed.is_conclusive:
+                attempt.unchecked_sites.append(cursor.site)
+            if read.unreceipted_heads:  # If the shard has lost a file, later entries may even have receipts.
+                attempt.deferrals[cursor.site] = UnavailableError(
+                    "its newest entries follow a payload file that its mirror lacks, and only the earlier "
+                    "ones were read; the site's gate delivers that file, or logs its loss"
+                )
     return await _build_input(session, attempt, reads, reads, store, plans)
 
 
@@ -125,7 +117,25 @@ async def read_pinned_releases(
     attempt.unchecked_sites.extend(
         read.enrolment.site for read in later_reads.values() if not read.witnessed.is_conclusive
     )
-    return await _build_input(session, attempt, reads, later_reads, store, plans), later_reads
+    source = await _build_input(session, attempt, reads, later_reads, store, plans)
+    return _add_erasures(source, later_reads), later_reads
+
+
+def _add_erasures(source: MergeInput, later_reads: Mapping[int, SiteRead]) -> MergeInput:
+    """Only `later_reads` have waited for their mirrors to be complete, so they can know of more erasures."""
+    slots = [slot for slot, read in later_reads.items() if read.has_erasures]
+    positions = {slot: set(source.sites[slot].erased_positions) for slot in slots}
+    for definition in source.definitions.values():
+        is_erased = definition.find_matches(
+            slots, lambda slot, position, first, last, _: later_reads[slot].is_erased(position, first, last)
+        )
+        for slot, generation, index in definition.rows[is_erased][["slot", "generation", "index"]].tolist():
+            positions[slot].add((generation, index))
+    sites = {
+        slot: dataclasses.replace(source.sites[slot], erased_positions=frozenset(positions[slot]))
+        for slot in slots
+    }
+    return dataclasses.replace(source, sites={**source.sites, **sites})
 
 
 def refuse_later_withdrawals(used: Definitions, later_reads: Mapping[int, SiteRead]) -> None:
@@ -149,8 +159,13 @@ async def create_reads(session: Session, attempt: VersionAttempt, recipe: Recipe
     enrolments, errors, unregistered_sites, shard_errors = await locate_sites(session, attempt.enrolments)
     attempt.located_enrolments.update(enrolments)
     attempt.shard_errors.extend(str(shard_errors[shard]) for shard in sorted(shard_errors))
+    attempt.unreachable_shards.update(shard_errors)
     for site in unregistered_sites:
-        attempt.deferred_sites[site] = f"the registry has no enrolment for its mirrored log; {REBUILD_ADVICE}"
+        attempt.deferrals[site] = UnavailableError(
+            f"the registry has no enrolment for its mirrored log; {REBUILD_ADVICE}"
+        )
+    sites = [cursor.site for cursor in attempt.cursors] if recipe.rules.excuses_deferrals else []
+    deferral_counts = await count_deferrals(session.model_log_client, attempt.history, sites)
     positions = await session.model_log_client.fetch_withdrawal_positions()
     return [
         SiteRead(
@@ -160,6 +175,7 @@ async def create_reads(session: Session, attempt: VersionAttempt, recipe: Recipe
             roster_head=cursor.roster_head,
             withdrawal=positions.get(cursor.origin, RegisteredWithdrawal()),
             includes_earlier_entries=recipe.rules.checks_earlier_entries,
+            allowance=DeferralAllowance(deferral_counts[cursor.site]),
             error=errors.get(cursor.slot),
         )
         for cursor in attempt.cursors
@@ -197,32 +213,27 @@ async def _fail_unconfirmed_moves(
             read.error = UnavailableError(f"{read.enrolment.site} may have moved, and {reasons[0]}")
 
 
-def _apply_input_limit(
-    reads: Iterable[SiteRead],
-    excluded_sites: Collection[str],
-    max_input_bytes: int | None,
-    expiring_versions: Collection[int] = (),
-) -> None:
-    """In slot order, fail each read that does not fit. A site is used whole, withdrawals included.
+def _list_silent_shards(reads: Collection[SiteRead]) -> set[str]:
+    """Return the shards of `reads` that returned the heads of no site."""
+    shards = [(read.enrolment.mirror.shard, read.heads) for read in reads if read.enrolment.mirror]
+    return {shard for shard, _ in shards} - {shard for shard, heads in shards if heads is not None}
 
-    Sites with an update on one of `expiring_versions`, which is stale in the next merge, must fit.
+
+def _apply_input_limit(
+    reads: Iterable[SiteRead], excluded_sites: Collection[str], max_input_bytes: int | None
+) -> None:
+    """Fail each read that does not fit. A site is used whole, withdrawals included.
+
+    The sites that have waited for the most merges come first, and otherwise the lowest slots.
     """
     if (free_bytes := max_input_bytes) is None:
         return
-    sites = [
-        (read.releases.base_versions.isdisjoint(expiring_versions), read.releases.size_bytes, read)
-        for read in reads
-        if read.releases is not None and read.enrolment.site not in excluded_sites
-    ]
-    for is_deferrable, size_bytes, read in sorted(sites, key=lambda site: site[0]):
-        if size_bytes <= free_bytes:
-            free_bytes -= size_bytes
+    for read in sorted(reads, key=lambda read: -read.allowance.merge_count):
+        if read.releases is None or read.enrolment.site in excluded_sites:
             continue
-        if not is_deferrable:
-            raise InputError(
-                f"the releases of {read.enrolment.site} exceed the merge's limit of {max_input_bytes:,} "
-                "bytes, and the next merge would find them stale; raise max_staleness or --max-input-bytes"
-            )
+        if read.releases.size_bytes <= free_bytes:
+            free_bytes -= read.releases.size_bytes
+            continue
         read.releases = None
         read.error = InputError(
             f"the new releases exceed the merge's limit of {max_input_bytes:,} bytes; "
@@ -247,7 +258,8 @@ async def _build_input(
     ]
     sites = {slot: read.releases for slot, read in reads.items() if read.releases}
     await drop_excluded_updates(session.model_log_client, attempt.history.versions, sites)
-    return MergeInput(cursors, sites, store.take_definitions(plans, sites))
+    allowances = {slot: read.allowance for slot, read in reads.items()}
+    return MergeInput(cursors, sites, store.take_definitions(plans, sites), allowances)
 
 
 def _raise_first_error(reads: Iterable[SiteRead]) -> None:

@@ -2,14 +2,14 @@
 
 import asyncio
 import logging
-from collections.abc import Collection, Mapping
+from collections.abc import Collection, Mapping, Sequence
 
 from egressgate.aggregator.session import Session
 from egressgate.api.expiry import ADD_MERGED_HEADS, MergedHeads
 from egressgate.api.vendor import MAX_BATCH_SITE_COUNT
 from egressgate.errors import EgressGateError
 from egressgate.ledger.roster import Enrolment, Mirror, TreeHead
-from egressgate.lineage.version_payload import FleetUsage
+from egressgate.lineage.version_payload import SiteUsage
 from egressgate.transport.group_client import ShardClient
 
 logger = logging.getLogger(__name__)
@@ -17,25 +17,22 @@ logger = logging.getLogger(__name__)
 
 async def report_merged_heads(
     session: Session,
-    usage: FleetUsage,
-    deferred_sites: Collection[str],
+    sites: Sequence[SiteUsage],
+    unreachable_shards: Collection[str],
     located_enrolments: Mapping[int, Enrolment],
 ) -> None:
-    """`usage` is that of a logged version. A failure only delays the expiry until the next merge.
+    """`sites` are those of a logged version. A failure only delays the expiry until the next merge.
 
-    Every shard gets every site's heads, because any may be a former one.
+    Every shard gets every site's heads, because any may be a former one. The merge has already waited
+    for `unreachable_shards`, so they are skipped.
     """
     heads = [
         (site.origin, tuple(TreeHead(each.end, each.root) for each in site.ranges))
-        for site in usage.sites
+        for site in sites
         if site.ranges
     ]
     enrolments = {**session.load_enrolments(), **located_enrolments}.values()  # The registry may lack a move.
     mirrors = {each.mirror.shard: each.mirror for each in enrolments if each.mirror}
-    # A shard whose sites are all deferred may be unreachable, and the merge has already waited for it.
-    skipped_shards = mirrors.keys() - {
-        each.mirror.shard for each in enrolments if each.mirror and each.site not in deferred_sites
-    }
     mirrors |= {each.shard: each for each in (session.config.shards if session.config else ())}
 
     async def report_to_shard(mirror: Mirror) -> None:
@@ -49,4 +46,6 @@ async def report_merged_heads(
         except EgressGateError as error:
             logger.info("%s expires no further payloads until the next merge: %s", mirror.shard, error)
 
-    await asyncio.gather(*(report_to_shard(mirrors[name]) for name in mirrors if name not in skipped_shards))
+    await asyncio.gather(
+        *(report_to_shard(mirrors[name]) for name in mirrors if name not in unreachable_shards)
+    )

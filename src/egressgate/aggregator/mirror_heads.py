@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import datetime
 from collections import defaultdict
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field
@@ -13,7 +14,7 @@ from egressgate.errors import EgressGateError, UnavailableError, VerificationErr
 from egressgate.ledger.chain import RosterChain, TrustAnchor, verify_chain
 from egressgate.ledger.erasure import ErasedWindows
 from egressgate.ledger.roster import Enrolment, Mirror, Roster
-from egressgate.lineage.releases import DecodedRelease, SiteReleases
+from egressgate.lineage.releases import DeferralAllowance, SiteReleases
 from egressgate.lineage.version_payload import RosterHead
 from egressgate.tlog.merkle import EMPTY_ROOT, Frontier
 from egressgate.tlog.note import parse_note
@@ -37,8 +38,11 @@ class SiteRead:
     includes_earlier_entries: bool = False  # Whether `EarlierEntryReader` completes `releases`.
     # If it is false, `heads` may pass the receipts, and releases with files get no row.
     includes_files: bool = True
-    downloads_files: bool = True  # Otherwise their rows have no payload.
-    fresh_versions: list[int] | None = None  # If set, no update on another base version is downloaded.
+    downloads_files: bool = True  # Otherwise their rows have no payload, and `heads` may pass the receipts.
+    # If `staleness` is set, no stale update is downloaded. These are the arguments of `find_stale_rows`.
+    staleness: Mapping[int, int] | None = None
+    max_staleness: int = 0
+    allowance: DeferralAllowance = field(default_factory=DeferralAllowance)
     # By generation: the mirror's newest checkpoint, if missing payload files keep the selected head below it.
     unreceipted_heads: dict[int, Head] = field(default_factory=dict)
     # By generation, from the shard: the windows whose payloads no operation may use, and the expired prefix.
@@ -55,12 +59,20 @@ class SiteRead:
     unavailable_reason: str | None = None  # From the shard.
     witnessed: WitnessVerdict = field(default_factory=WitnessVerdict)
 
-    def is_erased(self, release: DecodedRelease) -> bool:
-        if (start := self.declined_starts.get(release.generation)) is not None and start <= release.index:
+    @property
+    def has_erasures(self) -> bool:
+        return bool(self.erased_windows or self.expired_sizes or self.declined_starts)
+
+    def is_erased(
+        self, position: tuple[int, int], first_window: datetime.date | None, window: datetime.date
+    ) -> bool:
+        """`position` is a release's generation and index."""
+        generation, index = position
+        if (start := self.declined_starts.get(generation)) is not None and start <= index:
             return True
-        windows = self.erased_windows.get(release.generation)
-        return release.index < self.expired_sizes.get(release.generation, 0) or (
-            windows is not None and windows.matches_release(release.first_window, release.window)
+        windows = self.erased_windows.get(generation)
+        return index < self.expired_sizes.get(generation, 0) or (
+            windows is not None and windows.matches_release(first_window, window)
         )
 
     def record_missing_range(self, item: vendor.LeafRange) -> None:
@@ -230,7 +242,7 @@ def _select_heads(read: SiteRead, logs: Sequence[vendor.MirroredLog]) -> None:
             read.expired_sizes[roster.generation] = log.expired_size
         if log.declined_start is not None:
             read.declined_starts[roster.generation] = log.declined_start
-        if log.receipted_checkpoint is not None and read.includes_files:
+        if log.receipted_checkpoint is not None and read.includes_files and read.downloads_files:
             read.unreceipted_heads[roster.generation] = mirrored[roster.generation]
             mirrored[roster.generation] = _verify_earlier_checkpoint(chain, log.receipted_checkpoint)
         if roster.generation == max(mirrored):
@@ -250,3 +262,5 @@ def _select_heads(read: SiteRead, logs: Sequence[vendor.MirroredLog]) -> None:
         is_final = has_successor and not read.includes_earlier_entries
         if is_final or any(is_truncated[generation:]):
             read.heads[generation] = (cursor.size, cursor.compute_root())
+        if read.unreceipted_heads.get(generation) == read.heads[generation]:
+            del read.unreceipted_heads[generation]  # An earlier version has read them.

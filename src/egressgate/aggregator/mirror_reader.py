@@ -4,9 +4,8 @@ import asyncio
 import random
 from collections import deque
 from collections.abc import Iterable, Mapping, Sequence
-from dataclasses import replace
 
-from egressgate.aggregator.earlier_entries import EarlierEntryReader, list_update_digests
+from egressgate.aggregator.earlier_entries import EarlierEntryReader
 from egressgate.aggregator.file_reader import FileReader
 from egressgate.aggregator.mirror_heads import HeadReader, SiteRead, batch_by_shard
 from egressgate.aggregator.model_log_client import History
@@ -116,20 +115,18 @@ class _ShardReader:
     async def _finish_reads(self, reads: Sequence[SiteRead], verifiers: Mapping[int, RangeVerifier]) -> None:
         sites = []
         for read in reads:
-            verifier, base_versions = verifiers[read.slot], set()
+            verifier = verifiers[read.slot]
             try:
                 releases = verifier.verify_roots([root for _, root in read.heads or []])
-                for (_, _, digest, base_version), names in verifier.runs.items():
-                    plan = await self._load_plan(digest)
-                    if base_version is not None and list_update_digests(plan, names):
-                        base_versions.add(base_version)
+                for _, _, digest, _ in verifier.runs:
+                    await self._load_plan(digest)
                 for release in verifier.erased_releases:
                     query = self._plans[release.plan_sha256].get_query(release.query)
                     self._store.add_file_release(release, query.payload_size_bytes, None)
             except (VerificationError, NotFoundError) as error:
                 read.error = error
             else:
-                sites.append((read, verifier, replace(releases, base_versions=frozenset(base_versions))))
+                sites.append((read, verifier, releases))
         reader = EarlierEntryReader(self._group, self._load_plan, self._timeout_seconds)
         await reader.read_entries(sites)
         for read, verifier, _ in sites:
@@ -177,8 +174,15 @@ class _ShardReader:
 
 def _create_verifier(read: SiteRead) -> RangeVerifier:
     new_generations = (read.heads or [])[len(read.cursors) :]
-    is_erased = read.is_erased if read.erased_windows or read.expired_sizes or read.declined_starts else None
-    return RangeVerifier(read.slot, [*read.cursors, *(Frontier() for _ in new_generations)], is_erased)
+
+    def is_erased(release: DecodedRelease) -> bool:
+        return read.is_erased((release.generation, release.index), release.first_window, release.window)
+
+    return RangeVerifier(
+        read.slot,
+        [*read.cursors, *(Frontier() for _ in new_generations)],
+        is_erased if read.has_erasures else None,
+    )
 
 
 def _list_pending_ranges(

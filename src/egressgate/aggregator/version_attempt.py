@@ -8,6 +8,7 @@ from typing import NamedTuple
 
 from msgspec.structs import asdict
 
+from egressgate.aggregator.deferrals import DeferralError
 from egressgate.aggregator.merged_heads import report_merged_heads
 from egressgate.aggregator.model_log_client import History
 from egressgate.aggregator.registry import REBUILD_ADVICE
@@ -15,7 +16,7 @@ from egressgate.aggregator.results import VersionResult, summarize_version
 from egressgate.aggregator.session import Session
 from egressgate.aggregator.usage_evidence import collect_evidence
 from egressgate.api.merge_state import MergeReport
-from egressgate.errors import ConflictError, InputError, UnavailableError
+from egressgate.errors import ConflictError, EgressGateError, InputError, UnavailableError
 from egressgate.ledger.canonical import compute_digest
 from egressgate.ledger.roster import Enrolment
 from egressgate.lineage.manifest import LABEL_PATTERN
@@ -38,14 +39,19 @@ class VersionAttempt:
     cursors: list[SiteUsage]
     salt_seed: bytes
     previous_sites: Sequence[SiteUsage] = ()  # Those of `cursors` that the previous version has.
-    deferred_sites: dict[str, str] = field(default_factory=dict)
+    deferrals: dict[str, EgressGateError] = field(default_factory=dict)  # The cause, by site.
     unchecked_sites: list[str] = field(default_factory=list)
     shard_errors: list[str] = field(default_factory=list)  # Of the shards that did not list their sites.
+    unreachable_shards: set[str] = field(default_factory=set)  # Those, and any that then failed every read.
     located_enrolments: dict[int, Enrolment] = field(default_factory=dict)  # As the shards have them.
 
     @property
     def version(self) -> int:
         return len(self.history.versions) + 1
+
+    @property
+    def deferred_sites(self) -> dict[str, str]:
+        return {site: str(error) for site, error in self.deferrals.items()}
 
 
 class BuiltVersion(NamedTuple):
@@ -64,6 +70,7 @@ async def add_version(
     own_payload: VersionPayload | None = None
     own_report: MergeReport | None = None
     located_enrolments: Mapping[int, Enrolment] = {}
+    unreachable_shards: set[str] = set()
     last_conflict = "the version was not listed"
     async with session.limit_duration(f"adding the version {label!r}"):
         for _ in range(MAX_ATTEMPT_COUNT):
@@ -72,8 +79,15 @@ async def add_version(
                 break
             own_payload = None  # The files of a rejected attempt would add to the peak memory.
             attempt = await start_attempt(session, history)
-            own_payload, own_report = await build_version(attempt)
-            located_enrolments = attempt.located_enrolments
+            located_enrolments, unreachable_shards = attempt.located_enrolments, attempt.unreachable_shards
+            try:
+                own_payload, own_report = await build_version(attempt)
+            except DeferralError:
+                # The sites may be waiting for the space that an expiry would free.
+                await report_merged_heads(
+                    session, attempt.previous_sites, unreachable_shards, located_enrolments
+                )
+                raise
             if own_report is not None:
                 await client.store_merge_report(own_report)
             claims = list_claims(own_payload.sites, attempt.previous_sites)
@@ -101,8 +115,7 @@ async def add_version(
     if not is_same_request(logged, payload, report):
         raise ConflictError(f"version {logged.manifest.version} has the label {label!r} and other parameters")
     if is_merge:
-        deferred_sites = (report.deferred_sites if report else None) or ()
-        await report_merged_heads(session, payload, deferred_sites, located_enrolments)
+        await report_merged_heads(session, payload.sites, unreachable_shards, located_enrolments)
     return VersionResult(
         **asdict(summary),
         duplicate=payload is not own_payload,

@@ -5,6 +5,7 @@ from collections.abc import Collection, Iterable
 
 from msgspec.structs import replace
 
+from egressgate.aggregator.deferrals import check_deferrals
 from egressgate.aggregator.merge_source import (
     create_reads,
     read_new_releases,
@@ -35,13 +36,14 @@ from egressgate.ledger.site_removal import map_removals
 from egressgate.lineage.algorithms import ALGORITHMS, MERGE_ALGORITHM, PUBLISH_ALGORITHM
 from egressgate.lineage.manifest import Manifest, compute_staleness
 from egressgate.lineage.merge import compute_shares, resolve_recipe
-from egressgate.lineage.model_file import build_initial_model, build_published_model
+from egressgate.lineage.model_file import build_initial_model, build_published_model, drop_tensors
 from egressgate.lineage.model_ledger import LoggedVersion
 from egressgate.lineage.preview import MergePin, decode_pin, encode_preview, refuse_preview
 from egressgate.lineage.recipe import Recipe, validate_recipe
 from egressgate.lineage.version_builder import (
     MergeInput,
     MergeOutput,
+    ModelFullError,
     VersionHeader,
     build_merge,
     build_payload,
@@ -238,20 +240,30 @@ async def merge_preview(
 
 
 async def publish_model(
-    session: Session, label: str, model: bytes, parent_version: int, plan: Plan | None = None
+    session: Session,
+    label: str,
+    model: bytes | None,
+    parent_version: int,
+    plan: Plan | None = None,
+    *,
+    dropped_tensors: Collection[str] = (),
 ) -> VersionResult:
     """Add a version with weights that the vendor derived from `parent_version`, which must be the newest.
 
     It uses no release. With `plan`, a tensor of `model` may have the name of a vector sum or of one of
-    its tensors. The optimizer state is the parent's.
+    its tensors. The optimizer state is the parent's. The parent's `dropped_tensors` are removed first,
+    and then `model` may be None.
     """
-    refuse_preview(model)
+    if model is not None:
+        refuse_preview(model)
+    elif plan is not None or not dropped_tensors:
+        raise InputError("a publish needs a model file, unless it only drops tensors")
     async with session.limit_duration("reading the parent version"):
         history = await session.model_log_client.fetch_history()
-        parent = history.get_version(parent_version)
-        published_model = build_published_model(
-            plan, model, await session.model_log_client.fetch_model(parent)
-        )
+        files = await session.model_log_client.fetch_files(history.get_version(parent_version))
+    files = drop_tensors(files, dropped_tensors)
+    if model is not None:
+        files = files._replace(model=build_published_model(plan, model, files.model))
 
     async def build_version(attempt: VersionAttempt) -> BuiltVersion:
         if parent_version != attempt.version - 1:
@@ -261,12 +273,9 @@ async def publish_model(
             )
         recipe = Recipe(algorithm=PUBLISH_ALGORITHM)
         header = VersionHeader(attempt.version, label, "merge", parent_version, attempt.salt_seed, recipe)
-        files = ModelFiles(
-            published_model, bytes(await session.model_log_client.fetch_optimizer_state(parent))
-        )
         return BuiltVersion(build_payload(header, MergeInput(attempt.cursors, {}, {}), files))
 
-    expected = ("publish", parent_version, compute_digest(published_model))
+    expected = ("publish", parent_version, compute_digest(files.model))
     return await add_version(
         session,
         label,
@@ -324,21 +333,32 @@ async def _compute_bounded_merge(
     excluded_sites: tuple[str, ...],
     source: MergeInput,
 ) -> MergeOutput:
-    """Defer the sites whose exclusions do not fit the version's record, and record them in `attempt`."""
+    """Defer the sites that do not fit the model or the version's record, and record them in `attempt`.
+
+    Every read has ended, so only this function knows the final deferrals.
+    """
     releasing_sites = (attempt.enrolments[slot] for slot, site in source.sites.items() if site.release_count)
     removed_sites = select_removed_sites(session.model_log_client.history_chain, releasing_sites)
-    excluded_sites = tuple(sorted(removed_sites.union(excluded_sites)))
+    recorded_sites = tuple(sorted(removed_sites.union(excluded_sites)))
     # Omitting sites changes the medians, and so the other sites' exclusions. Each pass omits at least one.
     while True:
+        check_deferrals(attempt.deferrals, set(excluded_sites) - removed_sites, source)
         recorded_recipe = resolve_recipe(recipe, source.definitions, attempt.history.manifests)
-        output = await _compute_merge(session, attempt, label, recorded_recipe, excluded_sites, source)
-        slots = select_overflowing_slots(output.payload)
-        if not slots or not (source := source.omit_sites(slots)).definitions:
-            return output  # If it is too large, `check_usage_size` refuses it.
-        for slot in sorted(slots):
-            attempt.deferred_sites[attempt.enrolments[slot].site] = (
+        try:
+            output = await _compute_merge(session, attempt, label, recorded_recipe, recorded_sites, source)
+        except ModelFullError as error:
+            slots, reason = error.slots, str(error)
+            source = source.omit_sites(slots)
+        else:
+            slots = select_overflowing_slots(output.payload)
+            if not slots or not (source := source.omit_sites(slots)).definitions:
+                return output  # If it is too large, `check_usage_size` refuses it.
+            reason = (
                 "its excluded releases do not fit in this version's record; merge again under another label"
             )
+        attempt.deferrals.update(
+            (attempt.enrolments[slot].site, InputError(reason)) for slot in sorted(slots)
+        )
 
 
 async def _compute_merge(

@@ -141,15 +141,21 @@ def init_model(
 
 
 def publish_weights(
-    model_file: Annotated[Path, typer.Argument(metavar="FILE", help="A safetensors file.")],
     parent_version: Annotated[
         int, typer.Option("--parent", metavar="N", help="The newest version, from which the weights derive.")
     ],
     label: LabelOption,
     config: ConfigOption,
+    model_file: Annotated[
+        Path | None, typer.Argument(metavar="FILE", help="A safetensors file. Optional with --drop-tensor.")
+    ] = None,
     plan_file: Annotated[
         Path | None,
         typer.Option("--plan", metavar="FILE", help="Lets FILE use this plan's tensor or query names."),
+    ] = None,
+    dropped_tensors: Annotated[
+        list[str] | None,
+        typer.Option("--drop-tensor", metavar="NAME", help="Remove this tensor of the parent. Repeatable."),
     ] = None,
     timeout_seconds: OptionalTimeoutOption = None,
     is_json: JsonOption = False,
@@ -158,11 +164,16 @@ def publish_weights(
     from egressgate.aggregator.versions import publish_model
 
     plan = read_plan_file(plan_file, MAX_QUERY_COUNT) if plan_file else None
-    model = _read_model_file(model_file)
+    model = _read_model_file(model_file) if model_file else None
     result = run_operation(
-        config, lambda session: publish_model(session, label, model, parent_version, plan), timeout_seconds
+        config,
+        lambda session: publish_model(
+            session, label, model, parent_version, plan, dropped_tensors=dropped_tensors or ()
+        ),
+        timeout_seconds,
     )
-    _warn_removed_metadata(model)
+    if model is not None:
+        _warn_removed_metadata(model)
     _print_new_version(result, is_json)
     migrate_model_log(config, timeout_seconds or DEFAULT_TIMEOUT_SECONDS)
 

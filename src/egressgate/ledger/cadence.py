@@ -36,6 +36,11 @@ def compute_first_window(cadence: Cadence, window: datetime.date) -> datetime.da
     return window - datetime.timedelta(days=window.weekday()) if cadence == "week" else None
 
 
+def list_covered_days(first_window: datetime.date | None, window: datetime.date) -> list[datetime.date]:
+    """Return the days of a release. Only a weekly one has a `first_window`."""
+    return list_week_days(window) if first_window else [window]
+
+
 def list_week_days(day: datetime.date) -> list[datetime.date]:
     """Return Monday to Sunday of the week of `day`."""
     return [day + datetime.timedelta(days=index - day.weekday()) for index in range(WEEK_DAY_COUNT)]

@@ -14,13 +14,16 @@ class Algorithm(NamedTuple):
     screens_with_distinct_counts: bool = True  # So does its test for absurd vectors.
     checks_earlier_entries: bool = True  # For withdrawals and updates that earlier versions have read.
     reserves_offset_growth: bool = True  # When it decides whether a new tensor fits the model.
+    matches_overlaps: bool = True  # A weekly release repeats each of its days, and not only its Sunday.
+    excuses_deferrals: bool = True  # A merge that deferred a site does not count toward its staleness.
     has_plain_divisor_floor: bool = False
     counts_published_versions: bool = False  # Toward `max_staleness`.
     replacement_for_repeats: int | None = None  # The algorithm that a merge with a repeated window records.
 
 
-_ALGORITHM_3 = Algorithm(
-    "combined-pooling",
+_ALGORITHM_4 = Algorithm(matches_overlaps=False, excuses_deferrals=False)
+_ALGORITHM_3 = _ALGORITHM_4._replace(
+    estimator="combined-pooling",
     screens_with_distinct_counts=False,
     checks_earlier_entries=False,
     reserves_offset_growth=False,
@@ -32,7 +35,8 @@ ALGORITHMS = {
     ),
     2: _ALGORITHM_3._replace(drops_repeated_windows=False, replacement_for_repeats=3),
     3: _ALGORITHM_3,
-    4: Algorithm(),
+    4: _ALGORITHM_4,
+    5: Algorithm(),
 }
 MERGE_ALGORITHM = max(ALGORITHMS)  # The default.
 # Reserved for a version whose weights the vendor supplied. In format 1 it is a merge with empty ranges.

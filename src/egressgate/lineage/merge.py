@@ -22,7 +22,9 @@ from egressgate.lineage.model_file import convert_weights, decode_model, drain_t
 from egressgate.lineage.model_metadata import read_model_metadata
 from egressgate.lineage.optimizers import convert_to_direction, load_state
 from egressgate.lineage.recipe import Recipe
-from egressgate.lineage.release_table import NO_BASE_VERSION, Definition, Definitions, Mask, Selection
+from egressgate.lineage.release_table import Definition, Definitions, Mask, Selection
+from egressgate.lineage.releases import DeferralAllowance
+from egressgate.lineage.staleness import find_stale_rows
 from egressgate.lineage.version_payload import ModelFiles
 from egressgate.privacy.plan import VALUE_SIZE_BYTES, Query, normalize_label
 
@@ -57,10 +59,10 @@ def screen_updates(
     recipe: Recipe,
     staleness: Mapping[int, int],
     max_model_bytes: float | None = None,
+    allowances: Mapping[int, DeferralAllowance] | None = None,
 ) -> None:
     """Exclude the unusable vector sums. `staleness` has an item for each ancestor of the new version."""
     definitions: Definitions = dict(selection.definitions)
-    fresh_versions = [version for version, count in staleness.items() if count <= recipe.max_staleness]
     tensor_names = set(decode_model(parent_model))
     free_bytes = (max_model_bytes or MAX_MODEL_BYTES) - len(parent_model)
     if recipe.rules.reserves_offset_growth:
@@ -68,10 +70,10 @@ def screen_updates(
     counts = _select_inputs(definitions, recipe) if recipe.rules.screens_with_distinct_counts else definitions
     # New tensors are added for the most widely released definitions first, so one site cannot displace them.
     for definition in sorted(_select_updates(definitions), key=lambda item: (-len(item.slots), item.digest)):
-        is_stale = ~np.isin(definition.rows["base_version"], [NO_BASE_VERSION, *fresh_versions])
+        is_stale = find_stale_rows(definition, staleness, recipe.max_staleness, allowances or {})
         usable = selection.exclude_rows(definition, is_stale, "stale")
         if len(usable.rows) and definition.denominator is not None:
-            is_missing = _find_count_rows(usable, definitions) < 0
+            is_missing = _find_count_rows(usable, definitions, recipe) < 0
             usable = selection.exclude_rows(usable, is_missing, "missing-denominator")
         if not len(usable.rows):
             continue
@@ -125,7 +127,7 @@ def _compute_steps(
 
 
 def _aggregate_updates(definition: Definition, definitions: Definitions, recipe: Recipe) -> Floats:
-    sites = _sum_by_site(definition, _load_updates(definition, definitions))
+    sites = _sum_by_site(definition, _load_updates(definition, definitions, recipe))
     denominator = definition.denominator
     return _compute_mean(sites, recipe, _get_mean_norm(denominator) if denominator else math.inf)
 
@@ -134,7 +136,7 @@ def compute_shares(definitions: Definitions, recipe: Recipe) -> dict[str, dict[i
     """Return, by vector sum and slot, the shares of the noised counts and of the step before clipping."""
     shares, definitions = {}, _select_inputs(definitions, recipe)
     for definition in _select_updates(definitions):
-        sites = _sum_by_site(definition, _load_updates(definition, definitions))
+        sites = _sum_by_site(definition, _load_updates(definition, definitions, recipe))
         counts = np.maximum(sites.counts, 0.0)
         columns = [
             (values / (values.sum() or 1.0)).tolist()
@@ -147,9 +149,11 @@ def compute_shares(definitions: Definitions, recipe: Recipe) -> dict[str, dict[i
 def _find_absurd_rows(
     definition: Definition, definitions: Definitions, mean_bound: float, recipe: Recipe
 ) -> Mask:
-    releases = _load_updates(definition, definitions)
+    releases = _load_updates(definition, definitions, recipe)
     # The encodings may have rounded a vector up and its count down.
-    rounding_factors = definition.rounding_factors * _select_counts(definition, definitions).rounding_factors
+    rounding_factors = (
+        definition.rounding_factors * _select_counts(definition, definitions, recipe).rounding_factors
+    )
     norms = definition.values.compute_norms() / rounding_factors
     sites = _sum_by_site(definition, releases)
     return estimator.find_absurd_rows(releases, norms, sites, mean_bound, recipe.outlier_factor)
@@ -183,7 +187,13 @@ def _compute_mean(sites: Updates, recipe: Recipe, prior_norm: float) -> Floats:
 def _select_inputs(definitions: Definitions, recipe: Recipe) -> Definitions:
     if not recipe.rules.drops_repeated_windows:
         return definitions
-    return {digest: definition.drop_repeated_windows() for digest, definition in definitions.items()}
+    by_cadence = recipe.rules.matches_overlaps
+    inputs = {
+        digest: item.drop_repeated_windows(by_cadence=by_cadence) for digest, item in definitions.items()
+    }
+    # A count keeps its days, because a daily update of another definition may need them.
+    updates = _select_updates(inputs) if by_cadence else ()
+    return inputs | {item.digest: item.drop_covered_days() for item in updates}
 
 
 def _select_updates(definitions: Definitions) -> list[Definition]:
@@ -194,24 +204,25 @@ def _get_denominator_digest(definition: Definition) -> str:
     return definition.plan.definition_digests[definition.query.denominator or ""]
 
 
-def _find_count_rows(definition: Definition, definitions: Definitions) -> NDArray[np.intp]:
+def _find_count_rows(definition: Definition, definitions: Definitions, recipe: Recipe) -> NDArray[np.intp]:
     """Return the row of each release's denominator, which has the same slot and window, or -1."""
     if (counts := definitions.get(_get_denominator_digest(definition))) is None:
         return np.full(len(definition.rows), -1)
-    return counts.find_last_rows(definition.compute_window_keys())
+    by_cadence = recipe.rules.matches_overlaps
+    return counts.find_last_rows(definition.compute_window_keys(by_cadence=by_cadence), by_cadence=by_cadence)
 
 
-def _load_updates(definition: Definition, definitions: Definitions) -> Updates:
+def _load_updates(definition: Definition, definitions: Definitions, recipe: Recipe) -> Updates:
     vectors, variances = definition.values, definition.compute_variances()
     if definition.denominator is None:  # Each release counts as exactly 1.
         return Updates(vectors, variances, np.ones_like(variances), np.zeros_like(variances))
-    counts = _select_counts(definition, definitions)
+    counts = _select_counts(definition, definitions, recipe)
     return Updates(vectors, variances, counts.values[:, :1][:, 0], counts.compute_variances())
 
 
-def _select_counts(definition: Definition, definitions: Definitions) -> Definition:
+def _select_counts(definition: Definition, definitions: Definitions, recipe: Recipe) -> Definition:
     counts = definitions[_get_denominator_digest(definition)]
-    return counts.select_rows(_find_count_rows(definition, definitions))
+    return counts.select_rows(_find_count_rows(definition, definitions, recipe))
 
 
 def _sum_by_site(definition: Definition, releases: Updates) -> Updates:

@@ -2,7 +2,7 @@
 
 import io
 import math
-from collections.abc import Mapping
+from collections.abc import Collection, Mapping
 from typing import Any
 
 import msgspec
@@ -12,6 +12,7 @@ from numpy.typing import NDArray
 from safetensors import SafetensorError, TensorSpec, deserialize, serialize
 
 from egressgate.errors import InputError, NotFoundError
+from egressgate.ledger.log_state import compute_payload_digest
 from egressgate.limits import MAX_MODEL_BYTES
 from egressgate.lineage.estimator import Floats
 from egressgate.lineage.model_metadata import (
@@ -157,6 +158,29 @@ def build_published_model(plan: Plan | None, model: bytes, parent_model: bytes) 
     if not (tensors := decode_model(model)):
         raise InputError("the model has no tensor")
     return _complete_model(plan, tensors, parent_model)
+
+
+def drop_tensors(files: ModelFiles, names: Collection[str]) -> ModelFiles:
+    """Return `files` without the tensors `names`, their optimizer state and their queries' metadata."""
+    if not names:
+        return files
+    tensors, metadata = decode_model(files.model), read_model_metadata(files.model)
+    for name in sorted(set(names)):
+        if tensors.pop(name, None) is None:
+            raise InputError(
+                f"the parent has no tensor {name[:80]!r}; a query's tensor is named by its definition digest"
+            )
+    state = decode_model(files.optimizer_state) if files.optimizer_state else {}
+    state = {key: tensor for key, tensor in state.items() if key.partition("/")[0] not in names}
+    encoded_state = drain_tensors(state) if state else b""
+    metadata = replace(
+        metadata,
+        optimizer_state_sha256=compute_payload_digest(encoded_state),
+        queries={
+            name: each for name, each in metadata.queries.items() if each.definition_sha256 not in names
+        },
+    )
+    return ModelFiles(drain_tensors(tensors, metadata.encode_header()), encoded_state)
 
 
 def _complete_model(plan: Plan | None, given: Tensors, parent_model: bytes) -> bytes:

@@ -3,7 +3,7 @@
 import datetime
 import io
 from collections import defaultdict
-from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field, replace
 from typing import Any
 
@@ -11,7 +11,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from egressgate.errors import VerificationError
-from egressgate.ledger.cadence import compute_first_window
+from egressgate.ledger.cadence import WEEK_DAY_COUNT, compute_first_window
 from egressgate.lineage.matrices import PayloadMatrix
 from egressgate.lineage.releases import DecodedRelease, SiteReleases
 from egressgate.lineage.spool import Floats, Integers, Spool
@@ -22,6 +22,7 @@ from egressgate.privacy.plan import Plan, Query
 from egressgate.tlog.encoding import HASH_SIZE_BYTES
 
 NO_BASE_VERSION = -1
+_WEEKLY_KEY_BIT = 31  # In a window key, between the ordinal and the slot.
 # Each of a block's 256 values is rounded by at most 1/127 or 1/32,767 of the largest, so its norm grows by at
 # most 16 times that fraction.
 _ROUNDING_FACTORS: dict[Encoding, float] = {"int8": 1 + 16 / 127, "int16": 1 + 16 / 32_767, "int64": 1.0}
@@ -40,6 +41,8 @@ ROW_TYPE = np.dtype(
 
 Rows = NDArray[np.void]  # Of `ROW_TYPE`.
 Mask = NDArray[np.bool_]
+# Of a release's slot, generation and index, `first_window`, window and query name.
+ReleasePredicate = Callable[[int, tuple[int, int], datetime.date | None, datetime.date, str], bool]
 RowGroups = dict[tuple[str, str, int], list[Rows]]  # By plan digest, query name and payload size in bytes.
 
 
@@ -89,9 +92,13 @@ class Definition:
         factors = np.array([_ROUNDING_FACTORS[query.payload_encoding] for _, query in self.sources])
         return factors.take(self.rows["source"])
 
+    @property
+    def is_weekly(self) -> Mask:
+        return np.array([query.cadence == "week" for _, query in self.sources]).take(self.rows["source"])
+
     def split_by_cadence(self) -> list["Definition"]:
         """Return the daily releases and then the weekly ones, without an empty part."""
-        is_weekly = np.array([query.cadence == "week" for _, query in self.sources])[self.rows["source"]]
+        is_weekly = self.is_weekly
         if is_weekly.all() or not is_weekly.any():
             return [self]
         return [self.select_rows(~is_weekly), self.select_rows(is_weekly)]
@@ -111,26 +118,38 @@ class Definition:
     def select_rows(self, selector: NDArray[Any]) -> "Definition":
         return replace(self, rows=self.rows[selector])
 
-    def compute_window_keys(self) -> Integers:
-        """Return one integer for each release's slot and window."""
+    def compute_window_keys(self, *, by_cadence: bool = False) -> Integers:
+        """Return one integer for each release's slot and window, and with `by_cadence` for its cadence."""
         keys: Integers = self.rows["slot"].astype(np.int64) << 32 | self.rows["window"]
-        return keys
+        return keys | self.is_weekly.astype(np.int64) << _WEEKLY_KEY_BIT if by_cadence else keys
 
-    def drop_repeated_windows(self) -> "Definition":
+    def compute_day_keys(self) -> Integers:
+        """Return a row of window keys for each release: a week's seven days, or one day seven times."""
+        return self.compute_window_keys()[:, None] - np.outer(self.is_weekly, np.arange(WEEK_DAY_COUNT))
+
+    def drop_covered_days(self) -> "Definition":
+        """Omit each daily release that a weekly one of the same slot covers."""
+        if len(parts := self.split_by_cadence()) == 1:
+            return self
+        return self.select_rows(
+            self.is_weekly | ~np.isin(self.compute_window_keys(), parts[1].compute_day_keys())
+        )
+
+    def drop_repeated_windows(self, *, by_cadence: bool = False) -> "Definition":
         """Keep one release for each slot and window: the first with the least noise.
 
         A renamed query, or two that differ only in name, release the same rows more than once.
         """
-        keys = self.compute_window_keys()
+        keys = self.compute_window_keys(by_cadence=by_cadence)
         if (keys[1:] > keys[:-1]).all():
             return self
         order = np.lexsort((self.rows["grid_sigma"], keys))
         indexes = order[np.unique(keys[order], return_index=True)[1]]
         return self if len(indexes) == len(keys) else self.select_rows(np.sort(indexes))
 
-    def find_last_rows(self, window_keys: Integers) -> NDArray[np.intp]:
+    def find_last_rows(self, window_keys: Integers, *, by_cadence: bool = False) -> NDArray[np.intp]:
         """Return the last row that has each of `window_keys`, or -1 if none has it."""
-        own_keys = self.compute_window_keys()
+        own_keys = self.compute_window_keys(by_cadence=by_cadence)
         order = np.argsort(own_keys, kind="stable")
         rows = order[np.searchsorted(own_keys[order], window_keys, "right") - 1]
         return np.where(own_keys[rows] == window_keys, rows, -1)
@@ -154,20 +173,23 @@ class Definition:
 
     def find_withdrawn(self, withdrawals: Mapping[int, Collection[LoggedWithdrawal]]) -> Mask:
         """Return which releases one of `withdrawals` covers. Those are by slot."""
-        is_withdrawn, slots = np.zeros(len(self.rows), np.bool_), self.rows["slot"]
-        indexes = np.flatnonzero(np.isin(slots, list(withdrawals)))
-        columns = self.rows[indexes][["slot", "generation", "window", "index", "source"]].tolist()
-        is_withdrawn[indexes] = [
-            any(
-                item.covers_release(
-                    (generation, index), compute_first_window(query.cadence, window), window, query.name
-                )
-                for item in withdrawals[slot]
+        return self.find_matches(
+            withdrawals,
+            lambda slot, *release: any(item.covers_release(*release) for item in withdrawals[slot]),
+        )
+
+    def find_matches(self, slots: Collection[int], is_match: ReleasePredicate) -> Mask:
+        """Return which releases have one of `slots`, and satisfy `is_match`."""
+        is_matched = np.isin(self.rows["slot"], list(slots))
+        columns = self.rows[is_matched][["slot", "generation", "window", "index", "source"]].tolist()
+        is_matched[np.flatnonzero(is_matched)] = [
+            is_match(
+                slot, (generation, index), compute_first_window(query.cadence, window), window, query.name
             )
             for slot, generation, day, index, source in columns
             for window, query in [(datetime.date.fromordinal(day), self.sources[source][1])]
         ]
-        return is_withdrawn
+        return is_matched
 
 
 Definitions = Mapping[str, Definition]  # By digest. Each has at least one release.

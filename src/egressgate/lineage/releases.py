@@ -46,10 +46,19 @@ _DIGEST_PATTERN = re.compile("[0-9a-f]{64}")
 _decode_release = msgspec.json.Decoder(DecodedRelease).decode
 
 
+class DeferralAllowance(NamedTuple):
+    """By how much one site's updates may exceed `max_staleness`, because the last merges deferred it."""
+
+    merge_count: int = 0
+    # The generations and indexes of the updates to which it does not apply. Only a recomputation has any.
+    stale_positions: frozenset[tuple[int, int]] = frozenset()
+
+
 class EarlierUpdate(NamedTuple):
     generation: int
     log_index: int
     definition_sha256: str
+    first_window: datetime.date | None
     window: datetime.date
 
 
@@ -61,14 +70,13 @@ class SiteReleases:
     release_count: int = 0
     size_bytes: int = 0  # Of the entries and payloads.
     withdrawals: list[LoggedWithdrawal] = field(default_factory=list)
-    base_versions: frozenset[int] = frozenset()  # Of the vector sums.
     lost_positions: set[tuple[int, int]] = field(default_factory=set)  # Generations and indexes of releases.
     erased_positions: frozenset[tuple[int, int]] = frozenset()  # Erased, past retention or expired.
     # Before the ranges: a successor's withdrawals, if the ranges have releases of its predecessor.
     earlier_withdrawals: list[LoggedWithdrawal] = field(default_factory=list)
     # Before the ranges: the withdrawals since the first Monday of each generation's weekly releases.
     week_withdrawals: list[LoggedWithdrawal] = field(default_factory=list)
-    # Before the ranges: the vector sums whose definition and window the ranges repeat.
+    # Before the ranges: the vector sums of whose definition and days the ranges repeat any.
     earlier_updates: list[EarlierUpdate] = field(default_factory=list)
 
 

@@ -3,13 +3,14 @@
 import math
 from collections import defaultdict
 from collections.abc import Collection, Iterable, Mapping, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 import msgspec
 import numpy as np
 from msgspec.structs import replace
 
 from egressgate.errors import InputError
+from egressgate.ledger.cadence import list_covered_days
 from egressgate.ledger.canonical import compute_digest, encode_canonical
 from egressgate.limits import MAX_MODEL_BYTES
 from egressgate.lineage.manifest import Manifest, VersionKind
@@ -19,13 +20,21 @@ from egressgate.lineage.model_ledger import UsageTree
 from egressgate.lineage.model_metadata import read_header_metadata
 from egressgate.lineage.recipe import Recipe
 from egressgate.lineage.release_table import Definitions, Rows, Selection, sort_definitions
-from egressgate.lineage.releases import SiteReleases
+from egressgate.lineage.releases import DeferralAllowance, SiteReleases
 from egressgate.lineage.statistics import Statistic, compute_version_statistics
 from egressgate.lineage.usage import Exclusion, ExclusionReason, UsageRange
 from egressgate.lineage.version_payload import ModelFiles, SiteUsage, VersionPayload
 
 _MODEL_FULL_BYTES = 32 * 2**20  # The limit of the logged versions that have the exclusion "model-full".
 _EMPTY_STATISTICS_SHA256 = compute_digest(b"")
+
+
+class ModelFullError(InputError):
+    """The new tensor that the sites of `slots` need does not fit."""
+
+    def __init__(self, message: str, slots: Collection[int] = ()) -> None:
+        super().__init__(message)
+        self.slots = slots
 
 
 @dataclass(frozen=True, slots=True)
@@ -44,6 +53,7 @@ class MergeInput:
     cursors: Sequence[SiteUsage]  # For every site, by slot: its usage in the previous version.
     sites: Mapping[int, SiteReleases]  # By slot. Any other site gets empty ranges.
     definitions: Definitions  # The releases of `sites`.
+    allowances: Mapping[int, DeferralAllowance] = field(default_factory=dict)  # By slot.
 
     def omit_sites(self, slots: Collection[int]) -> "MergeInput":
         """Return the input that results if `slots` are not read."""
@@ -55,6 +65,7 @@ class MergeInput:
             self.cursors,
             {slot: site for slot, site in self.sites.items() if slot not in slots},
             sort_definitions(definition for definition in remainders if len(definition.rows)),
+            self.allowances,
         )
 
 
@@ -91,18 +102,18 @@ def build_merge(
             remainder, np.isin(remainder.rows["slot"], excluded_slots), "excluded-site"
         )
         selection.exclude_rows(remainder, remainder.find_lost(source.sites), "payload-lost")
-    _apply_earlier_entries(selection, source.sites)
+    _apply_earlier_entries(selection, source.sites, recipe)
     erased = {slot: site.erased_positions for slot, site in source.sites.items() if site.erased_positions}
     for definition in list(selection.definitions.values()) if erased else ():
         selection.exclude_rows(definition, definition.find_positions(erased), "erased")
 
     # 2. The recipe's exclusions.
     if logged_reasons is None:
-        screen_updates(selection, parent.model, recipe, staleness)
+        screen_updates(selection, parent.model, recipe, staleness, None, source.allowances)
         _refuse_full_model(selection, source)
     else:
         max_model_bytes = _MODEL_FULL_BYTES if "model-full" in logged_reasons else math.inf
-        screen_updates(selection, parent.model, recipe, staleness, max_model_bytes)
+        screen_updates(selection, parent.model, recipe, staleness, max_model_bytes, source.allowances)
 
     # 3. The model and the statistics, from the remaining releases alone.
     definitions = sort_definitions(selection.definitions.values())
@@ -114,38 +125,42 @@ def build_merge(
 
 
 def _refuse_full_model(selection: Selection, source: MergeInput) -> None:
-    slots = {
-        slot
-        for rows, reason in selection.exclusions
-        if reason == "model-full"
-        for slot in rows["slot"].tolist()
-    }
-    if sites := [cursor.site for cursor in source.cursors if cursor.slot in slots]:
-        names = ", ".join(sites[:5]) + (f" and {len(sites) - 5} more sites" if len(sites) > 5 else "")
-        raise InputError(
-            f"the updates of {names} need a new tensor, which would take the model past its limit of "
-            f"{MAX_MODEL_BYTES:,} bytes. No release was used. Run `model init` with only the tensors that "
-            "are still needed, or discard those sites' releases with --exclude-site"
-        )
+    """Name one definition's sites, because omitting them can make room for the other definitions.
+
+    It is the one with the fewest sites, and then with the most bytes.
+    """
+    groups = [set(rows["slot"].tolist()) for rows, reason in selection.exclusions if reason == "model-full"]
+    if not groups:
+        return
+    slots = min(groups, key=lambda group: (len(group), -sum(source.sites[each].size_bytes for each in group)))
+    sites = [cursor.site for cursor in source.cursors if cursor.slot in slots]
+    names = ", ".join(sites[:5]) + (f" and {len(sites) - 5} more sites" if len(sites) > 5 else "")
+    raise ModelFullError(
+        f"the updates of {names} need a new tensor, which would take the model past its limit of "
+        f"{MAX_MODEL_BYTES:,} bytes. Remove tensors that are no longer needed with "
+        "`model publish --drop-tensor`, or discard those sites' releases with --exclude-site",
+        slots,
+    )
 
 
-def _apply_earlier_entries(selection: Selection, sites: Mapping[int, SiteReleases]) -> None:
+def _apply_earlier_entries(selection: Selection, sites: Mapping[int, SiteReleases], recipe: Recipe) -> None:
     """Exclude the releases that were withdrawn, and the updates that were used, before the ranges.
 
     Released auditors reject a new reason, and "withdrawn" for a withdrawal outside the ranges.
     """
     withdrawals = {slot: site.earlier_withdrawals for slot, site in sites.items() if site.earlier_withdrawals}
-    used_keys = defaultdict(list)  # Like `Definition.compute_window_keys`, by definition.
+    matches_overlaps = recipe.rules.matches_overlaps
+    used_keys = defaultdict[str, list[int]](list)  # Like `Definition.compute_window_keys`, by definition.
     for slot, site in sites.items():
         for update in site.earlier_updates:
-            used_keys[update.definition_sha256].append(slot << 32 | update.window.toordinal())
+            days = list_covered_days(update.first_window if matches_overlaps else None, update.window)
+            used_keys[update.definition_sha256] += [slot << 32 | day.toordinal() for day in days]
     for digest, definition in list(selection.definitions.items()) if withdrawals or used_keys else ():
         remainder = selection.exclude_rows(
             definition, definition.find_withdrawn(withdrawals), "excluded-site"
         )
-        selection.exclude_rows(
-            remainder, np.isin(remainder.compute_window_keys(), used_keys[digest]), "stale"
-        )
+        keys = remainder.compute_day_keys() if matches_overlaps else remainder.compute_window_keys()[:, None]
+        selection.exclude_rows(remainder, np.isin(keys, used_keys[digest]).sum(axis=1) > 0, "stale")
 
 
 def build_payload(

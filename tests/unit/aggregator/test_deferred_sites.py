@@ -24,7 +24,7 @@ from egressgate.aggregator.versions import merge_preview, merge_releases, previe
 from egressgate.aggregator.witness_reader import WitnessReader
 from egressgate.api.proposals import READ_PROPOSAL_PAGE, ProposalPage
 from egressgate.api.vendor import READ_INVENTORY, READ_RANGES
-from egressgate.errors import ConflictError, InputError, NotFoundError, UnavailableError
+from egressgate.errors import ConflictError, NotFoundError, UnavailableError
 from egressgate.ledger.commands import Withdraw
 from egressgate.ledger.roster import Mirror, TreeHead, Witness
 from egressgate.ledger.service_proposal import ServiceProposal
@@ -299,10 +299,13 @@ async def test_input_limit_defers_no_update_until_it_is_stale(vendor: SimulatedV
         await vendor.deliver_log(site)
     site_size_bytes = sum(len(leaf.entry) + len(leaf.payload) for leaf in vendor.sites[0].leaves)
     recipe = Recipe(max_staleness=0)
-    with pytest.raises(InputError, match=r"site-0002 .* raise max_staleness"):
-        await merge_releases(vendor.session, "first", recipe, (), site_size_bytes)
-    result = await merge_releases(vendor.session, "first", recipe, (), 2 * site_size_bytes)
-    assert (result.release_count, list(result.deferred_sites)) == (4, ["site-0000"])
+    for index in range(3):
+        result = await merge_releases(vendor.session, f"part-{index}", recipe, (), site_size_bytes)
+        assert (result.release_count, result.exclusion_counts) == (2, {})
+        if index == 0:  # The sites that have waited longer precede it.
+            append_update(vendor.sites[0], 1)
+            await vendor.deliver_log(vendor.sites[0])
+    assert list(result.deferred_sites) == ["site-0000"]
 
 
 @simulate_vendor()

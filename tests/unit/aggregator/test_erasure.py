@@ -7,12 +7,14 @@ import pytest
 from egressgate.aggregator.inspection import describe_version, recompute_version
 from egressgate.aggregator.statistics_export import export_statistics
 from egressgate.aggregator.versions import merge_preview, merge_releases, preview_merge
+from egressgate.api.vendor import READ_RANGES, READ_SITE_LOGS
 from egressgate.errors import NotFoundError, RefusedError
 from egressgate.ledger.commands import Erase, SetRetention
 from egressgate.ledger.log_state import Leaf
 from egressgate.ledger.period import SECONDS_PER_DAY
+from egressgate.transport.interfaces import Request
 from tests.support.site_log import START_DATE
-from tests.unit.aggregator.vendor import SimulatedVendor, append_update, simulate_vendor
+from tests.unit.aggregator.vendor import SimulatedVendor, append_update, intercept_requests, simulate_vendor
 
 
 @simulate_vendor()
@@ -73,3 +75,20 @@ async def test_merge_during_a_refill_excludes_payloads_that_the_gate_omitted(ven
     result = await merge_releases(vendor.session, "first")
     assert result.exclusion_counts == {"erased": 2}
     assert (await recompute_version(vendor.session)).summary.model_sha256 == result.model_sha256
+
+
+@simulate_vendor(site_count=1)
+async def test_pinned_merge_refuses_a_retention_that_arrives_during_its_reads(
+    vendor: SimulatedVendor,
+) -> None:
+    async def deliver_retention(request: Request) -> None:
+        if request.path == READ_SITE_LOGS.path and READ_RANGES.path in paths:
+            await vendor.deliver_log(site)
+        paths.add(request.path)
+
+    (site,), paths = vendor.sites, set()
+    await vendor.deliver_updates(6)
+    _, pin = await preview_merge(vendor.session, "first")
+    site.activate_format().append_command(SetRetention(days=5))
+    with pytest.raises(RefusedError, match="payloads of site-0000"):
+        await merge_preview(intercept_requests(vendor.session, deliver_retention), "first", pin)

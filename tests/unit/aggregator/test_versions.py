@@ -278,9 +278,11 @@ async def test_site_that_enrols_later_proves_that_earlier_versions_used_nothing(
     await vendor.deliver_updates()
     await merge_releases(vendor.session, "second")
     del vendor.enrolments[1]
+    append_update(vendor.sites[0], 1)
+    await vendor.deliver_log(vendor.sites[0])
     assert list((await merge_releases(vendor.session, "third")).deferred_sites) == ["site-0001"]
-    for site in vendor.sites:
-        assert await read_bounds(vendor, site) == [[], [(0, 6)], [(6, 6)]]
+    for site, end in zip(vendor.sites, (8, 6, 6), strict=True):
+        assert await read_bounds(vendor, site) == [[], [(0, 6)], [(6, end)]]
 
 
 @simulate_vendor()

@@ -32,7 +32,7 @@ def append_two_weeks(log: SiteLogBuilder) -> list[Exclusion]:
 
 
 @ANY_CURSOR
-@pytest.mark.parametrize("algorithm", [3, 4])
+@pytest.mark.parametrize("algorithm", [3, 4, 5])
 def test_merge_excludes_only_the_week_of_the_withdrawal(has_midweek_merge: bool, algorithm: int) -> None:
     async def merge_weeks(vendor: SimulatedVendor) -> None:
         (site,) = vendor.sites

@@ -199,7 +199,8 @@ def test_sums_equal_a_sequential_loop_bit_for_bit(row_count, width, seed):
 
 
 @pytest.mark.parametrize(
-    ("algorithm", "model_digest"), [(1, "630e1025dede41a2"), (2, "b9b8afec0269c361"), (4, "beb5436447afea7f")]
+    ("algorithm", "model_digest"),
+    [(1, "630e1025dede41a2"), (2, "b9b8afec0269c361"), (4, "beb5436447afea7f"), (5, "beb5436447afea7f")],
 )
 def test_algorithm_has_not_changed(algorithm: int, model_digest: str) -> None:
     """Stored versions must stay recomputable, so a change of these digests needs a new algorithm number."""

@@ -10,6 +10,7 @@ from msgspec.structs import replace
 from egressgate.aggregator.versions import merge_releases
 from egressgate.api import shard
 from egressgate.api.erasure import READ_ERASURE
+from egressgate.errors import UnavailableError
 from egressgate.ledger.commands import Erase
 from egressgate.ledger.erasure import ErasureStatement
 from egressgate.ledger.statement import parse_statement
@@ -18,7 +19,12 @@ from tests.simulation.runtime.disk import EMPTY_BACKUP
 from tests.simulation.shard.erasure_schedule import has_bytes
 from tests.unit.aggregator.test_deferred_sites import configure_shards, move_site
 from tests.unit.aggregator.vendor import simulate_vendor
-from tests.unit.shard.test_payload_files import deliver_wide_night, get_payload, upload_file
+from tests.unit.shard.test_payload_files import (
+    append_wide_night,
+    deliver_wide_night,
+    get_payload,
+    upload_file,
+)
 from tests.unit.shard.test_quota import restart_shard
 
 
@@ -127,3 +133,24 @@ def test_payload_that_is_merged_after_a_move_expires(shard_index):
     settings = functools.partial(ShardSettings, payload_retention_days=0)
     with mock.patch("tests.unit.aggregator.vendor.ShardSettings", settings):
         run_scenario()
+
+
+@pytest.mark.parametrize("has_version", [True, False])
+def test_shard_whose_sites_are_all_deferred_expires_their_merged_payloads(has_version):
+    @simulate_vendor(site_count=1)
+    async def run_scenario(vendor):
+        site = vendor.sites[0]
+        payload = get_payload(site, await deliver_wide_night(vendor, 5))[1]
+        if not has_version:  # Only the merge that adds none can then report the heads.
+            await merge_releases(vendor.session, "first")
+        await restart_with_retention(vendor, 3)
+        append_wide_night(site, 4)
+        await vendor.deliver_log(site)
+        if has_version:
+            assert list((await merge_releases(vendor.session, "first")).deferred_sites) == ["site-0000"]
+        else:
+            with pytest.raises(UnavailableError, match="no release is ready"):
+                await merge_releases(vendor.session, "second")
+        assert await count_holders(vendor, [payload]) == [0]
+
+    run_scenario()
