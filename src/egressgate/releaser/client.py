@@ -146,6 +146,9 @@ class ReleaseClient:
         """Make the gate refuse this connection's further queries for any window that has a release."""
         self._versions.requires_new_window = True
 
+    def create_attempt_id(self) -> bytes:
+        return self._random.randbytes(16)
+
     async def fetch_plan(self, timeout_seconds: float = DEFAULT_TIMEOUT_SECONDS) -> bytes:
         """Return the approved plan in its canonical encoding. Raises RefusedError if there is none."""
         reply = await self._get_gate().call_and_report_serials(GET_PLAN, Empty(), timeout_seconds)
@@ -183,7 +186,7 @@ class ReleaseClient:
         """Return the time of a release that `ledger` has for `window`; until it is logged, a later time."""
         name = next(name for name in ledger.query_bits if ledger.is_released(window, name))
         (outcome,) = await self._fetch_originals(
-            ledger, window, [name], self._random.randbytes(16), timeout_seconds
+            ledger, window, [name], self.create_attempt_id(), timeout_seconds
         )
         return ledger.time if outcome.entry is None else SiteLedger.decode_entry(outcome.entry).time
 
@@ -306,7 +309,7 @@ class ReleaseClient:
             if not released_names.issuperset(names):
                 raise
             warning = f"these are the original releases, and the files are now refused: {error}"
-        totals, attempt_id = dict.fromkeys(names, b""), self._random.randbytes(16)
+        totals, attempt_id = dict.fromkeys(names, b""), self.create_attempt_id()
         request = _build_request(encoded_plan, totals, window, base_version, wait_for, attempt_id)
         deadline = asyncio.get_running_loop().time() + timeout_seconds
         report = await self._submit_request(request, encoded_plan, deadline)
@@ -324,7 +327,7 @@ class ReleaseClient:
     ) -> ReleaseReport:
         loop = asyncio.get_running_loop()
         base_version = files.choose_base_version(base_version)
-        attempt_id = self._random.randbytes(16)
+        attempt_id = self.create_attempt_id()
         deadline = loop.time() + timeout_seconds
         for _ in range(_MAX_PLAN_ATTEMPT_COUNT):
             encoded_plan = await self.fetch_plan(deadline - loop.time())
@@ -349,7 +352,9 @@ class ReleaseClient:
             )
             remaining_seconds = deadline - loop.time()
             totals = await calls.close_if_cancelled(
-                compute_totals_in_thread(due_plan, files, planned_names, options=self._read_options)
+                compute_totals_in_thread(
+                    due_plan, files, planned_names, options=self._read_options, approved_plan=encoded_plan
+                )
             )
             request = _build_request(
                 encoded_plan, {**totals.payloads, **dropped}, window, base_version, wait_for, attempt_id
@@ -401,14 +406,16 @@ class ReleaseClient:
         base_version: int | None = None,
         wait_for: WaitFor = "delivered",
         timeout_seconds: float = DEFAULT_TIMEOUT_SECONDS,
+        attempt_id: bytes | None = None,
     ) -> ReleaseReport:
         """Release `Totals.payloads` that were computed for `encoded_plan`.
 
         The gate trusts that they are clipped. Raises ConflictError if the plan is no longer the approved one.
+        A release that a request with another `attempt_id` made is a duplicate.
         """
         deadline = asyncio.get_running_loop().time() + timeout_seconds
         request = _build_request(
-            encoded_plan, payloads, window, base_version, wait_for, self._random.randbytes(16)
+            encoded_plan, payloads, window, base_version, wait_for, attempt_id or self.create_attempt_id()
         )
         return await self._submit_request(request, encoded_plan, deadline)
 
@@ -436,7 +443,9 @@ class ReleaseClient:
         query_names, totals = tuple(query_names), Totals({}, Diagnostics(0, 0, 0, {}))
         if (due_plan := encode_due_plan(encoded_plan, window, query_names)) is not None:
             totals = await calls.close_if_cancelled(
-                compute_totals_in_thread(due_plan, files, query_names, options=self._read_options)
+                compute_totals_in_thread(
+                    due_plan, files, query_names, options=self._read_options, approved_plan=encoded_plan
+                )
             )
         queries = map(decode_plan(encoded_plan).get_query, totals.payloads)
         refusals = await self.fetch_withdrawn_queries(window, totals.payloads, timeout_seconds)

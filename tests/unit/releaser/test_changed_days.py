@@ -836,3 +836,89 @@ def test_second_link_to_a_manually_released_file_is_not_a_late_file(
     for link in links:
         getattr(link, link_method)(target)
     run_scenario(scenario)
+
+
+@pytest.mark.parametrize("offset_seconds", [-6, -3])
+@pytest.mark.parametrize("is_sealed", [False, True])
+def test_file_that_the_manifest_lacks_does_not_move_the_send_time(
+    tmp_path: Path, submissions: list[tuple[int, int | None]], offset_seconds: int, is_sealed: bool
+) -> None:
+    async def scenario(site: ClientSite) -> None:
+        async with run_default_scheduler(site, tmp_path) as scheduler:
+            await sleep_until_offset(site, offset_seconds)
+            CHANGES["added"](day_directory)
+            assert await list_released_ages(site, 0) == [1]
+            await list_released_ages(site, 1)
+        assert (len(scheduler.metrics.changed_windows), scheduler.metrics.error_count) == (1, 0)
+
+    day_directory = publish_day(tmp_path, 1).directory
+    if is_sealed:
+        seal_outcomes(day_directory)
+    run_scenario(scenario)
+    assert submissions == [(2, None)]
+
+
+@pytest.mark.parametrize("is_restarted", [False, True])
+@pytest.mark.parametrize("committer", ["delayed_request", "second_attempt"])
+def test_day_is_compared_with_the_reading_that_the_gate_committed(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, committer: str, is_restarted: bool
+) -> None:
+    async def submit_without_reply(client: ReleaseClient, *arguments: Any, **options: Any) -> Any:
+        requests.append(lambda client: submit_totals(client, *arguments, **options))
+        raise UnavailableError("the request is delayed")
+
+    async def scenario(site: ClientSite) -> None:
+        async with contextlib.AsyncExitStack() as stack:
+            start_scheduler = partial(run_scheduler, site, tmp_path, sent_days_file=tmp_path / "sent.json")
+            scheduler = await stack.enter_async_context(start_scheduler())
+            assert await list_released_ages(site, 0) == []
+            CHANGES["added"](day_directory)
+            if is_restarted:
+                await stack.aclose()
+                scheduler = await stack.enter_async_context(start_scheduler())
+            assert await list_released_ages(site, 1) == []
+            await requests[committer == "second_attempt"](site.create_client())
+            assert await list_released_ages(site, 3) == [1]
+        assert bool(scheduler.metrics.changed_windows) == (committer == "delayed_request")
+
+    async def scenario_with_late_request(site: ClientSite) -> None:
+        async with run_scheduler(site, tmp_path) as scheduler:
+            await list_released_ages(site, 0)
+            CHANGES["replaced"](day_directory)
+            await sleep_until_offset(site, INTERVAL_SECONDS - 5)
+            await requests[-1](site.create_client())
+            assert await list_released_ages(site, 3) == [1]
+        assert scheduler.metrics.changed_windows
+
+    requests: list[Callable[[ReleaseClient], Any]] = []
+    submit_totals = ReleaseClient.submit_totals
+    monkeypatch.setattr(ReleaseClient, "submit_totals", submit_without_reply)
+    day_directory = publish_unlisted_day(tmp_path)
+    run_scenario(scenario)
+    run_scenario(scenario_with_late_request)
+
+
+def test_late_file_of_a_day_beyond_catch_up_days_is_reported_for_that_many_days(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    async def scenario(site: ClientSite) -> None:
+        async with run_scheduler(site, tmp_path) as scheduler:
+            assert await list_released_ages(site, 0) == [1]
+            for day_count, is_changed, expected_count in (
+                (8, False, 0),
+                (8, True, 1),
+                (11, False, 1),
+                (13, False, 0),
+            ):
+                offset_seconds[0] = day_count * 86_400
+                if is_changed:
+                    CHANGES["added"](day_directory)
+                await asyncio.sleep(3 * INTERVAL_SECONDS)
+                assert len(scheduler.metrics.changed_windows) == expected_count
+
+    offset_seconds, get_time_seconds = [0], ClientSite.get_time_seconds
+    monkeypatch.setattr(
+        ClientSite, "get_time_seconds", lambda site: get_time_seconds(site) + offset_seconds[0]
+    )
+    day_directory = publish_unlisted_day(tmp_path)
+    run_scenario(scenario)

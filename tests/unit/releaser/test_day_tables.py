@@ -175,3 +175,19 @@ def test_scheduler_holds_back_and_reports_the_changes_of_a_table(tmp_path: Path)
     paths = [writer.directory / "_tables/gradients/part.egrows" for writer in writers]
     delayed_path = paths[0].rename(tmp_path / "delayed")
     run_scenario(scenario, plan_toml=PLAN_TOML, log_format=3)
+
+
+@pytest.mark.usefixtures("inline_threads")
+@pytest.mark.parametrize("method", ["release", "dry_run"])
+def test_weekly_query_counts_as_another_table_on_a_weekday(tmp_path: Path, method: str) -> None:
+    async def scenario(site: ClientSite) -> None:
+        call = getattr(site.create_client(), method)
+        for outcomes in (tmp_path, path):
+            with pytest.raises(InputError, match="query 'updates' reads the table 'gradients', but no file"):
+                await call(outcomes, START_DATE)
+        assert (await call(path, START_DATE, query_names=["updates"])).diagnostics.row_count == 3
+
+    assert START_DATE.weekday() != 6
+    path = write_table(tmp_path / "a.csv", MAIN_COLUMNS)
+    plan_toml = PLAN_TOML.replace(b'name = "tasks",', b'name = "tasks", table = "other", cadence = "week",')
+    run_scenario(scenario, plan_toml=plan_toml, log_format=3)

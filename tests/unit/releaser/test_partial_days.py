@@ -84,8 +84,9 @@ def test_day_that_is_partly_released_while_its_totals_wait_is_not_completed(tmp_
             await asyncio.sleep(SEND_TIME_SECONDS - 2 - site.get_time_seconds())
             await site.create_client().release(directory, WINDOW, query_names=["tasks"])
             await list_released_ages(site, 1)
-        # The manual run sends empty totals before it has a proof of the roster. The scheduler sends nothing.
-        assert [size_bytes > 0 for size_bytes in site.totals_sizes_bytes] == [False, True]
+        # The manual run sends empty totals before it has a proof of the roster. The scheduler sends none,
+        # and then asks twice with empty totals: for the committed attempt, and for the release's time.
+        assert [size_bytes > 0 for size_bytes in site.totals_sizes_bytes] == [False, True, False, False]
         assert scheduler.metrics.partial_windows == {WINDOW}
 
     directory = publish_day(tmp_path, 1).directory
@@ -98,7 +99,7 @@ def test_day_that_is_partly_released_while_its_request_is_delayed_is_not_complet
             await asyncio.sleep(SEND_TIME_SECONDS - 0.5 - site.get_time_seconds())  # After the last check.
             await site.create_client().release(directory, WINDOW, query_names=["tasks"])
             await list_released_ages(site, 1)
-        assert [size_bytes > 0 for size_bytes in site.totals_sizes_bytes] == [False, True, True]
+        assert [size_bytes > 0 for size_bytes in site.totals_sizes_bytes] == [False, True, True, False, False]
         assert scheduler.metrics.partial_windows == {WINDOW}
         assert not (await site.fetch_ledger()).is_released(WINDOW, "update")
 

@@ -20,7 +20,7 @@ from egressgate.releaser.sources.day_directories import DayDirectories, FileVers
 from egressgate.releaser.sources.store import FileEntry
 from egressgate.storage.files import hold_directory_lock, write_state_file
 
-_MAX_WINDOW_ATTEMPT_COUNT = 8  # The committed run is among the last, because later runs are not recorded.
+MAX_WINDOW_ATTEMPT_COUNT = 8  # The committed run is among the last, because later runs are not recorded.
 
 logger = logging.getLogger(__name__)
 
@@ -73,7 +73,7 @@ def record_manual_attempt(
         with hold_directory_lock(path.parent):
             attempts = {day: each for day, each in read_manual_attempts(path).items() if day >= oldest_window}
             others = [each for each in attempts.get(window, ()) if each != attempt]
-            attempts[window] = [*others, attempt][-_MAX_WINDOW_ATTEMPT_COUNT:]
+            attempts[window] = [*others, attempt][-MAX_WINDOW_ATTEMPT_COUNT:]
             write_state_file(path, msgspec.json.encode(_ManualDaysFile(attempts=attempts)), is_secret=True)
     except (OSError, InputError) as error:
         logger.warning("cannot write %s, so it lacks the files of window %s: %s", path, window, error)

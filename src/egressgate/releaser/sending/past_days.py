@@ -6,6 +6,7 @@ import logging
 from pathlib import Path
 
 from egressgate.ledger.cadence import list_due_names
+from egressgate.ledger.period import SECONDS_PER_DAY
 from egressgate.ledger.roster import CLOCK_TOLERANCE_SECONDS
 from egressgate.ledger.site_ledger import SiteLedger
 from egressgate.privacy.plan import decode_plan
@@ -53,6 +54,12 @@ def _list_earlier_windows(ledger: SiteLedger, due_windows: list[datetime.date]) 
     return [max(due_windows) - datetime.timedelta(days=age) for age in range(len(due_windows), day_count)]
 
 
+def list_monitored_windows(ledger: SiteLedger, due_windows: list[datetime.date]) -> list[datetime.date]:
+    """`egressgate release` also accepts the days that are not yet due, up to today."""
+    later_windows = [max(due_windows) + datetime.timedelta(days=count) for count in (2, 1)]
+    return later_windows + due_windows + _list_earlier_windows(ledger, due_windows)
+
+
 class PastDayMonitor:
     def __init__(
         self,
@@ -72,14 +79,17 @@ class PastDayMonitor:
         client: ReleaseClient,
         ledger: SiteLedger,
         sent_windows: list[datetime.date],
+        due_windows: list[datetime.date],
         time_seconds: float,
     ) -> None:
+        """A day stays reported while it is due, and for as many days after its change as there are due."""
         attempts = await asyncio.to_thread(read_manual_attempts, self._manual_days_file)
         for window in self._checked_attempts.keys() - sent_windows:
             del self._checked_attempts[window]
         for window in sent_windows:
             with self._metrics.report_errors(f"window {window} cannot be compared with its release"):
-                if not await self._apply_manual_attempts(client, ledger, window, attempts.get(window, [])):
+                window_attempts = attempts.get(window, []) + self._sent_days.get_readings(window)
+                if not await self._apply_attempts(client, ledger, window, window_attempts):
                     continue
                 versions = await asyncio.to_thread(self._directories.list_versions, window)
                 known_versions = self._sent_days.get_file_versions().get(window)
@@ -88,7 +98,7 @@ class PastDayMonitor:
                 if known_versions is not None or await self._has_late_file(
                     client, ledger, window, time_seconds
                 ):
-                    await asyncio.to_thread(self._sent_days.record_change, window)
+                    await asyncio.to_thread(self._sent_days.record_change, window, time_seconds)
                     self._metrics.changed_windows.add(window)
                     logger.error(
                         "window %s changed after it was sent: its release lacks the files that were added or "
@@ -96,7 +106,9 @@ class PastDayMonitor:
                         window,
                     )
                 await asyncio.to_thread(self._sent_days.record_day, window, versions.without_change_times)
-        self._metrics.changed_windows = set(self._sent_days.get_changed_windows())
+        self._metrics.changed_windows = self._sent_days.list_recent_changes(
+            time_seconds - len(due_windows) * SECONDS_PER_DAY
+        ).union(self._sent_days.get_changed_windows().intersection(due_windows))
 
     async def _has_late_file(
         self, client: ReleaseClient, ledger: SiteLedger, window: datetime.date, time_seconds: float
@@ -109,7 +121,7 @@ class PastDayMonitor:
             time_seconds + CLOCK_TOLERANCE_SECONDS,  # A time in the future shows nothing.
         ) or await asyncio.to_thread(self._directories.has_unlisted_file, window)
 
-    async def _apply_manual_attempts(
+    async def _apply_attempts(
         self, client: ReleaseClient, ledger: SiteLedger, window: datetime.date, attempts: list[ManualAttempt]
     ) -> bool:
         """Make the files of the committed attempt the record of `window`. Return False until it is known."""
@@ -119,7 +131,7 @@ class PastDayMonitor:
             is_committed = await client.is_committed_attempt(ledger, window, attempt)
             if is_committed is None:
                 return False
-            if is_committed:  # It supersedes an unsent reading.
+            if is_committed:
                 await asyncio.to_thread(self._sent_days.record_day, window, attempt.file_versions)
                 break
         self._checked_attempts[window] = attempts

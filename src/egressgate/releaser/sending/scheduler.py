@@ -31,12 +31,14 @@ from egressgate.releaser.options import DEFAULT_READ_OPTIONS, ReadOptions
 from egressgate.releaser.results import Diagnostics, Totals
 from egressgate.releaser.sending.due_queries import encode_due_plan, list_cadence_warnings, list_unread_tables
 from egressgate.releaser.sending.estimates import estimate_charges
+from egressgate.releaser.sending.manual_days import ManualAttempt
 from egressgate.releaser.sending.past_days import (
     PastDayMonitor,
     has_no_due_query,
     has_release,
     is_settled,
     is_withdrawn,
+    list_monitored_windows,
 )
 from egressgate.releaser.sending.schedule_metrics import DayState, ScheduleMetrics, count_skips
 from egressgate.releaser.sending.sent_days import SentDays
@@ -65,7 +67,8 @@ class _PreparedDay:
     window: datetime.date
     encoded_plan: bytes
     marker: Marker
-    file_versions: DayVersions
+    file_versions: DayVersions  # Without the files that a manifest leaves out.
+    reading: ManualAttempt
     register_entries: list[FileEntry]
     listing_seconds: float
     read_seconds: float  # Including the listing.
@@ -141,15 +144,12 @@ class Scheduler:
                 async with self._create_client() as client:
                     ledger = await client.fetch_ledger()
                     windows = self._list_windows(send_time_seconds, self._config.catch_up_days)
-                    # `egressgate release` also accepts the days that are not yet due, up to today.
-                    later_windows = [windows[0] + datetime.timedelta(days=count) for count in (2, 1)]
-                    sent_windows = [
-                        window for window in later_windows + windows if is_settled(ledger, window)
-                    ]
-                    await asyncio.to_thread(self._sent_days.retain_days, sent_windows)
+                    monitored_windows = list_monitored_windows(ledger, windows)
+                    sent_windows = [window for window in monitored_windows if is_settled(ledger, window)]
+                    await asyncio.to_thread(self._sent_days.retain_days, monitored_windows, sent_windows)
                     await self._release_due_days(client, ledger, send_time_seconds)
                     await self._past_days.report_changed_days(
-                        client, ledger, sent_windows, self._get_time_seconds()
+                        client, ledger, sent_windows, windows, self._get_time_seconds()
                     )
                     await self._past_days.report_expired_days(client, ledger, windows)
                     await self._past_days.report_partial_days(client, ledger, windows)
@@ -163,14 +163,18 @@ class Scheduler:
             ledger, days = await self._read_until_send_time(client, ledger, started_days, send_time_seconds)
         finally:
             announcer.cancel()
+        committed_days = []
         for index, day in enumerate(days):
             with self.metrics.report_errors(f"window {day.window} was not released"), pin_policy(ledger):
                 try:
-                    await self._submit_day(client, day)
+                    if await self._submit_day(client, day):
+                        committed_days.append(day)
                 except ConflictError as error:
                     self.metrics.day_counts["waiting"] += len(days) - index
                     logger.warning("windows from %s on wait for the next attempt: %s", day.window, error)
-                    return
+                    break
+        for day in committed_days:
+            await asyncio.to_thread(self._sent_days.record_day, day.window, day.reading.file_versions)
 
     async def _announce_first_day(
         self, client: ReleaseClient, started_days: _StartedDays, send_time_seconds: int
@@ -260,7 +264,7 @@ class Scheduler:
         """Apply the changes that are routine, and that must therefore not move the send time."""
 
         def is_outdated(day: _PreparedDay) -> bool:
-            versions = self._directories.list_versions(day.window)
+            versions = self._directories.list_versions(day.window, day.marker)
             if versions.without_change_times != day.file_versions.without_change_times:
                 return False  # The last listing holds the day back.
             # A new mode, owner or link looks like a rewrite that keeps the size and the modification time.
@@ -291,7 +295,9 @@ class Scheduler:
         for day in list(days):
             async with self._hold_back_on_error(client, ledger, day.window):
                 if await asyncio.to_thread(is_outdated, day):
-                    days[days.index(day)] = await self._read_day(day.window, day.encoded_plan, day.marker)
+                    days[days.index(day)] = await self._read_day(
+                        client, day.window, day.encoded_plan, day.marker
+                    )
                 continue
             days.remove(day)
 
@@ -324,7 +330,7 @@ class Scheduler:
         """List the day again, and hold it back if its marker or any file differs."""
         async with self._hold_back_on_error(client, ledger, day.window):
             marker = await asyncio.to_thread(self._directories.read_marker, day.window)
-            versions = await asyncio.to_thread(self._directories.list_versions, day.window)
+            versions = await asyncio.to_thread(self._directories.list_versions, day.window, day.marker)
             if (marker, versions) == (day.marker, day.file_versions):
                 return True
             raise ConflictError(
@@ -356,7 +362,7 @@ class Scheduler:
             result: _PreparedDay | DayState | None = "held_back"
             with self.metrics.report_errors(f"window {window} is held back"):
                 result = await self._prepare_day(
-                    ledger, window, time_seconds, window == windows[0], started_days
+                    client, ledger, window, time_seconds, window == windows[0], started_days
                 )
             if isinstance(result, _PreparedDay):
                 days.append(result)
@@ -379,6 +385,7 @@ class Scheduler:
 
     async def _prepare_day(
         self,
+        client: ReleaseClient,
         ledger: SiteLedger,
         window: datetime.date,
         time_seconds: int,
@@ -408,7 +415,7 @@ class Scheduler:
             logger.warning("window %s waits: %s", window, reason)
             return "waiting"
         started_days.put_nowait((ledger.plan, window))
-        day = await self._read_day(window, ledger.plan, marker)
+        day = await self._read_day(client, window, ledger.plan, marker)
         for query in queries:
             if query.name not in reasons:
                 ledger.charge_admission(window, query.name, time_seconds)
@@ -424,22 +431,37 @@ class Scheduler:
             for estimate in estimate_charges(ledger.advance_time(time_seconds), queries, window, time_seconds)
         )
 
-    async def _read_day(self, window: datetime.date, encoded_plan: bytes, marker: Marker) -> _PreparedDay:
+    async def _read_day(
+        self, client: ReleaseClient, window: datetime.date, encoded_plan: bytes, marker: Marker
+    ) -> _PreparedDay:
         start_seconds = asyncio.get_running_loop().time()
-        files, versions = await asyncio.to_thread(self._directories.list_files, window)
+        files, versions, all_versions = await asyncio.to_thread(self._directories.list_files, window, marker)
         listing_seconds = asyncio.get_running_loop().time() - start_seconds
         register_entries = await asyncio.to_thread(list_register_entries, self._read_options.unit_register)
         due_plan = encode_due_plan(encoded_plan, window) or encoded_plan
-        totals = await compute_totals_in_thread(due_plan, files, options=self._read_options)
+        totals = await compute_totals_in_thread(
+            due_plan, files, options=self._read_options, approved_plan=encoded_plan
+        )
         read_seconds = asyncio.get_running_loop().time() - start_seconds
-        self._report_diagnostics(window, totals.diagnostics)
-        # The record precedes the request, which can take effect without a reply.
-        await asyncio.to_thread(self._sent_days.record_day, window, versions.without_change_times)
+        self._report_diagnostics(window, totals.diagnostics, files.warnings)
+        # The record precedes the request, which can take effect without a reply, even after later readings.
+        reading = ManualAttempt(attempt_id=client.create_attempt_id(), file_versions=all_versions)
+        reading = await asyncio.to_thread(self._sent_days.record_reading, window, reading)
         return _PreparedDay(
-            window, encoded_plan, marker, versions, register_entries, listing_seconds, read_seconds, totals
+            window,
+            encoded_plan,
+            marker,
+            versions,
+            reading,
+            register_entries,
+            listing_seconds,
+            read_seconds,
+            totals,
         )
 
-    def _report_diagnostics(self, window: datetime.date, diagnostics: Diagnostics) -> None:
+    def _report_diagnostics(
+        self, window: datetime.date, diagnostics: Diagnostics, file_warnings: list[str]
+    ) -> None:
         """Log names and causes, and leave the counts to the metrics. A retry does not count a day again."""
         if self._reported_diagnostics.get(window) == diagnostics:
             return
@@ -449,14 +471,15 @@ class Scheduler:
         if skip_counts := count_skips(diagnostics):
             self.metrics.skip_counts += skip_counts
             logger.warning("window %s has skipped rows or cells: %s", window, ", ".join(sorted(skip_counts)))
-        self._report_warnings(window, diagnostics.list_warnings())
+        self._report_warnings(window, file_warnings + diagnostics.list_warnings())
 
     def _report_warnings(self, window: datetime.date, warnings: list[str]) -> None:
         for warning in warnings:
             self.metrics.warning_count += 1
             logger.error("window %s: %s", window, warning)
 
-    async def _submit_day(self, client: ReleaseClient, day: _PreparedDay) -> None:
+    async def _submit_day(self, client: ReleaseClient, day: _PreparedDay) -> bool:
+        """Return whether the reply shows that this reading made the day's releases."""
         client.require_new_windows()  # A manual release can follow the last check of the ledger.
         # The gate delivers whatever it logged, with or without a client.
         report = await client.submit_totals(
@@ -465,8 +488,10 @@ class Scheduler:
             day.window,
             base_version=day.marker.base_version,
             wait_for="logged",
+            attempt_id=day.reading.attempt_id,
         )
-        if len({item.duplicate for item in report.releases if item.index is not None}) > 1:
+        duplicate_flags = {item.duplicate for item in report.releases if item.index is not None}
+        if len(duplicate_flags) > 1:
             self.metrics.warning_count += 1
             logger.error(
                 "window %s: another client released some queries at the send time, perhaps from other files",
@@ -482,6 +507,7 @@ class Scheduler:
         else:
             self.metrics.logged_day_count += 1
             logger.info("window %s is logged", day.window, extra={"withdrawn_queries": list(unlogged)})
+        return duplicate_flags == {False}
 
     def _list_windows(self, send_time_seconds: int, day_count: int) -> list[datetime.date]:
         """Return the last `day_count` windows that are due at `send_time_seconds`, newest first."""

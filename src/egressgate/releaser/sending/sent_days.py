@@ -8,14 +8,17 @@ import logging
 from collections.abc import Collection, Mapping
 from contextlib import suppress
 from pathlib import Path
-from typing import Literal
+from typing import Literal, TypeVar
 from urllib.parse import quote
 
 import msgspec
 
 from egressgate.errors import InputError
+from egressgate.releaser.sending.manual_days import MAX_WINDOW_ATTEMPT_COUNT, ManualAttempt
 from egressgate.releaser.sources.day_directories import FileVersions
 from egressgate.storage.files import write_state_file
+
+Record = TypeVar("Record")
 
 logger = logging.getLogger(__name__)
 
@@ -25,6 +28,9 @@ class _SentDaysFile(msgspec.Struct, frozen=True, kw_only=True):
     file_versions: dict[datetime.date, FileVersions]
     unreleased_queries: dict[datetime.date, frozenset[str]] = {}
     changed_windows: frozenset[datetime.date] = frozenset()
+    change_times_seconds: dict[datetime.date, float] = {}  # Of the last change that was found in each.
+    # The scheduler's own readings of each day, oldest first, until the committed one is known.
+    readings: dict[datetime.date, list[ManualAttempt]] = {}
 
 
 class SentDays:
@@ -42,24 +48,52 @@ class SentDays:
                 "cannot read %s, so earlier changes to sent days are not reported: %s", path, error
             )
 
-    def retain_days(self, windows: Collection[datetime.date]) -> None:
-        versions = self._records.file_versions
+    def retain_days(
+        self, windows: Collection[datetime.date], sent_windows: Collection[datetime.date]
+    ) -> None:
+        """Keep the readings of `windows`, and the other records of `sent_windows`."""
+        records = self._records
         self._store_records(
-            file_versions={window: versions[window] for window in versions.keys() & windows},
-            changed_windows=self._records.changed_windows.intersection(windows),
+            file_versions=_select_windows(records.file_versions, sent_windows),
+            changed_windows=records.changed_windows.intersection(sent_windows),
+            change_times_seconds=_select_windows(records.change_times_seconds, sent_windows),
+            readings=_select_windows(records.readings, windows),
         )
 
     def get_file_versions(self) -> Mapping[datetime.date, FileVersions]:
         return self._records.file_versions
 
     def record_day(self, window: datetime.date, versions: FileVersions) -> None:
-        self._store_records(file_versions=self._records.file_versions | {window: versions})
+        readings = self._records.readings
+        self._store_records(
+            file_versions=self._records.file_versions | {window: versions},
+            readings=_select_windows(readings, readings.keys() - {window}),
+        )
+
+    def get_readings(self, window: datetime.date) -> list[ManualAttempt]:
+        return self._records.readings.get(window, [])
+
+    def record_reading(self, window: datetime.date, reading: ManualAttempt) -> ManualAttempt:
+        """Return the record whose attempt ID the request must have. Readings of the same files share one."""
+        readings = self.get_readings(window)
+        reading = next((each for each in readings if each.file_versions == reading.file_versions), reading)
+        readings = [*(each for each in readings if each != reading), reading][-MAX_WINDOW_ATTEMPT_COUNT:]
+        self._store_records(readings=self._records.readings | {window: readings})
+        return reading
 
     def get_changed_windows(self) -> frozenset[datetime.date]:
         return self._records.changed_windows
 
-    def record_change(self, window: datetime.date) -> None:
-        self._store_records(changed_windows=self._records.changed_windows | {window})
+    def list_recent_changes(self, start_time_seconds: float) -> set[datetime.date]:
+        """Return the windows in which a change was found after `start_time_seconds`."""
+        times = self._records.change_times_seconds
+        return {window for window, time_seconds in times.items() if time_seconds > start_time_seconds}
+
+    def record_change(self, window: datetime.date, time_seconds: float) -> None:
+        self._store_records(
+            changed_windows=self._records.changed_windows | {window},
+            change_times_seconds=self._records.change_times_seconds | {window: time_seconds},
+        )
 
     def get_unreleased_queries(self) -> Mapping[datetime.date, frozenset[str]]:
         return self._records.unreleased_queries
@@ -76,6 +110,12 @@ class SentDays:
             except (OSError, InputError) as error:
                 # A read-only directory must not stop releases.
                 logger.warning("cannot write %s, so its records end with the process: %s", self._path, error)
+
+
+def _select_windows(
+    records: Mapping[datetime.date, Record], windows: Collection[datetime.date]
+) -> dict[datetime.date, Record]:
+    return {window: record for window, record in records.items() if window in windows}
 
 
 def prepare_sent_days_file(directory: Path, site: str) -> Path:

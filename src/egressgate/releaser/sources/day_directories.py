@@ -52,14 +52,19 @@ class DayDirectories:
         with convert_file_errors(path := f"{self._get_day_path(window)}/{MARKER_FILE_NAME}"):
             return read_marker(self._store, path)
 
-    def list_files(self, window: datetime.date) -> tuple[FileListing, DayVersions]:
+    def list_files(
+        self, window: datetime.date, marker: Marker | None = None
+    ) -> tuple[FileListing, DayVersions, FileVersions]:
+        """Return the files to read, what `list_versions` would return, and the versions of all files."""
         files = list_outcome_files(self._store, path := self._get_day_path(window))
         files.warnings += list_other_day_warnings(window, path, (file.path for file in files))
-        return files, _hash_versions(path, files.entries)
+        all_versions = _hash_versions(path, files.entries).without_change_times
+        return files, _hash_versions(path, files.entries, marker), all_versions
 
-    def list_versions(self, window: datetime.date) -> DayVersions:
+    def list_versions(self, window: datetime.date, marker: Marker | None = None) -> DayVersions:
+        """If `marker` is a manifest, omit the files that it leaves out, which no total includes."""
         with convert_file_errors(path := self._get_day_path(window)):
-            return _hash_versions(path, self._store.list_files(path))
+            return _hash_versions(path, self._store.list_files(path), marker)
 
     def has_modification(self, window: datetime.date, start_seconds: float, end_seconds: float) -> bool:
         """Return whether an outcome file of the day was last modified between the two times."""
@@ -125,12 +130,15 @@ def _resolve_directory_aliases(directory: str, entries: Iterable[FileEntry]) -> 
                 yield entry._replace(path=str(parent / path.name))
 
 
-def _hash_versions(directory: str, entries: Iterable[FileEntry]) -> DayVersions:
+def _hash_versions(directory: str, entries: Iterable[FileEntry], marker: Marker | None = None) -> DayVersions:
     def hash_version(entry: FileEntry, version: str) -> bytes:
         text = f"{entry.path.removeprefix(directory)}\0{entry.size_bytes}\0{version}"
         return hashlib.blake2b(text.encode(errors="surrogateescape"), digest_size=9).digest()
 
     outcome_entries = [entry for entry in entries if not is_ignored_path(entry.path)]
+    if marker is not None and marker.is_manifest:
+        listed_paths = {f"{directory}/{path}" for path in marker.list_paths()}
+        outcome_entries = [entry for entry in outcome_entries if entry.path in listed_paths]
     return DayVersions(
         b"".join(hash_version(entry, entry.version) for entry in outcome_entries),
         frozenset(hash_version(entry, entry.version.partition(" ")[0]) for entry in outcome_entries),
