@@ -80,8 +80,8 @@ def fetch_pending_proposals(
             min(timeout_seconds, CALL_TIMEOUT_SECONDS),
         ),
     )
-    plan_digests = (policy.plan_sha256, policy.next_plan_sha256)
-    pending = proposal_reader.list_pending_proposals(proposals, chain, plan_digests, config.model_log_urls)
+    plan = policy.ledger.newest_plan
+    pending = proposal_reader.list_pending_proposals(proposals, chain, plan, config.model_log_urls)
     model_chain = _fetch_model_chain(config, min(timeout_seconds, CALL_TIMEOUT_SECONDS))
     return pending + proposal_reader.list_trust_proposals(model_chain, chain)
 

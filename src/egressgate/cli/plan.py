@@ -21,10 +21,11 @@ from egressgate.cli.option_groups import expand_option_groups
 from egressgate.cli.plan_vendor import publish_proposal, simulate_plan
 from egressgate.errors import InputError
 from egressgate.ledger import plan_text
+from egressgate.ledger.site_ledger import SiteLedger
 from egressgate.owner.client import Owner
 from egressgate.owner.plan_file import read_plan_file, read_tensor_shapes
-from egressgate.owner.policy import DEFAULT_BUDGET, Policy, explain_site_plan, find_period_days
-from egressgate.privacy.plan import DEFAULT_MAX_QUERY_COUNT, Plan
+from egressgate.owner.policy import explain_site_plan, find_period_days, find_plan_start, get_budget
+from egressgate.privacy.plan import DEFAULT_MAX_QUERY_COUNT, Plan, decode_plan
 from egressgate.transport.site_config import read_time_seconds
 from egressgate.transport.timing import DEFAULT_TIMEOUT_SECONDS
 
@@ -58,12 +59,11 @@ def explain_plan(
     is_json: JsonOption = False,
 ) -> None:
     """Say which columns a plan reads, what it sends, how much noise it gets and what a year adds up to."""
-    policy, time_seconds = _fetch_policy(config, timeout_seconds)
-    plan = (
-        read_plan_file(plan_file, max_query_count) if plan_file else _get_approved_plan(policy, time_seconds)
-    )
-    budget = budget_options.build_budget(policy.get_budget(time_seconds) if policy else DEFAULT_BUDGET)
-    explanation = explain_site_plan(plan, budget, time_seconds, policy)
+    ledger, time_seconds = _fetch_ledger(config, timeout_seconds)
+    plan = read_plan_file(plan_file, max_query_count) if plan_file else _get_approved_plan(ledger)
+    time_seconds = find_plan_start(ledger, plan, time_seconds)
+    budget = budget_options.build_budget(get_budget(ledger, time_seconds))
+    explanation = explain_site_plan(plan, budget, time_seconds, ledger)
     print_result(explanation, plan_text.format_explanation(explanation), is_json)
 
 
@@ -87,10 +87,11 @@ def compare_plans(
     if len(plan_files) > 2:
         raise InputError(f"expected 1 or 2 plan files, not {len(plan_files)}")
     plans = [read_plan_file(plan_file, max_query_count) for plan_file in plan_files]
-    policy, time_seconds = _fetch_policy(config, timeout_seconds)
-    old_plan = plans[0] if len(plans) == 2 else _get_approved_plan(policy, time_seconds)
-    budget = budget_options.build_budget(policy.get_budget(time_seconds) if policy else DEFAULT_BUDGET)
-    period_days = find_period_days(budget, time_seconds, policy)
+    ledger, time_seconds = _fetch_ledger(config, timeout_seconds)
+    old_plan = plans[0] if len(plans) == 2 else _get_approved_plan(ledger)
+    time_seconds = find_plan_start(ledger, plans[-1], time_seconds)
+    budget = budget_options.build_budget(get_budget(ledger, time_seconds))
+    period_days = find_period_days(budget, time_seconds, ledger)
     changes = plan_text.list_plan_changes(old_plan, plans[-1], budget, period_days)
     print_result({"changes": changes}, "\n".join(changes) or "The plans are the same.", is_json)
 
@@ -117,15 +118,15 @@ app.command("propose", epilog=format_example("egressgate plan propose plan.toml 
 )
 
 
-def _fetch_policy(config: Path | None, timeout_seconds: float) -> tuple[Policy | None, float]:
-    """Return the policy of the site that `config` names, if any, and the current time."""
+def _fetch_ledger(config: Path | None, timeout_seconds: float) -> tuple[SiteLedger, int]:
+    """Return the present state and time of the site that `config` names. Without one, the state is empty."""
     if config is None:
-        return None, read_time_seconds(None)
-    owner = Owner(config, timeout_seconds)
-    return owner.get_policy(), read_time_seconds(owner.config.clock_file)
+        return SiteLedger(), int(read_time_seconds(None))
+    policy = Owner(config, timeout_seconds).get_policy()
+    return policy.ledger.advance_time(policy.time_seconds), policy.time_seconds
 
 
-def _get_approved_plan(policy: Policy | None, time_seconds: float) -> Plan:
-    if policy is None or (plan := policy.get_limits(time_seconds).plan) is None:
+def _get_approved_plan(ledger: SiteLedger) -> Plan:
+    if ledger.plan is None:
         raise InputError("name a plan file, or with --config a site that has an approved plan")
-    return plan
+    return decode_plan(ledger.plan)

@@ -28,8 +28,8 @@ from egressgate.cli.policy_text import (
     EXAMPLE_CONFIG,
     confirm_change,
     describe_change,
+    format_budget,
     format_policy,
-    print_change,
 )
 from egressgate.errors import ConflictError, EgressGateError, InputError
 from egressgate.ledger import plan_text
@@ -40,21 +40,22 @@ from egressgate.ledger.partial_approval import (
     list_removed_queries,
     remove_queries,
 )
-from egressgate.ledger.weakening import list_weakenings
+from egressgate.ledger.site_ledger import SiteLedger
+from egressgate.owner.budget_steps import ChangeSteps, LimitChange, build_steps, read_record
 from egressgate.owner.client import Owner
-from egressgate.owner.limits import BuildChange, LimitChange, require_plan_format
+from egressgate.owner.limits import require_plan_format
 from egressgate.owner.plan_file import read_plan_file
 from egressgate.owner.policy import (
     DEFAULT_BUDGET,
     Policy,
     build_approval,
     build_budget,
-    build_lifetime_cap,
     explain_site_plan,
     find_period_days,
+    find_plan_start,
+    get_budget,
 )
-from egressgate.privacy.plan import DEFAULT_MAX_QUERY_COUNT, Plan
-from egressgate.transport.site_config import read_time_seconds
+from egressgate.privacy.plan import DEFAULT_MAX_QUERY_COUNT, Plan, decode_plan
 from egressgate.transport.timing import DEFAULT_TIMEOUT_SECONDS
 
 app = create_app("Show and change a site's policy. Each change is signed by the owner, logged and witnessed.")
@@ -83,6 +84,7 @@ def show_policy(
     except EgressGateError as error:
         proposals, lines = None, [f"unknown: {error}"]
     result = msgspec.structs.asdict(policy) | {"proposals": proposals}
+    del result["ledger"], result["time_seconds"]
     print_result(result, format_policy(policy, lines), is_json)
 
 
@@ -104,34 +106,27 @@ def set_budget(
     """Change the given settings and keep the others. Spend is never reset, and a cap below it is refused.
 
     A change of --delta or --period takes effect, as a whole, when the next period opens.
+    Other settings then change that budget. A lower epsilon, lookback or byte cap also applies at once.
     The first --lifetime-epsilon moves a log of format 1 to format 2.
     """
     changes = asdict(budget_options) | {
         "lookback_days": lookback_days,
         "payload_cap_bytes": payload_cap_bytes,
     }
-    has_changes = any(value is not None for value in changes.values())
-    if not has_changes and lifetime_epsilon is None:
+    settings = {name: value for name, value in changes.items() if value is not None}
+    if not settings and lifetime_epsilon is None:
         raise InputError("name at least one setting, such as --epsilon")
     build_budget(DEFAULT_BUDGET, **changes)  # Invalid values are reported even if the gate is unreachable.
     owner = Owner(config, timeout_seconds).share_timeout()
     policy = owner.get_policy()
     earlier_rho = 0 if lifetime_epsilon is None else audit_earlier_rho(config, policy, timeout_seconds)
-
-    def build_change(base: Policy) -> LimitChange:
-        budget = build_budget(base.next_budget or base.budget or DEFAULT_BUDGET, **changes)
-        if lifetime_epsilon is None:
-            return LimitChange(budget)
-        cap = build_lifetime_cap(lifetime_epsilon, budget.delta, earlier_rho)
-        return LimitChange(budget if has_changes else None, cap)
-
-    acknowledgement, new_policy = _submit_change(owner, policy, is_confirmed, build_change)
+    change = LimitChange(settings, lifetime_epsilon, earlier_rho=earlier_rho)
+    acknowledgement, new_policy = _submit_change(owner, policy, is_confirmed, change)
     if policy.log_format < new_policy.log_format:
         print_progress(_ACTIVATION_TEXT.format(new_policy.log_format))
-    if has_changes:
-        print_change(owner, acknowledgement, "The budget", is_json, new_policy.next_budget is not None)
-    else:
-        print_change(owner, acknowledgement, "The lifetime cap", is_json)
+    subject = "The budget" if settings else "The lifetime cap"
+    result, text = describe_change(owner, acknowledgement, subject, bool(settings and new_policy.next_budget))
+    print_result(result, "\n".join([text, *_describe_present_budget(owner, policy, new_policy)]), is_json)
 
 
 @app.command("activate-format", epilog=format_example(f"egressgate policy activate-format {EXAMPLE_CONFIG}"))
@@ -170,19 +165,24 @@ def review_proposal(
     owner = Owner(config, timeout_seconds).share_timeout()
     proposal, policy = owner.get_proposal(), owner.get_policy()
     plan = remove_queries(proposal, excepted_names or ())
-    excepted_names, effects = _explain_exceptions(owner, policy, proposal, plan)
-    approved_exceptions = _list_approved_exceptions(owner, policy, proposal)
-    time_seconds = read_time_seconds(owner.config.clock_file)
-    budget = policy.get_budget(time_seconds)
-    period_days = find_period_days(budget, time_seconds, policy)
-    explanation = explain_site_plan(plan, budget, time_seconds, policy)
-    limits = policy.get_limits(time_seconds)
-    changes = plan_text.list_plan_changes(limits.plan, plan, budget, period_days) if limits.plan else []
-    weakenings = list_weakenings(limits, time_seconds, plan=plan)
+    excepted_names, effects = _explain_exceptions(policy, proposal, plan)
+    approved_exceptions = _list_approved_exceptions(owner, policy.ledger, proposal)
+    ledger = policy.ledger.advance_time(policy.time_seconds)
+    start_seconds = find_plan_start(ledger, plan, policy.time_seconds)
+    explanation = explain_site_plan(plan, budget := get_budget(ledger, start_seconds), start_seconds, ledger)
+    changes = []
+    if ledger.plan:
+        period_days = find_period_days(budget, start_seconds, ledger)
+        changes = plan_text.list_plan_changes(decode_plan(ledger.plan), plan, budget, period_days)
+    if ledger.next_plan and policy.next_plan_sha256 != explanation.plan_sha256:
+        changes.append(f"It cancels the plan that is pending for the next period: {policy.next_plan_sha256}.")
+    weakenings = build_steps(
+        policy.ledger, read_record(owner.archive), LimitChange(plan=plan)
+    ).list_weakenings()
     lines = [plan_text.format_explanation(explanation), ""]
     if effects:
         lines += [*effects, ""]
-    is_approved = explanation.plan_sha256 in (policy.plan_sha256, policy.next_plan_sha256)
+    is_approved = explanation.plan_sha256 == (policy.next_plan_sha256 or policy.plan_sha256)
     if is_approved and excepted_names in ([], approved_exceptions):
         lines.append("This plan is already approved.")
     else:
@@ -251,13 +251,15 @@ def approve_plan(
                 f"announce {proposal_sha256} {plan_sha256}",
             )
 
-    acknowledgement, policy = _submit_change(
-        owner, policy, is_confirmed, lambda _: LimitChange(plan=plan), log_exceptions
+    acknowledgement, new_policy = _submit_change(
+        owner, policy, is_confirmed, LimitChange(plan=plan), log_exceptions
     )
-    result, text = describe_change(owner, acknowledgement, "The plan", policy.next_plan_sha256 is not None)
-    names, effects = _explain_exceptions(owner, policy, proposal, plan)
+    result, text = describe_change(owner, acknowledgement, "The plan", new_policy.next_plan is not None)
+    names, effects = _explain_exceptions(policy, proposal, plan)
     result |= {"excepted_queries": names, "exception_effects": effects}
-    print_result(result, "\n".join([text, *effects]), is_json)
+    print_result(
+        result, "\n".join([text, *effects, *_describe_present_budget(owner, policy, new_policy)]), is_json
+    )
 
 
 app.add_typer(policy_releases.app)
@@ -265,23 +267,21 @@ app.add_typer(policy_erasure.app)
 app.add_typer(policy_keys.app)
 
 
-def _explain_exceptions(
-    owner: Owner, policy: Policy, proposal: Plan, plan: Plan
-) -> tuple[list[str], list[str]]:
+def _explain_exceptions(policy: Policy, proposal: Plan, plan: Plan) -> tuple[list[str], list[str]]:
     """Return the queries of `proposal` that `plan` omits, and the effects on the others."""
     if not (names := list_removed_queries(proposal, plan)):
         return [], []
-    time_seconds = read_time_seconds(owner.config.clock_file)
-    budget = policy.get_budget(time_seconds)
-    old, new = (explain_site_plan(each, budget, time_seconds, policy) for each in (proposal, plan))
+    start_seconds = find_plan_start(policy.ledger, plan, policy.time_seconds)
+    budget = get_budget(policy.ledger, start_seconds)
+    old, new = (explain_site_plan(each, budget, start_seconds, policy.ledger) for each in (proposal, plan))
     return names, plan_text.list_exception_effects(old, new)
 
 
-def _list_approved_exceptions(owner: Owner, policy: Policy, proposal: Plan) -> list[str]:
+def _list_approved_exceptions(owner: Owner, ledger: SiteLedger, proposal: Plan) -> list[str]:
     """Return the queries that the owner excepted, if the newest approved plan answers `proposal`."""
-    limits = policy.get_limits(read_time_seconds(owner.config.clock_file))
-    if (plan := limits.next_plan or limits.plan) is None:
+    if ledger.newest_plan is None:
         return []
+    plan = decode_plan(ledger.newest_plan)
     digests = (build_approval(each)[0].plan_sha256 for each in (proposal, plan))
     return (
         list_removed_queries(proposal, plan)
@@ -290,27 +290,35 @@ def _list_approved_exceptions(owner: Owner, policy: Policy, proposal: Plan) -> l
     )
 
 
+def _describe_present_budget(owner: Owner, old: Policy, new: Policy) -> list[str]:
+    """Return what the change did to the budget in force, besides what its last command says."""
+    if new.budget is None or new.budget == old.budget:
+        return []
+    lines = [f"The budget in force is now {format_budget(new.budget)}."] if new.next_budget else []
+    if (cap_bytes := new.budget.payload_cap_bytes) in read_record(owner.archive).kept_caps_bytes:
+        lines.append(
+            f"The byte cap stays at {cap_bytes:,} bytes, because this period's earlier payloads count toward "
+            "it. A later change returns to the default once that suffices."
+        )
+    return lines
+
+
 def _submit_change(
     owner: Owner,
     policy: Policy,
     is_confirmed: bool,
-    build_change: BuildChange,
+    change: LimitChange,
     prepare_change: Callable[[], None] = lambda: None,
 ) -> tuple[Acknowledgement, Policy]:
     """Have the owner confirm how the change weakens `policy`, and log it unless it then weakens more."""
 
-    def list_sentences(base: Policy) -> list[str]:
-        time_seconds = read_time_seconds(owner.config.clock_file)
-        return list_weakenings(base.get_limits(time_seconds), time_seconds, **build_change(base)._asdict())
-
-    def build_confirmed_change(current: Policy) -> LimitChange:
-        new_sentences = [each for each in list_sentences(current) if each not in sentences]
-        if new_sentences or current.origin != policy.origin:
+    def check_steps(steps: ChangeSteps) -> None:
+        new_sentences = [each for each in steps.list_weakenings() if each not in sentences]
+        if new_sentences or steps.old.chain.roster.origin != policy.origin:
             reason = "nothing was changed, because another command has changed the policy meanwhile."
             raise ConflictError(" ".join([reason, *new_sentences, "Review that, and run this command again"]))
-        return build_change(current)
 
-    if sentences := list_sentences(policy):
+    if sentences := build_steps(policy.ledger, read_record(owner.archive), change).list_weakenings():
         confirm_change(owner, sentences, is_confirmed, "weaken the policy in this way")
     prepare_change()
-    return owner.change_limits(build_confirmed_change)
+    return owner.change_limits(change, check_steps)

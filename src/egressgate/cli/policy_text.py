@@ -97,7 +97,7 @@ def format_policy(policy: Policy, proposal_lines: Sequence[str] = ()) -> str:
     rows = {
         "Site": f"{policy.site} ({policy.origin}, roster {policy.roster_epoch}, format {policy.log_format})",
         "State": escape_text(_describe_state(policy)),
-        "Budget": _format_budget(policy.budget) if policy.budget else "none",
+        "Budget": format_budget(policy.budget) if policy.budget else "none",
         "Plan": f"{len(policy.plan.queries)} queries, sha256:{policy.plan_sha256}" if policy.plan else "none",
     }
     if policy.stop is not None:
@@ -125,7 +125,7 @@ def format_policy(policy: Policy, proposal_lines: Sequence[str] = ()) -> str:
             f"{each.first_window or 'up'} to {each.last_window}" for each in policy.erasures
         )
     if policy.next_budget is not None:
-        rows["Next budget"] = _format_budget(policy.next_budget)
+        rows["Next budget"] = format_budget(policy.next_budget)
     if policy.next_plan_sha256 is not None:
         rows["Next plan"] = f"sha256:{policy.next_plan_sha256}"
     if proposal_lines:
@@ -133,7 +133,7 @@ def format_policy(policy: Policy, proposal_lines: Sequence[str] = ()) -> str:
     return "\n".join(f"{label:12} {value}" for label, value in rows.items())
 
 
-def _format_budget(budget: SetBudget) -> str:
+def format_budget(budget: SetBudget) -> str:
     runs = f"{budget.runs_per_period} runs" if budget.runs_per_period else "one run a day"
     cap = "" if budget.payload_cap_bytes is None else f"; at most {budget.payload_cap_bytes:,} payload bytes"
     return (

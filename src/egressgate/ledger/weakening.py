@@ -1,109 +1,98 @@
 """The changes of a policy that weaken it, which an owner must confirm and an auditor flags."""
 
-import math
-from dataclasses import dataclass
 from decimal import Decimal
 
 from egressgate.ledger.commands import SetBudget, SetLifetimeCap
-from egressgate.ledger.period import compute_period_bounds, convert_to_days
+from egressgate.ledger.forfeit import list_lost_periods
+from egressgate.ledger.period import compute_period_bounds, convert_to_date, convert_to_days
 from egressgate.ledger.plan_text import YEARLY_PERIOD_COUNTS, explain_plan
+from egressgate.ledger.site_ledger import SiteLedger
 from egressgate.privacy.accounting import compute_epsilon, compute_rho_cap
-from egressgate.privacy.plan import Plan
+from egressgate.privacy.plan import decode_plan
 
 MAX_UNCONFIRMED_BYTE_RATIO = 2
 
-
-@dataclass(frozen=True, slots=True)
-class Limits:
-    """The part of a policy that bounds what leaves."""
-
-    budget: SetBudget | None = None
-    plan: Plan | None = None
-    lifetime_cap: SetLifetimeCap | None = None
-    next_budget: SetBudget | None = None
-    next_plan: Plan | None = None
-    period_end_seconds: float = math.inf
-
-    def advance_time(self, time_seconds: float) -> "Limits":
-        """Return the limits of a release at `time_seconds`, which opens the next period if that is due."""
-        if time_seconds < self.period_end_seconds:
-            return self
-        return Limits(self.next_budget or self.budget, self.next_plan or self.plan, self.lifetime_cap)
+_Limits = tuple[SetBudget | None, bytes | None]  # A period's budget and plan.
 
 
-def list_weakenings(
-    limits: Limits,
-    time_seconds: float,
-    *,
-    budget: SetBudget | None = None,
-    plan: Plan | None = None,
-    lifetime_cap: SetLifetimeCap | None = None,
-) -> list[str]:
-    """Return one sentence for each way in which the given values are weaker than those in force.
-
-    If there is none, a budget is also compared with the pending budget that it cancels.
-    """
-    limits = limits.advance_time(time_seconds)
+def list_weakenings(old: SiteLedger, new: SiteLedger, time_seconds: int) -> list[str]:
+    """Return one sentence for each way in which `new` is weaker, in the present or in the next period."""
+    old, new = old.advance_time(time_seconds), new.advance_time(time_seconds)
     sentences = []
-    if lifetime_cap and (old_cap := limits.lifetime_cap) and _is_weaker(old_cap, lifetime_cap):
-        old_text, new_text = map(_format_guarantee, (old_cap, lifetime_cap))
+    if old.lifetime_cap and new.lifetime_cap and is_weaker(old.lifetime_cap, new.lifetime_cap):
+        old_text, new_text = map(_format_guarantee, (old.lifetime_cap, new.lifetime_cap))
         sentences.append(f"The lifetime cap changes from {old_text} to {new_text}.")
-    if (old_budget := limits.budget) is None:
-        return sentences
-    if budget and limits.next_budget and _get_guarantee(budget) == _get_guarantee(limits.next_budget):
-        old_budget = limits.next_budget  # The owner has already confirmed that guarantee.
-    new_budget, new_plan = budget or old_budget, plan or limits.plan
-    clauses = []
-    if _permits_more_loss(old_budget, new_budget):
-        clauses.append(_describe_budget_change(old_budget, new_budget))
-    if limits.plan and new_plan:
-        if new_plan.privacy_unit != (old_unit := limits.plan.privacy_unit):
-            clauses.append(f"protected unit changes from {old_unit!r} to {new_plan.privacy_unit!r}")
-        clauses += _compare_bytes((limits.plan, old_budget), (new_plan, new_budget), time_seconds)
-    if budget and (pending := limits.next_budget) and not clauses:
-        if _permits_more_loss(pending, budget):
-            clauses.append(_describe_budget_change(pending, budget))
-        if new_plan:
-            clauses += _compare_bytes((new_plan, pending), (new_plan, budget), time_seconds)
-        clauses = [f"next period's {clause}" for clause in clauses]
-    return sentences + [f"The {clause}." for clause in clauses]
+    clauses = _compare_limits((old.budget, old.plan), (new.budget, new.plan), time_seconds)
+    next_clauses = _compare_limits(
+        (old.newest_budget, old.newest_plan), (new.newest_budget, new.newest_plan), time_seconds
+    )
+    prefix = "next period's " if old.next_budget or old.next_plan else ""
+    clauses += [prefix + clause for clause in next_clauses if clause not in clauses]
+    sentences += [f"The {clause}." for clause in clauses]
+    if _compute_transition_rho(new) > _compute_transition_rho(old):
+        sentences += describe_transition_year(new)
+    return sentences
 
 
-def _get_guarantee(budget: SetBudget) -> tuple[Decimal, Decimal, str]:
-    return Decimal(budget.epsilon), Decimal(budget.delta), budget.period_length
+def is_weaker(old: SetBudget | SetLifetimeCap, new: SetBudget | SetLifetimeCap) -> bool:
+    return Decimal(new.epsilon) > Decimal(old.epsilon) or Decimal(new.delta) > Decimal(old.delta)
 
 
-def _permits_more_loss(old: SetBudget, new: SetBudget) -> bool:
-    return _is_weaker(old, new) or _compute_yearly_rho(new) > _compute_yearly_rho(old)
-
-
-def _describe_budget_change(old: SetBudget, new: SetBudget) -> str:
-    return f"budget changes from {_format_budget(old)} to {_format_budget(new)}"
-
-
-def _compare_bytes(
-    old: tuple[Plan, SetBudget], new: tuple[Plan, SetBudget], time_seconds: float
-) -> list[str]:
-    old_sizes = _compute_yearly_bytes(*old, time_seconds)
+def describe_transition_year(ledger: SiteLedger) -> list[str]:
+    """State the total of the year in which a pending period length begins, if it exceeds a later year's."""
+    budget, pending, period = ledger.budget, ledger.next_budget, ledger.period
+    if budget is None or pending is None or period is None or budget.period_length == pending.period_length:
+        return []
+    if (rho := _compute_transition_rho(ledger)) <= _compute_yearly_rho(pending):
+        return []
+    start = convert_to_date(period.end)
     return [
-        f"{name} from {old_sizes[name]:,} to {size_bytes:,} payload bytes a year"
-        for name, size_bytes in _compute_yearly_bytes(*new, time_seconds).items()
-        if size_bytes > MAX_UNCONFIRMED_BYTE_RATIO * old_sizes[name]
+        f"The first {pending.period_length} begins on {start} with a whole budget, so {start.year} adds up "
+        f"to epsilon {compute_epsilon(rho, pending.delta):.3g} at delta {pending.delta} if its earlier "
+        "periods have the present one's cap."
     ]
 
 
-def _is_weaker(old: SetBudget | SetLifetimeCap, new: SetBudget | SetLifetimeCap) -> bool:
-    return Decimal(new.epsilon) > Decimal(old.epsilon) or Decimal(new.delta) > Decimal(old.delta)
+def _compute_transition_rho(ledger: SiteLedger) -> int:
+    """Return the sum of the caps of the calendar year in which the next period begins."""
+    budget, next_budget, period = ledger.budget, ledger.newest_budget, ledger.period
+    if budget is None or next_budget is None or period is None:
+        return 0
+    start, end = compute_period_bounds(period.end, "year")
+    earlier_count = len(list_lost_periods(start, [budget.period_length], period.end - 1))
+    later_count = len(list_lost_periods(period.end, [next_budget.period_length], end - 1))
+    next_cap = compute_rho_cap(next_budget.epsilon, next_budget.delta)
+    return earlier_count * period.highest_rho_cap + later_count * next_cap
+
+
+def _compare_limits(old: _Limits, new: _Limits, time_seconds: int) -> list[str]:
+    (old_budget, old_plan), (new_budget, new_plan) = old, new
+    if old == new or old_budget is None or new_budget is None:
+        return []
+    clauses = []
+    if is_weaker(old_budget, new_budget) or _compute_yearly_rho(new_budget) > _compute_yearly_rho(old_budget):
+        clauses.append(f"budget changes from {_format_budget(old_budget)} to {_format_budget(new_budget)}")
+    if old_plan and new_plan:
+        old_unit, new_unit = (decode_plan(plan).privacy_unit for plan in (old_plan, new_plan))
+        if new_unit != old_unit:
+            clauses.append(f"protected unit changes from {old_unit!r} to {new_unit!r}")
+        old_sizes = _compute_yearly_bytes(old_plan, old_budget, time_seconds)
+        clauses += [
+            f"{name} from {old_sizes[name]:,} to {size_bytes:,} payload bytes a year"
+            for name, size_bytes in _compute_yearly_bytes(new_plan, new_budget, time_seconds).items()
+            if size_bytes > MAX_UNCONFIRMED_BYTE_RATIO * old_sizes[name]
+        ]
+    return clauses
 
 
 def _compute_yearly_rho(budget: SetBudget) -> int:
     return YEARLY_PERIOD_COUNTS[budget.period_length] * compute_rho_cap(budget.epsilon, budget.delta)
 
 
-def _compute_yearly_bytes(plan: Plan, budget: SetBudget, time_seconds: float) -> dict[str, int]:
+def _compute_yearly_bytes(plan: bytes, budget: SetBudget, time_seconds: int) -> dict[str, int]:
     """Return both limits, because a plan can grow far under a byte cap that is set and generous."""
-    start, end = compute_period_bounds(int(time_seconds), budget.period_length)
-    explanation = explain_plan(plan, budget, convert_to_days(start, end))
+    start, end = compute_period_bounds(time_seconds, budget.period_length)
+    explanation = explain_plan(decode_plan(plan), budget, convert_to_days(start, end))
     return {
         "byte cap rises": explanation.yearly_period_count * explanation.payload_cap_bytes,
         "planned runs grow": explanation.yearly_period_count * explanation.signal_size_bytes,

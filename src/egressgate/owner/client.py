@@ -26,11 +26,12 @@ from egressgate.ledger.chain import RosterNotes, Trust
 from egressgate.ledger.commands import Close, Withdraw
 from egressgate.ledger.remaining_runs import find_exhausted_cap
 from egressgate.owner.archive import Archive
+from egressgate.owner.budget_steps import LimitChange
 from egressgate.owner.config import OwnerConfig
 from egressgate.owner.erasure import build_retention, submit_retention
 from egressgate.owner.evidence import AuditedLog, Evidence
 from egressgate.owner.files import hold_lock
-from egressgate.owner.limits import BuildChange, LimitChange, submit_activation, submit_limits
+from egressgate.owner.limits import CheckSteps, estimate_gate_time, submit_activation, submit_limits
 from egressgate.owner.lost_moves import fetch_lost_chains
 from egressgate.owner.lost_rotation import restore_owner_rotation
 from egressgate.owner.lost_witnesses import fetch_witness_checkpoints
@@ -59,7 +60,6 @@ from egressgate.privacy.plan import Plan
 from egressgate.transport.config import TlsConfig, load_config
 from egressgate.transport.group_client import GroupClient
 from egressgate.transport.http_client import create_internal_client
-from egressgate.transport.site_config import read_time_seconds
 from egressgate.transport.timing import CALL_TIMEOUT_SECONDS, DEFAULT_TIMEOUT_SECONDS
 
 Result = TypeVar("Result")
@@ -123,15 +123,16 @@ class Owner(LogClient):
 
     def get_policy(self) -> Policy:
         async def fetch_summary(session: LogSession) -> Policy:
+            time_seconds = await estimate_gate_time(session, self.config.clock_file)
             reply = await fetch_policy(session)
+            time_seconds = max(time_seconds, reply.ledger.time)
             is_releasing = not (reply.ledger.is_paused or reply.ledger.is_closed)
             return msgspec.structs.replace(
                 summarize_policy(reply),
                 stop=await fetch_stop(session, reply.ledger),
                 is_stop_lost=is_releasing and self.archive.has_stop(),
-                exhausted_cap=find_exhausted_cap(
-                    reply.ledger, int(read_time_seconds(self.config.clock_file))
-                ),
+                exhausted_cap=find_exhausted_cap(reply.ledger, time_seconds),
+                time_seconds=time_seconds,
             )
 
         return self.run_operation(fetch_summary)
@@ -143,11 +144,12 @@ class Owner(LogClient):
             raise NotFoundError("the vendor has not proposed a plan")
         return plan
 
-    def change_limits(self, build_change: BuildChange) -> tuple[Acknowledgement, Policy]:
-        """Log the change that `build_change` derives from the current policy. Return the new one too."""
-        time_seconds = int(read_time_seconds(self.config.clock_file))
+    def change_limits(
+        self, change: LimitChange, check_steps: CheckSteps = lambda _: None
+    ) -> tuple[Acknowledgement, Policy]:
+        """Log `change`, unless `check_steps` raises for the current policy. Return the new policy too."""
         return self.run_operation(
-            lambda session: submit_limits(session, build_change, time_seconds), aborts_on_halt=True
+            lambda session: submit_limits(session, change, check_steps), aborts_on_halt=True
         )
 
     def activate_format(self) -> Acknowledgement | None:
@@ -155,7 +157,7 @@ class Owner(LogClient):
         return self.run_operation(lambda session: submit_activation(session), aborts_on_halt=True)
 
     def approve_plan(self, plan: Plan) -> Acknowledgement:
-        return self.change_limits(lambda _: LimitChange(plan=plan))[0]
+        return self.change_limits(LimitChange(plan=plan))[0]
 
     def pause_releases(self, report_stop: Callable[[StopReply], None] = lambda _: None) -> PauseResult:
         """Stop releases with a replica majority alone, call `report_stop`, and then log a signed pause."""

@@ -1,35 +1,59 @@
 """Logs a new budget, lifetime cap or plan on exactly the policy against which it was checked."""
 
+import asyncio
 from collections.abc import Callable
-from typing import NamedTuple
+from pathlib import Path
 
 import msgspec
 from msgspec.structs import replace
 
-from egressgate.api.gate import PolicyReply
-from egressgate.api.log import Acknowledgement
-from egressgate.errors import EgressGateError, RefusedError, UpgradeNeededError, VerificationError
-from egressgate.ledger.commands import Action, ActivateFormat, SetBudget, SetLifetimeCap
+from egressgate.api.commands import GET_TIME
+from egressgate.api.log import Acknowledgement, Empty
+from egressgate.errors import EgressGateError, RefusedError, UnavailableError, UpgradeNeededError
+from egressgate.ledger.commands import Action, ActivateFormat
 from egressgate.ledger.entries import CommandEntry
 from egressgate.ledger.formats import FIRST_FORMATS, LOG_FORMAT, LogFeature, find_plan_format_error
 from egressgate.ledger.site_ledger import SiteLedger
-from egressgate.ledger.weakening import Limits, list_weakenings
+from egressgate.ledger.weakening import is_weaker
+from egressgate.owner.budget_steps import (
+    BudgetRecord,
+    ChangeSteps,
+    LimitChange,
+    build_steps,
+    read_record,
+    store_record,
+)
 from egressgate.owner.policy import Policy, build_approval, summarize_policy
 from egressgate.owner.repeated_commands import confirm_logged_action
 from egressgate.owner.session import LogSession, fetch_policy, submit_action
 from egressgate.owner.stop import fetch_command_base
 from egressgate.privacy.plan import Plan
+from egressgate.transport.site_config import read_time_seconds
+from egressgate.transport.timing import CALL_TIMEOUT_SECONDS, MAX_CONFIRMATION_SECONDS, POLL_INTERVAL_SECONDS
+
+CheckSteps = Callable[[ChangeSteps], None]
 
 
-class LimitChange(NamedTuple):
-    """The new values. At least one is present."""
+async def fetch_gate_time(session: LogSession) -> int:
+    """Return the gate's time, once the log has the period that is due.
 
-    budget: SetBudget | None = None
-    lifetime_cap: SetLifetimeCap | None = None
-    plan: Plan | None = None
+    While the clocks disagree, no period opens, and the gate dates a command within the open one.
+    """
+    time_seconds = (await session.call_endpoint(GET_TIME, Empty())).time
+    deadline = asyncio.get_running_loop().time() + MAX_CONFIRMATION_SECONDS
+    while (ledger := (await fetch_policy(session)).ledger).period and ledger.needs_period(time_seconds):
+        if asyncio.get_running_loop().time() >= deadline:
+            return ledger.period.end - 1
+        await asyncio.sleep(POLL_INTERVAL_SECONDS)
+    return time_seconds
 
 
-BuildChange = Callable[[Policy], LimitChange]
+async def estimate_gate_time(session: LogSession, clock_file: Path | None) -> int:
+    """Return the gate's time for a report, or the local one if the gate waits for its witnesses."""
+    try:
+        return await fetch_gate_time(session.limit_time(CALL_TIMEOUT_SECONDS))
+    except UnavailableError:
+        return int(read_time_seconds(clock_file))
 
 
 async def submit_activation(session: LogSession) -> Acknowledgement | None:
@@ -48,18 +72,22 @@ async def submit_activation(session: LogSession) -> Acknowledgement | None:
 
 
 async def submit_limits(
-    session: LogSession, build_change: BuildChange, time_seconds: int
+    session: LogSession, change: LimitChange, check_steps: CheckSteps = lambda _: None
 ) -> tuple[Acknowledgement, Policy]:
-    """Return the last command's proof and the new policy. A concurrent command causes `ConflictError`."""
+    """Return the last command's proof and the new policy. A concurrent command causes `ConflictError`.
+
+    `check_steps` can refuse the change.
+    """
+    await fetch_gate_time(session)  # An idle gate has not opened the period that is due.
     ledger = await fetch_command_base(session)
-    policy = summarize_policy(PolicyReply(ledger=ledger, last_witnessed=None, halt_reason=None))
+    if change.plan:
+        require_plan_format(change.plan, ledger.log_format)
+    check_steps(steps := build_steps(ledger, read_record(session.archive), change))
+    actions, logged_actions = _list_actions(ledger, change, steps)
+    for logged_action in logged_actions:
+        await confirm_logged_action(session, ledger, logged_action)
+    store_record(session.archive, steps.record)
     logged_names: list[str] = []
-    actions = _list_actions(ledger, change := build_change(policy), time_seconds)
-    # With an offline key, a command runs once for each signature, and must skip what is logged.
-    if change.budget and change.lifetime_cap:
-        index = int(isinstance(actions[0][0], ActivateFormat))
-        if actions[index][0] in (ledger.lifetime_cap, ledger.next_budget or ledger.budget):
-            await confirm_logged_action(session, ledger, actions.pop(index)[0])
     for action, payload in actions:
         try:
             acknowledgement = await submit_action(session, ledger, action, payload)
@@ -72,6 +100,7 @@ async def submit_limits(
         ledger = replace(
             ledger, next_sequence=command.sequence + 1, command_sha256=command.compute_chain_digest()
         )
+    store_record(session.archive, BudgetRecord(kept_caps_bytes=steps.record.kept_caps_bytes))
     return acknowledgement, summarize_policy(await fetch_policy(session))
 
 
@@ -80,21 +109,25 @@ def require_plan_format(plan: Plan, log_format: int) -> None:
         raise RefusedError(f"nothing was changed, because the log has format {log_format}: {reason}")
 
 
-def _list_actions(ledger: SiteLedger, change: LimitChange, time_seconds: int) -> list[tuple[Action, bytes]]:
-    budget, cap, plan = change
-    if plan:
-        require_plan_format(plan, ledger.log_format)
-    actions: list[Action] = [budget] if budget else []
-    if cap is not None:
-        try:  # No command is logged if a later one would be refused.
-            ledger.verify_lifetime_cap(cap)
-            if budget is not None and not ledger.needs_period(time_seconds):
-                ledger.predict_budget(budget)
-        except VerificationError as error:
-            raise RefusedError(error.detail) from error
+def _list_actions(
+    ledger: SiteLedger, change: LimitChange, steps: ChangeSteps
+) -> tuple[list[tuple[Action, bytes]], list[Action]]:
+    """Return the actions to log, and those that an earlier run has logged.
+
+    With an offline key, a command runs once for each signature. The last action is always logged, so that the
+    command has a proof.
+    """
+    budget = steps.new.newest_budget
+    actions: list[Action] = [*steps.budgets] or ([budget] if budget and change.settings else [])
+    if (cap := steps.lifetime_cap) is not None:
         # An interruption leaves the stricter of the two lifetime caps.
-        is_raised = list_weakenings(Limits(lifetime_cap=ledger.lifetime_cap), time_seconds, lifetime_cap=cap)
+        is_raised = ledger.lifetime_cap and is_weaker(ledger.lifetime_cap, cap)
         actions = [*actions, cap] if is_raised else [cap, *actions]
         if not ledger.supports_feature(LogFeature.LIFETIME_CAP):
             actions.insert(0, ActivateFormat(format=FIRST_FORMATS[LogFeature.LIFETIME_CAP]))
-    return [*((action, b"") for action in actions), *([build_approval(plan)] if plan else [])]
+    pairs = [*((action, b"") for action in actions), *([build_approval(change.plan)] if change.plan else [])]
+    in_force: list[Action | None] = [ledger.lifetime_cap, None if steps.budgets else budget]
+    logged_actions = [action for action, _ in pairs[:-1] if action in in_force]
+    if ledger.budget and ledger.budget in steps.record.cancelling_budgets:
+        logged_actions.append(ledger.budget)
+    return [pair for pair in pairs if pair[0] not in logged_actions], logged_actions

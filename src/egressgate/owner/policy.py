@@ -11,10 +11,11 @@ from egressgate.api.stop import Stop
 from egressgate.errors import InputError
 from egressgate.ledger.canonical import MAX_COUNT, compute_digest
 from egressgate.ledger.commands import ApprovePlan, Erase, SetBudget, SetLifetimeCap
-from egressgate.ledger.period import compute_period_bounds, convert_to_days
+from egressgate.ledger.period import compute_period_bounds, convert_to_date, convert_to_days
 from egressgate.ledger.plan_text import PlanExplanation, explain_plan
 from egressgate.ledger.remaining_runs import Cap
-from egressgate.ledger.weakening import Limits
+from egressgate.ledger.site_ledger import SiteLedger
+from egressgate.ledger.weakening import describe_transition_year
 from egressgate.privacy.accounting import compute_rho_cap
 from egressgate.privacy.plan import Plan, decode_plan, encode_plan
 
@@ -58,40 +59,45 @@ class Policy(msgspec.Struct, frozen=True, kw_only=True):
     exhausted_cap: Cap | None = None  # The cap that has no room for a full run.
     retention_days: int | None = None  # At the vendor.
     erasures: tuple[Erase, ...] = ()  # Overlapping and adjacent ones are combined.
+    ledger: SiteLedger = msgspec.field(default_factory=SiteLedger)  # The source of the fields above.
+    time_seconds: int = 0  # The gate's time, from `Owner.get_policy`.
 
-    def get_limits(self, time_seconds: float) -> Limits:
-        """Return the limits that a release at `time_seconds` gets."""
-        end_seconds = self.period.end.timestamp() if self.period else 0
-        limits = Limits(
-            self.budget, self.plan, self.lifetime_cap, self.next_budget, self.next_plan, end_seconds
-        )
-        return limits.advance_time(time_seconds)
 
-    def get_budget(self, time_seconds: float) -> SetBudget:
-        """Return the budget that a release at `time_seconds` gets, or the default if there is none."""
-        return self.get_limits(time_seconds).budget or DEFAULT_BUDGET
+def find_plan_start(ledger: SiteLedger, plan: Plan, time_seconds: int) -> int:
+    """Return the time at which an approval of `plan` at `time_seconds` takes effect."""
+    ledger = ledger.advance_time(time_seconds)
+    is_deferred = ledger.predict_plan(encode_plan(plan)).next_plan is not None
+    return ledger.period.end if ledger.period and is_deferred else time_seconds
+
+
+def get_budget(ledger: SiteLedger, time_seconds: int) -> SetBudget:
+    """Return the budget that a release at `time_seconds` gets, or the default if there is none."""
+    return ledger.advance_time(time_seconds).budget or DEFAULT_BUDGET
 
 
 def explain_site_plan(
-    plan: Plan, budget: SetBudget, time_seconds: float, policy: Policy | None
+    plan: Plan, budget: SetBudget, time_seconds: int, ledger: SiteLedger
 ) -> PlanExplanation:
-    """Explain `plan` for the period of `time_seconds`, under any lifetime cap of `policy`."""
-    period_days = find_period_days(budget, time_seconds, policy)
-    if policy is None:
-        return explain_plan(plan, budget, period_days)
-    return explain_plan(plan, budget, period_days, policy.lifetime_cap, policy.lifetime_rho_remaining or 0)
+    """Explain `plan` for the period of `time_seconds`, under any lifetime cap of `ledger`."""
+    ledger, days = ledger.advance_time(time_seconds), find_period_days(budget, time_seconds, ledger)
+    remaining_rho = ledger.compute_remaining_lifetime_rho() or 0
+    explanation = explain_plan(plan, budget, days, ledger.lifetime_cap, remaining_rho)
+    warnings = [*explanation.warnings, *describe_transition_year(ledger)]
+    if ledger.period and days.start > find_period_days(budget, time_seconds).start:
+        start = convert_to_date(ledger.period.start)
+        warnings.append(
+            f"This {budget.period_length} begins on {start} with a whole budget, so {start.year} can add up "
+            "to more than a later year. `egressgate budget` lists the spend of its earlier periods."
+        )
+    return msgspec.structs.replace(explanation, warnings=warnings)
 
 
-def find_period_days(budget: SetBudget, time_seconds: float, policy: Policy | None = None) -> range:
-    """Return the days of the period that the ledger charges a release at `time_seconds` to."""
-    start, end = compute_period_bounds(int(time_seconds), budget.period_length)
-    if policy is not None and policy.period is not None and policy.budget is not None:
-        previous_end = int(policy.period.end.timestamp())
-        if time_seconds >= previous_end:
-            start = max(start, previous_end)
-        elif policy.budget.period_length == budget.period_length:
-            start, end = int(policy.period.start.timestamp()), previous_end
-    return convert_to_days(start, end)
+def find_period_days(budget: SetBudget, time_seconds: float, ledger: SiteLedger | None = None) -> range:
+    """Return the days of the period that `ledger` charges a release at `time_seconds` to, under `budget`."""
+    ledger = ledger and ledger.advance_time(int(time_seconds))
+    if ledger and ledger.period and ledger.budget and ledger.budget.period_length == budget.period_length:
+        return convert_to_days(ledger.period.start, ledger.period.end)
+    return convert_to_days(*compute_period_bounds(int(time_seconds), budget.period_length))
 
 
 def build_budget(base: SetBudget = DEFAULT_BUDGET, **changes: Any) -> SetBudget:
@@ -154,6 +160,7 @@ def summarize_policy(reply: PolicyReply) -> Policy:
         next_budget=ledger.next_budget,
         next_plan=decode_plan(ledger.next_plan) if ledger.next_plan else None,
         next_plan_sha256=compute_digest(ledger.next_plan) if ledger.next_plan else None,
+        ledger=ledger,
     )
 
 

@@ -1,4 +1,4 @@
-"""Each change of the budget or the plan is compared with the values in force, not with pending ones."""
+"""Each change of the budget or the plan is compared with the values of the present and of the next period."""
 
 import random
 from decimal import Decimal
@@ -61,6 +61,7 @@ def test_plan_is_compared_with_the_one_in_force(site: FakeSite) -> None:
     assert [text.split(" from ")[0] for text in change.weakenings] == [
         "The byte cap rises",
         "The planned runs grow",
+        "The next period's protected unit changes",
     ]
 
 

@@ -20,8 +20,9 @@ from egressgate.ledger.commands import Close, Pause, Resume, SetBudget, SetLifet
 from egressgate.ledger.period import compute_period_bounds
 from egressgate.ledger.roster import Mirror
 from egressgate.owner.archive import Archive, CommandCopy
+from egressgate.owner.budget_steps import LimitChange
 from egressgate.owner.client import Owner
-from egressgate.owner.limits import LimitChange, submit_limits
+from egressgate.owner.limits import submit_limits
 from egressgate.owner.recovery import Recovery, build_next_roster, recover_log
 from egressgate.owner.session import LogSession, submit_action
 from egressgate.owner.signer import (
@@ -252,8 +253,8 @@ def test_inherited_spend_follows_the_time_of_both_quorums(tmp_path: Path):
     @simulate_site()
     async def run_scenario(site: SimulatedSite) -> None:
         session, hosts = open_session(site, tmp_path), site.gates + site.shards
-        change = LimitChange(lifetime_cap=SetLifetimeCap(epsilon="100", delta="1e-6"))
-        await submit_limits(session, lambda _: change, 0)
+        change = LimitChange(lifetime_epsilon="100")
+        await submit_limits(session, change)
         await site.release_window()
         backups = take_backups(hosts)
         site.world.time_offset_seconds += QUARTER_SECONDS
@@ -321,8 +322,8 @@ def test_successor_omits_only_an_unacknowledged_relaxation(
     @simulate_site()
     async def run_scenario(site: SimulatedSite) -> None:
         session, hosts = open_session(site, tmp_path), site.gates + site.shards
-        change = LimitChange(lifetime_cap=SetLifetimeCap(epsilon="100", delta="1e-6"))
-        await submit_limits(session, lambda _: change, 0)
+        change = LimitChange(lifetime_epsilon="100")
+        await submit_limits(session, change)
         for earlier_action in (SetBudget(epsilon="8", delta="1e-6"), Pause()):
             await submit_action(session, await site.fetch_ledger(), earlier_action)
         ledger = await site.fetch_ledger()
@@ -853,8 +854,8 @@ def test_acknowledged_closure_of_an_abandoned_branch_closes_the_successor(tmp_pa
 
 @simulate_owner
 async def test_recovery_across_a_period_boundary_counts_every_possible_period(site, session):
-    change = LimitChange(lifetime_cap=SetLifetimeCap(epsilon="100", delta="1e-6"))
-    await submit_limits(session, lambda _: change, 0)
+    change = LimitChange(lifetime_epsilon="100")
+    await submit_limits(session, change)
     await site.release_window()
     period = (await site.fetch_ledger()).period
     await lose_command(site, session, budget := SetBudget(epsilon="2", delta="1e-6", period_length="month"))

@@ -17,7 +17,7 @@ from egressgate.ledger.period import SECONDS_PER_DAY, convert_to_date
 from egressgate.ledger.plan_text import explain_plan, format_explanation, list_plan_changes
 from egressgate.ledger.remaining_runs import count_lifetime_runs, count_remaining_runs, find_exhausted_cap
 from egressgate.ledger.site_ledger import SiteLedger
-from egressgate.ledger.weakening import Limits, list_weakenings
+from egressgate.ledger.weakening import list_weakenings
 from egressgate.owner.policy import DEFAULT_BUDGET
 from egressgate.privacy.plan import parse_plan_toml
 from tests.support.site_log import (
@@ -151,9 +151,10 @@ def test_successor_refuses_a_week_that_has_a_closed_day() -> None:
 
 def test_change_from_weekly_to_daily_is_described_and_needs_confirmation() -> None:
     daily, weekly = parse_plan_toml(PLAN_TOML), parse_plan_toml(WEEKLY_PLAN_TOML)
-    assert not list_weakenings(Limits(DEFAULT_BUDGET, daily), START_TIME_SECONDS, plan=weekly)
+    daily_ledger, weekly_ledger = create_log(PLAN_TOML).ledger, create_log(WEEKLY_PLAN_TOML).ledger
+    assert not list_weakenings(daily_ledger, weekly_ledger, START_TIME_SECONDS)
     assert "The planned runs grow from 2,080 to 14,400 payload bytes a year." in list_weakenings(
-        Limits(DEFAULT_BUDGET, weekly), START_TIME_SECONDS, plan=daily
+        weekly_ledger, daily_ledger, START_TIME_SECONDS
     )
     changes = list_plan_changes(weekly, daily, DEFAULT_BUDGET, build_days("2027-01-01", 90))
     assert 'update: cadence changes from "week" to "day".' in changes

@@ -1,6 +1,6 @@
 """The owner's signed changes, in plain words."""
 
-import dataclasses
+from itertools import zip_longest
 
 from msgspec.structs import replace
 
@@ -17,8 +17,8 @@ from egressgate.ledger.revocation import compute_minimum_serials, list_auditor_k
 from egressgate.ledger.roster import Roster
 from egressgate.ledger.site_ledger import SiteLedger
 from egressgate.ledger.vendor_trust import parse_value
-from egressgate.ledger.weakening import Limits, list_weakenings
-from egressgate.privacy.plan import decode_plan, encode_plan
+from egressgate.ledger.weakening import is_weaker, list_weakenings
+from egressgate.privacy.plan import decode_plan
 
 _ROSTER_FIELD_NAMES = {
     "owner_key": "the owner's key",
@@ -40,16 +40,19 @@ _BUDGET_FIELD_NAMES = {
 
 
 def list_policy_changes(history: SiteHistory) -> list[PolicyChange]:
-    changes, limits = [], Limits()
+    changes, limits = [], SiteLedger()
     for generation, log in history.copies.items():
-        for index, state in log.snapshots.items():
+        for (index, state), following in zip_longest(log.snapshots.items(), list(log.snapshots.values())[1:]):
             entry, chain = log.control_entries[index], state.chain
             old_limits, limits = limits.advance_time(state.time), _read_limits(state, limits)
+            if following is not None and _restores_pending_budget(old_limits, state, following):
+                limits = replace(limits, next_budget=old_limits.next_budget)
             if isinstance(entry, CommandEntry):
                 action = entry.parse_command().action
                 change_type, signer = str(action.__struct_config__.tag), chain.roster.owner_key
                 description = _describe_action(action, state)
-                differences, weakenings = _compare_action(old_limits, action, state)
+                differences = _compare_action(old_limits, action, limits, state.time)
+                weakenings = list_weakenings(old_limits, limits, state.time)
             elif isinstance(entry, StopEntry):
                 change_type, signer, differences, weakenings = "stop", chain.roster.log_key, [], []
                 description = f"Stopped releases at the {entry.requester}'s request (stop {entry.stop_id})"
@@ -98,51 +101,59 @@ def list_plans(history: SiteHistory) -> list[PlanRow]:
     ]
 
 
-def _read_limits(state: SiteLedger, earlier: Limits) -> Limits:
-    """Return the limits of `state`. A successor log has the `earlier` ones until it sets its own."""
+def _read_limits(state: SiteLedger, earlier: SiteLedger) -> SiteLedger:
+    """Return `state`. A successor log has the `earlier` limits until it sets its own."""
     earlier = earlier.advance_time(state.time)
-    plan, next_plan = (decode_plan(data) if data else None for data in (state.plan, state.next_plan))
-    return Limits(
-        state.budget or earlier.budget,
-        plan or earlier.plan,
-        state.lifetime_cap or earlier.lifetime_cap,
-        state.next_budget if state.budget else earlier.next_budget,
-        next_plan if plan else earlier.next_plan,
-        state.period.end if state.period else earlier.period_end_seconds,
+    return replace(
+        state,
+        budget=state.budget or earlier.budget,
+        plan=state.plan or earlier.plan,
+        lifetime_cap=state.lifetime_cap or earlier.lifetime_cap,
+        next_budget=state.next_budget if state.budget else earlier.next_budget,
+        next_plan=state.next_plan if state.plan else earlier.next_plan,
+        period=state.period or earlier.period,
     )
 
 
-def _compare_action(old: Limits, action: commands.Action, state: SiteLedger) -> tuple[list[str], list[str]]:
-    """Return the differences and the weakenings. `old` precedes `action`, and `state` follows it."""
-    differences, weakenings = [], []
+def _restores_pending_budget(old: SiteLedger, state: SiteLedger, following: SiteLedger) -> bool:
+    """Return whether `state` and `following` are the two steps of one change (`owner/budget_steps.py`)."""
+    cancelled, restored, budget = old.next_budget, following.next_budget, state.budget
+    if not (cancelled and restored and budget and old.budget) or state.next_budget is not None:
+        return False
+    is_tightened = budget != old.budget and not is_weaker(old.budget, budget)
+    is_restored = (restored.delta, restored.period_length) == (cancelled.delta, cancelled.period_length)
+    return is_tightened and is_restored and restored.epsilon in (cancelled.epsilon, budget.epsilon)
+
+
+def _compare_action(
+    old: SiteLedger, action: commands.Action, new: SiteLedger, time_seconds: int
+) -> list[str]:
+    """Return the differences. `old` precedes `action`, and `new` follows it."""
+    differences = []
     cancellation = "It cancels the {} that was pending for the next period: {}."
     match action:
         case commands.StartSuccessor():
             for setting in _list_settings(action):
-                setting_differences, setting_weakenings = _compare_action(old, setting, state)
-                differences += setting_differences
-                weakenings += setting_weakenings
-                # As with separate commands, the plan is judged under the new budget.
-                old = dataclasses.replace(old, budget=action.next_budget or action.budget, next_budget=None)
+                differences += _compare_action(old, setting, new, time_seconds)
         case commands.SetBudget():
             differences = _compare_fields(old.budget, action, _BUDGET_FIELD_NAMES)
-            if old.next_budget is not None and old.next_budget != action:
+            if old.next_budget and old.next_budget not in (action, new.next_budget):
                 differences.append(cancellation.format("budget", _format_budget(old.next_budget)))
-            weakenings = list_weakenings(old, state.time, budget=action)
         case commands.SetLifetimeCap():
             names = {"epsilon": "The lifetime epsilon", "delta": "The lifetime delta"}
             differences = _compare_fields(old.lifetime_cap, action, names)
-            weakenings = list_weakenings(old, state.time, lifetime_cap=action)
         case commands.ApprovePlan():
-            plan = decode_plan(state.next_plan or state.plan or b"")
+            start_seconds = new.period.end if new.period and new.next_plan else time_seconds
             # Without a budget, no earlier plan has released anything.
-            if old.plan is not None and old.budget is not None:
-                start, end = compute_period_bounds(state.time, old.budget.period_length)
-                differences = list_plan_changes(old.plan, plan, old.budget, convert_to_days(start, end))
-            if old.next_plan and (digest := compute_digest(encode_plan(old.next_plan))) != action.plan_sha256:
+            if old.plan and new.newest_plan and (first := new.advance_time(start_seconds)).budget:
+                bounds = compute_period_bounds(start_seconds, first.budget.period_length)
+                if first.period and not first.period.is_forfeited:
+                    bounds = first.period.start, first.period.end
+                old_plan, plan = decode_plan(old.plan), decode_plan(new.newest_plan)
+                differences = list_plan_changes(old_plan, plan, first.budget, convert_to_days(*bounds))
+            if old.next_plan and (digest := compute_digest(old.next_plan)) != action.plan_sha256:
                 differences.append(cancellation.format("plan", digest[:12]))
-            weakenings = list_weakenings(old, state.time, plan=plan)
-    return differences, weakenings
+    return differences
 
 
 def _list_settings(start: commands.StartSuccessor) -> list[commands.Action]:

@@ -1,7 +1,7 @@
 """Reads what the vendor proposes to a site. A proposal is no evidence, so it never affects a verdict."""
 
 import functools
-from collections.abc import Callable, Collection
+from collections.abc import Callable
 from contextlib import suppress
 
 from egressgate.api import shard
@@ -70,10 +70,9 @@ class ProposalReader:
         """Return the proposals that the verified log has not accepted, or None if they are unknown."""
         if self._proposals is None or (log := self._site.newest_copy) is None:
             return None
-        digests = [compute_digest(plan) for plan in (log.state.plan, log.state.next_plan) if plan]
         try:
             return list_pending_proposals(
-                self._proposals, log.state.chain, digests, self._model_log.urls
+                self._proposals, log.state.chain, log.state.newest_plan, self._model_log.urls
             ) + list_trust_proposals(self._get_model_chain(), log.state.chain)
         except VerificationError:  # `policy show` gives the reason.
             return None
@@ -135,13 +134,13 @@ async def fetch_proposals(
 def list_pending_proposals(
     proposals: Proposals,
     chain: RosterChain,
-    approved_plan_digests: Collection[str | None],
+    newest_plan: bytes | None,
     model_log_urls: tuple[str, ...],
 ) -> list[PendingProposal]:
     (plan, services), pending = proposals, []
-    if plan is not None and not any(
-        digest == plan.plan_sha256 or is_partial_approval(chain, plan.plan_sha256, digest)
-        for digest in filter(None, approved_plan_digests)
+    digest = compute_digest(newest_plan) if newest_plan else None
+    if plan is not None and not (
+        digest and (digest == plan.plan_sha256 or is_partial_approval(chain, plan.plan_sha256, digest))
     ):
         changes = ["The vendor proposes another plan."]
         pending.append(

@@ -1,0 +1,71 @@
+"""Commands and reports while a budget or a plan is pending for the next period."""
+
+import datetime
+import re
+from pathlib import Path
+
+from tests.support.cluster import TODAY, run_cli
+
+PLAN = 'privacy_unit = "{}"\n[[query]]\nname = "tasks"\nkind = "count"\nclip_norm = 1\n'
+NEXT_PERIOD_TIME = datetime.datetime(2030, 4, 2, tzinfo=datetime.UTC)
+
+
+def propose_plan(cluster, text, *options):
+    (plan_file := cluster.directory / "proposal.toml").write_text(text)
+    return cluster.run_as("operator", "plan", "propose", plan_file, *options)["plan_sha256"]
+
+
+def read_guarantees(cluster):
+    policy = cluster.run_as("owner", "policy", "show")
+    budgets = (policy["budget"], policy["next_budget"])
+    return [budget and (budget["epsilon"], budget["period_length"]) for budget in budgets]
+
+
+def test_change_is_judged_at_the_gates_time(create_cluster, tmp_path):
+    cluster = create_cluster(epsilon="2")
+    cluster.run_as("owner", "policy", "set-budget", "--epsilon", 8, "--period", "month", "--yes")
+    config_file, clock_file = cluster.get_config("owner"), tmp_path / "clock"
+    config_text = config_file.read_text()
+    (old_name,) = re.findall(r'clock_file = "(.*)"', config_text)
+    offset_seconds = float((config_file.parent / old_name).read_text())
+    clock_file.write_text(str(offset_seconds + 60 * 86_400))
+    config_file.write_text(config_text.replace(old_name, str(clock_file)))
+    cluster.run_as("owner", "policy", "set-budget", "--period", "quarter", expected_exit_code=2)
+    assert cluster.run_as("owner", "plan", "explain")["budget"]["epsilon"] == "2"
+
+    clock_file.write_text(str(offset_seconds))
+    cluster.set_clock(NEXT_PERIOD_TIME)
+    assert cluster.run_as("owner", "plan", "explain")["budget"]["epsilon"] == "8"
+    assert read_guarantees(cluster) == [("8", "month"), None]
+
+
+def test_offline_key_lowers_the_present_and_the_pending_epsilon(create_cluster, tmp_path):
+    cluster = create_cluster(epsilon="8")
+    cluster.run_as("owner", "policy", "set-budget", "--period", "month", "--yes")
+    key = run_cli("policy", "create-key", key_file := tmp_path / "offline.key").stdout.strip()
+    cluster.run_as("owner", "roster", "rotate-key", "owner", "--new-key", key)
+    arguments = ("policy", "set-budget", "--epsilon", 2, "--lifetime-epsilon", 30)
+    for _ in range(3):
+        message = cluster.run_as("owner", *arguments, expected_exit_code=2)["error"]["message"]
+        (statement_file,) = [Path(word.rstrip(";")) for word in message.split() if ".txt" in word]
+        run_cli("policy", "sign", statement_file, "--key", key_file)
+    cluster.run_as("owner", *arguments)
+    assert read_guarantees(cluster) == [("2", "quarter"), ("2", "month")]
+    changes = cluster.run_as("auditor", "audit")["policy_changes"][-3:]
+    assert [(each["type"], each["weakenings"]) for each in changes] == [
+        ("set-lifetime-cap", []),
+        ("set-budget", []),
+        ("set-budget", []),
+    ]
+
+
+def test_smaller_plan_releases_after_the_bytes_of_a_larger_one(cluster, tmp_path):
+    vector = '[[query]]\nname = "update"\nkind = "vector_sum"\ncolumn = "update"\ndimension = 1000\n'
+    digest = propose_plan(
+        cluster, PLAN.format("contract_id") + vector + 'clip_norm = 1\ndenominator = "tasks"'
+    )
+    cluster.run_as("owner", "policy", "approve-plan", "--proposal", digest, "--yes")
+    (outcomes := tmp_path / "rows.jsonl").write_text(f'{{"contract_id": "a", "update": {[0.001] * 1000}}}\n')
+    cluster.run_as("releaser", "release", outcomes, "--window", TODAY)
+    cluster.run_as("owner", "policy", "approve-plan", "--proposal", digest, "--except", "update")
+    assert [each["status"] for each in cluster.run_release(1)["releases"]] == ["delivered"]
