@@ -5,13 +5,17 @@ import json
 import os
 import re
 import shutil
+import signal
+import socket
 import subprocess
 import sys
 import tarfile
+import tomllib
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
+import tomli_w
 
 from egressgate.admin.backup import writer
 from egressgate.admin.backup.verifier import verify_backup
@@ -167,16 +171,28 @@ def idle_cluster(create_module_cluster):
 
 @pytest.fixture
 def copy_node(idle_cluster, tmp_path):
-    """Return a function that creates a stopped copy of a node from `backup.tar`, and returns its config."""
+    """Return a function that writes `backup.tar` and a stopped copy of a node, and returns its config."""
 
     def copy_node(name):
-        source = idle_cluster.get_node(name).config_file
+        source, directory = idle_cluster.get_node(name).config_file, tmp_path / name
         assert writer.write_backup(source, tmp_path / "backup.tar", 60).ok
-        shutil.copytree(source.parent, tmp_path / name, ignore=shutil.ignore_patterns("data"))
-        subprocess.run(["tar", "-xf", tmp_path / "backup.tar", "-C", tmp_path / name], check=True)
-        return tmp_path / name / source.name
+        config = tomllib.loads(source.read_text())
+        idle_cluster.signal_node(name, signal.SIGSTOP)
+        try:
+            shutil.copytree(source.parent, directory)
+            shutil.copytree(config["runtime_directory"], directory / "run")
+        finally:
+            idle_cluster.signal_node(name, signal.SIGCONT)
+        changes = {
+            "runtime_directory": str(directory / "run"),
+            "listen": "{}:{}".format(*closed.getsockname()),
+        }
+        (directory / source.name).write_text(tomli_w.dumps(config | changes))
+        return directory / source.name
 
-    return copy_node
+    with socket.socket() as closed:
+        closed.bind(("127.0.0.1", 0))
+        yield copy_node
 
 
 @pytest.mark.parametrize("name", NODE_NAMES[:3])
@@ -203,19 +219,20 @@ def test_backup_of_a_damaged_node_keeps_the_earlier_backup(copy_node, tmp_path, 
 def test_log_that_is_truncated_during_the_backup_is_read_again(copy_node, tmp_path, monkeypatch):
     config_file = copy_node(GATE)
 
-    def truncate_log(archive, directory, *arguments):
+    def truncate_log(directory, *arguments):
         monkeypatch.undo()
         os.truncate(directory / "raft.index", SLOT_SIZE_BYTES)
         os.truncate(
             log_file := directory / "raft.log", log_file.stat().st_size // 2
         )  # It ends in a torn entry.
-        return writer._wait_for_files(archive, directory, *arguments)
+        return writer._wait_for_files(directory, *arguments)
 
     monkeypatch.setattr(writer, "_wait_for_files", truncate_log)
     summary = writer.write_backup(config_file, tmp_path / "short.tar", 60)
-    assert summary.ok and summary.log_sizes and verify_backup(summary.file, config_file) == summary
+    assert summary.log_sizes and verify_backup(summary.file, config_file) == summary
+    assert [problem.partition(":")[0] for problem in summary.problems] == ["the node is unverified"]
     arguments = ("--output", tmp_path / "backup.tar", "--config", config_file, "--json")
-    assert "entries of" in run_cli("node", "backup", *arguments, expected_exit_code=75).json["problems"][0]
+    assert "entries of" in run_cli("node", "backup", *arguments, expected_exit_code=75).json["problems"][1]
 
 
 def test_backup_between_the_renames_of_a_compaction_has_the_new_index(copy_node, tmp_path):
@@ -270,7 +287,7 @@ def test_backup_refuses_a_wrong_source_or_output(copy_node, idle_cluster, tmp_pa
         writer.write_backup(idle_cluster.get_node(SHARD).config_file, file, 60)
     with pytest.raises(InputError, match="inside data_directory"):
         writer.write_backup(config_file, directory / "raft.log", 60)
-    (directory / "backup-manifest").unlink()
+    (directory / "backup-header").touch()
     with pytest.raises(InputError, match="only a part"):
         writer.write_backup(config_file, file, 60)
     shutil.copy(idle_cluster.get_node(SHARD).data_dir / "identity", directory)
@@ -317,3 +334,199 @@ def test_node_that_is_restored_within_one_boot_is_unverified(idle_cluster, tmp_p
     assert not any(cluster.read_metrics(name)[metric] for name, metric in metric_names.items())
     cluster.start_nodes([name for name in all_names if name not in NODE_NAMES])
     wait_until(lambda: all(cluster.read_metrics(name)[metric] for name, metric in metric_names.items()))
+
+
+def run_backup(cluster, name, file, expected_exit_code=0, timeout_seconds=60):
+    options = "--output", file, "--timeout", timeout_seconds, "--config", cluster.get_node(name).config_file
+    return run_cli("node", "backup", *options, "--json", expected_exit_code=expected_exit_code).json
+
+
+@pytest.mark.parametrize("name", NODE_NAMES[:3])
+def test_backup_is_complete_only_in_the_states_that_restore_the_group(cluster, tmp_path, name):
+    names = cluster.list_members(name.removesuffix("-0"))
+
+    def require_incomplete_backup(state):
+        summary = run_backup(cluster, name, tmp_path / state, expected_exit_code=75, timeout_seconds=1)
+        assert not (tmp_path / state).exists()
+        assert verify_backup(Path(summary["file"]), None).problems == summary["problems"]
+
+    approve_adapter_plan(cluster)
+    release_adapter(cluster, 2)
+    cluster.run_as("operator", "model", "merge", "--label", "first")
+    assert run_backup(cluster, name, tmp_path / "running")["warnings"] == []
+    cluster.kill_nodes(name)
+    assert "newer entries" in run_backup(cluster, name, tmp_path / "stopped")["warnings"][0]
+
+    release_adapter(cluster, 1)
+    version = cluster.run_as("operator", "model", "merge", "--label", "second")
+    expected_sizes = run_backup(cluster, names[1], tmp_path / "peer")["log_sizes"]
+    cluster.kill_nodes(*names[1:])
+    cluster.start_nodes([name])
+    require_incomplete_backup("behind")
+    cluster.erase_disks(name)
+    cluster.start_nodes([name])
+    require_incomplete_backup("emptied")
+    cluster.kill_nodes(name)
+    require_incomplete_backup("emptied and stopped")
+    cluster.start_nodes(names)
+    file = tmp_path / "caught-up"
+    assert run_backup(cluster, name, file)["log_sizes"] == expected_sizes
+
+    cluster.erase_disks(*names)
+    extract_backup(cluster.get_node(name), file)
+    require_incomplete_backup("extracted")
+    cluster.start_nodes(names)
+    cluster.run_as("operator", "model", "recover")
+    cluster.run_as("owner", "gate", "recover")
+    assert run_backup(cluster, names[2], file)["log_sizes"] == expected_sizes
+    assert cluster.run_as("operator", "model", "verify")["model_sha256"] == version["model_sha256"]
+
+
+@pytest.mark.parametrize("name", [GATE, MODEL_LOG])
+def test_backup_of_a_refilled_log_needs_its_recovery_and_its_files(cluster, tmp_path, name):
+    approve_adapter_plan(cluster)
+    release_adapter(cluster, 1)
+    cluster.run_as("operator", "model", "merge", "--label", "first")
+    cluster.erase_disks(*(names := cluster.list_members(name.removesuffix("-0"))))
+    cluster.start_nodes(names)
+    run_backup(cluster, name, file := tmp_path / "backup.tar", expected_exit_code=75, timeout_seconds=5)
+    cluster.run_as(*(("owner", "gate") if name == GATE else ("operator", "model")), "recover")
+    run_backup(cluster, name, file)
+    cluster.kill_nodes(name)
+    (payload_file := list_payload_files(cluster.get_node(name))[0]).unlink()
+    summary = run_backup(cluster, name, tmp_path / "new.tar", expected_exit_code=75, timeout_seconds=1)
+    assert summary["missing_files"] == [f"payloads/{payload_file.name}"]
+
+
+@pytest.mark.parametrize("name", [GATE, WITNESS])
+def test_backup_reports_a_damaged_line_and_no_torn_one(copy_node, tmp_path, name):
+    config_file, file = copy_node(name), tmp_path / "backup.tar"
+    path = config_file.with_name("data") / ("send-journal" if name == GATE else "witness.jsonl")
+    content = path.read_bytes().rpartition(b"\n")[0] + b"\n"
+    path.write_bytes(content + content[:20])
+    assert writer.write_backup(config_file, file, 60).ok
+    flip_bit(path, content.index(b"\n") + 40)
+    summary = writer.write_backup(config_file, file, 60)
+    assert (
+        summary.problems
+        == verify_backup(summary.file, None).problems
+        == [f"{path.name} is damaged at line 2"]
+    )
+    assert content in file.read_bytes()
+
+
+def test_incomplete_backup_replaces_no_incomplete_one_that_has_more(copy_node, tmp_path):
+    config_file, file = copy_node(SHARD), tmp_path / "daily.tar"
+    first_file, second_file = sorted(config_file.parent.glob("data/payloads*/*"))[:2]
+    first_file.rename(tmp_path / "first")
+    assert writer.write_backup(config_file, file, 0.01).file.name == "daily.tar.incomplete"
+    second_file.rename(tmp_path / "second")
+    for _ in range(2):
+        assert writer.write_backup(config_file, file, 0.01).file.name == "daily.tar.incomplete-2"
+    assert len(verify_backup(tmp_path / "daily.tar.incomplete", None).missing_files) == 1
+    (tmp_path / "first").rename(first_file)
+    (tmp_path / "second").rename(second_file)
+    assert writer.write_backup(config_file, file, 60).ok
+    assert list(tmp_path.glob("daily*")) == [file]
+
+
+def test_concurrent_backup_cannot_publish_an_incomplete_copy(copy_node, tmp_path, monkeypatch):
+    """The damaged replica's command runs at the first rename of the intact one's."""
+    damaged_config, config_file, file = copy_node("shard-0-1"), copy_node(SHARD), tmp_path / "backup.tar"
+    flip_bit(next(damaged_config.parent.glob("data/payloads*/*")), 7)
+    replace_file, futures = Path.replace, []
+
+    def replace_and_start_backup(source, target):
+        monkeypatch.undo()
+        replace_file(source, target)
+        futures.append(pool.submit(writer.write_backup, damaged_config, file, 0.01))
+        if target != file:
+            futures[0].result()
+
+    monkeypatch.setattr(Path, "replace", replace_and_start_backup)
+    with ThreadPoolExecutor() as pool:
+        assert writer.write_backup(config_file, file, 60).ok
+    assert verify_backup(file, None).ok and not futures[0].result().ok
+
+
+def test_shard_backup_has_no_erased_payload(cluster, tmp_path):
+    cluster.run_release(1)
+    run_backup(cluster, SHARD, tmp_path / "before.tar")
+    cluster.kill_nodes(SHARD)
+    cluster.run_as("owner", "policy", "erase", "--all", "--yes")
+    # The replica catches up, and cannot rewrite its log.
+    script = (
+        "import sys; from egressgate.shard import log_rewrite; log_rewrite.MIN_FREE_BYTES = 2**62;"
+        "from egressgate.cli.main import run_cli; run_cli()"
+    )
+    config_file = cluster.get_node(SHARD).config_file
+    with subprocess.Popen(
+        [sys.executable, "-c", script, "aggregator", "serve", "--config", config_file]
+    ) as node:
+
+        def list_problems():
+            return writer.write_backup(config_file, tmp_path / "running.tar", 0.01).problems
+
+        try:
+            wait_until(lambda: any("has erased payloads" in problem for problem in list_problems()))
+        finally:
+            node.kill()
+    summary = run_backup(cluster, SHARD, file := tmp_path / "after.tar", expected_exit_code=75)
+    assert "has erased payloads" in summary["problems"][0]
+    cluster.start_nodes([SHARD])
+    run_backup(cluster, SHARD, file)
+    assert list(tmp_path.glob("after*")) == [file]
+
+
+def test_repaired_record_and_undelivered_file_leave_a_shards_backup_complete(cluster, tmp_path):
+    approve_adapter_plan(cluster)
+    release_adapter(cluster, 1)
+    names, file = cluster.list_members("shard-0"), tmp_path / "shard.tar"
+    *_, expected_sizes = (run_backup(cluster, name, file)["log_sizes"] for name in names)
+    cluster.kill_nodes(*names, *cluster.list_members(f"{SITE}-gate"))
+    for name in names:
+        list_payload_files(cluster.get_node(name))[0].unlink()
+    directory = cluster.get_node(SHARD).data_dir
+    flip_bit(directory / "mirrors.log", 200)
+    for path in directory.glob("derived.sqlite*"):
+        path.unlink()
+    cluster.start_nodes(names)
+
+    summary = run_backup(cluster, SHARD, tmp_path / "new.tar", timeout_seconds=20)
+    assert cluster.read_metrics(SHARD)["shard_damaged_records"] == 1
+    assert summary["log_sizes"] == expected_sizes and SITE in summary["warnings"][0]
+    assert verify_backup(tmp_path / "new.tar", None).warnings == summary["warnings"]
+    (problem,) = run_backup(cluster, SHARD, file, expected_exit_code=75, timeout_seconds=1)["problems"]
+    assert "lacks the payload file" in problem
+
+
+def test_model_log_recovers_roster_changes_that_its_backups_precede(cluster, tmp_path):
+    cluster.run_release(1)
+    cluster.run_as("operator", "model", "merge", "--label", "first")
+    for name in (MODEL_LOG, SHARD):
+        run_backup(cluster, name, tmp_path / name)
+    cluster.run_as("operator", "roster", "revoke-certificate", "operator")
+    cluster.run_as("operator", "roster", "rotate-key", "log")
+    cluster.run_as("auditor", "audit")
+    cluster.erase_disks(*(names := [*cluster.list_members("model-log"), *cluster.list_members("shard-0")]))
+    for name in (MODEL_LOG, SHARD):
+        extract_backup(cluster.get_node(name), tmp_path / name)
+    cluster.start_nodes(names)
+
+    assert cluster.run_as("operator", "model", "recover")["refilled_count"] == 4
+    cluster.run_release()
+    assert cluster.run_as("operator", "model", "merge", "--label", "second")["release_count"] == 2
+    assert cluster.run_as("auditor", "audit")["ok"]
+
+
+@pytest.mark.parametrize("directory_name", ["vendor", "acme"])
+def test_manuals_backup_of_a_directory_holds_every_lock(idle_cluster, directory_name):
+    idle_cluster.run_as(
+        "operator" if directory_name == "vendor" else "owner",
+        "roster",
+        "revoke-certificate",
+        "operator" if directory_name == "vendor" else "auditor",
+    )
+    directory = idle_cluster.directory / ("vendor" if directory_name == "vendor" else f"sites/{SITE}")
+    expected = [f"{directory_name}/{path.relative_to(directory)}" for path in sorted(directory.rglob("lock"))]
+    assert re.findall(rf"flock ({directory_name}/\S+)", MANUAL.read_text()) == expected

@@ -16,6 +16,7 @@ from egressgate.errors import InputError
 from egressgate.ledger.chain import RosterChain, verify_chain
 from egressgate.ledger.roster import Mirror
 from egressgate.owner.archive import Archive
+from egressgate.owner.roster_entries import read_roster_entries
 from egressgate.provision.organisation import Organisation
 from egressgate.provision.vendor import (
     VENDOR_FILE_NAME,
@@ -32,11 +33,12 @@ def recover_model_log(
     config_file: Path, timeout_seconds: float = DEFAULT_TIMEOUT_SECONDS
 ) -> vendor.RecoveryResult:
     """Refill a halted model log, its proposals and its slots. A complete log that has no mirror gets one."""
-    chain = _read_archived_chain(config_file)
+    archive = _open_archive(config_file)
+    notes, entries = (archive.read_chain().notes, read_roster_entries(archive)) if archive else ((), None)
 
     async def request_recovery(session: Session) -> vendor.RecoveryResult:
         group = GroupClient(session.http, session.model_log_urls)
-        result = await refill_model_log(group, chain.notes if chain else (), timeout_seconds)
+        result = await refill_model_log(group, notes, timeout_seconds, entries)
         await restore_service_proposals(session)
         await _restore_reservations(session, load_config(config_file, OperatorConfig))
         return result
@@ -52,11 +54,11 @@ def add_missing_mirror(config_file: Path, timeout_seconds: float = DEFAULT_TIMEO
 
     Return None if the log has a mirror already.
     """
-    archived_chain = _read_archived_chain(config_file)
-    chain = archived_chain or run_operation(config_file, _fetch_chain, timeout_seconds)
+    archive = _open_archive(config_file)
+    chain = archive.read_chain() if archive else run_operation(config_file, _fetch_chain, timeout_seconds)
     if chain.enrolment.mirror is not None:
         return None
-    if archived_chain is None:
+    if archive is None:
         raise InputError(
             f"adding the mirror needs the operator.toml beside {VENDOR_FILE_NAME} and the vendor's keys"
         )
@@ -78,12 +80,12 @@ async def _restore_reservations(session: Session, config: OperatorConfig) -> Non
     await session.model_log_client.call_leader(vendor.RECORD_SLOTS, vendor.AssignedSlots(next_slot=next_slot))
 
 
-def _read_archived_chain(config_file: Path) -> RosterChain | None:
+def _open_archive(config_file: Path) -> Archive | None:
     directory = config_file.parent
     if not (directory / VENDOR_FILE_NAME).exists():
         return None
     signer = Organisation(directory, load_vendor_record(directory).layout).signer
-    return Archive(signer.archive_directory, load_config(config_file, OperatorConfig).model_log).read_chain()
+    return Archive(signer.archive_directory, load_config(config_file, OperatorConfig).model_log)
 
 
 async def _fetch_chain(session: Session) -> RosterChain:

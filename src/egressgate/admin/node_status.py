@@ -1,4 +1,4 @@
-"""Requests to one running node of the caller's own organisation: its version, and `node check-stop`."""
+"""Requests to one running node of the caller's own organisation: its version, and its checks."""
 
 import asyncio
 import functools
@@ -12,7 +12,7 @@ from egressgate.api.node_status import CHECK_STOP, READ_BUILD_INFO, StopVerdict
 from egressgate.errors import InputError, NotFoundError, UnavailableError
 from egressgate.provision.layout import Address
 from egressgate.transport.certificates import read_identity
-from egressgate.transport.config import TlsConfig, load_config, parse_address
+from egressgate.transport.config import NodeConfig, TlsConfig, load_config, parse_address
 from egressgate.transport.http_client import PooledHttpClient
 from egressgate.transport.interfaces import CheckServer, PeerIdentity
 from egressgate.transport.rpc import Call, Endpoint, Reply
@@ -36,8 +36,23 @@ class _ListeningNodeConfig(msgspec.Struct, frozen=True, kw_only=True):
 def check_stop(config_file: Path, timeout_seconds: float) -> tuple[str, StopVerdict]:
     """Return the node's name and verdict, or raise `UnavailableError` if the verdict is unknown."""
     config = load_config(config_file, _ListeningNodeConfig)
-    host, port = parse_address(config.listen)
-    url = Address(_LOOPBACK_BY_WILDCARD.get(host, host), port).url
+    try:
+        return config.name, call_own_node(config, CHECK_STOP, timeout_seconds)
+    except (NotFoundError, UnavailableError) as error:
+        cause = f"it runs version {_UNREPORTED_VERSION}" if isinstance(error, NotFoundError) else error
+        raise UnavailableError(f"it is unknown whether {config.name} can reboot: {cause}") from error
+
+
+def get_local_address(listen: str) -> Address:
+    host, port = parse_address(listen)
+    return Address(_LOOPBACK_BY_WILDCARD.get(host, host), port)
+
+
+def call_own_node(
+    config: NodeConfig | _ListeningNodeConfig, endpoint: Endpoint[Empty, Reply], timeout_seconds: float
+) -> Reply:
+    """Call the node of `config` on this machine, with its own certificate."""
+    url = get_local_address(config.listen).url
     if (expected := read_identity(config.tls.certificate_file)) is None:
         raise InputError(f"certificate_file {config.tls.certificate_file} names no node")
 
@@ -45,13 +60,7 @@ def check_stop(config_file: Path, timeout_seconds: float) -> tuple[str, StopVerd
         if identity is None or (identity.role, identity.name) != (expected.role, expected.name):
             raise InputError(f"the server at {url} is not {config.name}; run the command on its machine")
 
-    try:
-        return config.name, asyncio.run(
-            _call_node(config.tls, url, CHECK_STOP, timeout_seconds, check_server)
-        )
-    except (NotFoundError, UnavailableError) as error:
-        cause = f"it runs version {_UNREPORTED_VERSION}" if isinstance(error, NotFoundError) else error
-        raise UnavailableError(f"it is unknown whether {config.name} can reboot: {cause}") from error
+    return asyncio.run(_call_node(config.tls, url, endpoint, timeout_seconds, check_server))
 
 
 async def fetch_version(tls: TlsConfig, url: str, timeout_seconds: float) -> str:

@@ -44,9 +44,12 @@ async def call_while_copying(
 
 
 async def refill_model_log(
-    group: GroupClient, archived_notes: RosterNotes, timeout_seconds: float
+    group: GroupClient,
+    archived_notes: RosterNotes,
+    timeout_seconds: float,
+    roster_entries: vendor.RosterEntries | None = None,
 ) -> vendor.RecoveryResult:
-    request = vendor.RecoveryRequest(roster_notes=archived_notes)
+    request = vendor.RecoveryRequest(roster_notes=archived_notes, roster_entries=roster_entries)
     return await call_while_copying(
         group, lambda: group.call(vendor.RECOVER_MODEL_LOG, request, timeout_seconds), timeout_seconds
     )

@@ -1,5 +1,7 @@
 """The endpoints that describe one node. Each needs a certificate of the node's own organisation."""
 
+import msgspec
+
 from egressgate.api.log import Empty, Message
 from egressgate.transport.rpc import Endpoint
 
@@ -17,6 +19,13 @@ class StopVerdict(Message, frozen=True, kw_only=True):
     is_safe: bool  # Whether the group keeps a quorum without this node.
     reason: str
     peers: list[PeerAvailability]
+
+
+class ConfirmedCopy(Message, frozen=True, kw_only=True):
+    record_index: int  # The replica's own log has the group's confirmed state up to this record.
+    repaired_indexes: tuple[int, ...] = ()  # A shard's damaged records, whose content later ones repeat.
+    # By a shard's key and generation: a leaf at or before which each member of a majority lacks a file.
+    undelivered_starts: dict[str, dict[int, int]] = msgspec.field(default_factory=dict)
 
 
 def build_replica_verdict(unavailable_reasons: dict[int, str | None]) -> StopVerdict:
@@ -37,3 +46,5 @@ def build_replica_verdict(unavailable_reasons: dict[int, str | None]) -> StopVer
 READ_BUILD_INFO = Endpoint("/v1/build-info", Empty, BuildInfo)
 # The node's own role only. The node queries its peers during the request, and uses no earlier reply.
 CHECK_STOP = Endpoint("/v1/check-stop", Empty, StopVerdict)
+# A replica's own role only. It replies once it is verified, and holds all that its group had confirmed.
+CONFIRM_COPY = Endpoint("/v1/confirm-copy", Empty, ConfirmedCopy)

@@ -179,8 +179,16 @@ class VersionPage(Message, frozen=True, kw_only=True):
     has_more: bool
 
 
-class RecoveryRequest(Message, frozen=True, kw_only=True):
+class RosterEntries(Message, frozen=True, kw_only=True):
+    """The entries after a version, or after the genesis entry. None of them has a payload."""
+
+    start: Count
+    entries: list[bytes]
+
+
+class RecoveryRequest(Message, frozen=True, kw_only=True, omit_defaults=True):
     roster_notes: RosterNotes  # The operator's copy of the model log's chain; empty if it has none.
+    roster_entries: RosterEntries | None = None  # The operator's copy, from its last roster change.
 
 
 class RecoveryResult(Message, frozen=True, kw_only=True):
@@ -239,6 +247,8 @@ LIST_VERSIONS = Endpoint("/v1/versions", Empty, VersionList)
 LIST_VERSIONS_PAGE = Endpoint("/v1/versions-page", VersionPageRequest, VersionPage)
 # Unlike the chain of a model head, it includes the rosters that are not witnessed yet.
 READ_COMMITTED_CHAIN = Endpoint("/v1/committed-chain", Empty, RosterView)
+# Those after the newest version.
+READ_ROSTER_ENTRIES = Endpoint("/v1/roster-entries", Empty, RosterEntries)
 RESERVE_SLOT = Endpoint("/v1/reserve-slot", SlotReservation, SlotReservation)
 # Idempotent. No later reservation returns a slot below `next_slot`.
 RECORD_SLOTS = Endpoint("/v1/record-slots", AssignedSlots, Empty)
@@ -250,7 +260,7 @@ UPLOAD_VERSION_CHUNKS = Endpoint(
     "/v1/upload-version-chunks", VersionChunks, MissingChunks, MAX_CHUNK_REQUEST_BYTES
 )
 # Idempotent. RefusedError if the log is still halted after it has adopted all that the mirror holds.
-RECOVER_MODEL_LOG = Endpoint("/v1/recover", RecoveryRequest, RecoveryResult, MAX_CHAIN_BYTES + 2**20)
+RECOVER_MODEL_LOG = Endpoint("/v1/recover", RecoveryRequest, RecoveryResult, 4 * MAX_CHAIN_BYTES)
 # If a version has the label already, it is acknowledged instead. Otherwise ConflictError unless the payload
 # is the next version, and NotFoundError unless the leader has its files.
 SUBMIT_VERSION = Endpoint("/v1/submit-version", VersionSubmission, Acknowledgement, MAX_BATCH_BYTES)

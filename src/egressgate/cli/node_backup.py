@@ -26,14 +26,14 @@ def write_backup(
     timeout_seconds: Annotated[
         float,
         typer.Option(
-            "--timeout", metavar="S", callback=check_timeout, help="Wait S seconds for missing payload files."
+            "--timeout", metavar="S", callback=check_timeout, help="Wait S seconds for the node to catch up."
         ),
     ] = DEFAULT_TIMEOUT_SECONDS,
     is_json: JsonOption = False,
 ) -> None:
     """Write a running or stopped node's data, without its keys, to a tar archive.
 
-    If the node lacks data, it writes FILE.incomplete, leaves FILE unchanged, and exits with 75.
+    If the node may lack data, it writes FILE.incomplete, leaves FILE unchanged, and exits with 75.
     """
     for signal_number in (signal.SIGTERM, signal.SIGHUP):  # The exception deletes the temporary file.
         if signal.getsignal(signal_number) == signal.SIG_DFL:
@@ -76,4 +76,5 @@ def _describe_backup(summary: BackupSummary) -> str:
         rows["Entries"] = f"{sum(summary.log_sizes.values()):,}"
         rows["Payload files"] = f"{summary.payload_file_count:,}"
     rows["Size"] = f"{summary.size_bytes:,} bytes"
-    return "\n".join(f"{label:<15}{value}" for label, value in rows.items())
+    lines = [f"{label:<15}{value}" for label, value in rows.items()]
+    return "\n".join(lines + [f"warning: {warning}" for warning in summary.warnings])

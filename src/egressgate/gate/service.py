@@ -11,7 +11,7 @@ from egressgate.api.announcement import ANNOUNCE, CHECK_PATHS
 from egressgate.api.commands import GET_TIME, LIST_QUERY_NAMES, READ_COMMAND
 from egressgate.api.gate_files import UPLOAD_TOTALS
 from egressgate.api.log import CHANGE_ROSTER, Acknowledgement, Empty
-from egressgate.api.node_status import CHECK_STOP, READ_BUILD_INFO, BuildInfo
+from egressgate.api.node_status import CHECK_STOP, CONFIRM_COPY, READ_BUILD_INFO, BuildInfo
 from egressgate.api.policy_version import (
     NEW_WINDOW_HEADER,
     POLICY_VERSION_HEADER,
@@ -120,6 +120,7 @@ class GateService:
         router.add_endpoint(gate.GET_DELIVERY, self._get_delivery_state, (*site_roles, "gate"))
         router.add_endpoint(READ_BUILD_INFO, self._get_build_info, (*site_roles, "gate"))
         router.add_endpoint(CHECK_STOP, lambda *_: log.check_stop(), ("gate",))
+        router.add_endpoint(CONFIRM_COPY, lambda *_: log.confirm_copy(), ("gate",))
         router.add_endpoint(gate.GET_PLAN, self._get_plan, site_roles)
         router.add_endpoint(gate.GET_POLICY, self._get_policy, site_roles)
         router.add_endpoint(

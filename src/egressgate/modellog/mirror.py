@@ -11,6 +11,7 @@ from collections.abc import AsyncIterator, Iterator
 from egressgate.api.log import Acknowledgement
 from egressgate.api.shard import MAX_RANGE_BYTES
 from egressgate.api.usage_evidence import CONFIRM_MODEL_USAGE, ModelClaimsRequest
+from egressgate.api.vendor import RosterEntries
 from egressgate.errors import (
     EgressGateError,
     NotFoundError,
@@ -25,6 +26,7 @@ from egressgate.ledger.roster import Roster
 from egressgate.ledger.statement import parse_statement
 from egressgate.lineage.model_ledger import ModelLedger
 from egressgate.lineage.usage_claims import UsageClaim
+from egressgate.modellog.roster_entries import restore_roster_entries
 from egressgate.node.backoff import Backoff
 from egressgate.signedlog.draft import Draft
 from egressgate.signedlog.log import SignedLog, refuse_invalid_entry
@@ -138,7 +140,7 @@ class ModelMirror:
             return isinstance(error, NotFoundError)
         return False
 
-    async def recover_log(self, archived_notes: RosterNotes) -> int:
+    async def recover_log(self, archived_notes: RosterNotes, entries: RosterEntries | None) -> int:
         """Refill the log from its mirror, and return the number of leaves that it had lost.
 
         `archived_notes` is the operator's copy of the chain, which names the mirror if no witness does.
@@ -149,7 +151,11 @@ class ModelMirror:
             self._log.refiller.add_archive("the operator's archive", chain)
         async with self._recovery_lock:
             refill = await self._log.refiller.refill_log()
-            if (rollback := await self._log.refiller.recheck_log()) is not None:
+            rollback = await self._log.refiller.recheck_log()
+            if rollback and entries and (count := await restore_roster_entries(self._log, entries, rollback)):
+                refill.refilled_count += count
+                rollback = await self._log.refiller.recheck_log()
+            if rollback is not None:
                 raise RefusedError(f"{rollback.reason.partition(';')[0]}. {self._describe_remedy(rollback)}")
         await self._wait_for_files()
         return refill.refilled_count

@@ -16,7 +16,7 @@ from egressgate.api.merge_state import (
     STORE_MERGE_REPORT,
     STORE_MERGE_REPORT_FILE,
 )
-from egressgate.api.node_status import CHECK_STOP
+from egressgate.api.node_status import CHECK_STOP, CONFIRM_COPY
 from egressgate.api.payloads import Chunks
 from egressgate.api.proposals import CONFIRM_PROPOSALS, RAISE_PROPOSAL_SERIALS, UPDATE_PROPOSAL_PAGE
 from egressgate.api.rosters import ADD_ROSTER, ADD_VENDOR_ROSTER
@@ -37,6 +37,7 @@ from egressgate.modellog.merge_reports import add_report_routes
 from egressgate.modellog.mirror import GENERATION, ModelMirror
 from egressgate.modellog.pages import select_page
 from egressgate.modellog.proposals import ProposalEndpoints
+from egressgate.modellog.roster_entries import read_roster_entries
 from egressgate.modellog.site_rosters import SITE_ROSTERS_FEATURE, SiteRosters
 from egressgate.modellog.slots import record_slots, reserve_slot
 from egressgate.modellog.version_reader import VersionReader
@@ -154,9 +155,11 @@ class ModelLogService:
     def _build_routes(self, log_key: str) -> _Routes:
         router, roles = Router(), vendor.OPERATOR_ROLES
         router.add_endpoint(CHECK_STOP, lambda *_: self.log.check_stop(), ("model-log",))
+        router.add_endpoint(CONFIRM_COPY, lambda *_: self.log.confirm_copy(), ("model-log",))
         router.add_endpoint(vendor.LIST_VERSIONS, self._list_versions, roles)
         router.add_endpoint(vendor.LIST_VERSIONS_PAGE, self._read_version_page, roles)
         router.add_endpoint(vendor.READ_COMMITTED_CHAIN, self._read_committed_chain, roles)
+        router.add_endpoint(vendor.READ_ROSTER_ENTRIES, lambda *_: read_roster_entries(self.log), roles)
         router.add_endpoint(vendor.READ_VERSION, self._read_version, roles)
         router.add_endpoint(vendor.DESCRIBE_VERSION, self._describe_version, roles)
         router.add_endpoint(REPORT_SERIALS, lambda message, _: record_serials(self.log, message), roles)
@@ -196,7 +199,7 @@ class ModelLogService:
 
     async def _recover_log(self, request: vendor.RecoveryRequest, _: Request) -> vendor.RecoveryResult:
         return vendor.RecoveryResult(
-            refilled_count=await self._mirror.recover_log(request.roster_notes),
+            refilled_count=await self._mirror.recover_log(request.roster_notes, request.roster_entries),
             version_count=len(self.log.store.state.versions),
             has_mirror=self._mirror.has_mirror,
         )

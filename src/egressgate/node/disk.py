@@ -155,13 +155,7 @@ class LocalDisk:
         os.fsync(self._directory_descriptor)
 
     def read_marker(self) -> bytes | None:
-        try:
-            contents = self._marker_file.read_bytes()
-        except FileNotFoundError:
-            return None
-        return (
-            contents.removeprefix(self._marker_header) if contents.startswith(self._marker_header) else None
-        )
+        return read_marker_file(self._marker_file)
 
     def write_marker(self, marker: bytes) -> None:
         contents = self._marker_header + marker
@@ -210,6 +204,16 @@ def open_disk(data_directory: Path, runtime_directory: Path) -> Iterator[LocalDi
         disk = LocalDisk(data_directory, descriptor, runtime_directory, pool, directory_pool)
         stack.callback(disk.close_marker)
         yield disk
+
+
+def read_marker_file(path: Path) -> bytes | None:
+    """Return None unless the marker is of this boot."""
+    try:
+        contents = path.read_bytes()
+    except FileNotFoundError:
+        return None
+    header = MARKER_FORMAT + BOOT_ID_FILE.read_bytes()
+    return contents.removeprefix(header) if contents.startswith(header) else None
 
 
 def find_file_system_type(path: Path, mounts: str) -> str | None:

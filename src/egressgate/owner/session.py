@@ -11,6 +11,7 @@ import msgspec
 from egressgate.api import gate
 from egressgate.api.commands import GET_TIME, READ_COMMAND, CommandQuery
 from egressgate.api.log import CHANGE_ROSTER, Acknowledgement, Empty, RosterChange
+from egressgate.api.vendor import READ_ROSTER_ENTRIES
 from egressgate.errors import (
     AuthorizationError,
     InputError,
@@ -27,6 +28,7 @@ from egressgate.ledger.statement import parse_statement, select_signature
 from egressgate.ledger.vendor_trust import list_vendor_keys
 from egressgate.owner.acknowledgement import verify_acknowledgement
 from egressgate.owner.archive import Archive, CommandCopy
+from egressgate.owner.roster_entries import store_roster_entries
 from egressgate.owner.signer import Signer
 from egressgate.privacy.plan import Plan, decode_plan
 from egressgate.transport.group_client import GroupClient
@@ -59,6 +61,8 @@ class LogSession:
         """Log the next link of the chain, and return once the old and the new quorum have signed it."""
         acknowledgement = await self.call_endpoint(CHANGE_ROSTER, RosterChange(roster=roster_note))
         verify_acknowledgement(acknowledgement, self.archive, roster_note)
+        if self.archive.read_chain().enrolment.is_model_log:
+            store_roster_entries(self.archive, await self.call_endpoint(READ_ROSTER_ENTRIES, Empty()))
         return acknowledgement
 
 

@@ -31,6 +31,16 @@ class StorageMarker(msgspec.Struct, frozen=True, gc=False):
     exposed_index: int
 
 
+def decode_marker(data: bytes | None) -> StorageMarker | None:
+    try:
+        content = unseal(data or b"")
+    except CorruptStateError:
+        return None
+    if content[:1] != bytes([STORAGE_VERSION]):
+        raise UpgradeNeededError(f"the marker has version {content[:1].hex()}, expected {STORAGE_VERSION}")
+    return StorageMarker(*_MARKER.unpack(content)[1:])
+
+
 class RaftStorage:
     def __init__(self, disk: Disk) -> None:
         self._disk = disk
@@ -45,7 +55,7 @@ class RaftStorage:
     async def open_storage(self) -> None:
         """Make whatever a crash left durable, then decide whether this replica is verified."""
         await self._files[0].sync()
-        marker = self._read_marker()
+        marker = decode_marker(self._disk.read_marker())
         await self.log.open_log(marker.log_index if marker else None)
         is_vote_intact = self.votes.is_intact()
         if marker is not None and is_vote_intact and self._contains_marker(marker):
@@ -104,17 +114,6 @@ class RaftStorage:
     def _create_marker(self) -> StorageMarker:
         last = self.log.last
         return StorageMarker(self.votes.head_digest, last.log_index, last.digest, self.exposed_index)
-
-    def _read_marker(self) -> StorageMarker | None:
-        try:
-            content = unseal(self._disk.read_marker() or b"")
-        except CorruptStateError:
-            return None
-        if content[:1] != bytes([STORAGE_VERSION]):
-            raise UpgradeNeededError(
-                f"the marker has version {content[:1].hex()}, expected {STORAGE_VERSION}"
-            )
-        return StorageMarker(*_MARKER.unpack(content)[1:])
 
     def _contains_marker(self, marker: StorageMarker) -> bool:
         if not self.votes.contains_digest(marker.vote_digest) or marker.log_index > self.log.last.log_index:

@@ -57,6 +57,16 @@ def encode_marker(log_index: int, log_digest: bytes) -> bytes:
     return seal(_MARKER.pack(MARKER_VERSION, log_index, log_digest))
 
 
+def decode_marker(data: bytes | None) -> tuple[int, bytes] | None:
+    try:
+        marker = unseal(data or b"")
+    except CorruptStateError:
+        return None
+    if marker[0] != MARKER_VERSION:
+        raise UpgradeNeededError(f"the marker has version {marker[0]}, expected {MARKER_VERSION}")
+    return _MARKER.unpack(marker)[1:]
+
+
 class RecordLog:
     """`handle_loss` is called whenever this replica may lack a record that it has acknowledged."""
 
@@ -90,10 +100,10 @@ class RecordLog:
         await recover_rewrite(self._disk)
         self._files = [self._disk.open_file(name) for name in (ENTRY_FILE_NAME, INDEX_FILE_NAME)]
         self._file = LogFile(*self._files)
-        marker = self._read_marker()
+        marker = decode_marker(self._disk.read_marker())
         await self._file.open_log(marker[0] if marker else None)
         self._window = LogWindow(self._file)
-        self._has_marker = self._contains_marker()
+        self._has_marker = marker is not None and self._contains_marker(marker)
         if not self._has_marker:
             self._disk.delete_marker()
         # A crash can leave records beyond the marker. They are synced now, and will be acknowledged.
@@ -219,18 +229,9 @@ class RecordLog:
         if self._has_marker:
             self._disk.write_marker(encode_marker(self._file.last.log_index, self._file.last.digest))
 
-    def _read_marker(self) -> tuple[int, bytes] | None:
+    def _contains_marker(self, marker: tuple[int, bytes]) -> bool:
         try:
-            marker = unseal(self._disk.read_marker() or b"")
-        except CorruptStateError:
-            return None
-        if marker[0] != MARKER_VERSION:
-            raise UpgradeNeededError(f"the marker has version {marker[0]}, expected {MARKER_VERSION}")
-        return _MARKER.unpack(marker)[1:]
-
-    def _contains_marker(self) -> bool:
-        try:
-            return (marker := self._read_marker()) is not None and self._window.contains_prefix(*marker)
+            return self._window.contains_prefix(*marker)
         except CorruptStateError:
             return False
 

@@ -9,11 +9,12 @@ from typing import Any
 
 import msgspec
 
-from egressgate.api.node_status import StopVerdict
+from egressgate.api.node_status import ConfirmedCopy, StopVerdict
 from egressgate.errors import EgressGateError, FormatError, UnavailableError
 from egressgate.node.environment import Environment
 from egressgate.node.peer_files import PeerChunksRequest, PeerFiles
 from egressgate.node.waiting import ChangeSignal
+from egressgate.shard.copy_check import confirm_copy
 from egressgate.shard.erasure_rule import ErasureFacts
 from egressgate.shard.exchange import Exchanger
 from egressgate.shard.file_forwarding import ChunkForwarder, ForwardedChunks
@@ -203,6 +204,15 @@ class ShardReplica:
 
     async def check_stop(self) -> StopVerdict:
         return await check_stop(self._group)
+
+    async def confirm_copy(self) -> ConfirmedCopy:
+        self.log.require_loaded()
+        if not self.verification.is_caught_up():
+            raise UnavailableError("this replica is unverified, and is catching up")
+        copy = await confirm_copy(self._quorum)
+        if self.remover.count_pending_sites():
+            raise UnavailableError("this replica has not yet removed erased payloads from its disk")
+        return copy
 
     def is_ready(self) -> bool:
         is_quorum = 1 + self._count_reachable_peers() >= self._group.majority

@@ -2,7 +2,7 @@
 
 from collections.abc import Mapping
 
-from egressgate.api.node_status import CHECK_STOP
+from egressgate.api.node_status import CHECK_STOP, CONFIRM_COPY
 from egressgate.errors import EgressGateError
 from egressgate.node.environment import Environment
 from egressgate.node.waiting import run_with_background_tasks
@@ -25,6 +25,7 @@ class ShardService:
         self.replica = ShardReplica(settings, environment, peers)
         self._router = Router()
         self._router.add_endpoint(CHECK_STOP, lambda *_: self.replica.check_stop(), ("shard",))
+        self._router.add_endpoint(CONFIRM_COPY, lambda *_: self.replica.confirm_copy(), ("shard",))
         self._sites = SiteEndpoints(self.replica)
         self._sites.add_routes(self._router)
         self._missing_sites = MissingSiteCounter(self.replica)

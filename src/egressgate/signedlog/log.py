@@ -85,7 +85,11 @@ class SignedLog(Generic[State]):
         self.file_repairer = FileRepairer(replica)
         self._orphan_collector = OrphanCollector(replica, self._confirm_complete_log)
         self.features = FeatureNegotiator(replica, feature_names)
-        self.catch_up_with_leader = ReadIndex(replica.node, replica.calls).catch_up_with_leader
+        read_index = ReadIndex(replica.node, replica.calls, self.require_complete_log)
+        self.catch_up_with_leader, self.confirm_copy = (
+            read_index.catch_up_with_leader,
+            read_index.confirm_copy,
+        )
         self.refiller = Refiller(replica, self.features, self._get_publisher, self.get_mirror)
         self.fresh_cosignatures = FreshCosignatures(replica, self._get_publisher)
         self.prove_roster = functools.partial(prove_roster, replica, self._get_publisher)

@@ -168,6 +168,21 @@ class SendJournal:
         return bool(prefix and _parse_lines(prefix + data.partition(b"\n")[0]))
 
 
+def find_damaged_line(lines: Iterator[bytes]) -> int | None:
+    """Return the number of the first line of a journal file that shows a loss. A torn write is none."""
+    if (header := next(lines, b"")) and _parse_journal_id(header) is None:
+        return 1
+    next_sequence = 0
+    for number, line in enumerate(lines, 2):
+        if records := _parse_lines(line):
+            if records[0].sequence != next_sequence:
+                return number
+            next_sequence += 1
+        elif line.endswith(b"]\n") or _ZEROED_BLOCK in line:
+            return number
+    return None
+
+
 def _parse_journal_id(data: bytes) -> str | None:
     header = _HEADER_PATTERN.match(data)
     if header is None or zlib.crc32(header[1]) != int(header[4], 16):

@@ -143,25 +143,27 @@ def open_output_file(
     """
     target = resolve_output_path(path)
     former_status = target.stat() if keeps_permissions and target.exists() else None
+    with open_temporary_file(path, target, 0o600 if is_secret or former_status else 0o644) as (file, source):
+        if former_status:
+            _copy_permissions(former_status, file.fileno())
+        yield file
+        file.flush()
+        os.fsync(file.fileno())
+        source.replace(target)
+        sync_directory(target.parent)
+
+
+@contextmanager
+def open_temporary_file(path: Path, target: Path, mode: int) -> Iterator[tuple[BinaryIO, Path]]:
+    """Yield a new file beside `target`, which is deleted unless the block renames it. Errors name `path`."""
     temporary_path = target.with_name(f".egressgate-{secrets.token_hex(8)}.tmp")
     with _set_error_filename(path, temporary_path):
-        descriptor = os.open(
-            temporary_path,
-            os.O_WRONLY | os.O_CREAT | os.O_EXCL,
-            0o600 if is_secret or former_status else 0o644,
-        )
+        descriptor = os.open(temporary_path, os.O_WRONLY | os.O_CREAT | os.O_EXCL, mode)
         try:
             with os.fdopen(descriptor, "wb") as file:
-                if former_status:
-                    _copy_permissions(former_status, descriptor)
-                yield file
-                file.flush()
-                os.fsync(descriptor)
-            temporary_path.replace(target)
-        except BaseException:
+                yield file, temporary_path
+        finally:
             temporary_path.unlink(missing_ok=True)
-            raise
-        sync_directory(target.parent)
 
 
 def _copy_permissions(status: os.stat_result, descriptor: int) -> None:

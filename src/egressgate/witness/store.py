@@ -214,6 +214,12 @@ def decode_records(data: bytes) -> list[Record]:
     return list({_get_key(record): record for record in filter(None, map(_decode_line, lines))}.values())
 
 
+def find_damaged_line(data: bytes) -> int | None:
+    """Return the number of the first damaged line. A torn last line is not damaged."""
+    lines = enumerate(data.splitlines(keepends=True), 1)
+    return next((number for number, line in lines if line.endswith(b"\n") and not _decode_line(line)), None)
+
+
 def _get_key(record: Record) -> tuple[bool, str]:
     return isinstance(record, LogRecord), record.origin
 

@@ -17,6 +17,7 @@ from typing import BinaryIO, NamedTuple
 import msgspec
 
 from egressgate.admin.backup.file_view import FileView, SourceChangedError
+from egressgate.admin.backup.node_state import NodeState
 from egressgate.errors import UpgradeNeededError, VerificationError
 from egressgate.node.restore import HEADER_FILE_NAME, MANIFEST_FILE_NAME
 from egressgate.storage.group_identity import GroupIdentity
@@ -45,6 +46,7 @@ class BackupManifest(msgspec.Struct, frozen=True):
     log_sizes: dict[str, int]  # By origin.
     digests: dict[str, str]  # By the path in the data directory.
     damaged_index: int | None  # The archive omits a damaged last record, so a replay cannot find that.
+    node_state: NodeState = NodeState()  # Release 0.5.0 stored none.
 
 
 class ArchiveWriter:
@@ -85,8 +87,11 @@ class ArchiveWriter:
             self._output.truncate(self._output.seek(offset))
             raise
 
-    def finish_archive(self, log_sizes: dict[str, int], damaged_index: int | None) -> None:
-        content = b" %b\n" % msgspec.json.encode(BackupManifest(log_sizes, self.digests, damaged_index))
+    def finish_archive(
+        self, log_sizes: dict[str, int], damaged_index: int | None, node_state: NodeState
+    ) -> None:
+        manifest = BackupManifest(log_sizes, self.digests, damaged_index, node_state)
+        content = b" %b\n" % msgspec.json.encode(manifest)
         self._write_member_header(MANIFEST_FILE_NAME, _CHECKSUM_SIZE_BYTES + len(content), tarfile.REGTYPE)
         self._checksum.update(content)
         self._output.write(self._checksum.hexdigest().encode() + content)

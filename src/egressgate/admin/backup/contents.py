@@ -1,11 +1,15 @@
 """Finds the logs that a node's state holds and the files that they need, with that role's own code."""
 
-from collections.abc import Container, Iterator, Mapping
+import math
+from collections.abc import Container, Mapping
 from types import SimpleNamespace
-from typing import NamedTuple, cast
+from typing import cast
+
+import msgspec
 
 from egressgate.admin.backup.file_view import FileView
 from egressgate.admin.backup.log_snapshot import LogSnapshot
+from egressgate.api.node_status import ConfirmedCopy
 from egressgate.errors import CorruptStateError
 from egressgate.ledger.log_state import LogState
 from egressgate.ledger.site_ledger import SiteLedger
@@ -14,21 +18,37 @@ from egressgate.node.environment import Environment
 from egressgate.raft import storage as raft_storage
 from egressgate.shard import log_rewrite
 from egressgate.shard.mirror_files import FileRow, MirrorFiles
+from egressgate.shard.records import MirrorLeaves, decode_record
 from egressgate.shard.snapshot import Snapshot
 from egressgate.shard.store import ShardStore
+from egressgate.signedlog import send_journal
+from egressgate.signedlog.send_journal import JOURNAL_FILE_NAME
 from egressgate.signedlog.store import LogStore
 from egressgate.tlog.checkpoint import parse_checkpoint
 from egressgate.tlog.note import parse_note
-from egressgate.witness.store import STATE_FILE_NAME, LogRecord, decode_records
+from egressgate.witness.store import STATE_FILE_NAME, LogRecord, decode_records, find_damaged_line
 
 
-class NodeContents(NamedTuple):
+class NodeContents(msgspec.Struct, kw_only=True):
+    """Each file is identified by its path in the data directory."""
+
     log_sizes: dict[str, int]  # By origin. A witness holds only a checkpoint of that size.
-    needed_digests: dict[str, str]  # The SHA-256 of each file that is neither erased nor lost, by path.
+    unerased_digests: dict[str, str] = {}  # The SHA-256 of each logged file that is not erased.
+    needed_names: set[str] = set()  # Those of them whose loss is not logged, and that the group has received.
+    undelivered_sites: dict[str, str] = {}  # The site of each file that the shard has not received.
+    erasing_directories: set[str] = set()  # In these, every file that is not in `unerased_digests` is erased.
     damaged_index: int | None = None  # Of the first damaged record. The other fields end before it.
+    problems: list[str] = []  # Those of the log and the other state files.
 
     def list_missing_files(self, digests: Mapping[str, str]) -> list[str]:
-        return [name for name, digest in self.needed_digests.items() if digests.get(name) != digest]
+        return sorted(
+            name
+            for name in self.needed_names.union(self.undelivered_sites)
+            if digests.get(name) != self.unerased_digests[name]
+        )
+
+    def is_erased(self, name: str) -> bool:
+        return name.partition("/")[0] in self.erasing_directories and name not in self.unerased_digests
 
 
 class _IndexedFiles(MirrorFiles):
@@ -37,13 +57,24 @@ class _IndexedFiles(MirrorFiles):
     def _add_row(self, key: str, generation: int, row: FileRow) -> None:
         """Do nothing."""
 
-    def iterate_needed_digests(self, snapshot: Snapshot) -> Iterator[tuple[str, str]]:
+    def add_logged_files(
+        self, contents: NodeContents, snapshot: Snapshot, undelivered_starts: Mapping[int, int]
+    ) -> None:
         directory_name = self.open_store(snapshot.key).directory_name
+        if snapshot.key in self._erasures.selections:
+            contents.erasing_directories.add(directory_name)
         for mirror in snapshot.mirrors:
             for row in self.iterate_rows(mirror):
-                is_erased = self._is_erased(snapshot.key, mirror.generation, row)
-                if not is_erased and snapshot.is_file_needed(mirror.generation, row.leaf_index):
-                    yield from ((f"{directory_name}/{file.name}", file.sha256) for file in row.files)
+                if self._is_erased(snapshot.key, mirror.generation, row):
+                    continue
+                digests = {f"{directory_name}/{file.name}": file.sha256 for file in row.files}
+                contents.unerased_digests |= digests
+                if not snapshot.is_file_needed(mirror.generation, row.leaf_index):
+                    continue
+                if row.leaf_index < undelivered_starts.get(mirror.generation, math.inf):
+                    contents.needed_names.update(digests)
+                else:
+                    contents.undelivered_sites |= dict.fromkeys(digests, snapshot.key)
 
 
 def find_log_names(file_names: Container[str]) -> tuple[str, ...]:
@@ -54,46 +85,74 @@ def find_log_names(file_names: Container[str]) -> tuple[str, ...]:
     return ()
 
 
-def read_contents(role: str, log: LogSnapshot | None, files: Mapping[str, FileView]) -> NodeContents:
+def read_contents(
+    role: str, log: LogSnapshot | None, files: Mapping[str, FileView], confirmed: ConfirmedCopy | None
+) -> NodeContents:
     if log is None:
         return _read_witness(files.get(STATE_FILE_NAME))
     if role == "shard":
-        return _replay_shard(log)
-    return _replay_signed_log(log, SiteLedger if role == "gate" else ModelLedger)
+        contents = _replay_shard(log, confirmed or ConfirmedCopy(record_index=0))
+    else:
+        contents = _replay_signed_log(log, SiteLedger if role == "gate" else ModelLedger)
+    if log.damaged_index is not None:
+        contents.damaged_index = log.damaged_index
+        contents.problems.append(f"record {log.damaged_index} of the node's log is damaged")
+    journal = files.get(JOURNAL_FILE_NAME)
+    if journal and (line_number := send_journal.find_damaged_line(journal.iterate_lines())):
+        contents.problems.append(f"{JOURNAL_FILE_NAME} is damaged at line {line_number}")
+    return contents
 
 
 def _read_witness(file: FileView | None) -> NodeContents:
+    data = b"".join(file.iterate_blocks()) if file else b""
     log_sizes = {
         record.origin: parse_checkpoint(parse_note(record.cosigned.encode()).text).size
-        for record in decode_records(b"".join(file.iterate_blocks()) if file else b"")
+        for record in decode_records(data)
         if isinstance(record, LogRecord) and record.cosigned is not None
     }
-    return NodeContents(log_sizes, {})
+    line_number = find_damaged_line(data)
+    problems = [f"{STATE_FILE_NAME} is damaged at line {line_number}"] if line_number else []
+    return NodeContents(log_sizes=log_sizes, problems=problems)
 
 
-def _replay_shard(log: LogSnapshot) -> NodeContents:
+def _replay_shard(log: LogSnapshot, confirmed: ConfirmedCopy) -> NodeContents:
     disk = SimpleNamespace(open_directory=lambda _name: None)  # `_IndexedFiles` reads no directory.
     environment = cast(Environment, SimpleNamespace(disk=disk, run_in_worker=None))
     store = ShardStore(environment, log.read_record, CorruptStateError)
     store.files = files = _IndexedFiles(environment, store.get_snapshot, CorruptStateError)
-    log.replay_records(store)
-    snapshots = store.list_changed_snapshots(0)
-    return NodeContents(
-        {mirror.origin: mirror.ledger.size for snapshot in snapshots for mirror in snapshot.mirrors},
-        dict(item for snapshot in snapshots for item in files.iterate_needed_digests(snapshot)),
-        log.damaged_index,
-    )
+    log.replay_records(store, confirmed.repaired_indexes)
+    contents, uncompacted = NodeContents(log_sizes={}), {}
+    for snapshot in store.list_changed_snapshots(0):
+        files.add_logged_files(contents, snapshot, confirmed.undelivered_starts.get(snapshot.key, {}))
+        for mirror in snapshot.mirrors:
+            contents.log_sizes[mirror.origin] = mirror.ledger.size
+            erased = store.erasures.get_selection(snapshot.key, mirror.generation)
+            if erased and erased != store.erasures.stored.compacted.get(mirror.origin):
+                uncompacted[mirror.origin] = erased
+    for _, data in log.iterate_records(confirmed.repaired_indexes) if uncompacted else ():
+        if (
+            type(record := decode_record(data)) is MirrorLeaves
+            and record.origin in uncompacted
+            and uncompacted[record.origin].strip_leaves(record.start, record.leaves) != record.leaves
+        ):
+            contents.problems.append(f"the node's log still has erased payloads of {record.origin}")
+            break
+    return contents
 
 
 def _replay_signed_log(log: LogSnapshot, state_type: type[LogState]) -> NodeContents:
     store = LogStore(state_type, log.read_record, lambda: None, CorruptStateError)
     log.replay_records(store)
-    return NodeContents(
-        {
+    contents = NodeContents(
+        log_sizes={
             store.state.chain.enrolment.format_origin(generation): head.size
             for generation, head in enumerate(store.heads)
             if head.size
-        },
-        {f"payloads/{file.name}": file.sha256 for file in store.files.list_applied_files()},
-        log.damaged_index,
+        }
     )
+    for leaf in store.files.leaves:
+        digests = {f"payloads/{file.name}": file.sha256 for file in leaf.files}
+        contents.unerased_digests |= digests
+        if not store.is_payload_lost(leaf.generation, leaf.leaf_index):
+            contents.needed_names.update(digests)
+    return contents

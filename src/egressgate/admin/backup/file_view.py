@@ -36,6 +36,13 @@ class FileView:
             offset += len(block)
             yield block
 
+    def iterate_lines(self) -> Iterator[bytes]:
+        rest = b""
+        for block in self.iterate_blocks():
+            *lines, rest = (rest + block).split(b"\n")
+            yield from (line + b"\n" for line in lines)
+        yield rest
+
     def get_size_bytes(self) -> int:
         return self._size_bytes
 

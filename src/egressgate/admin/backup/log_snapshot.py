@@ -5,7 +5,7 @@ import contextlib
 import os
 import sqlite3
 import tempfile
-from collections.abc import Iterator
+from collections.abc import Container, Iterator
 from pathlib import Path
 
 from egressgate.admin.backup.file_view import FileView, SourceChangedError
@@ -16,7 +16,7 @@ from egressgate.storage.entries import DamagedEntryError, EntryKind
 from egressgate.storage.log_file import SLOT_SIZE_BYTES, LogFile
 from egressgate.storage.sealed import unseal
 
-_BATCH_COUNT_PER_SAVE = 32  # Bounds the rows that a state machine buffers.
+_MAX_UNSAVED_BYTES = 16 * 2**20  # Bounds the rows that a state machine buffers.
 
 
 class LogSnapshot:
@@ -36,25 +36,46 @@ class LogSnapshot:
             unseal(index.read(self.index.get_size_bytes(), SLOT_SIZE_BYTES))
             self.damaged_index = self._log.last.log_index + 1
 
+    @property
+    def last_index(self) -> int:
+        return self._log.last.log_index
+
+    def contains_prefix(self, index: int, digest: bytes) -> bool:
+        with contextlib.suppress(DamagedEntryError):
+            return index <= self.last_index and self._log.read_position(index).digest == digest
+        return False
+
     def read_record(self, index: int) -> bytes:
         return self._log.read_entries(index, index)[0].get_data()
 
-    def replay_records(self, state_machine: StateMachine) -> None:
-        """Apply every record before the first damaged one, committed or not."""
-        state_machine.load_state(self._database)
-        index, last_index, batch_count = 1, self._log.last.log_index, 0
-        while index <= last_index:
+    def iterate_records(self, repaired_indexes: Container[int] = ()) -> Iterator[tuple[int, bytes]]:
+        """Yield each record with its index, committed or not, up to the first unrepaired damage."""
+        index, last_index = 1, self.last_index
+        while index <= self.last_index:
             try:
                 entries = self._log.read_entries(index, last_index)
             except DamagedEntryError as error:
-                self.damaged_index, last_index = error.index, error.index - 1
+                if error.index > index:
+                    last_index = error.index - 1
+                elif index in repaired_indexes:
+                    index, last_index = index + 1, self.last_index
+                else:
+                    self.damaged_index = index
+                    return
                 continue
             for entry in entries:
                 if entry.kind == EntryKind.APPLICATION:
-                    state_machine.apply_record(entry.position.log_index, entry.get_data())
-            index, batch_count = index + len(entries), batch_count + 1
-            if batch_count % _BATCH_COUNT_PER_SAVE == 0:
+                    yield entry.position.log_index, entry.get_data()
+            index, last_index = index + len(entries), self.last_index
+
+    def replay_records(self, state_machine: StateMachine, repaired_indexes: Container[int] = ()) -> None:
+        state_machine.load_state(self._database)
+        unsaved_bytes = 0
+        for index, data in self.iterate_records(repaired_indexes):
+            state_machine.apply_record(index, data)
+            if (unsaved_bytes := unsaved_bytes + len(data)) > _MAX_UNSAVED_BYTES:
                 state_machine.save_state()
+                unsaved_bytes = 0
 
     def require_unchanged(self) -> None:
         """Raise if Raft has replaced a suffix. The last entry's digest covers all earlier entries."""

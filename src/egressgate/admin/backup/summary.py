@@ -1,6 +1,7 @@
 """The result of `node backup` and `node verify-backup`."""
 
 import datetime
+from collections import Counter
 from collections.abc import Mapping
 from pathlib import Path
 
@@ -8,6 +9,7 @@ import msgspec
 
 from egressgate.admin.backup.archive import BackupHeader
 from egressgate.admin.backup.contents import NodeContents
+from egressgate.admin.backup.node_state import NodeState
 
 
 class BackupSummary(msgspec.Struct, frozen=True, kw_only=True):
@@ -23,6 +25,7 @@ class BackupSummary(msgspec.Struct, frozen=True, kw_only=True):
     payload_file_count: int
     missing_files: list[str]
     problems: list[str]
+    warnings: list[str]
 
 
 def build_summary(
@@ -31,21 +34,24 @@ def build_summary(
     header: BackupHeader,
     contents: NodeContents,
     digests: Mapping[str, str],
-    min_log_sizes: Mapping[str, int],
+    node_state: NodeState,
+    omission: str | None,
 ) -> BackupSummary:
-    """`min_log_sizes` are those in the manifest that `file` already has."""
-    problems = []
-    if missing_files := contents.list_missing_files(digests):
+    """`omission` is what the archive lacks of the manifest that `file` already has."""
+    problems, missing_files = [], contents.list_missing_files(digests)
+    if needed_names := [name for name in missing_files if name in contents.needed_names]:
         problems.append(
-            f"{len(missing_files)} of {len(contents.needed_digests)} payload files are missing or damaged, "
-            f"such as {missing_files[0]}"
+            f"{len(needed_names)} of {len(contents.needed_names)} payload files are missing or damaged, "
+            f"such as {needed_names[0]}"
         )
-    if contents.damaged_index is not None:
-        problems.append(f"record {contents.damaged_index} of the node's log is damaged")
-    for origin, min_size in min_log_sizes.items():
-        if (size := contents.log_sizes.get(origin, 0)) < min_size:
-            problems.append(f"it has {size} entries of {origin}, and the manifest of {file} lists {min_size}")
-            break
+    problems += contents.problems
+    if erased_name := next(filter(contents.is_erased, digests), None):
+        problems.append(f"it has erased payload files, such as {erased_name}")
+    problems += filter(None, (node_state.problem, omission))
+    counts = Counter(filter(None, map(contents.undelivered_sites.get, missing_files)))
+    warnings = [f"the shard has not received {count} payload files of {key}" for key, count in counts.items()]
+    if node_state == NodeState():
+        warnings.append("the group may have newer entries, because no running replica compared its log")
     return BackupSummary(
         ok=not problems,
         file=file,
@@ -59,4 +65,5 @@ def build_summary(
         payload_file_count=sum("/" in name for name in digests),
         missing_files=missing_files,
         problems=problems,
+        warnings=warnings,
     )

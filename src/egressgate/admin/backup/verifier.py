@@ -9,6 +9,7 @@ from egressgate.admin.backup.archive import list_archive, verify_digest
 from egressgate.admin.backup.contents import find_log_names, read_contents
 from egressgate.admin.backup.log_snapshot import LogSnapshot
 from egressgate.admin.backup.node_identity import load_node
+from egressgate.admin.backup.output_files import describe_omission
 from egressgate.admin.backup.summary import BackupSummary, build_summary
 from egressgate.errors import InputError, VerificationError
 
@@ -40,7 +41,8 @@ def verify_backup(path: Path, config_file: Path | None) -> BackupSummary:
                 raise VerificationError("backup-archive", f"the backup lacks {names[1]}")
             log = LogSnapshot(files[names[0]], files[names[1]], stack)
             log.damaged_index = manifest.damaged_index
-        contents = read_contents(header.identity.role, log, files)
+        contents = read_contents(header.identity.role, log, files, manifest.node_state.confirmed)
+        omission = describe_omission(path, manifest, contents, manifest.digests)
         return build_summary(
-            path, path.stat().st_size, header, contents, manifest.digests, manifest.log_sizes
+            path, path.stat().st_size, header, contents, manifest.digests, manifest.node_state, omission
         )

@@ -1,7 +1,9 @@
-"""`node backup`. It only reads the data directory and takes no lock, so the node may run, stop or start."""
+"""`node backup`. It reads the data directory without a lock, so the node may run, stop or start."""
 
 import contextlib
 import datetime
+import itertools
+import os
 import time
 from collections.abc import Iterable
 from pathlib import Path
@@ -9,13 +11,22 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from egressgate import __version__
-from egressgate.admin.backup.archive import BACKUP_FORMAT, ArchiveWriter, BackupHeader, list_archive
+from egressgate.admin.backup.archive import BACKUP_FORMAT, ArchiveWriter, BackupHeader
 from egressgate.admin.backup.contents import NodeContents, find_log_names, read_contents
 from egressgate.admin.backup.file_view import FileView, SourceChangedError
 from egressgate.admin.backup.log_snapshot import open_live_log
 from egressgate.admin.backup.node_identity import load_node
+from egressgate.admin.backup.node_state import NodeState, StateCheck
+from egressgate.admin.backup.output_files import (
+    describe_omission,
+    hold_output_lock,
+    is_replaceable,
+    iterate_incomplete_paths,
+    list_incomplete_files,
+    read_earlier_manifest,
+)
 from egressgate.admin.backup.summary import BackupSummary, build_summary
-from egressgate.errors import InputError, VerificationError
+from egressgate.errors import InputError
 from egressgate.node.payload_store import PARTIAL_SUFFIX
 from egressgate.node.restore import (
     HEADER_FILE_NAME,
@@ -24,11 +35,11 @@ from egressgate.node.restore import (
     require_complete_extraction,
 )
 from egressgate.storage.derived_state import DATABASE_NAME
-from egressgate.storage.files import open_output_file, resolve_output_path, sync_directory
+from egressgate.storage.files import open_temporary_file, resolve_output_path, sync_directory
 from egressgate.storage.group_identity import check_data_directory
+from egressgate.transport.config import NodeConfig
 from egressgate.witness.store import STATE_FILE_NAME
 
-INCOMPLETE_SUFFIX = ".incomplete"
 MAX_ATTEMPT_COUNT = 4
 _POLL_INTERVAL_SECONDS = 0.1
 _OMITTED_PATTERNS = (f"{DATABASE_NAME}*", "*.new", ".*", HEADER_FILE_NAME, MANIFEST_FILE_NAME)
@@ -37,7 +48,7 @@ _OMITTED_PATTERNS = (f"{DATABASE_NAME}*", "*.new", ".*", HEADER_FILE_NAME, MANIF
 def write_backup(config_file: Path, output: Path, timeout_seconds: float) -> BackupSummary:
     """Replace `output`, or write beside it if the backup has a problem, because `output` may be a last copy.
 
-    `timeout_seconds` bounds the wait for payload files that the log names and the node has not received.
+    `timeout_seconds` bounds the wait for the entries and payload files that the node has not received.
     """
     config, binding = load_node(config_file)
     directory, target = config.data_directory, resolve_output_path(output)
@@ -52,46 +63,43 @@ def write_backup(config_file: Path, output: Path, timeout_seconds: float) -> Bac
     require_complete_extraction(directory)
     now = datetime.datetime.now(datetime.UTC).replace(microsecond=0)
     header = BackupHeader(BACKUP_FORMAT, config.name, binding.identity, now, __version__)
-    earlier_log_sizes = _read_earlier_log_sizes(target, header)
-    incomplete_path = target.with_name(target.name + INCOMPLETE_SUFFIX)
-    with open_output_file(incomplete_path, is_secret=True) as file:
+    read_earlier_manifest(target, header.identity)  # A wrong `output` is refused before the copy.
+    with open_temporary_file(output, target, 0o600) as (file, temporary_path):
         archive = ArchiveWriter(file, header, directory)
-        contents = _copy_directory(archive, directory, header.identity.role, timeout_seconds)
-        archive.finish_archive(contents.log_sizes, contents.damaged_index)
-        summary = build_summary(output, file.tell(), header, contents, archive.digests, earlier_log_sizes)
-    if not summary.ok:
-        return replace(summary, file=incomplete_path)
-    incomplete_path.replace(target)
-    sync_directory(target.parent)
+        contents, node_state = _copy_directory(archive, config, header.identity.role, timeout_seconds)
+        archive.finish_archive(contents.log_sizes, contents.damaged_index, node_state)
+        file.flush()
+        os.fsync(file.fileno())
+        with hold_output_lock(target):
+            earlier = read_earlier_manifest(target, header.identity)
+            omission = describe_omission(output, earlier, contents, archive.digests) if earlier else None
+            summary = build_summary(
+                output, file.tell(), header, contents, archive.digests, node_state, omission
+            )
+
+            def may_replace(path: Path) -> bool:
+                return is_replaceable(path, header.identity, contents, archive.digests)
+
+            path = target if summary.ok else next(filter(may_replace, iterate_incomplete_paths(target)))
+            temporary_path.replace(path)
+            sync_directory(target.parent)
+            if not summary.ok:
+                return replace(summary, file=path)
+            for path in list_incomplete_files(target):
+                if may_replace(path):
+                    path.unlink()
+                else:
+                    summary.warnings.append(f"{path} is kept, because it may hold more than this backup")
     return summary
 
 
-def _read_earlier_log_sizes(path: Path, header: BackupHeader) -> dict[str, int]:
-    if not path.exists() or path.stat().st_size == 0:
-        return {}
-    try:
-        with path.open("rb") as file:
-            earlier = list_archive(file)
-    except VerificationError as error:  # It may be a private key, or a last copy that still extracts.
-        raise InputError(
-            f"the output path {path} exists and is not a readable backup; delete it or name another file"
-        ) from error
-    if earlier.header.identity != header.identity:
-        raise InputError(
-            f"the output path {path} is a backup of {earlier.header.identity}; name another file"
-        )
-    return earlier.manifest.log_sizes
-
-
 def _copy_directory(
-    archive: ArchiveWriter, directory: Path, role: str, timeout_seconds: float
-) -> NodeContents:
-    # Payload files come first, so the log that is read afterwards has the cause of each deletion meanwhile.
-    paths = (path for each in directory.glob(f"{PAYLOAD_DIRECTORY_PATTERN}/") for path in each.iterdir())
-    names = (f"{path.parent.name}/{path.name}" for path in paths if path.suffix != PARTIAL_SUFFIX)
-    _copy_payload_files(archive, directory, names)
-    accepts_problems = False
+    archive: ArchiveWriter, config: NodeConfig, role: str, timeout_seconds: float
+) -> tuple[NodeContents, NodeState]:
+    directory, accepts_problems = config.data_directory, False
     for _ in range(MAX_ATTEMPT_COUNT):
+        deadline = time.monotonic() + timeout_seconds / 2
+        state_check = StateCheck(config, role, deadline)
         with contextlib.suppress(SourceChangedError), contextlib.ExitStack() as stack:
             # 1. Fix the end of the log, and then of the other files, so the vote and send journal cover it.
             log, files, state_names = None, {}, _list_state_files(directory)
@@ -100,19 +108,26 @@ def _copy_directory(
                 files = dict(zip(log_names, (log.entries, log.index), strict=True))
             for name in sorted(state_names - files.keys()):
                 files[name] = FileView.from_file(stack.enter_context((directory / name).open("rb")))
-            # 2. Add the files that have arrived since. If one never does, a later log may erase it.
-            contents = read_contents(role, log, files)
-            has_files = _wait_for_files(archive, directory, contents, timeout_seconds / 2)
-            if (not has_files or contents.damaged_index) and not accepts_problems:
+            # 2. Wait for its files. If one never arrives, a later log may erase it.
+            node_state = state_check.compare_log(log)
+            contents = read_contents(role, log, files, node_state.confirmed)
+            names = _wait_for_files(directory, contents, deadline)
+            has_problems = contents.problems or node_state.problem or not contents.needed_names <= names
+            if has_problems and not accepts_problems:
                 accepts_problems = True
                 continue
-            # 3. Copy the log. Only Raft's replacement of an uncommitted suffix can have changed it.
+            # 3. Copy the log, of which only Raft can have replaced an uncommitted suffix, and then the files.
             with archive.roll_back_on_change():
                 for name, file in files.items():
                     archive.add_file(name, file.get_size_bytes(), file.iterate_blocks())
                 if log is not None:
                     log.require_unchanged()
-            return contents
+                _copy_payload_files(
+                    archive, directory, itertools.filterfalse(contents.is_erased, sorted(names))
+                )
+                if contents.needed_names & names - archive.digests.keys():
+                    raise SourceChangedError  # A later log has the cause of the deletion.
+            return contents, node_state
     raise SourceChangedError
 
 
@@ -125,26 +140,24 @@ def _is_node_file(path: Path) -> bool:
     return path.name.isascii() and path.is_file()
 
 
-def _wait_for_files(
-    archive: ArchiveWriter, directory: Path, contents: NodeContents, timeout_seconds: float
-) -> bool:
-    """Return whether `archive` has every needed file. A shard gets an entry before its files."""
-    deadline = time.monotonic() + timeout_seconds
-    names = sorted(contents.needed_digests.keys() - archive.digests.keys())
-    while (names := _copy_payload_files(archive, directory, names)) and time.monotonic() < deadline:
+def _wait_for_files(directory: Path, contents: NodeContents, deadline: float) -> set[str]:
+    """Return the names of all payload files. A shard gets an entry before its files."""
+    absent_names = contents.needed_names.union(contents.undelivered_sites)
+    while (absent_names := {name for name in absent_names if not (directory / name).exists()}) and (
+        time.monotonic() < deadline
+    ):
         time.sleep(_POLL_INTERVAL_SECONDS)
-    return not names
+    paths = (path for each in directory.glob(f"{PAYLOAD_DIRECTORY_PATTERN}/") for path in each.iterdir())
+    return {
+        f"{path.parent.name}/{path.name}"
+        for path in paths
+        if path.suffix != PARTIAL_SUFFIX and _is_node_file(path)
+    }
 
 
-def _copy_payload_files(archive: ArchiveWriter, directory: Path, names: Iterable[str]) -> list[str]:
-    """Return the names of the absent files. A file that is deleted during its copy stays readable."""
-    absent_names = []
+def _copy_payload_files(archive: ArchiveWriter, directory: Path, names: Iterable[str]) -> None:
+    """Skip the files that have been deleted. One that is deleted during its copy stays readable."""
     for name in names:
-        with contextlib.suppress(FileNotFoundError):
-            if _is_node_file(path := directory / name):
-                with path.open("rb") as file:
-                    source = FileView.from_file(file)
-                    archive.add_file(name, source.get_size_bytes(), source.iterate_blocks())
-                continue
-        absent_names.append(name)
-    return absent_names
+        with contextlib.suppress(FileNotFoundError), (directory / name).open("rb") as file:
+            source = FileView.from_file(file)
+            archive.add_file(name, source.get_size_bytes(), source.iterate_blocks())

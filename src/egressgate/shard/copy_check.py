@@ -1,0 +1,61 @@
+"""Whether this replica holds all that its shard has confirmed, for `node backup`."""
+
+import asyncio
+import contextlib
+
+from egressgate.api.node_status import ConfirmedCopy
+from egressgate.errors import UnavailableError
+from egressgate.shard.peer_messages import Changes, ChangesRequest, MissingFiles, MissingFilesRequest
+from egressgate.shard.peers import Peer
+from egressgate.shard.quorum import CONFIRM_TIMEOUT_SECONDS, DivergedError, Quorum
+from egressgate.shard.snapshot import Heads
+
+
+async def confirm_copy(quorum: Quorum) -> ConfirmedCopy:
+    """The caller has checked that this replica is verified."""
+    store, log, incarnation = quorum.store, quorum.log, quorum.get_incarnation()
+    listings = list(filter(None, await asyncio.gather(*map(_fetch_listing, quorum.group.peers.values()))))
+    if 1 + len(listings) < quorum.group.majority:
+        raise UnavailableError("no verified majority of the shard's replicas has answered")
+    # Each confirmed state is on a member of this majority.
+    for heads_by_key, _ in listings:
+        for key, heads in heads_by_key.items():
+            log.require_loaded()
+            if not store.get_snapshot(key).has_reached(heads):
+                with contextlib.suppress(DivergedError):  # No branch of that site is confirmed.
+                    await quorum.confirm_state(key)
+    log.require_loaded()
+    if incarnation != quorum.get_incarnation():
+        raise UnavailableError("this replica has found a damaged record, and is catching up")
+    undelivered_starts = {
+        key: {
+            generation: max(index, *(each.first_indexes[key][generation] for _, each in listings))
+            for generation, index in indexes.items()
+            if all(generation in each.first_indexes.get(key, {}) for _, each in listings)
+        }
+        for key, indexes in store.files.find_first_missing_indexes().items()
+    }
+    copy = ConfirmedCopy(
+        record_index=log.derived.applied_index,
+        repaired_indexes=tuple(store.totals.damaged_indexes),
+        undelivered_starts=undelivered_starts,
+    )
+    await log.wait_until_synced()
+    return copy
+
+
+async def _fetch_listing(peer: Peer) -> tuple[dict[str, Heads], MissingFiles] | None:
+    """Return None if `peer` is silent or unverified."""
+    heads_by_key: dict[str, Heads] = {}
+    cursor = ChangesRequest(incarnation=0, change_count=0)
+    with contextlib.suppress(UnavailableError, TimeoutError):
+        async with asyncio.timeout(CONFIRM_TIMEOUT_SECONDS):
+            while True:
+                page: Changes = await peer.call(cursor)
+                if not page.is_verified:
+                    break
+                heads_by_key |= page.heads_by_key
+                cursor = page.cursor
+                if page.is_last_page:
+                    return heads_by_key, await peer.call(MissingFilesRequest())
+    return None
