@@ -112,10 +112,11 @@ class OperatorEndpoints:
         )
 
     async def _read_site_logs(self, request: vendor.SitesRequest, _: Request) -> vendor.SiteLogs:
+        snapshots = await self.confirm_sites(request.origins)
+        # Only now does a replica that was behind know every retention period.
         await self._retention.advance_sites(request.origins)
         keys = [ERASURE_KEY_PREFIX + key for key in filter(self._store.erasures.is_known, request.origins)]
         await _gather_results(map(self._replica.confirm_state, keys))
-        snapshots = await self.confirm_sites(request.origins)
         reasons = {origin: DIVERGENCE_REASON for origin in request.origins if origin not in snapshots}
         for origin, snapshot in snapshots.items():
             if (reason := self._replica.quota.find_refusal(snapshot)) is not None:

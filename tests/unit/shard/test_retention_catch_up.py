@@ -1,0 +1,29 @@
+"""A replica that catches up during a request applies the retention on the present date."""
+
+import asyncio
+
+from egressgate.api.vendor import READ_SITE_LOGS, SitesRequest
+from egressgate.ledger.commands import SetRetention
+from egressgate.ledger.period import SECONDS_PER_DAY
+from egressgate.transport.group_client import GroupClient
+from tests.support.site_log import START_DATE
+from tests.unit.aggregator.vendor import TIMEOUT_SECONDS, SimulatedVendor, simulate_vendor
+
+
+@simulate_vendor(site_count=1)
+async def test_replica_that_missed_the_first_retention_reports_its_ended_windows(
+    vendor: SimulatedVendor,
+) -> None:
+    (site,), (*others, host), network = vendor.sites, vendor.shards[0], vendor.world.network
+    await vendor.deliver_updates()
+    network.block_links([host.name], ["site", *(each.name for each in others)])
+    site.activate_format().append_command(SetRetention(days=3))
+    await vendor.deliver_log(site)
+    vendor.world.time_offset_seconds += 5 * SECONDS_PER_DAY
+    await asyncio.sleep(10)
+    network.heal_links()
+    request = SitesRequest(origins=[site.ledger.chain.enrolment.origin])
+    replica = GroupClient(vendor.session.http, [host.url])  # It retries while the replica is unavailable.
+    (log,) = (await replica.call(READ_SITE_LOGS, request, TIMEOUT_SECONDS)).logs
+    assert log.erased_windows is not None
+    assert log.erased_windows.matches_release(None, START_DATE)
