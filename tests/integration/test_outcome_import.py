@@ -12,6 +12,7 @@ import uuid
 from concurrent.futures import ThreadPoolExecutor
 from decimal import Decimal
 from pathlib import Path
+from urllib.parse import quote
 
 import pyarrow as pa
 import pyarrow.parquet as pq
@@ -703,6 +704,31 @@ def test_delta_file_with_another_letter_case_is_refused(delta, columns, import_d
     pq.write_table(pa.table(cells | columns), path)
     with pytest.raises(InputError, match="spells the column"):
         import_day(delta.create_source())
+
+
+@pytest.mark.parametrize("is_clone", [False, True])
+@pytest.mark.parametrize("is_local", [True, False])
+def test_delta_files_are_found_at_any_path(tmp_path, is_local, is_clone, import_day):
+    directory = tmp_path / (key := "bucket/Verträge #1 %20")
+    write_deltalake(tmp_path / "delta", build_rows([1]).append_column("a", [["b c"]]), partition_by="a")
+    shutil.copytree(tmp_path / "delta", directory)
+    if is_clone:  # A shallow clone has absolute paths.
+        prefix = directory.as_uri() if is_local else f"s3://{quote(key)}"
+        (log_file,) = shutil.move(directory / "_delta_log", tmp_path / "bucket/clone/_delta_log").iterdir()
+        log_file.write_text(log_file.read_text().replace('"path":"', f'"path":"{prefix}/'))
+        key = "bucket/clone"
+    with serve_object_store(tmp_path) as url:
+        source = extras.create_delta_source(str(tmp_path / key) if is_local else url.format(quote(key)))
+        assert import_day(source, should_seal=False).row_count == 1
+        pq.write_table(build_rows([1]).rename_columns(["Unit", "day"]), *directory.rglob("*.parquet"))
+        with pytest.raises(InputError, match="spells the column"):
+            import_day(source)
+
+
+def test_text_suffix_without_a_time_zone_is_accepted(delta, import_day):
+    days = [f"{WINDOW}{suffix}" for suffix in ("-23.30.00.000000", "/23", "-23-30-00")]
+    delta.append_rows(pa.table({"unit": [1, 2, 3], "day": days, "maße": [1] * 3, "masse": [2] * 3}))
+    assert import_day(delta.create_source()).row_count == 3
 
 
 def test_second_source_replaces_no_unsealed_rows(delta, iceberg, import_day, day_directory):

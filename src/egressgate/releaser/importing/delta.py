@@ -1,8 +1,11 @@
 """Reads a Delta Lake table through `scan`, which applies deletion vectors. A list of its files does not."""
 
+import posixpath
+import re
+from collections import defaultdict
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
-from urllib.parse import quote
+from urllib.parse import quote, unquote
 
 import pyarrow as pa
 import pyarrow.compute as pc
@@ -27,7 +30,8 @@ def open_snapshot(uri: str) -> Iterator[TableSnapshot]:
             location = quote(location, safe="/:")
         with hide_overridden_variables(options):
             table = DeltaTable(location, storage_options=options)  # It stays at this version.
-            files = DeltaStorageHandler(location, options)
+            # The files of a shallow clone are outside the table's directory.
+            files = DeltaStorageHandler(_split_uri(table.table_uri)[0] + "/", options)
         yield _build_snapshot(table, files)
 
 
@@ -62,16 +66,40 @@ def _check_letter_case(
         return  # The files have physical names, which are exact.
     stored_columns = set(columns) - set(table.metadata().partition_columns)
     fields = [field for field in pa.schema(table.schema().to_arrow()) if field.name in stored_columns]
-    for uri in table.file_uris(file_pruning_predicate=predicate):
-        path = uri.removeprefix(table.table_uri.removeprefix("file://")).lstrip("/")
+    for path in _list_file_paths(table, predicate):
         with files.open_input_file(path) as file:
             _compare_names(fields, list(pq.read_schema(file)))
 
 
+def _list_file_paths(table: DeltaTable, predicate: str) -> Iterator[str]:
+    """Yield the path in the store of each file that may satisfy `predicate`.
+
+    `file_uris` only selects them, because it mangles an absolute path, and decodes some paths but not others.
+    """
+    selected_uris = defaultdict(list)
+    for uri in map(_remove_escapes, table.file_uris(file_pruning_predicate=predicate)):
+        selected_uris[posixpath.basename(uri)].append(uri)
+    directory = _split_uri(table.table_uri)[1]
+    for uri in pa.table(table.get_add_actions())["path"].to_pylist():
+        suffix = _remove_escapes(path := _split_uri(uri)[1])
+        if any(each.endswith(suffix) for each in selected_uris[posixpath.basename(suffix)]):
+            yield unquote(posixpath.join(directory, path)).lstrip("/")
+
+
+def _split_uri(uri: str) -> tuple[str, str]:
+    """Return the scheme with the authority, and the path."""
+    path = re.sub(r"^\w+:(//[^/]*|(?=/))", "", uri)
+    return uri.removesuffix(path), path
+
+
+def _remove_escapes(text: str) -> str:
+    return text if (decoded := unquote(text)) == text else _remove_escapes(decoded)
+
+
 def _compare_names(fields: list[pa.Field], file_fields: list[pa.Field]) -> None:
-    stored_fields = {each.name.casefold(): each for each in file_fields}
+    stored_fields = {each.name.lower(): each for each in file_fields}
     for field in fields:
-        if (stored := stored_fields.get(field.name.casefold())) is None:
+        if (stored := stored_fields.get(field.name.lower())) is None:
             continue
         if stored.name != field.name:
             raise InputError(

@@ -17,7 +17,8 @@ _OFFSET_PATTERN = (
 )
 # Any other text without an offset may have a time zone. Hyphens separate an hour alone, or three fields.
 _UTC_PATTERN = (
-    r"(?i)^.{10}(-\d\d|[T_,\s]*(\d\d-\d\d-\d\d)?[:.,\d]*)( ?[AP]M)? ?(Z|Z\[.*\]|(Etc/)?(UTC|GMT))?\s*$"
+    r"(?i)^.{10}(-\d\d([-.]\d\d[-.]\d\d[.\d]*)?|[T_,/\s]*(\d\d-\d\d-\d\d)?[:.,\d]*)"
+    r"( ?[AP]M)? ?(Z|Z\[.*\]|(Etc/)?(UTC|GMT))?\s*$"
 )
 _DATE_LENGTH = len("YYYY-MM-DD")
 _MINUTES_PER_DAY = 24 * 60
