@@ -11,3 +11,5 @@
 **Test.** `test_table_paths.py`, sources `used-stream` and `stream-function`. Three tests of `test_arrow_data.py` now pass their stream through a function.
 
 **Cost.** Programs that pass a stream must change.
+
+**Review.** An independent reviewer (a model) found the changed tests as strict as before, and the adapted script stricter, because its control must now be released.

@@ -13,3 +13,5 @@
 **Test.** `test_nested_unit_beside_a_text_file_is_refused_unless_unattended_with_a_pattern`. It and two more tests of `test_units.py` required such a day to be sent, which was the bug, and now make the same assertions under a pattern. `test_object_unit_in_rows_and_in_csv_counts_once` is expected to fail.
 
 **Cost.** A text file that one unit causes can hold such a day back until the site sets a pattern.
+
+**Review.** An independent reviewer (a model) found the first test stricter, and the other two as strict under a pattern; without one they no longer cover a nested unit, for which the first now requires the refusal.

@@ -49,11 +49,25 @@ def count_units(outcomes: Any, **options: Any) -> tuple[int, dict[str, int]]:
         (pd.DataFrame({("unit", "a"): [1]}), "one name"),
         (pa.table({"unit": [1], "Unit ": [2]}), "2 columns named 'unit'"),
         (pl.DataFrame({"unit": [uuid.UUID(int=1)]}), "Python objects in column 'unit'"),
+        (
+            lambda: pl.LazyFrame({"unit": [uuid.UUID(int=1)]}).collect_batches(),
+            "Python objects in column 'unit'",
+        ),
+        ({"unit": pa.array([1, 2]), "x": [datetime.date.min, datetime.datetime.max]}, "one Arrow type"),
+        (
+            {"unit": pa.array([1, 2]), "x": [datetime.datetime.now(zone) for zone in (None, datetime.UTC)]},
+            "one Arrow type",
+        ),
         (pa.table({"unit": pa.RunEndEncodedArray.from_arrays([2], ["a"])}), "cannot read"),
         (pa.table({"unit": pa.array([b"a"], pa.opaque(pa.binary(), "bignum", "DuckDB"))}), "cannot read"),
         (pa.table({"unit": [1], "x": [[[1.0, 2.0], [3.0, 4.0]]]}), "a matrix"),
         (pa.table({"unit": [1], "x": [[[1.0, 2.0], [3.0, 4.0]]]}).to_pandas(), "a matrix"),
         ({"unit": pa.array([1, 2]), "x": [1, "a"]}, "one Arrow type"),
+        *(
+            (pd.DataFrame({"unit": [1], "x": pa.array([[("a", cell)]], map_type).to_pandas()}), "pairs")
+            for cell in ([1.0], [[1.0]])
+            for map_type in [pa.map_(pa.string(), pa.infer_type([cell]))]
+        ),
         (list, "that the function returned"),
     ],
 )
@@ -140,6 +154,116 @@ def test_iterator_of_a_failed_call_is_refused_by_another_writer(
         writer.write_rows(rows, "a")
     with pytest.raises(InputError, match="partly or wholly consumed"):
         OutcomeWriter(tmp_path, datetime.date(2027, 2, 10)).write_rows(rows, "a")
+
+
+class ProgressBar:
+    """Like tqdm, it is no iterator, and shares the position of `rows`."""
+
+    def __init__(self, rows: Any, total: int | None = None) -> None:
+        self._rows, self._total = rows, total
+
+    def __iter__(self) -> Iterator[Any]:
+        yield from self._rows
+
+    def __len__(self) -> int:
+        return self._total or len(self._rows)
+
+
+@pytest.mark.parametrize(("container", "total"), [(iter, None), (iter, 3), (list, None)])
+def test_retry_with_a_wrapper_has_every_row_or_is_refused(
+    writer: OutcomeWriter, container: Any, total: int | None
+) -> None:
+    rows = ProgressBar(container([{"unit": 1}, row := {"unit": object()}, {"unit": 3}]), total)
+    with pytest.raises(InputError, match="cannot be written"):
+        writer.write_rows(rows, "a")
+    row["unit"] = 2
+    if container is list:
+        assert count_units(writer.write_rows(rows, "a")) == (3, {})
+        return
+    with pytest.raises(InputError, match="partly or wholly consumed"):
+        writer.write_rows(rows, "a")
+    assert not list(Path(str(writer.directory)).glob("*.egrows"))
+
+
+def test_consumed_wrapper_replaces_no_part(writer: OutcomeWriter) -> None:
+    path = writer.write_rows(rows := ProgressBar(iter([{"unit": 1}])), "a")
+    with pytest.raises(InputError, match="may be consumed"):
+        writer.write_rows(rows, "a")
+    assert count_units(path) == (1, {})
+    assert count_units(writer.write_rows(ProgressBar([]), "a")) == (0, {})
+
+
+def test_lazy_table_need_not_tell_its_length(writer: OutcomeWriter) -> None:
+    class LazyTable:
+        """Like a table of Ibis."""
+
+        __arrow_c_stream__ = pa.table({"unit": [1, 2]}).__arrow_c_stream__
+
+        def __len__(self) -> int:
+            raise RuntimeError("use count")
+
+    assert count_units(LazyTable()) == count_units(writer.write_table(LazyTable())) == (2, {})
+
+
+@pytest.mark.parametrize(
+    "columns",
+    [
+        {"unit": np.array([b"a\0b", b"a\0c"])},
+        {"unit": np.array(["a\0b", "a\0c"])},
+        {"unit": array.array("f", LARGE_IDS[1:])},
+        {"unit": [frozenset((0, 8)), frozenset((8, 0))]},
+        {"x": np.ma.masked_greater([[1.0, 2.0], [9.0, 2.0]], 5)},
+    ],
+)
+def test_arrow_column_changes_no_other_column(writer: OutcomeWriter, columns: dict[str, Any]) -> None:
+    plan = build_plan(Query(name="q", kind="vector_sum", column="x", dimension=2, clip_norm=1))
+    columns = {"unit": [1, 2], "x": [[1.0, 2.0]] * 2} | columns
+    expected, actual = (
+        compute_totals(plan, writer.write_table(columns | {"other": other}), is_unattended=True).payloads
+        for other in ([1, 2], pa.array([1, 2]))
+    )
+    assert actual == expected
+
+
+def test_tensor_may_be_a_standard_array_beside_pairs_of_texts(writer: OutcomeWriter) -> None:
+    query = Query(
+        name="q", kind="vector_sum", table="t", column="x", tensors={"a": (1,), "b": (1,)}, clip_norm=8
+    )
+    row = {"unit": 1, "x": {"a": array.array("f", [1]), "b": [2.0]}, "tags": [("region", "eu"), ("fee", 1.5)]}
+    totals = compute_totals(build_plan(query), writer.write_rows([row], table_name="t"))
+    first_value, second_value = decode_grid_values(totals.payloads["q"])
+    assert second_value == 2 * first_value > 0
+
+
+class MatrixType(pa.ExtensionType):
+    """Like the Array2D of Hugging Face's datasets."""
+
+    def __init__(self) -> None:
+        super().__init__(pa.list_(pa.list_(pa.float32())), "tests.matrix")
+
+    def __arrow_ext_serialize__(self) -> bytes:
+        return b""
+
+    @classmethod
+    def __arrow_ext_deserialize__(cls, *_: object) -> "MatrixType":
+        return cls()
+
+
+@pytest.mark.parametrize("table_name", [None, "t"])
+def test_registered_extension_type_is_read_as_its_storage(
+    writer: OutcomeWriter, table_name: str | None, request: pytest.FixtureRequest
+) -> None:
+    pa.register_extension_type(data_type := MatrixType())
+    request.addfinalizer(lambda: pa.unregister_extension_type(data_type.extension_name))
+    matrices = data_type.wrap_array(pa.array([[[1, 2], [3, 4]]], data_type.storage_type))
+    cells = pa.StructArray.from_arrays([matrices, pa.array([[5.0]])], ["a", "b"])
+    tensors = {"a": (2, 2), "b": (1,)}
+    query = Query(name="q", kind="vector_sum", table=table_name, column="x", tensors=tensors, clip_norm=8)
+    path = writer.write_table(pa.table({"unit": [1], "x": cells}), table_name=table_name)
+    values = decode_grid_values(compute_totals(build_plan(query), path).payloads["q"])
+    assert [value / values[0] for value in values] == [1, 2, 3, 4, 5]
+    with pytest.raises(InputError, match="a matrix"):
+        writer.write_table(pa.table({"unit": [1], "x": matrices}), table_name=table_name)
 
 
 def test_relation_is_exported_from_its_first_row() -> None:

@@ -1,5 +1,7 @@
 """The Arrow types that OutcomeWriter accepts. It does not know which columns the plan reads."""
 
+import datetime
+import json
 from collections.abc import Mapping
 from typing import Any
 
@@ -55,6 +57,23 @@ def _is_accepted(data_type: pa.DataType) -> bool:
     )
 
 
+def unwrap_extensions(table: pa.Table) -> pa.Table:
+    """Replace each type that a Python library has registered by its storage, which the releaser reads."""
+    schema = pa.schema(map(_unwrap_field, table.schema), table.schema.metadata)
+    return table if schema == table.schema else table.cast(schema)
+
+
+def _unwrap_field(field: pa.Field) -> pa.Field:
+    if isinstance(data_type := field.type, pa.ExtensionType):
+        return _unwrap_field(field.with_type(data_type.storage_type))
+    if isinstance(data_type, pa.StructType):
+        return field.with_type(pa.struct(map(_unwrap_field, data_type)))
+    if isinstance(data_type, pa.MapType):
+        item_field = _unwrap_field(data_type.item_field)
+        return field.with_type(pa.map_(data_type.key_field, item_field, data_type.keys_sorted))
+    return field
+
+
 def build_arrow_table(columns: Mapping[str, Any]) -> pa.Table:
     arrays = {}
     for name, column in columns.items():
@@ -64,11 +83,35 @@ def build_arrow_table(columns: Mapping[str, Any]) -> pa.Table:
             if isinstance(column, pa.Array | pa.ChunkedArray) or is_polars:
                 arrays[str(name)] = column.to_arrow() if is_polars else column
             else:
-                is_typed = hasattr(column, "isna") or getattr(column, "ndim", 0) == 1
-                arrays[str(name)] = pa.array(column if is_typed else list(column))
+                arrays[str(name)] = _convert_column(column)
         except (pa.ArrowException, TypeError, ValueError, OverflowError) as error:
             raise InputError(
                 f"column {name!r} of table needs one Arrow type, because another column has one "
                 f"({type(error).__name__}); convert it with pyarrow.array, or pass rows to write_rows"
             ) from None  # Its message may quote a cell.
     return pa.table(arrays)
+
+
+def _convert_column(column: Any) -> pa.Array | pa.ChunkedArray:
+    """Like `pyarrow.array`, which alone would give some cells another value than they have in a row."""
+    if getattr(column, "typecode", None) == "f":
+        return pa.array(column, pa.float32())
+    dtype, is_pandas = getattr(column, "dtype", "O"), hasattr(column, "isna")
+    # It would cut NumPy's texts at their first zero.
+    if (is_pandas or getattr(column, "ndim", 0) == 1) and getattr(dtype, "char", dtype) not in (
+        "O",
+        "S",
+        "U",
+    ):
+        return pa.array(column)
+    cells = list(map(_convert_cell, column))
+    dates = (cell for cell in cells if isinstance(cell, datetime.date) and cell == cell)
+    if len({(hasattr(cell, "tzinfo"), getattr(cell, "tzinfo", None) is None) for cell in dates}) > 1:
+        raise TypeError("dates beside timestamps, or timestamps with and without a time zone")
+    return pa.array(cells, from_pandas=is_pandas)
+
+
+def _convert_cell(cell: Any) -> Any:
+    if isinstance(cell, set | frozenset):
+        return sorted(cell, key=lambda item: json.dumps(item, default=str))
+    return cell.tolist() if type(cell).__name__ in ("MaskedArray", "MaskedConstant") else cell

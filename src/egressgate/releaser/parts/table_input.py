@@ -11,6 +11,7 @@ from typing import TYPE_CHECKING, Any
 
 from egressgate.errors import InputError
 from egressgate.privacy.plan import normalize_label
+from egressgate.releaser.sources.lengths import find_length
 from egressgate.releaser.sums.cell_text import NARROW_INTEGER_LIMITS
 
 if TYPE_CHECKING:
@@ -26,32 +27,43 @@ _ITERATOR_REMEDY = "pass a list, or create a new iterator for each call"
 @contextmanager
 def open_rows(rows: Iterable[Row]) -> Iterator[Iterator[Row]]:
     """Yield the rows for one write. Raise InputError for an iterator that is known to lack its first rows."""
-    has_started = False
+    has_started, row_count = False, 0
 
     def iterate_rows() -> Iterator[Row]:
-        nonlocal has_started
+        nonlocal has_started, row_count
         has_started = True
         for row in rows:
             if type(row) is not dict and not all(hasattr(row, name) for name in ("keys", "items", "get")):
                 raise InputError(
                     f"rows must hold mappings, not {type(row).__name__}; pass a table to write_table"
                 )
+            row_count += 1
             yield row
+        if expected_count not in (None, row_count):
+            raise build_error()
 
+    def build_error() -> InputError:
+        return InputError(f"rows: the {type(rows).__name__} is partly or wholly consumed; {_ITERATOR_REMEDY}")
+
+    # Only the length shows whether an iterable starts again, as a dataset does, or wraps an iterator.
+    is_retry = any(each is rows for each in _INTERRUPTED_ITERATORS.copy())
+    expected_count = find_length(rows) if is_retry and not isinstance(rows, Iterator) else None
     is_used_generator = inspect.isgenerator(rows) and inspect.getgeneratorstate(rows) != inspect.GEN_CREATED
-    if is_used_generator or any(each is rows for each in _INTERRUPTED_ITERATORS.copy()):
-        raise InputError(f"rows: the {type(rows).__name__} is partly or wholly consumed; {_ITERATOR_REMEDY}")
+    if is_used_generator or (is_retry and expected_count is None):
+        raise build_error()
     try:
         yield iterate_rows()
     except BaseException:
-        if has_started and may_be_consumed(rows):
+        if has_started and not is_retry and may_be_consumed(rows):
             _INTERRUPTED_ITERATORS.append(rows)
         raise
 
 
 def may_be_consumed(rows: Iterable[Row]) -> bool:
-    """Unlike a generator, another iterator does not show whether it was used."""
-    return isinstance(rows, Iterator) and not inspect.isgenerator(rows)
+    """Unlike a generator, another iterator or a wrapper such as tqdm does not show whether it was used."""
+    if isinstance(rows, Iterator):
+        return not inspect.isgenerator(rows)
+    return not isinstance(rows, Sequence | ValuesView) and find_length(rows) != 0
 
 
 def refuse_empty_iterator(rows: Iterator[Row], is_replacement: Callable[[], bool]) -> Iterator[Row]:
@@ -70,13 +82,13 @@ def convert_table(table: Any) -> "Iterator[Row] | pa.Table":
         if not any(map(_needs_arrow_type, columns.values())):
             cells = zip(*map(_iterate_cells, columns.values()), strict=True)
             return (dict(zip(columns, each, strict=True)) for each in cells)
-    from egressgate.releaser.parts.arrow_types import build_arrow_table, check_column_types
+    from egressgate.releaser.parts.arrow_types import build_arrow_table, check_column_types, unwrap_extensions
     from egressgate.releaser.sources.arrow_data import read_arrow_table
 
     table = build_arrow_table(columns) if hasattr(type(table), "items") else read_arrow_table(table)
     _check_column_names(table.column_names)
     check_column_types(table.schema)
-    return table
+    return unwrap_extensions(table)
 
 
 def _list_columns(table: Any) -> dict[str, Any]:

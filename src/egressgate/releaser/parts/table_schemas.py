@@ -72,6 +72,8 @@ def _find_cell_error(cell: Any, shapes: Mapping[str, tuple[int, ...]] | None) ->
         return (
             "a matrix or several arrays; write one flat vector, as from reshape(-1), or map names to tensors"
         )
+    if isinstance(cell, list) and cell and type(cell[0]) is tuple and any(map(_is_tensor_pair, cell)):
+        return 'pairs of names and tensors; use a dict, as from to_pandas(maps_as_pydicts="strict")'
     if shapes is None:
         return None
     if not isinstance(cell, Mapping):
@@ -95,18 +97,27 @@ def _has_other_shape(tensor: Any, expected_shape: tuple[int, ...], is_flat: bool
 
 def _is_matrix(cell: Any) -> bool:
     """Nested lists of integers or texts do not count, because they are readable as a unit or a label."""
-    if isinstance(cell, list | tuple) or (
-        getattr(cell, "ndim", 0) == 1 and getattr(cell, "dtype", "") == "O"
-    ):
+    if _is_list(cell):
         return len(cell) > 1 and all(map(_is_float_array, cell))
     return math.prod(getattr(cell, "shape", ())[:-1]) > 1
+
+
+def _is_list(value: Any) -> bool:
+    """pandas has an array of objects in place of a list of lists."""
+    is_object_array = getattr(value, "ndim", 0) == 1 and getattr(value, "dtype", "") == "O"
+    return is_object_array or isinstance(value, list | tuple)
+
+
+def _is_tensor_pair(item: Any) -> bool:
+    """pyarrow converts a map to a list of such pairs."""
+    return type(item) is tuple and len(item) == 2 and isinstance(item[0], str) and _is_float_array(item[1])
 
 
 def _is_float_array(value: Any) -> bool:
     """Judge nested lists by their first element."""
     for depth in range(_MAX_DIMENSION_COUNT):
-        if not isinstance(value, list | tuple) or not value:
+        if not _is_list(value) or len(value) == 0:
             is_float = isinstance(value, float) or "float" in str(getattr(value, "dtype", ""))
             return is_float and depth + getattr(value, "ndim", 0) > 0
-        value = value[0]
+        value = next(iter(value))
     return False

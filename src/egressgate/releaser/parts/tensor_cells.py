@@ -5,6 +5,7 @@ cell differs from the query's.
 """
 
 import sys
+from array import ArrayType
 from collections.abc import Iterable, Iterator, Mapping
 from decimal import Decimal
 from numbers import Real
@@ -85,7 +86,9 @@ def convert_tensor(value: Any) -> TensorValues | None:
         if value.is_floating_point() and value.element_size() == 1:
             value = value.float()
         value = value.numpy(force=True)
-    if not isinstance(value, list | tuple | int | float | Decimal) and not hasattr(value, "__array__"):
+    if not isinstance(value, list | tuple | ArrayType | int | float | Decimal) and not hasattr(
+        value, "__array__"
+    ):
         return None
     try:
         array = _convert_objects(np.asarray(value))

@@ -8,6 +8,7 @@ from typing import Any, Protocol, TypeGuard, cast
 import pyarrow as pa
 
 from egressgate.errors import InputError
+from egressgate.releaser.sources.lengths import find_length
 from egressgate.releaser.sources.outcome_file import OutcomeFile
 from egressgate.releaser.sources.store import FileEntry, Store
 
@@ -75,10 +76,11 @@ def _open_batches(
     try:
         # DuckDB 1 exports only what `fetchone` left. A projection has every row, but renames equal columns.
         with pa.RecordBatchReader.from_stream(table.project("*") if is_relation else table) as reader:
+            _refuse_python_objects(table, reader.schema, parameter_name)
             names = table.columns if is_relation else reader.schema.names
             fields = map(pa.Field.with_name, reader.schema, names)
             yield pa.schema(fields, reader.schema.metadata), read_batches()
-    except MemoryError:
+    except (MemoryError, InputError):
         raise
     except Exception as error:  # Each producer has its own error classes, whose messages may quote a cell.
         raise InputError(
@@ -86,8 +88,8 @@ def _open_batches(
             f"({type(error).__name__}); it needs named columns of one type each, and "
             f"pyarrow.table({parameter_name}) shows the cause"
         ) from None
-    # The length of a relation would take another query.
-    if not is_relation and (row_count != len(table) if isinstance(table, Sized) else not row_count):
+    expected_count = None if is_relation else find_length(table)  # That of a relation takes another query.
+    if expected_count not in (None, row_count) or not (row_count or isinstance(table, Sized)):
         raise InputError(
             f"{parameter_name}: the {type(table).__name__} lacks rows, and may already be consumed; "
             "open a new stream, or pass an empty pyarrow.Table if there are no rows"
@@ -103,11 +105,17 @@ def _check_exporter(table: Any, parameter_name: str, is_opened_here: bool) -> No
             f"{description} is a stream, which may already be consumed in part; pass a function that opens "
             "a new one, such as lambda: dataset.scanner().to_reader(), or a table"
         )
-    for name, dtype in table.collect_schema().items() if hasattr(type(table), "collect_schema") else ():
-        if str(dtype) == "Object":
+
+
+def _refuse_python_objects(table: Any, schema: pa.Schema, parameter_name: str) -> None:
+    """Polars exports no other type as fixed-size binary. Narwhals may wrap it."""
+    if not any(each.__module__.startswith(("polars.", "narwhals.")) for each in type(table).__mro__):
+        return
+    for field in schema:
+        if field.type == pa.binary(8):
             raise InputError(
-                f"{description} has Python objects in column {name!r}, and Polars exports only their "
-                "addresses; convert them to text or numbers, or drop the column"
+                f"{parameter_name}: the {type(table).__name__} has Python objects in column {field.name!r}, "
+                "and Polars exports only their addresses; convert them to text or numbers, or drop the column"
             )
 
 
