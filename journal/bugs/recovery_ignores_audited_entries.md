@@ -13,4 +13,4 @@ A copy that contradicts the gate, a shard or the witnesses is another branch, an
 The `admin` oracle now counts audited releases, and the simulator `admin-recovery` draws such restores.
 Two tests relied on a recovery that ignores this state: the planted defect `repeated-command-is-not-archived`, and `test_lifetime_cap_changes_after_the_auditor_saw_another_roster_branch`. Both now remove it first.
 
-**Cost.** The command holds the auditor's whole copy in memory. A generation that only the auditor has is still ignored if it follows another roster branch, or an owner key that is lost.
+**Cost.** The command holds the auditor's whole copy in memory. A generation that only the auditor has cannot be charged if it follows another roster branch, or an owner key that is lost. The command then exits with 75 until that state is moved away.

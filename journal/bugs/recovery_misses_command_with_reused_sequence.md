@@ -6,7 +6,7 @@
 
 **Cause.** The archive and the log were compared by sequence number.
 
-**Fix.** The command asks the leader whether the log has the tree of the archive's last acknowledgement (`/v1/compare-tree`). Every other command compares the text of the last acknowledged command, and names `gate recover` if it differs. The forfeit counts the archive's budgets from the first differing command on.
+**Fix.** The command asks the leader whether the log has the tree of the archive's last acknowledgement (`/v1/compare-tree`). Every other command compares the text of the last acknowledged command, and names `gate recover` if it differs. `policy show` reports `is_command_lost`. The forfeit counts the archive's budgets from the first differing command on.
 
 **Test.** The case `sequence-number-is-reused` of `tests/simulation/test_recovery_sources.py`.
 

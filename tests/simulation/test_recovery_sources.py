@@ -1,7 +1,11 @@
 """A recovery uses every source for every decision, and succeeds only when it has finished."""
 
+from unittest.mock import AsyncMock
+
 import pytest
 
+from egressgate.errors import NotFoundError
+from egressgate.witness.service import WitnessService
 from tests.simulation.admin import actions, healing
 from tests.simulation.admin import vendor_credentials as vendor_credentials  # It registers its steps.
 from tests.simulation.admin.lost_sources import run_admin_recovery_seed
@@ -96,6 +100,64 @@ def test_regained_branch_beyond_the_gate_is_charged_as_a_lower_bound(monkeypatch
     )
     assert run_steps(0, parse_steps(steps)).counts["successors"] == 1
     assert ["lifetime-understated" in each for each in checks] == [False, True]
+
+
+def test_recovery_does_not_succeed_while_it_omits_an_audited_generation(monkeypatch) -> None:
+    reasons = []
+
+    def record_reason(simulation: Simulation) -> None:
+        result = actions.recover_gate(simulation)
+        reasons.append((result.exit_code, "has generation 1" in result.output.get("unfinished_reason", "")))
+        actions.remove_auditor_state(simulation)
+
+    monkeypatch.setitem(actions.ACTIONS, "check", actions.ACTIONS["recover"]._replace(run=record_reason))
+    steps = (
+        "backup a; release 0; restore a gate shard-0; recover; resume; skip-days 100; release 0; audit; "
+        f"restore a {ALL_NODES} owner; rotate-log; check"
+    )
+    run_steps(0, parse_steps(steps))
+    assert reasons == [(75, True)]
+
+
+def test_owner_builds_on_no_other_command_with_an_acknowledged_sequence_number(monkeypatch) -> None:
+    outcomes = []
+
+    def record_outcome(simulation: Simulation) -> None:
+        is_lost = simulation.run_as("owner", "policy", "show").output["is_command_lost"]
+        outcomes.append((is_lost, "gate recover" in str(actions.resume_releases(simulation))))
+
+    monkeypatch.setitem(actions.ACTIONS, "check", actions.ACTIONS["resume"]._replace(run=record_outcome))
+    run_steps(0, parse_steps(f"{CASES['sequence-number-is-reused'][1]}; wait 3; check; recover; check"))
+    assert outcomes == [(True, True), (False, False)]
+
+
+@pytest.mark.parametrize("has_old_witnesses", [False, True])
+@pytest.mark.parametrize(
+    ("mirrored_steps", "witnessed_steps", "is_merged"),
+    [
+        ("release 0", "withdraw 2 0", False),
+        ("release 0", "withdraw 2 0; budget 4 quarter", False),
+        ("release 0; release 1", "wait 1", True),
+    ],
+    ids=["smaller-branch", "equally-large-branch", "prefix"],
+)
+def test_merge_compares_the_witnesses_with_the_mirror_by_digest(
+    monkeypatch, mirrored_steps: str, witnessed_steps: str, is_merged: bool, has_old_witnesses: bool
+) -> None:
+    exit_codes = []
+
+    def record_merge(simulation: Simulation) -> None:
+        exit_codes.append(actions.merge_releases(simulation).exit_code)
+
+    monkeypatch.setitem(actions.ACTIONS, "merge", actions.ACTIONS["merge"]._replace(run=record_merge))
+    if has_old_witnesses:
+        monkeypatch.setattr(WitnessService, "_find_differing_logs", AsyncMock(side_effect=NotFoundError("")))
+    steps = (
+        f"backup a; {mirrored_steps}; backup b; restore a {ALL_NODES}; wait 3; {witnessed_steps}; down gate; "
+        "restore b shard-0 model-log; wait 1; merge"
+    )
+    run_steps(0, parse_steps(steps))
+    assert exit_codes == [0 if is_merged else 75]
 
 
 @pytest.mark.parametrize("seed", range(12))

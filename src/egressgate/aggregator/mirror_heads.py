@@ -2,7 +2,9 @@
 
 import asyncio
 import contextlib
+import copy
 import datetime
+import functools
 from collections import defaultdict
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field
@@ -16,7 +18,8 @@ from egressgate.ledger.erasure import ErasedWindows
 from egressgate.ledger.roster import Enrolment, Mirror, Roster
 from egressgate.lineage.releases import DeferralAllowance, SiteReleases
 from egressgate.lineage.version_payload import RosterHead
-from egressgate.tlog.merkle import EMPTY_ROOT, Frontier
+from egressgate.tlog.checkpoint import Checkpoint
+from egressgate.tlog.merkle import EMPTY_ROOT, Frontier, hash_leaf
 from egressgate.tlog.note import parse_note
 from egressgate.transport.group_client import ShardClient
 from egressgate.transport.timing import LIVE_SERVER_OVERDUE_SECONDS, POLL_INTERVAL_SECONDS
@@ -54,6 +57,7 @@ class SiteRead:
     missing_position: LogPosition | None = None  # The end of a range that the mirror could not return.
     is_file_missing: bool = False  # Whether `error` is a payload file that no replica has.
     mirrored: LogPosition = field(default_factory=LogPosition)
+    mirrored_root: bytes = EMPTY_ROOT
     roster: Roster | None = None  # The mirror's newest.
     mirrored_roster_head: RosterHead | None = None
     unavailable_reason: str | None = None  # From the shard.
@@ -137,11 +141,19 @@ class HeadReader:
         await self._fetch_mirrored(reads)
         if self._witnesses is not None:
             valid_reads = [read for read in reads if read.error is None]
-            verdicts = await self._witnesses.fetch_verdicts(
-                [MirroredSite(read.enrolment, read.mirrored, read.roster) for read in valid_reads]
-            )
-            for read, verdict in zip(valid_reads, verdicts, strict=True):
+            sites = [
+                MirroredSite(read.enrolment, read.mirrored, read.roster, read.mirrored_root)
+                for read in valid_reads
+            ]
+            verdicts = await self._witnesses.fetch_verdicts(sites)
+            for read, site, verdict in zip(valid_reads, sites, verdicts, strict=True):
                 read.witnessed = verdict
+                is_mirrored = functools.partial(self._has_tree, read)
+                if await self._witnesses.has_other_branch(site, verdict, is_mirrored):
+                    read.error = UnavailableError(
+                        f"the witnesses of {read.enrolment.site} hold a checkpoint that its mirror does not "
+                        "confirm; unless they are catching up, its owner must run `egressgate gate recover`"
+                    )
         await self._fetch_mirrored(_select_behind(reads))
         while (behind := _select_behind(reads)) and self._remaining_wait_seconds > 0:
             self._remaining_wait_seconds -= POLL_INTERVAL_SECONDS
@@ -184,6 +196,24 @@ class HeadReader:
                     f"the mirror of {read.enrolment.site} may be behind: too few of its witnesses have "
                     "replied; check them, the operator's firewall and [outbound] in operator.toml"
                 )
+
+    async def _has_tree(self, read: SiteRead, checkpoint: Checkpoint) -> bool:
+        """Return whether the mirror extends `checkpoint`. No entry before the cursor is read."""
+        generation, size = read.mirrored
+        if checkpoint.size == size:
+            return checkpoint.root == read.mirrored_root
+        frontier = copy.deepcopy(read.cursors[generation]) if generation < len(read.cursors) else Frontier()
+        while frontier.size < checkpoint.size:
+            item = vendor.LeafRange(
+                origin=read.enrolment.origin, generation=generation, start=frontier.size, end=checkpoint.size
+            )
+            request = vendor.RangesRequest(ranges=[item])
+            page = await self._group.call(vendor.READ_RANGES, request, self._timeout_seconds)
+            if not any(page.leaves):
+                return False
+            for leaf in page.leaves[0]:
+                frontier.append(hash_leaf(leaf.entry))
+        return frontier.compute_root() == checkpoint.root
 
     async def _fetch_mirrored(self, reads: Sequence[SiteRead]) -> None:
         if not reads:
@@ -247,6 +277,7 @@ def _select_heads(read: SiteRead, logs: Sequence[vendor.MirroredLog]) -> None:
             mirrored[roster.generation] = _verify_earlier_checkpoint(chain, log.receipted_checkpoint)
         if roster.generation == max(mirrored):
             read.mirrored = LogPosition(roster.generation, checkpoint.size)
+            read.mirrored_root = checkpoint.root
             read.roster, read.mirrored_roster_head = roster, RosterHead(roster.epoch, chain.head_sha256)
             read.is_withdrawal_forked = read.withdrawal.is_forked_from(chain)
         if read.roster_head is None or read.roster_head.epoch < roster.epoch:

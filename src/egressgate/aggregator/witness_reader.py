@@ -1,24 +1,29 @@
-"""Asks the vendor's witnesses how long a site's log is, to detect a mirror that lacks entries."""
+"""Asks the vendor's witnesses for the head of a site's log, to detect a mirror that lacks entries."""
 
 import asyncio
 import contextlib
 import random
 from collections import defaultdict
-from collections.abc import AsyncIterator, Collection, Iterable, Mapping, Sequence
+from collections.abc import AsyncIterator, Awaitable, Callable, Collection, Iterable, Mapping, Sequence
 from typing import NamedTuple
 
 from egressgate.api.witness import (
+    FIND_DIFFERING_LOGS,
     FIND_LONGER_LOGS,
     READ_KNOWN_CHECKPOINTS,
+    DifferingLogs,
     KnownCheckpoints,
+    LogHead,
+    LogHeads,
     LogQuery,
     LogSize,
     LogSizes,
 )
-from egressgate.errors import UnavailableError, VerificationError
+from egressgate.errors import NotFoundError, UnavailableError, VerificationError
 from egressgate.ledger.chain import TrustAnchor, verify_chain
 from egressgate.ledger.roster import Enrolment, Roster
-from egressgate.tlog.checkpoint import parse_checkpoint
+from egressgate.tlog.checkpoint import Checkpoint
+from egressgate.tlog.merkle import EMPTY_ROOT
 from egressgate.tlog.note import parse_note
 from egressgate.transport.call_history import CallHistory, Candidate
 from egressgate.transport.calls import Attempt, run_call
@@ -41,12 +46,17 @@ class MirroredSite(NamedTuple):
     roster: (
         Roster | None
     )  # The mirror's newest. Only those of its witnesses that are the vendor's are called.
+    root: bytes = EMPTY_ROOT  # Of its mirror, at `position`.
 
 
 class WitnessVerdict(NamedTuple):
     position: LogPosition = LogPosition()  # The greatest proven one that a quorum may hold.
     is_conclusive: bool = False  # Whether two members of every quorum replied: one may have lost its disk.
     is_pending: bool = False  # Whether it is inconclusive, and a silent witness of the vendor may hold more.
+    # The URLs of witnesses whose tree is no longer than the mirror's and not equal to it, if a quorum may
+    # hold one of those. They are behind, or on another branch.
+    differing_urls: tuple[str, ...] = ()
+    replied_urls: tuple[str, ...] = ()  # Set with `differing_urls`, and includes them.
 
 
 class WitnessReader:
@@ -81,16 +91,47 @@ class WitnessReader:
             verdicts.update(zip(indexes, reply, strict=True))
         return [verdicts[index] for index in range(len(sites))]
 
+    async def has_other_branch(
+        self,
+        site: MirroredSite,
+        verdict: WitnessVerdict,
+        is_mirrored: Callable[[Checkpoint], Awaitable[bool]],
+    ) -> bool:
+        """Return whether a quorum may hold a proven tree for which `is_mirrored` is false."""
+        origin = site.enrolment.format_origin(site.position.generation)
+        anchor = TrustAnchor(site.enrolment.origin, site.enrolment.owner_key)
+
+        async def fetch_tree(url: str) -> Checkpoint | None:
+            with contextlib.suppress(VerificationError, UnavailableError):
+                async with self._limit_requests(url):
+                    reply = await self._fetch_checkpoints(self._http, url, origin)
+                if reply.roster_notes and (proven := _list_proven(reply, anchor)):
+                    return proven[max(proven)]
+            return None
+
+        trees = await asyncio.gather(*map(fetch_tree, verdict.differing_urls))
+        # A larger tree was cosigned after the verdict.
+        candidates = {tree for tree in trees if tree is not None and tree.size <= site.position.size}
+        other_trees = {tree for tree in candidates if not await is_mirrored(tree)}
+        unconfirming_urls = {
+            url
+            for url, tree in zip(verdict.differing_urls, trees, strict=True)
+            if tree is None or tree in other_trees
+        }
+        confirming_urls = set(verdict.replied_urls) - unconfirming_urls
+        return bool(other_trees) and not _is_conclusive(site.roster, confirming_urls)
+
     def _select_urls(self, roster: Roster | None) -> tuple[str, ...]:
         urls = self._semaphores if roster is None else [witness.url for witness in roster.witnesses]
         return tuple(url for url in urls if url in self._semaphores)
 
     async def _ask_group(self, urls: Sequence[str], sites: Sequence[MirroredSite]) -> list[WitnessVerdict]:
         proven: list[dict[str, LogPosition]] = [{} for _ in sites]
+        differing: list[set[str]] = [set() for _ in sites]
         answers = await run_call(
             CallHistory(random.Random(0)),
             [Candidate(url) for url in urls],
-            lambda attempt: self._collect_positions(attempt, sites, proven),
+            lambda attempt: self._collect_positions(attempt, sites, proven, differing),
             self._timeout_seconds,
             needed_count=len(urls) - 1,
             is_enough=lambda answers: (
@@ -110,8 +151,12 @@ class WitnessReader:
             url for url, error in answers.errors.items() if not isinstance(error, ServerBusyError)
         )
         verdicts, current_urls = [], self._current_urls.intersection(urls)
-        for site, positions in zip(sites, proven, strict=True):
+        for site, positions, other_urls in zip(sites, proven, differing, strict=True):
             verdict = judge_replies(site, positions)
+            if other_urls and not _is_conclusive(site.roster, positions.keys() - other_urls):
+                verdict = verdict._replace(
+                    differing_urls=tuple(sorted(other_urls)), replied_urls=tuple(sorted(positions))
+                )
             is_incomplete = not verdict.is_conclusive and not current_urls <= positions.keys()
             verdicts.append(
                 verdict._replace(is_pending=is_incomplete and _meets_every_quorum(site.roster, current_urls))
@@ -119,15 +164,25 @@ class WitnessReader:
         return verdicts
 
     async def _collect_positions(
-        self, attempt: Attempt[str], sites: Sequence[MirroredSite], proven: Sequence[dict[str, LogPosition]]
+        self,
+        attempt: Attempt[str],
+        sites: Sequence[MirroredSite],
+        proven: Sequence[dict[str, LogPosition]],
+        differing: Sequence[set[str]],
     ) -> None:
-        """Store under `url`, in each item of `proven`, the position that this witness proves."""
+        """Store under `url`, in each item of `proven`, the position that this witness proves.
+
+        Add `url` to the item of `differing` of each site for which it may hold another tree.
+        """
         http, url = attempt.bind_client(self._http), attempt.target
         if attempt.needs_new_connection:  # Requests on lost connections must not hold back their repeats.
             self._semaphores[url] = asyncio.Semaphore(_MAX_REQUESTS_PER_WITNESS)
-        longer_indexes = await self._find_longer_logs(http, url, sites)
+        reply = await self._find_differing_logs(http, url, sites)
+        longer_indexes = set(range(len(sites))).intersection(reply.indexes)
         for index in set(range(len(sites))) - longer_indexes:
             proven[index][url] = sites[index].position
+            if index in reply.other_indexes:
+                differing[index].add(url)
 
         async def fetch_proof(index: int) -> None:
             with contextlib.suppress(VerificationError):
@@ -139,17 +194,22 @@ class WitnessReader:
             if result is not None:
                 raise result
 
-    async def _find_longer_logs(self, http: HttpClient, url: str, sites: Sequence[MirroredSite]) -> set[int]:
-        """Return the indexes of the sites for which this witness may hold more than the mirror."""
-        logs = [
-            LogSize(site.enrolment.format_origin(site.position.generation), site.position.size)
+    async def _find_differing_logs(
+        self, http: HttpClient, url: str, sites: Sequence[MirroredSite]
+    ) -> DifferingLogs:
+        heads = [
+            LogHead(site.enrolment.format_origin(site.position.generation), site.position.size, site.root)
             for site in sites
         ]
         async with self._limit_requests(url):
-            reply = await call_endpoint(
-                http, url, FIND_LONGER_LOGS, LogSizes(logs=logs), self._timeout_seconds
-            )
-        return set(range(len(sites))).intersection(reply.indexes)
+            try:
+                return await call_endpoint(
+                    http, url, FIND_DIFFERING_LOGS, LogHeads(logs=heads), self._timeout_seconds
+                )
+            except NotFoundError:  # A witness of 0.5.0 compares sizes only, so any tree of it may differ.
+                sizes = LogSizes(logs=[LogSize(each.origin, each.size) for each in heads])
+                reply = await call_endpoint(http, url, FIND_LONGER_LOGS, sizes, self._timeout_seconds)
+        return DifferingLogs(indexes=reply.indexes, other_indexes=list(range(len(sites))))
 
     @contextlib.asynccontextmanager
     async def _limit_requests(self, url: str) -> AsyncIterator[None]:
@@ -225,13 +285,16 @@ def _meets_every_quorum(roster: Roster | None, urls: Collection[str]) -> bool:
 
 
 def _select_proven(reply: KnownCheckpoints, position: LogPosition, anchor: TrustAnchor) -> LogPosition:
-    """Return the greater of `position` and the checkpoints in `reply` that a replica majority signed."""
-    rosters = verify_chain(reply.roster_notes).verify_anchor(anchor).rosters
+    return max([position, *_list_proven(reply, anchor)])
+
+
+def _list_proven(reply: KnownCheckpoints, anchor: TrustAnchor) -> dict[LogPosition, Checkpoint]:
+    """Return the checkpoints in `reply` that a replica majority signed."""
+    rosters, checkpoints = verify_chain(reply.roster_notes).verify_anchor(anchor).rosters, {}
     for note in map(parse_note, reply.checkpoints):
-        size = parse_checkpoint(note.text).size
-        for roster in rosters:
-            if (claimed := LogPosition(roster.generation, size)) > position:
-                with contextlib.suppress(VerificationError):  # Another roster may have signed it.
-                    roster.verify_replica_signatures(note)
-                    position = claimed
-    return position
+        for roster in reversed(rosters):
+            with contextlib.suppress(VerificationError):  # Another roster may have signed it.
+                checkpoint = roster.verify_replica_signatures(note)
+                checkpoints[LogPosition(roster.generation, checkpoint.size)] = checkpoint
+                break
+    return checkpoints

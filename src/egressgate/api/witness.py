@@ -106,6 +106,18 @@ class LongerLogs(Message, frozen=True, kw_only=True):
     indexes: list[Count]  # Of the logs that have a larger checkpoint or a later generation at this witness.
 
 
+class LogHead(LogSize, frozen=True, forbid_unknown_fields=True):
+    root: bytes
+
+
+class LogHeads(Message, frozen=True, kw_only=True):
+    logs: Annotated[list[LogHead], msgspec.Meta(max_length=MAX_LOG_SIZE_COUNT)]
+
+
+class DifferingLogs(LongerLogs, frozen=True, kw_only=True):
+    other_indexes: list[Count]  # Of the others whose checkpoint here is a smaller or a different tree.
+
+
 class FencingTokens(Message, frozen=True, kw_only=True):
     tokens: Annotated[
         list[Annotated[bytes, msgspec.Meta(min_length=32, max_length=32)]],
@@ -125,5 +137,7 @@ READ_KNOWN_CHECKPOINTS = Endpoint("/v1/known-checkpoints", LogQuery, KnownCheckp
 READ_KNOWN_CHECKPOINTS_BATCH = Endpoint("/v1/known-checkpoints-batch", LogQueryBatch, KnownCheckpointsBatch)
 # Unsigned, for the vendor's operator, which then gets the proof for each from `READ_KNOWN_CHECKPOINTS`.
 FIND_LONGER_LOGS = Endpoint("/v1/longer-logs", LogSizes, LongerLogs)
+# The same by digest. A witness of 0.5.0 lacks it.
+FIND_DIFFERING_LOGS = Endpoint("/v1/differing-logs", LogHeads, DifferingLogs)
 # Unsigned, between witnesses. The reply has every token that the server holds.
 EXCHANGE_FENCING_TOKENS = Endpoint("/v1/fencing-tokens", FencingTokens, FencingTokens)

@@ -106,6 +106,8 @@ def format_policy(policy: Policy, proposal_lines: Sequence[str] = ()) -> str:
         rows["Stop"] = f"logged with ID {policy.stop_id}; `egressgate policy resume` ends it"
     elif policy.is_stop_lost:
         rows["Stop"] = "in the owner's archive, but NOT in force at the gate: run `egressgate policy pause`"
+    if policy.is_command_lost:
+        rows["Archive"] = "has an acknowledged command that the gate lacks: run `egressgate gate recover`"
     if (period := policy.period) is not None:
         rows["Period"] = (
             f"{period.start:%Y-%m-%d} until {period.end:%Y-%m-%d}; "

@@ -29,7 +29,7 @@ from egressgate.owner.archive import Archive
 from egressgate.owner.budget_steps import LimitChange
 from egressgate.owner.config import OwnerConfig
 from egressgate.owner.erasure import build_retention, submit_retention
-from egressgate.owner.evidence import AuditedLog, Evidence
+from egressgate.owner.evidence import AuditedLog, Evidence, describe_uncounted_copy
 from egressgate.owner.files import hold_lock
 from egressgate.owner.limits import CheckSteps, estimate_gate_time, submit_activation, submit_limits
 from egressgate.owner.lost_moves import fetch_lost_chains
@@ -43,6 +43,7 @@ from egressgate.owner.session import (
     abort_on_failure,
     fetch_policy,
     fetch_proposal,
+    find_lost_sequence,
     submit_action,
 )
 from egressgate.owner.signer import SignatureNeededError, Signer
@@ -131,6 +132,7 @@ class Owner(LogClient):
                 summarize_policy(reply),
                 stop=await fetch_stop(session, reply.ledger),
                 is_stop_lost=is_releasing and self.archive.has_stop(),
+                is_command_lost=await find_lost_sequence(session, reply.ledger) is not None,
                 exhausted_cap=find_exhausted_cap(reply.ledger, time_seconds),
                 time_seconds=time_seconds,
             )
@@ -224,6 +226,7 @@ class Owner(LogClient):
             witness_checkpoints = (
                 await fetch_witness_checkpoints(session, self._config_file) if skips_lost_witnesses else ()
             )
+            evidence = Evidence(audited.copies, witness_checkpoints)
             lost_chains = await self._fetch_lost_chains(
                 session,
                 audited.roster_notes,
@@ -237,7 +240,7 @@ class Owner(LogClient):
                 skips_former_shard=skips_former_shard,
                 skips_lost_witnesses=skips_lost_witnesses,
                 replace_key=replace_key,
-                evidence=Evidence(audited.copies, witness_checkpoints),
+                evidence=evidence,
             )
             # The refill may have copied back the resume that ended the pause which the gate showed at first.
             is_stopped = is_stopped or await restore_stop_before_refill(session)
@@ -246,11 +249,12 @@ class Owner(LogClient):
             ledger = (await fetch_policy(session)).ledger
             is_paused_successor = ledger.forfeit is not None and ledger.is_paused and not recovery.successor
             is_stopped = is_stopped or ledger.stop_id is not None or is_paused_successor
+            uncounted_reason = await describe_uncounted_copy(session, ledger.chain, evidence)
             progress = await wait_for_copies(session)
             return msgspec.structs.replace(
                 recovery,
                 is_stopped=is_stopped and not ledger.is_closed,
-                unfinished_reason=progress.delay_reason,
+                unfinished_reason=uncounted_reason or progress.delay_reason,
                 missing_file_count=progress.missing_file_count,
             )
 

@@ -107,6 +107,22 @@ def list_known_checkpoints(session: LogSession, generation: int, evidence: Evide
     ]
 
 
+async def describe_uncounted_copy(session: LogSession, chain: RosterChain, evidence: Evidence) -> str | None:
+    """Return why the recovered log, whose rosters are `chain`, omits a generation of another branch."""
+    if not evidence.audited_copies:
+        return None
+    copy = evidence.audited_copies[-1]
+    if copy.generation > chain.roster.generation:
+        return (
+            f"the auditor's state has generation {copy.generation}, which follows other rosters or a lost "
+            "owner key. Restore the owner's archive and keys from that time, or move the auditor's "
+            "state_directory away. The budget then omits that generation's releases"
+        )
+    if await find_lost_checkpoint(session, chain, [copy.checkpoint]):
+        return f"the auditor's state has another generation {copy.generation}, which the next run counts"
+    return None
+
+
 def archive_audited_rosters(session: LogSession, selected_notes: RosterNotes, evidence: Evidence) -> bool:
     """Extend the archive, and return True, if only the auditor has rosters after `selected_notes`."""
     archived = session.archive.find_chain()

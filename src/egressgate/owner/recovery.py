@@ -82,7 +82,7 @@ class Recovery(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     is_stopped: bool = False  # A stop is in force: the archive's, or one that the gate's disks hold.
     withheld_releases: tuple[gate.WithheldRelease, ...] = ()
     abandoned_roster_count: int = 0  # The archive's last rosters, which the log has replaced by others.
-    unfinished_reason: str | None = None  # The gate serves, but has not copied all that the shards hold.
+    unfinished_reason: str | None = None  # The gate serves, but lacks something that a source holds.
     missing_file_count: int = 0  # Of the payload files that are neither copied nor logged as lost.
 
 

@@ -64,6 +64,7 @@ class WitnessService:
         router.add_endpoint(messages.READ_KNOWN_CHECKPOINTS, self._read_known_checkpoints, None)
         router.add_endpoint(messages.READ_KNOWN_CHECKPOINTS_BATCH, self._read_known_batch, None)
         router.add_endpoint(messages.FIND_LONGER_LOGS, self._find_longer_logs, None)
+        router.add_endpoint(messages.FIND_DIFFERING_LOGS, self._find_differing_logs, None)
         router.add_endpoint(LIST_OUTBOUND_AUTHORITIES, self._list_authorities, frozenset({"owner"}))
         router.add_endpoint(READ_BUILD_INFO, self._get_build_info, ("owner", "witness"))
         router.add_endpoint(CHECK_STOP, self._check_stop, ("witness",))
@@ -271,7 +272,24 @@ class WitnessService:
             for task in tasks:
                 task.cancel()
 
-    async def _find_longer_logs(self, query: messages.LogSizes, _request: Request) -> messages.LongerLogs:
+    async def _find_differing_logs(
+        self, query: messages.LogHeads, request: Request
+    ) -> messages.DifferingLogs:
+        indexes = (await self._find_longer_logs(query, request)).indexes
+        other_indexes = [
+            index
+            for index, log in enumerate(query.logs)
+            if index not in indexes and self._has_other_tree(log)
+        ]
+        return messages.DifferingLogs(indexes=indexes, other_indexes=other_indexes)
+
+    def _has_other_tree(self, log: messages.LogHead) -> bool:
+        note = self._logs.get_record(log.origin).cosigned if log.origin in self._logs.sites else None
+        return note is not None and rules.read_checkpoint(log.origin, note).root != log.root
+
+    async def _find_longer_logs(
+        self, query: messages.LogSizes | messages.LogHeads, _request: Request
+    ) -> messages.LongerLogs:
         # The site with the least debt pays, so that none can block a query that names others too.
         sites = filter(None, (self._logs.sites.get(log.origin) for log in query.logs))
         if clients := [(site.chain.enrolment.origin, "longer logs") for site in sites]:

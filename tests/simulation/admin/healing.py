@@ -136,6 +136,8 @@ def _recover_gate(simulation: Simulation) -> CommandResult:
                 host.restore_backup(EMPTY_BACKUP)
                 host.start_process()
                 break
+    if "state_directory away" in result.output.get("unfinished_reason", ""):
+        actions.remove_auditor_state(simulation)  # No backup has the owner's archive of that time.
     # The new witnesses have shown a loss after the first override, or the shard's fork prevented it.
     needs_override = any(text in str(result) for text in ("--skip-lost-witnesses", "no witness quorum"))
     if needs_override and not cluster.groups["witnesses-0"]:

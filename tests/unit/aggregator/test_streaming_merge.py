@@ -92,7 +92,7 @@ def test_witnesses_reveal_the_one_mirror_that_is_behind_in_few_requests() -> Non
         session = dataclasses.replace(vendor.session, outbound_http=CountingClient())
         result = await merge_releases(session, "week")
         assert (list(result.deferred_sites), result.unchecked_sites) == (["site-0035"], [])
-        paths = (witness.FIND_LONGER_LOGS.path, witness.READ_KNOWN_CHECKPOINTS.path)
+        paths = (witness.FIND_DIFFERING_LOGS.path, witness.READ_KNOWN_CHECKPOINTS.path)
         assert all(path_counts[path] <= count for path, count in zip(paths, (8, 3), strict=True))
 
     run_scenario(merge_with_lag, site_count=40)

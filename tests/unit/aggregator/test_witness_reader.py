@@ -9,7 +9,7 @@ import pytest
 import uvloop
 
 from egressgate.aggregator.witness_reader import LogPosition, MirroredSite, WitnessReader
-from egressgate.api.witness import FIND_LONGER_LOGS, LongerLogs
+from egressgate.api.witness import FIND_DIFFERING_LOGS, DifferingLogs
 from egressgate.transport import http_connector
 from egressgate.transport.config import OutboundConfig
 from egressgate.transport.http_client import create_outbound_client
@@ -31,7 +31,8 @@ def test_lost_connect_whose_repeat_succeeds_does_not_exclude_the_witness(
 
     async def run() -> None:
         router = Router()
-        router.add_endpoint(FIND_LONGER_LOGS, mock.AsyncMock(return_value=LongerLogs(indexes=[])), None)
+        reply = DifferingLogs(indexes=[], other_indexes=[])
+        router.add_endpoint(FIND_DIFFERING_LOGS, mock.AsyncMock(return_value=reply), None)
         site = MirroredSite(SiteLogBuilder().ledger.chain.enrolment, LogPosition(), None)
         async with (
             serve_http("127.0.0.1:0", router, None) as server,
