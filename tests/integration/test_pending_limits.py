@@ -4,7 +4,7 @@ import datetime
 import re
 from pathlib import Path
 
-from tests.support.cluster import TODAY, run_cli
+from tests.support.cluster import SITE, TODAY, run_cli
 
 PLAN = 'privacy_unit = "{}"\n[[query]]\nname = "tasks"\nkind = "count"\nclip_norm = 1\n'
 NEXT_PERIOD_TIME = datetime.datetime(2030, 4, 2, tzinfo=datetime.UTC)
@@ -19,6 +19,32 @@ def read_guarantees(cluster):
     policy = cluster.run_as("owner", "policy", "show")
     budgets = (policy["budget"], policy["next_budget"])
     return [budget and (budget["epsilon"], budget["period_length"]) for budget in budgets]
+
+
+def test_proposal_is_compared_with_the_last_approved_plan(cluster):
+    def read_states():
+        cluster.run_release(next(ages))  # Its receipt shows that the shard has each earlier command.
+        (site,) = cluster.run_as("operator", "fleet", "proposals")["sites"]
+        review = run_cli("policy", "review-proposal", "--config", cluster.get_config("owner")).stdout
+        shown = cluster.run_as("owner", "policy", "show")["proposals"]
+        audited = cluster.run_as("auditor", "audit")["proposals"]
+        is_open = {"already approved" not in review, bool(shown), bool(audited)}
+        return site["plan"], site["is_plan_deferred"], is_open
+
+    ages, approval = iter(range(5)), ("policy", "approve-plan", "--proposal")
+    fleet_sha256 = propose_plan(cluster, PLAN.format("contract_id"))
+    cluster.run_as("owner", *approval, fleet_sha256)
+    assert read_states() == ("accepted", False, {False})
+
+    cluster.run_as("owner", *approval, propose_plan(cluster, PLAN.format("verdict"), "--site", SITE), "--yes")
+    assert read_states() == ("accepted", True, {False})
+
+    propose_plan(cluster, PLAN.format("contract_id"))
+    assert read_states() == ("pending", False, {True})
+    error = cluster.run_as("owner", *approval, fleet_sha256, expected_exit_code=2)["error"]
+    assert "next period's protected unit changes from 'verdict'" in error["message"]
+    cluster.run_as("owner", *approval, fleet_sha256, "--yes")
+    assert read_states() == ("accepted", False, {False})
 
 
 def test_change_is_judged_at_the_gates_time(create_cluster, tmp_path):

@@ -55,6 +55,7 @@ class FleetSite(msgspec.Struct, frozen=True, kw_only=True):
     delivered_count: int = 0
     query_count: int = 0
     plan_sha256: str | None = None
+    next_plan_sha256: str | msgspec.UnsetType = msgspec.UNSET  # Of a plan that awaits the next period.
     rho_remaining: int | None = None
     last_delivery_time: int | None = None
     conflicts: list[vendor.MirrorConflict] = msgspec.field(default_factory=list)
@@ -112,7 +113,8 @@ async def fetch_fleet_status(session: Session, window: datetime.date) -> list[Fl
         reads = [site_reads[slot] for slot in slots]
         request = vendor.StatusRequest(origins=[read.enrolment.origin for read in reads], window=window)
         call = Call(vendor.READ_WINDOW_STATUS, request, None)
-        call.request = replace(call.request, headers={**call.request.headers, vendor.LOG_FORMATS_HEADER: "1"})
+        headers = dict.fromkeys((vendor.LOG_FORMATS_HEADER, vendor.NEXT_PLANS_HEADER), "1")
+        call.request = replace(call.request, headers={**call.request.headers, **headers})
         try:
             if slots[0] in location_errors:  # So are the shard's other slots.
                 raise location_errors[slots[0]]

@@ -54,6 +54,7 @@ class SiteAcceptance(msgspec.Struct, frozen=True, kw_only=True):
     authority: AcceptanceState = "not-proposed"
     proposed_plan_sha256: str | None = None  # Of the newest proposal to this site.
     excepted_queries: list[str] = []
+    is_plan_deferred: bool = False  # The accepted plan takes effect in the site's next period.
 
 
 async def fetch_site_chains(session: Session, enrolments: Mapping[int, Enrolment]) -> dict[int, RosterChain]:
@@ -184,6 +185,7 @@ async def fetch_acceptances(
                     authority=judge_authority(model_chain, slot, chains.get(slot)),
                     proposed_plan_sha256=compute_digest(proposed_plan) if proposed_plan else None,
                     excepted_queries=excepted_queries,
+                    is_plan_deferred=plan.startswith("accepted") and bool(status.next_plan_sha256),
                 )
             )
     return acceptances
@@ -197,13 +199,14 @@ async def _judge_plan(
         return "unknown", []
     if proposed_plan is None:
         return "not-proposed", []
-    if status.plan_sha256 == (proposal_sha256 := compute_digest(proposed_plan)):
+    newest_sha256 = status.next_plan_sha256 or status.plan_sha256
+    if newest_sha256 == (proposal_sha256 := compute_digest(proposed_plan)):
         return "accepted", []
     if chain is None:
         return "unknown", []
-    if status.plan_sha256 and is_partial_approval(chain, proposal_sha256, status.plan_sha256):
+    if newest_sha256 and is_partial_approval(chain, proposal_sha256, newest_sha256):
         try:
-            plan = await fetch_plan(session, chain.list_mirrors()[-1], status.plan_sha256)
+            plan = await fetch_plan(session, chain.list_mirrors()[-1], newest_sha256)
         except UnavailableError:
             return "unknown", []
         if names := list_removed_queries(decode_plan(proposed_plan), plan):

@@ -35,6 +35,8 @@ OPERATOR_ROLES = ("operator",)
 MAX_BATCH_SITE_COUNT = 32
 # In `READ_WINDOW_STATUS`: the operator accepts `log_format` for every site.
 LOG_FORMATS_HEADER = "egressgate-log-formats"
+# In `READ_WINDOW_STATUS`: the operator accepts `next_plan_sha256`, which one of 0.5.0 rejects.
+NEXT_PLANS_HEADER = "egressgate-next-plans"
 
 Origins = Annotated[list[str], msgspec.Meta(max_length=MAX_BATCH_SITE_COUNT)]  # Each is `Enrolment.origin`.
 WindowState = Literal[
@@ -122,7 +124,7 @@ class MirrorConflict(Message, frozen=True, kw_only=True):
 class WindowStatus(Message, frozen=True, kw_only=True):
     delivered_count: int = 0  # Releases of the window.
     query_count: int = 0  # In the window's plan.
-    plan_sha256: str | None = None  # Of the plan that is approved now.
+    plan_sha256: str | None = None  # Of the plan that is in force now.
     rho_remaining: int | None = None
     last_delivery_time: int | None = None
     conflicts: list[MirrorConflict] = msgspec.field(default_factory=list)
@@ -135,6 +137,7 @@ class WindowStatus(Message, frozen=True, kw_only=True):
     outstanding_queries: list[str] | msgspec.UnsetType = msgspec.UNSET  # They wait for a payload file.
     lost_queries: list[str] | msgspec.UnsetType = msgspec.UNSET
     file_refusal: str | msgspec.UnsetType = msgspec.UNSET  # Why the shard refuses the site's next file.
+    next_plan_sha256: str | msgspec.UnsetType = msgspec.UNSET  # Of a plan that awaits the next period.
 
 
 class WindowStatuses(Message, frozen=True, kw_only=True):

@@ -122,6 +122,7 @@ def show_proposals(
 
 def _format_acceptance(site: SiteAcceptance) -> tuple[object, ...]:
     plan = f"accepted except {', '.join(site.excepted_queries)}" if site.excepted_queries else site.plan
+    plan += ", from the next period" * site.is_plan_deferred
     digest_prefix = site.proposed_plan_sha256 and site.proposed_plan_sha256[:12]
     return site.site, site.shard, plan, site.services, site.vendor_key, site.authority, digest_prefix
 

@@ -260,10 +260,8 @@ class GateService:
     async def _get_plan(self, message: Empty, _: Request) -> gate.PlanReply:
         await self.log.confirm_leadership()
         check_bootstrap(self.log, self._bootstrap)
-        ledger = self.log.store.state
         # An idle gate opens a period only with the release for which this plan is requested.
-        is_period_due = ledger.needs_period(estimate_time(self.log))
-        return gate.PlanReply(plan=ledger.next_plan if ledger.next_plan and is_period_due else ledger.plan)
+        return gate.PlanReply(plan=self.log.store.state.advance_time(estimate_time(self.log)).plan)
 
     async def _run_release(self, message: gate.ReleaseRequest, request: Request) -> gate.ReleaseReply:
         if (version := parse_policy_version(request.headers)) is None:

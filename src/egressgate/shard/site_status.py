@@ -57,7 +57,8 @@ async def build_window_status(
     """Return the status, without conflicts. A majority holds `snapshot`."""
     if not (mirrors := snapshot.list_site_mirrors()):
         return vendor.WindowStatus(state="not-joined")
-    history, ledger = _SiteHistory(replica, mirrors, window), mirrors[-1].ledger
+    history = _SiteHistory(replica, mirrors, window)
+    ledger = mirrors[-1].ledger.advance_time(history.now_seconds)
     sizes = await replica.file_quorum.confirm_sizes(snapshot)
     file_refusals = [
         replica.quota.find_file_refusal(snapshot.key, (mirror.generation, sizes[mirror.origin].majority))
@@ -99,6 +100,7 @@ async def build_window_status(
         delivered_count=len(arrivals.keys() & _list_queries(plan, window)),
         query_count=len(_list_queries(plan, window)),
         plan_sha256=compute_digest(ledger.plan) if ledger.plan else None,
+        next_plan_sha256=compute_digest(ledger.next_plan) if ledger.next_plan else msgspec.UNSET,
         rho_remaining=ledger.period.rho_cap - ledger.period.rho_spent if ledger.period else None,
         last_delivery_time=max(mirror.receipt_time for mirror in mirrors),
         arrival_time=max(arrivals.values(), default=None),
@@ -221,22 +223,23 @@ class _SiteHistory:
         If `queries` is None, the policy always has a ledger.
         """
         end_seconds = end_seconds or self._night_end_seconds
-        mirror = self._mirrors[0]
+        mirror, time_seconds = self._mirrors[0], min(self.now_seconds, end_seconds - 1)
         for successor in self._mirrors[1:]:
             # A closed successor opens no period, and the commands that it repeats have no time.
             start_date = successor.ledger.closed_through or convert_to_date(
                 (await self._read_record(successor, 0)).time
             )
             mirror = successor if start_date < convert_to_date(end_seconds) else mirror
+        ledger: SiteLedger | None
         if (size := await self._find_index(mirror, end_seconds)) == mirror.ledger.size:
-            return _Policy(mirror.ledger.plan, mirror.ledger)
+            return _Policy((ledger := mirror.ledger.advance_time(time_seconds)).plan, ledger)
         if queries is not None and (plan_sha256 := await self._find_admitting_plan(mirror, size, queries)):
             return _Policy(self._replica.store.find_plan(plan_sha256), None)
         if (ledger := self._replayed_ledgers.get(key := (mirror.ledger.chain.roster.origin, size))) is None:
             ledger = self._replayed_ledgers[key] = SiteLedger()
             async for leaves in self._iterate_leaves(mirror, 0, size):
                 await apply_leaves_in_steps(ledger, leaves)
-        return _Policy(ledger.plan, ledger)
+        return _Policy((ledger := ledger.advance_time(time_seconds)).plan, ledger)
 
     async def _find_admitting_plan(
         self, mirror: SiteMirror, start: int, queries: Sequence[str]
