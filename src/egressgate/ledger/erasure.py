@@ -105,6 +105,7 @@ class ErasureStatement(Statement, frozen=True, kw_only=True):
     """A shard's statement that its replicas have removed payloads of every generation of one site."""
 
     kind = "erasure"
+    max_note_bytes = 1024 * MAX_ERASURE_RULE_COUNT  # A range has 85 bytes, and a shard can exceed that count.
 
     origin: str  # `Enrolment.origin`.
     windows: ErasedWindows  # Removed on the owner's command.

@@ -10,7 +10,7 @@ import msgspec
 from egressgate.errors import FormatError, SignatureError, UpgradeNeededError
 from egressgate.ledger.canonical import compute_digest, decode_canonical, encode_canonical
 from egressgate.tlog.keys import KeyType, MessageSigner, parse_verifier_key
-from egressgate.tlog.note import Note, parse_note, sign_text, verify_signatures
+from egressgate.tlog.note import MAX_NOTE_BYTES, Note, parse_note, sign_text, verify_signatures
 
 STATEMENT_VERSION = 1
 _TEXT_PATTERN = re.compile(rb"egressgate/([a-z-]+)/v([1-9][0-9]{0,8})\n([^\n]+)\n")
@@ -20,6 +20,7 @@ class Statement(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields
     """Base class. `kind` is part of the signed text, so a signature is valid for one kind only."""
 
     kind: ClassVar[str]
+    max_note_bytes: ClassVar[int] = MAX_NOTE_BYTES
 
     def encode_text(self) -> bytes:
         """Return the exact bytes that a signer signs."""
@@ -63,9 +64,9 @@ def parse_statement_text(text: bytes, body_type: type[Body]) -> Body:
     return body
 
 
-def select_signature(note_text: str, key: str) -> str | None:
+def select_signature(note_text: str, key: str, max_size_bytes: int = MAX_NOTE_BYTES) -> str | None:
     """Return the note with only the unverified signature that names `key`, or None without one."""
-    note = parse_note(note_text.encode())
+    note = parse_note(note_text.encode(), max_size_bytes)
     lines = [line for line in note.signatures if key.startswith(f"{line.name}+{line.key_id.hex()}+")]
     return Note(note.text, (lines[0],)).encode().decode() if lines else None
 
@@ -80,7 +81,7 @@ def verify_any_signer(note_text: str, body_type: type[Body], keys: Sequence[str]
 
 def parse_statement(note_text: str, body_type: type[Body]) -> SignedStatement[Body]:
     """Parse a signed statement. It has exactly one signature, so it cannot carry unsigned data."""
-    note = parse_note(note_text.encode())
+    note = parse_note(note_text.encode(), body_type.max_note_bytes)
     if len(note.signatures) != 1:
         raise FormatError(f"a {body_type.kind} statement has 1 signature, not {len(note.signatures)}")
     return SignedStatement(parse_statement_text(note.text, body_type), note)

@@ -473,6 +473,8 @@ class SiteEndpoints:
             if accepts_read_grant and chain.may_read_branch(snapshot.chain):
                 return chain
             chain = chain.select_longer(snapshot.chain)
+        if accepts_former_site and snapshot.chain is not None:
+            return chain  # Also before a move here: the first pages of links name only other shards.
         # A site is served until this shard has stored its move, so that a later replica key can deliver it.
         mirrors = [chain.enrolment.mirror, (snapshot.chain or chain).enrolment.mirror]
         if accepts_former_site:

@@ -64,8 +64,8 @@ def parse_signature_lines(data: bytes) -> tuple[NoteSignature, ...]:
     return tuple(map(_parse_signature_line, lines))
 
 
-def parse_note(data: bytes) -> Note:
-    check_size(data, MAX_NOTE_BYTES, "note")
+def parse_note(data: bytes, max_size_bytes: int = MAX_NOTE_BYTES) -> Note:
+    check_size(data, max_size_bytes, "note")
     text, separator, signature_block = data.rpartition(b"\n\n")
     if not separator:
         raise FormatError("note has no blank line before its signatures")

@@ -2,13 +2,16 @@
 
 import asyncio
 import datetime
+import functools
 
 import pytest
 from msgspec.structs import replace
 
+from egressgate.admin.erasure import wait_for_statement
 from egressgate.aggregator.versions import merge_releases
+from egressgate.api import shard
 from egressgate.api.erasure import ADD_ERASURE_PROOF, IncludedEntry
-from egressgate.api.rosters import ADD_FIRST_LINK, ADD_ROSTER, ChainRequest
+from egressgate.api.rosters import ADD_FIRST_LINK, ADD_ROSTER, ChainRequest, call_with_chain
 from egressgate.errors import VerificationError
 from egressgate.ledger.commands import ActivateFormat, Erase, Pause, SetRetention, Withdraw
 from egressgate.ledger.entries import CommandEntry
@@ -18,9 +21,16 @@ from egressgate.shard.erasure_rule import ErasureFacts
 from egressgate.shard.records import StoreErasure
 from egressgate.tlog.merkle import build_inclusion_proof
 from egressgate.transport.group_client import ShardClient
-from tests.support.site_log import START_DATE, SiteLogBuilder
+from egressgate.transport.signed import Credentials
+from tests.support.site_log import SHARD_KEY, START_DATE, SiteLogBuilder
 from tests.unit.aggregator.test_stolen_keys import append_override, copy_log, replace_witnesses
-from tests.unit.aggregator.vendor import TIMEOUT_SECONDS, SimulatedVendor, change_enrolment, simulate_vendor
+from tests.unit.aggregator.vendor import (
+    TIMEOUT_SECONDS,
+    SimulatedVendor,
+    build_delivery,
+    change_enrolment,
+    simulate_vendor,
+)
 
 LATE_DATE = START_DATE + datetime.timedelta(999)
 
@@ -123,6 +133,21 @@ async def test_site_above_the_rule_limit_stops_no_retention_and_no_merge(vendor:
     assert (result.release_count, result.exclusion_counts) == (4, {"erased": 4})
 
 
+@simulate_vendor()
+async def test_log_with_the_most_erased_ranges_is_merged_and_gets_its_statement(
+    vendor: SimulatedVendor,
+) -> None:
+    site = vendor.sites[0].activate_format()
+    for count in range(MAX_ERASURE_RULE_COUNT):
+        day = START_DATE - datetime.timedelta(2 * count)
+        site.append_command(selection := Erase(first_window=day, last_window=day))
+    await vendor.deliver_updates(1)
+    assert (await merge_releases(vendor.session, "week")).release_count == 4
+    credentials = Credentials(site.auditor_key, "shard-0", SHARD_KEY.verifier, vendor.world.random)
+    client = ShardClient(vendor.world.create_client("auditor"), vendor.mirrors[0].urls, credentials)
+    assert await wait_for_statement(client, site.ledger.chain, selection, TIMEOUT_SECONDS)
+
+
 @simulate_vendor(shard_count=2)
 async def test_proposed_shard_refuses_another_first_link(vendor: SimulatedVendor) -> None:
     await vendor.deliver_log(site := vendor.sites[0])
@@ -133,6 +158,10 @@ async def test_proposed_shard_refuses_another_first_link(vendor: SimulatedVendor
         await vendor.call_shard(forged, ADD_ROSTER, ChainRequest(roster_notes=forged.ledger.roster_notes))
     with pytest.raises(VerificationError, match="roster-fork"):
         await vendor.deliver_log(forged)
-    site.append_roster(enrolment=forged.ledger.chain.roster.enrolment)
-    site.append_handover()
-    assert (await vendor.deliver_log(site)).size == site.tree.size
+    for changes in [{}] * 40 + [{"enrolment": forged.ledger.chain.roster.enrolment}]:  # Two pages of links.
+        site.append_roster(**changes)
+        site.append_handover()
+    await vendor.replace_witness_chains(notes := site.ledger.roster_notes)
+    call = functools.partial(vendor.call_shard, site)
+    head = await call_with_chain(call, shard.DELIVER, build_delivery(site), len(notes), stores_links=True)
+    assert head.size == site.tree.size

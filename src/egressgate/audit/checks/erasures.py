@@ -68,7 +68,9 @@ def verify_statement(chain: RosterChain, note: str) -> VerifiedStatement:
     """Check that a shard of `chain` signed `note`, for this site."""
     signed = parse_statement(note, ErasureStatement)
     for mirror in chain.list_mirrors():
-        if select_signature(note, mirror.key) and signed.body.origin == chain.enrolment.origin:
+        if signed.body.origin == chain.enrolment.origin and select_signature(
+            note, mirror.key, ErasureStatement.max_note_bytes
+        ):
             return VerifiedStatement(mirror, signed.verify_signer(mirror.key), note)
     raise VerificationError("erasure-signature", "no shard of this site signed the statement for it")
 
