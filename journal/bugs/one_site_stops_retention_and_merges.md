@@ -8,6 +8,8 @@
 
 **Fix.** The limit refuses only a proof that adds rules. Witnesses see no entry, so a site can still pass it with witnessed commands, which now affects nobody else. A failed background task stops its shard replica or witness, and an error in one site's log fails no such task. A reply to a merge counts erased ranges towards its size.
 
-**Test.** `test_site_above_the_rule_limit_stops_no_retention_and_no_merge` and `test_failed_background_task_stops_its_node`.
+A test with 4,096 logged ranges then found that their statement exceeded the limit of a note, so that `policy erase` failed from about 1,500 ranges on. That statement may now have 4 MiB.
+
+**Test.** `test_log_with_the_most_erased_ranges_is_merged_and_gets_its_statement`, `test_site_above_the_rule_limit_stops_no_retention_and_no_merge` and `test_failed_background_task_stops_its_node`.
 
 **Cost.** A defect in a background task now stops the node.

@@ -191,6 +191,22 @@ def test_owner_key_alone_has_no_effect(
     run_scenario(try_each_endpoint)
 
 
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a recovery sends the same requests")
+@pytest.mark.parametrize("name", ["/v1/mirror as other/replica-0", "deliver"])
+def test_owner_key_alone_has_no_effect_while_only_other_witnesses_answer(name: str) -> None:
+    async def try_endpoint(vendor: SimulatedVendor) -> None:
+        size = (await vendor.deliver_log(site := vendor.sites[0].activate_format())).size
+        forge_successor(forged := copy_log(site))
+        forged.append_command(Erase())
+        await start_own_witnesses(vendor, forged)
+        for host in vendor.witnesses:
+            host.kill_process()
+        with pytest.raises(EgressGateError):
+            await list_attempts(vendor, forged, size)[name]()
+
+    run_scenario(try_endpoint)
+
+
 @simulate_vendor()
 async def test_one_witness_confirms_no_link(vendor: SimulatedVendor) -> None:
     await vendor.witness_log(site := vendor.sites[0], 4)
