@@ -17,8 +17,9 @@ demo: install
 	$(BIN)/egressgate demo
 
 test: install
-	$(BIN)/pytest --numprocesses auto --maxprocesses 12 --dist loadfile --ignore tests/faults
+	$(BIN)/pytest --numprocesses auto --maxprocesses 12 --dist loadfile --ignore tests/faults --ignore tests/open_bugs
 	$(BIN)/pytest --numprocesses auto --maxprocesses 8 --dist worksteal tests/faults
+	$(BIN)/pytest --numprocesses auto --maxprocesses 12 --dist worksteal tests/open_bugs
 
 lint: install
 	$(BIN)/ruff check .
