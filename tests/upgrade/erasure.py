@@ -5,12 +5,7 @@ from tests.upgrade.mixed_faults import format_window
 
 
 def check_erasure(fleet: Fleet) -> None:
-    fleet.create_cluster(site_count=2)
-    try:
-        erase_beside_old_site(fleet)
-        remove_old_site(fleet)
-    finally:
-        fleet.run("new", "cluster", "down", "--dir", ".")
+    fleet.run_steps(2, erase_beside_old_site, remove_old_site)
 
 
 def erase_beside_old_site(fleet: Fleet) -> None:

@@ -6,6 +6,7 @@ import signal
 import subprocess
 import sys
 import urllib.request
+from collections.abc import Callable
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any, Literal
@@ -92,14 +93,25 @@ class Fleet:
             command = [self.get_python(version), *map(str, arguments)]
             return subprocess.Popen(command, stdout=out, stderr=err, cwd=self.directory)
 
-    def create_cluster(self, site_count: int, extra_options: tuple[object, ...] = ()) -> None:
+    def create_cluster(self, site_count: int, shard_count: int = 1) -> None:
         self.directory.mkdir(parents=True)
         (self.directory / "plan.toml").write_text(PLAN)
         (self.directory / "outcomes.jsonl").write_text(OUTCOMES)
         options = ("--plan", "plan.toml", "--clock", START_TIME.isoformat(), "--recheck-interval", 2)
-        self.run("old", "cluster", "up", "--dir", ".", "--sites", site_count, *options, *extra_options)
+        self.run(
+            "old", "cluster", "up", "--dir", ".", "--sites", site_count, *options, "--shards", shard_count
+        )
         for site in range(site_count):  # The upgrade step that precedes any use of the new releaser.
             self.run_as("new", "owner", site, "roster", "write-serials")
+
+    def run_steps(self, site_count: int, *steps: Callable[["Fleet"], None], shard_count: int = 1) -> None:
+        """Run `steps` on a new cluster, and stop it."""
+        self.create_cluster(site_count, shard_count)
+        try:
+            for run_step in steps:
+                run_step(self)
+        finally:
+            self.run("new", "cluster", "down", "--dir", ".")
 
     def release(self, version: Version, site: int, age_days: int, exit_code: int = 0) -> Any:
         window = TODAY - datetime.timedelta(days=age_days)

@@ -7,12 +7,7 @@ SITE = "site-0000"
 
 
 def check_site_rosters(fleet: Fleet) -> None:
-    fleet.create_cluster(site_count=1, extra_options=("--shards", 2))
-    try:
-        change_rosters(fleet)
-        erase_on_former_shard(fleet)
-    finally:
-        fleet.run("new", "cluster", "down", "--dir", ".")
+    fleet.run_steps(1, change_rosters, erase_on_former_shard, shard_count=2)
 
 
 def change_rosters(fleet: Fleet) -> None:
