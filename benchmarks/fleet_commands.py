@@ -34,7 +34,10 @@ async def run_scheduled_release(
 ) -> Call:
     """Complete a day that has only `outcome_file`, and release it with `run_scheduler`."""
     config = ScheduleConfig(
-        directory=outcome_file.with_suffix(""), retry_interval_seconds=RETRY_INTERVAL_SECONDS, catch_up_days=1
+        directory=outcome_file.with_suffix(""),
+        retry_interval_seconds=RETRY_INTERVAL_SECONDS,
+        catch_up_days=1,
+        equal_rows="count",
     )
     writer = OutcomeWriter(config.directory, window)
     (writer.directory / outcome_file.name).hardlink_to(outcome_file)

@@ -85,7 +85,10 @@ async def _release_day(site: AdapterSite, night: AdapterNight, stack: contextlib
         return await run_release_command(config_file, site.outcome_file, night.window, night.start_time)
     if night.form == "serve":
         schedule = ScheduleConfig(
-            directory=site.outcome_file, retry_interval_seconds=2 * night.read_lead_seconds, catch_up_days=1
+            directory=site.outcome_file,
+            retry_interval_seconds=2 * night.read_lead_seconds,
+            catch_up_days=1,
+            equal_rows="count",
         )
         return await run_scheduler(config_file, schedule, night.window, night.start_time, stack)
     [[call]] = await run_api_clients([site], night, stack)

@@ -25,3 +25,5 @@ a busy machine and together with other changes to the readers.
 
 **Changed test.** An independent tester (a model) agreed that `test_repeated_export_counts_the_distinct_units_of_all_its_parts` is as
 strict: 20 repeated parts of 9 units are now refused, and a new case keeps parts of 2 units accepted.
+
+**Later.** The scheduler [requires a row ID or a declaration](undeclared_export_is_summed_twice.md).

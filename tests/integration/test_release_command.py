@@ -140,7 +140,7 @@ def test_rows_that_release_refuses_do_not_hold_a_scheduled_day_back(
     assert list_logged_releases(cluster) == []
 
     schedule = f'[schedule]\ndirectory = "{day_directory.parent}"\nretry_interval_seconds = 1\n'
-    config.write_text(f"{config.read_text()}\n{schedule}")
+    config.write_text(f'{config.read_text()}\n{schedule}equal_rows = "count"\n')
     with subprocess.Popen(
         [sys.executable, "-m", "egressgate", "releaser", "serve", "--config", config]
     ) as server:

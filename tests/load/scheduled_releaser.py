@@ -98,7 +98,12 @@ async def run_store_releaser(
 @contextlib.asynccontextmanager
 async def _run_scheduler(site_directory: Path, schedule: Mapping[str, object]) -> AsyncIterator[None]:
     config = tomllib.loads((site_directory / "releaser.toml").read_text())
-    config["schedule"] = {"send_time": datetime.time(0), "catch_up_days": WINDOW_COUNT, **schedule}
+    config["schedule"] = {
+        "send_time": datetime.time(0),
+        "catch_up_days": WINDOW_COUNT,
+        "equal_rows": "count",
+        **schedule,
+    }
     config_file = site_directory / "scheduled-releaser.toml"
     config_file.write_text(tomli_w.dumps(config))
     command = [sys.executable, "-m", "egressgate", "releaser", "serve", "--config", str(config_file)]

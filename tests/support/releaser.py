@@ -56,7 +56,8 @@ def run_releaser(
 ) -> Iterator[RunningReleaser]:
     """`settings` are top-level lines of releaser.toml, and `schedule` is its [schedule] table."""
     address = f"127.0.0.1:{allocate_ports(1)[0]}"
-    table = tomli_w.dumps({"schedule": {"retry_interval_seconds": 1, "metrics_listen": address} | schedule})
+    defaults = {"retry_interval_seconds": 1, "metrics_listen": address, "equal_rows": "count"}
+    table = tomli_w.dumps({"schedule": defaults | schedule})
     config_file, log_file = cluster.get_config("scheduled-releaser"), cluster.directory / "releaser.log"
     config_file.write_text(f"{settings}\n{cluster.get_config('releaser').read_text()}\n{table}")
     command = [sys.executable, "-m", "egressgate", "releaser", "serve", "--config", str(config_file)]

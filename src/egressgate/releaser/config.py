@@ -27,6 +27,8 @@ class ScheduleConfig(Config, frozen=True, kw_only=True):
     uri: str | None = None  # Of an object store, such as s3://bucket/prefix.
     # With "success-file", a marker that lists no files also completes a day.
     completion: Literal["manifest", "success-file"] = "manifest"
+    # Whether two real outcomes can be equal rows. Without it, exported files need a `row_id_column`.
+    equal_rows: Literal["never", "count"] | None = None
     send_time: Annotated[datetime.time, Meta(tz=False)] = datetime.time(2)  # UTC, on the following day.
     # A day that is late, slow to read or not acknowledged is sent a whole number of intervals later.
     retry_interval_seconds: Annotated[int, Meta(ge=1, le=86_400)] = 3600

@@ -22,10 +22,12 @@ class ReadOptions:
     `field_quoting` and `decimal_mark` are the dialect of delimited files. With `unit_register`, a table that
     lists the site's units, the rows of any other unit are skipped. So is a row whose unit does not parse as
     `unit_type`, or does not wholly match the RE2 `unit_pattern`.
-    With `row_id_column`, a repeated row counts once.
+    With `row_id_column`, a repeated row counts once. With `has_distinct_rows`, no unit can make two files
+    equal, so those are an InputError in any pass.
     """
 
     is_unattended: bool = False
+    has_distinct_rows: bool = False
     row_id_column: str | None = None
     unit_type: UnitType = "string"
     unit_pattern: str | None = None

@@ -291,7 +291,8 @@ def _compute_table_totals(
         column_names = compile_layout(encoded_plan, frozenset(), options).column_names
         keys = counts.boundary_unit_hashes, counts.unit_checksums
         with convert_file_errors("cannot compare the outcome files"):
-            causes.add_anomalies(find_copies(files, counts.by_file, *keys, column_names))
+            counter = CauseCounter(is_unattended=False) if options.has_distinct_rows else causes
+            counter.add_anomalies(find_copies(files, counts.by_file, *keys, column_names))
     query_diagnostics = {query.name: sums.results[query.name][1] for query in layout.queries}
     causes.add_anomalies(_list_table_anomalies(layout, sums, query_diagnostics))
     return Totals(

@@ -134,7 +134,9 @@ def test_vendor_sees_requests_only_at_fixed_offsets_from_send_times(
     async def scenario(site: ClientSite) -> None:
         await asyncio.sleep(1)
         requests = record_outside_requests(site)
-        config = ScheduleConfig(directory=tmp_path, send_time=datetime.time(3, 4), retry_interval_seconds=300)
+        config = ScheduleConfig(
+            directory=tmp_path, send_time=datetime.time(3, 4), retry_interval_seconds=300, equal_rows="count"
+        )
         scheduler = asyncio.create_task(Scheduler(config, site.create_client, site.get_time_seconds).run())
         await asyncio.sleep(1000)
         assert scheduler.cancel()
@@ -155,7 +157,9 @@ def test_slow_proof_that_arrives_before_the_send_time_is_not_repeated(tmp_path: 
         await asyncio.sleep(1)
         delay_requests(site.witnesses, 1.2)
         requests = record_outside_requests(site)
-        config = ScheduleConfig(directory=tmp_path, send_time=datetime.time(3, 4), retry_interval_seconds=300)
+        config = ScheduleConfig(
+            directory=tmp_path, send_time=datetime.time(3, 4), retry_interval_seconds=300, equal_rows="count"
+        )
         scheduler = asyncio.create_task(Scheduler(config, site.create_client, site.get_time_seconds).run())
         await asyncio.sleep(300)
         assert scheduler.cancel()
@@ -183,7 +187,10 @@ def test_scheduled_announcement_time_does_not_follow_the_time_spent_reading(
     async def scenario(site: ClientSite) -> None:
         times = record_request_times(site)
         config = ScheduleConfig(
-            uri=tmp_path.as_uri(), send_time=datetime.time(3, 4), retry_interval_seconds=300
+            uri=tmp_path.as_uri(),
+            send_time=datetime.time(3, 4),
+            retry_interval_seconds=300,
+            equal_rows="count",
         )
         scheduler = asyncio.create_task(Scheduler(config, site.create_client, site.get_time_seconds).run())
         await asyncio.sleep(600)
@@ -206,7 +213,10 @@ def test_scheduled_narrow_release_has_its_votes_and_noise_before_the_send_time(
     async def scenario(site: ClientSite) -> None:
         times = record_request_times(site)
         config = ScheduleConfig(
-            uri=tmp_path.as_uri(), send_time=datetime.time(3, 4), retry_interval_seconds=300
+            uri=tmp_path.as_uri(),
+            send_time=datetime.time(3, 4),
+            retry_interval_seconds=300,
+            equal_rows="count",
         )
         scheduler = asyncio.create_task(Scheduler(config, site.create_client, site.get_time_seconds).run())
         await asyncio.sleep(START_TIME_SECONDS + 239.8 - site.get_time_seconds())

@@ -173,7 +173,7 @@ def test_rows_for_tensors_need_a_declaration(
 ) -> None:
     write_gradients(day, "g", "x", [cell], tables=tables)
     complete_day(day)
-    with pytest.raises(InputError, match=r'nothing declares the tensors .* tables=\{"g": \{"x"'):
+    with pytest.raises(InputError, match=r"nothing declares the tensors .* 'x' of the table 'g' .* `tables`"):
         read_scheduled_day(TENSOR_PLAN, day)
 
 

@@ -18,6 +18,7 @@ from egressgate.owner.policy import build_approval
 from egressgate.privacy.plan import parse_plan_toml
 from egressgate.releaser.client import ReleaseClient
 from egressgate.releaser.config import ScheduleConfig
+from egressgate.releaser.options import ReadOptions
 from egressgate.releaser.results import Totals
 from egressgate.releaser.sealing import seal_outcomes
 from egressgate.releaser.sending.scheduler import Scheduler
@@ -26,6 +27,7 @@ from egressgate.releaser.totals import compute_file_totals
 from egressgate.releaser.writer import OutcomeWriter
 from tests.support.site_log import PLAN_TOML, START_DATE, START_TIME_SECONDS
 from tests.unit.gate.test_recovery import sign_successor
+from tests.unit.releaser.outcomes import write_table
 from tests.unit.releaser.site import CSV, ClientSite, run_scenario
 
 pytestmark = pytest.mark.usefixtures("inline_threads")
@@ -51,6 +53,7 @@ async def run_scheduler(
     directory: Path,
     interval_seconds: int = INTERVAL_SECONDS,
     completion: Any = "manifest",
+    equal_rows: Any = "count",
     **options: Any,
 ) -> AsyncIterator[Scheduler]:
     config = ScheduleConfig(
@@ -59,6 +62,7 @@ async def run_scheduler(
         retry_interval_seconds=interval_seconds,
         catch_up_days=4,
         completion=completion,
+        equal_rows=equal_rows,
     )
     scheduler = Scheduler(config, site.create_client, site.get_time_seconds, **options)
     task = asyncio.create_task(scheduler.run())
@@ -349,3 +353,42 @@ def test_day_that_a_predecessor_log_delivered_with_only_other_queries_does_not_w
 
     publish_day(tmp_path, 1)
     run_scenario(scenario)
+
+
+@pytest.mark.parametrize(
+    ("equal_rows", "row_id_column", "expected_ages"),
+    [
+        (None, None, [1, 2]),
+        ("never", None, [1, 2, 3]),
+        ("count", None, [1, 2, 3, 4]),
+        (None, "id", [1, 2, 3, 4]),
+    ],
+)
+def test_exported_day_is_held_back_until_the_site_rules_out_repeated_rows(
+    tmp_path: Path,
+    caplog: pytest.LogCaptureFixture,
+    equal_rows: str | None,
+    row_id_column: str | None,
+    expected_ages: list[int],
+) -> None:
+    async def scenario(site: ClientSite) -> None:
+        options = ReadOptions(row_id_column=row_id_column)
+        async with run_scheduler(site, tmp_path, equal_rows=equal_rows, read_options=options):
+            assert await list_released_ages(site, 0) == expected_ages
+
+    columns = {"contract_id": ["a"], "id": [1], "update": [[1.0, 0, 0, 0]]}
+    days = [
+        ["a.egrows", "_tables/unread/a.csv"],
+        ["import.parquet"],
+        ["a.csv"],
+        ["import.parquet", "retry/import.parquet"],
+    ]
+    for age_days, names in enumerate(days, 1):
+        directory = publish_day(tmp_path, age_days, text=None, is_complete=False).directory
+        for name in names:
+            (directory / name).parent.mkdir(parents=True, exist_ok=True)
+            write_table(directory / name, columns)
+        seal_outcomes(directory)
+    run_scenario(scenario)
+    assert ("set row_id_column, or set equal_rows" in caplog.text) == (len(expected_ages) == 2)
+    assert ("same content" in caplog.text) == (equal_rows is not None)

@@ -24,7 +24,7 @@ from egressgate.errors import ConflictError, EgressGateError, InputError
 from egressgate.ledger.cadence import is_due
 from egressgate.ledger.period import SECONDS_PER_DAY, convert_to_date
 from egressgate.ledger.site_ledger import SiteLedger
-from egressgate.privacy.plan import Query
+from egressgate.privacy.plan import Query, decode_plan
 from egressgate.releaser.client import ReleaseClient
 from egressgate.releaser.config import ScheduleConfig
 from egressgate.releaser.options import DEFAULT_READ_OPTIONS, ReadOptions
@@ -42,6 +42,7 @@ from egressgate.releaser.sending.past_days import (
 )
 from egressgate.releaser.sending.schedule_metrics import DayState, ScheduleMetrics, count_skips
 from egressgate.releaser.sending.sent_days import SentDays
+from egressgate.releaser.sources.copies import refuse_exported_files
 from egressgate.releaser.sources.day_directories import DayDirectories, DayVersions
 from egressgate.releaser.sources.file_names import redact_partition_values
 from egressgate.releaser.sources.marker import MARKER_FILE_NAME, Marker
@@ -89,7 +90,9 @@ class Scheduler:
         self._config = config
         self._create_client = create_client
         self._get_time_seconds = get_time_seconds
-        self._read_options = replace(read_options, is_unattended=True)
+        self._read_options = replace(
+            read_options, is_unattended=True, has_distinct_rows=config.equal_rows == "never"
+        )
         self._directories = DayDirectories(config.get_location())
         self._sent_days = SentDays(sent_days_file)
         time = config.send_time
@@ -439,6 +442,8 @@ class Scheduler:
         listing_seconds = asyncio.get_running_loop().time() - start_seconds
         register_entries = await asyncio.to_thread(list_register_entries, self._read_options.unit_register)
         due_plan = encode_due_plan(encoded_plan, window) or encoded_plan
+        if not (self._config.equal_rows or self._read_options.row_id_column):
+            refuse_exported_files(files, {query.table for query in decode_plan(due_plan).queries})
         totals = await compute_totals_in_thread(
             due_plan, files, options=self._read_options, approved_plan=encoded_plan
         )

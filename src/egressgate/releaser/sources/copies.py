@@ -1,7 +1,7 @@
 """Finds outcome files that may hold the same rows as another, which would then be counted twice.
 
-One unit can decide whether two files are equal, so that is an Anomaly, which holds no scheduled day back. The
-name of a copy does hold it back, unless the names may come from cells.
+One unit can decide whether two files are equal, so that is an Anomaly, unless the site declares that no rows
+are equal. The name of a copy holds a scheduled day back, unless the names may come from cells.
 """
 
 import hashlib
@@ -19,8 +19,10 @@ import pyarrow as pa
 from egressgate.errors import InputError
 from egressgate.privacy.plan import normalize_label
 from egressgate.releaser.causes import Anomaly, Cause
+from egressgate.releaser.parts.part_format import is_writer_part
 from egressgate.releaser.sources.concurrency import map_requests
 from egressgate.releaser.sources.file_names import remove_copy_affix, split_file_name
+from egressgate.releaser.sources.imported_files import IMPORT_FILE_NAMES
 from egressgate.releaser.sources.outcome_file import OutcomeFile
 from egressgate.releaser.sources.prefetch import PrefetchedFile, Prefetcher
 from egressgate.releaser.sources.row_counts import count_rows
@@ -37,6 +39,24 @@ _RUN_PARTITION_PATTERN = re.compile(rf"(.*[ _-])?{_RUN_NAME}", re.IGNORECASE)
 _MAX_COINCIDENT_ROW_COUNT = 9
 # Fewer rows may be equal across runs, or in another order of their lines, by coincidence.
 _MIN_REPEATED_EXPORT_ROW_COUNT = 100
+
+
+def refuse_exported_files(files: Sequence[OutcomeFile], tables: Collection[str | None]) -> None:
+    """Raise InputError unless each of `tables` has only OutcomeWriter's parts, or only an import's file.
+
+    No check of rows can tell a second export from real outcomes, so only the site can rule it out.
+    """
+    file_counts = Counter(file.table for file in files)
+    for file in files:
+        is_import = posixpath.basename(file.path) in IMPORT_FILE_NAMES.values()
+        if file.table in tables and not (
+            is_writer_part(file.path) or (is_import and file_counts[file.table] == 1)
+        ):
+            raise InputError(
+                f"{file.path}: an exporter that ran twice would double the totals; in releaser.toml, set "
+                'row_id_column, or set equal_rows in [schedule] to "never" if no two outcomes are equal in '
+                'every column, or to "count" if they can be and no export is ever repeated'
+            )
 
 
 def find_copies(

@@ -97,9 +97,9 @@ def _get_column(query: Query) -> str:
 
 def _build_declaration_error(cause: str, query: Query) -> InputError:
     return InputError(
-        f"{cause}, and nothing declares the tensors of query {query.name!r}; give OutcomeWriter "
-        f'tables={{"{query.table}": {{"{query.column}": TENSORS}}}}, or state egressgate_tables in the '
-        "marker, and check and send this day with `egressgate release`"
+        f"{cause}, and nothing declares the tensors of query {query.name!r}; add the column {query.column!r} "
+        f"of the table {query.table!r} to OutcomeWriter's `tables`, or to egressgate_tables in the marker, "
+        "and check and send this day with `egressgate release`"
     )
 
 
