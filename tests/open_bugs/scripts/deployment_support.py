@@ -408,7 +408,7 @@ class Deployment:
     def start_releaser(self, site, schedule, metrics_address=RELEASER_METRICS):
         config_file = self.copy_client(site, "releaser")
         config_file.write_text(
-            f'{config_file.read_text()}\n[schedule]\nmetrics_listen = "{metrics_address}"\n{schedule}\n'
+            f'{config_file.read_text()}\n[schedule]\nequal_rows = \x22count\x22\nmetrics_listen = "{metrics_address}"\n{schedule}\n'
         )
         self.metrics_addresses[name := f"{site}-releaser"] = metrics_address
         self.start_process(name, [EXECUTABLE, "releaser", "serve", "--config", config_file])

@@ -169,7 +169,9 @@ def run_scheduler(cluster, attempt_count=3, location=None, **extra_settings):
         cluster.root / "releaser.log",
     )
     lines = "".join(f"{name} = {json.dumps(value)}\n" for name, value in settings.items())
-    config_path.write_text(f"{cluster.get_config('releaser').read_text()}\n[schedule]\n{lines}")
+    config_path.write_text(
+        f"{cluster.get_config('releaser').read_text()}\n[schedule]\nequal_rows = \x22count\x22\n{lines}"
+    )
 
     def has_finished_attempts():
         with suppress(OSError):

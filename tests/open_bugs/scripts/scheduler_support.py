@@ -167,7 +167,7 @@ class Schedule:
         self.directory.mkdir()
         config = cluster.get_config("releaser")
         config.write_text(
-            f'field_quoting = "rfc4180"\n{settings}\n{config.read_text()}\n[schedule]\ncompletion = "success-file"\ndirectory = "{self.directory}"\n'
+            f'field_quoting = "rfc4180"\n{settings}\n{config.read_text()}\n[schedule]\nequal_rows = \x22count\x22\ncompletion = "success-file"\ndirectory = "{self.directory}"\n'
             f"send_time = 00:00:00\nretry_interval_seconds = {retry_interval_seconds}\n"
         )
 
