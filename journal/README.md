@@ -58,6 +58,7 @@ Each bug that was found in or after 0.3.0 has its own `bugs/NAME.md`: how it sho
 - [rollback-check](rollback-check.md): Every new leader asks the witnesses before it admits anything
 - [recovery-from-every-shard](recovery-from-every-shard.md): A recovery reads every shard, and a halted gate delivers nothing
 - [abandoned-branches](abandoned-branches.md): Only what a quorum witnessed is history
+- [witnessed-links](witnessed-links.md): The vendor acts only on rosters and erasures that witnesses hold
 - [roster-branches](roster-branches.md): Which branch of a roster chain continues
 - [undecidable-later-sites](undecidable-later-sites.md): Disk space for sites that have not joined
 - [lost-moves](lost-moves.md): Finding a move that a restore has lost

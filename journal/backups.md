@@ -10,7 +10,7 @@
 
 The derived database is omitted: it can be rebuilt, and need not match a prefix of the copied log.
 
-**Order.** Payload files come first, then the end of the log is fixed, and then the files that it still needs are awaited. If one never arrives, the log
+**Order.** The end of the log is fixed, the files that it needs are awaited, and then both are copied, [without erased files](bugs/backup_keeps_erased_payload.md). If one never arrives, the log
 is read once more, because it may have been erased. Raft can replace a suffix in place, so the last entry is checked after the copy.
 
 **The restart rule.** Within one boot, a backup of an idle node still matches its marker. The archive's first file makes the node delete the marker,

@@ -8,7 +8,6 @@ Independent testers (models) read these in the code, or saw them once, and had n
 | `node check-stop` | It does not test links between peers, their clocks or their disks. A witness queries one log for each distinct quorum, and after a lost disk covers only the logs that it has learned again. Groups of five, a peer without its key and a real load balancer were not run |
 | Releaser | A releaser of 0.3.0 that has no request at the gate at any time during a pause may send its old totals afterwards, as with gates of 0.3.0 |
 | Keys | The hint to copy a key also appears if `key_file` wrongly names another role's key |
-| Recovery | `policy show` may miss a lost command whose sequence number the gate has reused. Only `gate recover` compares them |
 | Shards | A revoked owner key may regain access to a shard that refuses the site for its quota, by signing a diverging chain |
 | Recovery | A successor keeps the revocations of a branch that a stolen former owner key signed, so they may lock out the auditor's key, or every client certificate with the highest serial |
 | Recovery | A successor may adopt the keys of a thief's branch that ends with an owner key from a lost rotation, if the owner still has that key |
@@ -60,16 +59,15 @@ manifests on a cluster, or `OutcomeWriter` on real NFS. The leads on overload an
 
 - Reading misses [half of NumPy's CPU time](wide-vectors.md#what-misses-the-target) for uncompressed Arrow and values that compress well. A part of one or two rows costs about 4 ms. Scattered units in one fully compressed Arrow batch take quadratic time. Hashing inside the clipping loop needs x86's SHA extensions, and no processor without them was tested. No figure is from a quiet machine, or from more than four cores.
   Scattered units in one large compressed text file, main-table part, or Arrow batch that Zstandard or LZ4 compresses throughout are still quadratic.
-- `plan simulate` takes one `--units` for daily and weekly releases alike. After a change of cadence in mid-week, a merge uses both a week and its days.
+- `plan simulate` takes one `--units` for daily and weekly releases alike.
 - [A table in the Python API](arrow-data.md) is copied with its unused columns.
-- No stored fixture has a tensor part, log format 3 or an optimiser's state.
 - Untried: a part near 5,000 MiB in an object store, and the example's download from GitHub itself. A local server stands in for it.
 
 ## What remains of inputs, reports and recovery
 
 - A recovery finds [a lost move](lost-moves.md), but not a change of witnesses that the gate, the shard, the former witnesses and the archive have all lost.
 - Audits may report the read of a shard that only the other branch names. The refusal to recover a format-2 successor with uncharged branches has no test.
-- A branch that witnesses regain after a successor is not charged if 0.4.0 started that successor. Otherwise its charge ignores a higher budget that only that branch had.
+- A branch that witnesses regain after a successor is not charged if 0.4.0 started that successor.
 - `Owner.recover_gate` refuses a recovery that needs a new key; only the command writes one. Empty generations ran only in the simulator.
 - After a restore loses a move, the model log still serves a reader's key that only the lost branch lists, because that branch's shard confirms it.
 - `gate recover` does not list an offline key among the owner's, and a gate of 0.4.0 should reject that list, which is sent if `key_directory` has a further key.
@@ -95,7 +93,7 @@ manifests on a cluster, or `OutcomeWriter` on real NFS. The leads on overload an
 
   | Scripts | Changed behaviour |
   | --- | --- |
-  | `k09_day_exported_twice`, `identical_export_in_partition_is_summed` | `releaser serve` only alerts on a copy. Adapted copies pass |
+  | `k09_day_exported_twice`, `identical_export_in_partition_is_summed` | `releaser serve` needs `equal_rows`, as in every script that schedules text files. They pass with `"never"` |
   | `k11_serve_releases_refused_totals` | [Undecidable](undecidable-rows.md) |
   | `k29b_two_receipt_times` | Replicas still sign their own times. A copy that compares audits passes |
   | `k19_mixed_versions_do_not_relay` | It needs a releaser of 0.2.0 |
@@ -107,7 +105,7 @@ manifests on a cluster, or `OutcomeWriter` on real NFS. The leads on overload an
 ## The vendor's credentials, erasure and offboarding
 
 - `vendor add-shard`, `add-witness-group`, `replace-witness` and a plain `renew-certificates` do not detect a backup from before a new key or authority.
-- `node backup` replays the whole log, at about 35 MiB/s for small payloads. It exits with 75 for as long as one site has not uploaded a file, or the replica keeps a damaged record. SIGKILL leaves its `.egressgate-*.tmp`. Its format has no fixture in `tests/fixtures` and no row in the list of formats.
+- `node backup` replays the whole log, at about 35 MiB/s for small payloads. SIGKILL leaves its `.egressgate-*.tmp`.
 - Nothing confirms that a witness has `revocations.json`.
 - Not tested: a new authority after the newest one's key is lost, a successor log after a new authority, and the cost to a large merge of the shard's extra majority read.
 - The first shard's key cannot be replaced. Nobody has followed the rows of "A key leaked" for the vendor's nodes as whole procedures.
@@ -143,14 +141,33 @@ manifests on a cluster, or `OutcomeWriter` on real NFS. The leads on overload an
 
 - [Its seeds](release-check-0.5.0.md) are fewer than 10,000 for most simulators, some failures are open or undiagnosed, and no run of 20,000 `admin` seeds was free of failures.
 - The load check with adapters, erasures and recoveries reported nine `RENOISED` violations at two recovered sites at `023cc695`. They are undiagnosed, and its code is not on main.
-- The model log can have a size witnessed before the shard's receipt covers it (`restore-files` seed 6102599).
-- A backup of an emptied shard replica that has not caught up succeeds under a new file name, and `verify-backup` calls it complete. It has no test.
 - Four float sums differed between two files with the same rows in another order. Neither the cause nor the size was confirmed.
 - The known issues omit several lesser bugs of this page. Two more: `release` prints "Ignored" for a manifest that it used, and `node move` to an unchanged address advises forwarding it.
 - Not run: an upgrade under load from the manual alone, and the README's commands from a wheel and a git URL. After an upgraded gate's recovery, an auditor of 0.4.0 is refused the send journal.
 - No independent tester or review: `--accept-branch` (simulator only), the finished payload writes, and the `admin` oracle's excuses for destroyed witnesses and for payloads that follow `remove-site`.
 - Lenient simulator checks: `_damaged_copies` survives a host's restore, and `SyncHistory` credits a truncated append at the next sync.
-- `outcomes import`: the container image was not built with the new lock, and pyiceberg has no wheel for Python 3.15. It calls three private functions of pyiceberg. Untested: ORC files, partition transforms, catalogs other than SQL, and the memory of wide vectors. Table URLs ignore `tls_ca_*` and federated Google credentials. Columns that differ only in case give a day that the releaser refuses.
+- `outcomes import`: the container image was not built with the new lock, and pyiceberg has no wheel for Python 3.15. It calls two private functions of pyiceberg. Untested: ORC files, partition transforms, catalogs other than SQL, and the memory of wide vectors. Table URLs ignore federated Google credentials. Columns that differ only in case give a day that the releaser refuses.
 - A merge directly after the restore of a whole shard from one backup sometimes uses none of its releases. The test now waits until every replica has the files.
 - `benchmarks/alternatives/early-upload-and-spacing.patch` took `releaser serve` on the worst link from 4.2 to 5.0 s to 3.4 to 3.9 s, with 12 to 14 sites on a loaded machine. It is not applied: totals must be ready 1 s earlier, and it had no independent tester.
 - A shard's event loop spends 34% in TLS, 10% verifying requests and 7.5% in `SegmentReader.find_file`, which reads the log record again for each chunk.
+
+## Beside the fixes of 0.6.0
+
+| Part | Lead |
+| --- | --- |
+| Recovery | A restored gate gets its unwitnessed tail cosigned before it has read the mirror, and a move is logged without the mirror check. Either could fork a log that a refill would have repaired |
+| Recovery | `roster set-witnesses --override` checks neither a stop that only `stop.json` holds, nor the auditor's state |
+| Recovery | An audited branch of an ended generation is charged only by the next successor or lifetime cap. Witnesses that are restored to the middle of a forfeited branch have it charged again |
+| Rosters | [What the confirmation of links leaves open](witnessed-links.md) |
+| Rosters | With five replicas, two lost and a third rebooted, the second `replace-replica` may be refused as unfinished. Offline roster signatures never expire |
+| Clocks | An HTTP client that omits `/v1/prove-roster` gets no check of the gate's clock. A backlog's checkpoints get present timestamps, although earlier releases follow them |
+| Standard witnesses | One on an abandoned branch never rejoins, and audits would not warn. A successor waits with only "HTTP 403" until they register its origin |
+| Commands | `site close` without its key does not say that it stopped releases. An offline `node move --disk-destroyed` omits `replica-serials.json` from its steps |
+| Merges | A daily release that is merged in mid-week makes that week's later weekly release `stale`. An update between a dry run and its `--pin` ages by one merge |
+| Merges | A site's own plan can add a tensor of up to 128 MiB, and so defer other sites until `model publish --drop-tensor`. `model verify` cannot prove that an update's deferral excused its age |
+| Shards | `/v1/ranges` of a replica that has just caught up may serve a payload past its retention for about 1 s |
+| Tables | A relation or a generator over a consumed source cannot be detected, nor Polars' `to_arrow()` of objects. In a named table, a unit that is a list of over 64 numbers becomes null |
+| Tables | In the main table, an Arrow column of integer or one-row matrices is confirmed, and then holds its day back |
+| Stores | A large file on a network mount relies on the page cache to give its hasher and its reader the same bytes. A damaged download of a marker could change `base_version` |
+| Stores | In 2 of 55 sealing races on an Azure emulator, a write raised `InputError` although its rows were sealed |
+| Imports | An import's origin omits `PGHOST`, `PGDATABASE` and an endpoint from the environment. Two unsealed imports into an object store are not serialised. A reload behind a foreign table is not detected |
