@@ -11,3 +11,5 @@
 **Test.** `test_merge_with_only_deferred_releases_leaves_its_label_unused` in `tests/unit/aggregator/test_final_deferrals.py`. `test_site_that_enrols_later_proves_that_earlier_versions_used_nothing` relied on such an empty version, so another site now releases in it.
 
 **Cost.** None.
+
+**Review.** An independent reviewer (a model) found that changed test as strict as before: it still checks every site's exact ranges, and the deferred site's empty one.

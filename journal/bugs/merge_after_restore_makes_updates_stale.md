@@ -18,3 +18,5 @@
 **Test.** `test_deferral_makes_no_update_stale` in `tests/unit/aggregator/test_final_deferrals.py`, for six causes.
 
 **Cost.** A merge reads one report for each merge of the longest present deferral, and one more. `model verify` cannot show that an older update was rightly excused.
+
+**Review.** An independent reviewer (a model) found the rewritten `test_input_limit_defers_no_update_until_it_is_stale` as strict as before, since it requires every deferred update to be used at `max_staleness = 0`, and so are the two assertions of the default algorithm.

@@ -12,4 +12,4 @@ Queries match by name, definition or table, since a rename or a new clip norm re
 
 **Test.** `tests/unit/releaser/test_cadence_changes.py`.
 
-**Cost.** A change to daily gives up the days that ended under the weekly plan and have no release, and in mid-week also that week's Sunday. They are not charged. No format changes.
+**Cost.** A change to daily gives up the days that ended under the weekly plan and have no release, and [that week's Sunday](withdrawn_monday_leaves_in_daily_sunday.md). They are not charged. No format changes.

@@ -88,14 +88,13 @@ class PlanHistory:
             return
         week = list_week_days(window)
         sunday = week[-1]
-        # A Sunday's directory has the rows of each day of its week that ended under a weekly plan.
-        for day in week if window == sunday else (window, sunday):
+        for day in {window, sunday}:
             if day < today:
                 position = bisect.bisect_right(self._approvals, day, key=lambda each: each.first_day)
                 yield self._approvals[position - 1].plan_bytes
-        if window == sunday:  # Its directory can also have been written later, or on the day of a change.
+        if window == sunday:  # Its directory can have been written at any time since its Monday began.
             for approval, successor in itertools.pairwise(self._approvals):
-                if successor.first_day >= sunday:
+                if successor.first_day >= week[0]:
                     yield approval.plan_bytes
         for digest, plan_bytes in self._plans.items():
             names = (query.name for query in decode_plan(plan_bytes).queries if query.cadence == "week")

@@ -94,6 +94,16 @@ def test_unreleased_day_of_a_week_that_ended_under_a_weekly_plan_is_refused() ->
     run_scenario(check_days, log_format=3)
 
 
+def test_sunday_is_refused_if_its_monday_began_under_a_weekly_plan() -> None:
+    async def check_days(site: ClientSite) -> None:
+        await advance_days(site, 5)
+        await approve_plan(site, PLAN_TOML)
+        await advance_days(site, 14)
+        assert await list_admitted_ages(site, range(-18, -3)) == [*range(-18, -11), *range(-10, -4)]
+
+    run_scenario(check_days, plan_toml=WEEKLY_PLAN_TOML, log_format=3)
+
+
 def test_only_queries_of_the_weekly_rows_are_refused() -> None:
     async def check_queries(site: ClientSite) -> None:
         plan_toml = TABLE_PLAN_TOML.replace(b'cadence = "week"\nclip_norm = 1.0', b"clip_norm = 2.0")
