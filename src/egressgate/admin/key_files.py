@@ -2,6 +2,7 @@
 
 from msgspec.structs import replace
 
+from egressgate.errors import InputError
 from egressgate.ledger.chain import RosterChain
 from egressgate.ledger.roster import Roster
 from egressgate.owner.supersession import KeyKind
@@ -32,6 +33,8 @@ def replace_key(
             key = ensure_key_file(key_file, f"{organisation.layout.name}/auditor")
             return replace(roster, auditor_keys=(key,))
         case "owner":
+            if organisation.signer.find_key(roster.owner_key) is None:
+                raise InputError("the owner's key is offline, so name its successor with --new-key")
             return replace(roster, owner_key=organisation.ensure_owner_key(label))
 
 
