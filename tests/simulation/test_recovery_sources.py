@@ -36,6 +36,11 @@ CASES = {
         0,
         "release 1; down shard-0; restore empty gate witnesses; wait 9",
     ),
+    "backup-has-an-unwitnessed-entry": (
+        0,
+        "backup a; down witnesses; budget 12 quarter; backup b; restore a gate; up; recover; release 1; "
+        "down shard-0; restore a witnesses; restore b gate; wait 9",
+    ),
     "sequence-number-is-reused": (
         1,
         "backup a; down witnesses; budget 12 quarter; backup b; restore a gate; up; recover; "

@@ -6,12 +6,9 @@ from egressgate.api import gate
 from egressgate.api.gate_files import READ_RELEASE_CHUNKS, ReleaseChunksRequest
 from egressgate.api.log import Leaves, LeavesRequest
 from egressgate.api.payloads import Chunks
-from egressgate.api.recovery import COMPARE_TREE, GET_RECOVERY_PROGRESS
 from egressgate.errors import FormatError, NotFoundError, UnavailableError
 from egressgate.gate.journal_readers import require_known_records
 from egressgate.gate.periods import GateLog
-from egressgate.gate.recovery import compare_tree
-from egressgate.gate.recovery_progress import ProgressReader
 from egressgate.tlog.tiles import (
     TILE_WIDTH,
     build_hash_tile,
@@ -49,9 +46,6 @@ class ReadEndpoints:
         router.add_endpoint(gate.READ_RECEIPTS, self._read_receipts, READER_ROLES)
         router.add_endpoint(gate.READ_JOURNAL, self._read_journal, READER_ROLES)
         router.add_endpoint(READ_RELEASE_CHUNKS, self._read_chunks, (*READER_ROLES, "releaser"))
-        router.add_endpoint(COMPARE_TREE, lambda message, _: compare_tree(self._log, message), ("owner",))
-        progress_reader = ProgressReader(self._log)
-        router.add_endpoint(GET_RECOVERY_PROGRESS, lambda *_: progress_reader.read_progress(), ("owner",))
         for prefix in _RAW_PREFIXES:
             router.add_raw("GET", prefix, self._read_tiled_log, READER_ROLES)
 

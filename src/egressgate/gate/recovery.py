@@ -24,7 +24,7 @@ from egressgate.ledger.abandoned_branches import find_fork_epoch, intersects_eve
 from egressgate.ledger.canonical import MAX_COUNT
 from egressgate.ledger.chain import RosterChain, RosterNotes, verify_chain
 from egressgate.ledger.formats import LogFeature
-from egressgate.ledger.log_state import format_roster_key
+from egressgate.ledger.log_state import LogState, format_roster_key
 from egressgate.ledger.roster import UNKNOWN_ROOT, Mirror, TreeHead
 from egressgate.signedlog.file_search import SKIPPED_SHARD_SETTING
 from egressgate.signedlog.log import refuse_invalid_entry
@@ -43,6 +43,20 @@ from egressgate.tlog.checkpoint import Checkpoint, parse_checkpoint
 from egressgate.tlog.keys import VerifierKey
 from egressgate.tlog.merkle import EMPTY_ROOT
 from egressgate.tlog.note import parse_note
+from egressgate.transport.timing import MIN_OVERDUE_SECONDS
+
+
+async def prepare_witnessing(log: GateLog, state: LogState) -> None:
+    """Raise if a cosignature of `state` could make final an entry that another source has replaced."""
+    await log.refiller.discard_abandoned_successor(state)
+    # A shard may answer only once the log's first roster, or a later one that names it, is witnessed.
+    witnessed_size, chain = log.store.head.witnessed_size, state.chain
+    is_same_roster = log.count_witnessed_links() == len(chain.notes) and state.outgoing_epoch is None
+    if 0 < witnessed_size < state.size and is_same_roster and (reason := log.mirror_delay_reason):
+        # The mirror's head usually arrives within a round trip. A refill meanwhile would replace `state`.
+        is_checked = await log.wait_as_leader(lambda: log.mirror_delay_reason is None, MIN_OVERDUE_SECONDS)
+        if not is_checked or log.halt_reason is not None or log.store.state is not state:
+            raise UnavailableError(log.halt_reason or reason)
 
 
 async def recover_log(log: GateLog, *, skips_former_shard: bool = False) -> RecoveryReply:

@@ -20,6 +20,7 @@ from egressgate.api.policy_version import (
     parse_policy_version,
 )
 from egressgate.api.proposals import LIST_OUTBOUND_AUTHORITIES, PROBE_PROPOSAL
+from egressgate.api.recovery import COMPARE_TREE, GET_RECOVERY_PROGRESS
 from egressgate.api.roster_proof import PROVE_ROSTER
 from egressgate.api.serial_reports import REPORT_SERIALS
 from egressgate.api.shard import Proposal
@@ -54,6 +55,7 @@ from egressgate.gate.policy_version import build_reply_version
 from egressgate.gate.proposal_probe import list_outbound_authorities, probe_proposal
 from egressgate.gate.query_names import list_query_names
 from egressgate.gate.reads import READER_ROLES, ReadEndpoints, is_read_path
+from egressgate.gate.recovery_progress import ProgressReader
 from egressgate.gate.release import find_released_queries, run_release
 from egressgate.gate.roster_delivery import ROSTER_DELIVERY_FEATURE, deliver_rosters_forever
 from egressgate.gate.sequencer import Sequencer
@@ -155,6 +157,9 @@ class GateService:
         router.add_endpoint(
             gate.RECOVER_FROM_CHAIN, lambda message, _: recovery.recover_from_chain(log, message), owner
         )
+        router.add_endpoint(COMPARE_TREE, lambda message, _: recovery.compare_tree(log, message), owner)
+        progress_reader = ProgressReader(log)
+        router.add_endpoint(GET_RECOVERY_PROGRESS, lambda *_: progress_reader.read_progress(), owner)
         router.add_endpoint(gate.RECOVER, lambda *_: recovery.recover_log(log), owner)
         router.add_endpoint(
             gate.RECOVER_WITHOUT_FORMER_SHARD,
@@ -184,7 +189,7 @@ class GateService:
                 functools.partial(deliver_rosters_forever, self.log),
                 functools.partial(deliver_erasures_forever, self.log),
             ],
-            self.log.refiller.discard_abandoned_successor,
+            functools.partial(recovery.prepare_witnessing, self.log),
             replica_tasks=[self._missed_rosters.fetch_forever, self._missed_rosters.check_forever],
         )
 
