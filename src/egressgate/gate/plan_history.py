@@ -14,7 +14,13 @@ from egressgate.api.withdrawals import CADENCE_REASON_PREFIX
 from egressgate.gate.periods import GateLog
 from egressgate.ledger.cadence import list_week_days
 from egressgate.ledger.commands import Action, ApprovePlan, PeriodLength, SetBudget, StartSuccessor
-from egressgate.ledger.entries import CommandEntry, PeriodEntry, ReleaseEntry, format_release_key
+from egressgate.ledger.entries import (
+    CommandEntry,
+    PeriodEntry,
+    ReleaseEntry,
+    format_command_key,
+    format_release_key,
+)
 from egressgate.ledger.log_state import Entry
 from egressgate.ledger.period import compute_period_bounds, convert_to_date
 from egressgate.ledger.site_ledger import SiteLedger
@@ -27,7 +33,7 @@ class _Approval(NamedTuple):
 
 
 class PlanHistory:
-    """The plans of the newest generation. A successor log refuses any release of an earlier day."""
+    """The plans of the newest generation. Earlier ones matter only in the week of a recovery."""
 
     def __init__(self, log: GateLog) -> None:
         self._log = log
@@ -84,10 +90,12 @@ class PlanHistory:
 
     def _iterate_week_plans(self, window: datetime.date, today: datetime.date) -> Iterator[bytes]:
         """Yield each plan for whose week the rows of `window` may have been written or released."""
-        if len(self._plans) < 2:
-            return
         week = list_week_days(window)
         sunday = week[-1]
+        if window == sunday and week[0] <= (self._log.store.state.closed_through or sunday) < sunday:
+            yield from self._iterate_predecessor_plans()  # Lost entries may have approved any of them again.
+        if len(self._plans) < 2:
+            return
         for day in {window, sunday}:
             if day < today:
                 position = bisect.bisect_right(self._approvals, day, key=lambda each: each.first_day)
@@ -100,6 +108,15 @@ class PlanHistory:
             names = (query.name for query in decode_plan(plan_bytes).queries if query.cadence == "week")
             if any(self._find_release_plan(sunday, name) == digest for name in names):
                 yield plan_bytes
+
+    def _iterate_predecessor_plans(self) -> Iterator[bytes]:
+        store = self._log.store
+        for generation in range(store.generation):
+            for sequence in itertools.count():
+                if (index := store.find_index(generation, format_command_key(sequence))) is None:
+                    break
+                if plan_bytes := store.read_leaf(generation, index)[0].payload:
+                    yield plan_bytes
 
     def _find_release_plan(self, window: datetime.date, name: str) -> str | None:
         """Return the plan digest of the release of query `name` for `window`, if there is one."""

@@ -6,11 +6,14 @@ from pathlib import Path
 
 import pytest
 
+from egressgate.api.gate import RECOVER, START_SUCCESSOR
+from egressgate.api.log import Empty
 from egressgate.ledger.commands import SetBudget, Withdraw
 from egressgate.ledger.period import SECONDS_PER_DAY, convert_to_date
 from egressgate.owner.policy import build_approval
 from egressgate.privacy.plan import parse_plan_toml
 from tests.support.site_log import MIXED_PLAN_TOML, PLAN_TOML, START_DATE, WEEKLY_PLAN_TOML
+from tests.unit.gate.test_recovery import sign_successor
 from tests.unit.releaser.site import ClientSite, run_scenario
 from tests.unit.releaser.test_scheduler import list_released_ages, publish_day, run_scheduler
 
@@ -102,6 +105,32 @@ def test_sunday_is_refused_if_its_monday_began_under_a_weekly_plan() -> None:
         assert await list_admitted_ages(site, range(-18, -3)) == [*range(-18, -11), *range(-10, -4)]
 
     run_scenario(check_days, plan_toml=WEEKLY_PLAN_TOML, log_format=3)
+
+
+@pytest.mark.parametrize("was_weekly", [False, True])
+def test_successor_refuses_the_sunday_of_a_predecessor_week(was_weekly: bool) -> None:
+    async def check_days(site: ClientSite) -> None:
+        # The forfeited period is the first quarter, which ends on a Wednesday.
+        end_age_days = (START_DATE - convert_to_date((await site.fetch_ledger()).period.end)).days
+        await advance_days(site, -end_age_days - 1)
+        await approve_plan(site, PLAN_TOML)
+        backups = [host.drive.take_backup() for host in site.gates]
+        site.keys.ledger = await site.fetch_ledger()  # The successor starts with its plan.
+        site.schedule = site.keys.ledger.get_schedule()
+        for host in site.shards:
+            host.kill_process()
+        await site.release_window(end_age_days + 1)  # Only the witnesses will know of it.
+        await site.restore_gates(backups)
+        for host in site.shards:
+            host.start_process()
+        reply = await site.call_gate("owner", RECOVER, Empty())
+        await site.call_gate("owner", START_SUCCESSOR, sign_successor(site, reply.last_witnessed))
+        await advance_days(site, 12)
+        ages_days = [end_age_days - count for count in (2, 3, 10)]  # A Saturday and two Sundays.
+        admissions = [await submit_query(site, age_days, "tasks") for age_days in ages_days]
+        assert admissions == [True, not was_weekly, True]
+
+    run_scenario(check_days, plan_toml=WEEKLY_PLAN_TOML if was_weekly else PLAN_TOML, log_format=3)
 
 
 def test_only_queries_of_the_weekly_rows_are_refused() -> None:
