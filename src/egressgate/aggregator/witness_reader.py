@@ -13,9 +13,9 @@ from egressgate.api.witness import (
     READ_KNOWN_CHECKPOINTS,
     DifferingLogs,
     KnownCheckpoints,
-    LogHead,
-    LogHeads,
     LogQuery,
+    LogRoot,
+    LogRoots,
     LogSize,
     LogSizes,
 )
@@ -198,13 +198,13 @@ class WitnessReader:
         self, http: HttpClient, url: str, sites: Sequence[MirroredSite]
     ) -> DifferingLogs:
         heads = [
-            LogHead(site.enrolment.format_origin(site.position.generation), site.position.size, site.root)
+            LogRoot(site.enrolment.format_origin(site.position.generation), site.position.size, site.root)
             for site in sites
         ]
         async with self._limit_requests(url):
             try:
                 return await call_endpoint(
-                    http, url, FIND_DIFFERING_LOGS, LogHeads(logs=heads), self._timeout_seconds
+                    http, url, FIND_DIFFERING_LOGS, LogRoots(logs=heads), self._timeout_seconds
                 )
             except NotFoundError:  # A witness of 0.5.0 compares sizes only, so any tree of it may differ.
                 sizes = LogSizes(logs=[LogSize(each.origin, each.size) for each in heads])

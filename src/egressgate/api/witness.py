@@ -106,12 +106,12 @@ class LongerLogs(Message, frozen=True, kw_only=True):
     indexes: list[Count]  # Of the logs that have a larger checkpoint or a later generation at this witness.
 
 
-class LogHead(LogSize, frozen=True, forbid_unknown_fields=True):
+class LogRoot(LogSize, frozen=True, forbid_unknown_fields=True):
     root: bytes
 
 
-class LogHeads(Message, frozen=True, kw_only=True):
-    logs: Annotated[list[LogHead], msgspec.Meta(max_length=MAX_LOG_SIZE_COUNT)]
+class LogRoots(Message, frozen=True, kw_only=True):
+    logs: Annotated[list[LogRoot], msgspec.Meta(max_length=MAX_LOG_SIZE_COUNT)]
 
 
 class DifferingLogs(LongerLogs, frozen=True, kw_only=True):
@@ -138,6 +138,6 @@ READ_KNOWN_CHECKPOINTS_BATCH = Endpoint("/v1/known-checkpoints-batch", LogQueryB
 # Unsigned, for the vendor's operator, which then gets the proof for each from `READ_KNOWN_CHECKPOINTS`.
 FIND_LONGER_LOGS = Endpoint("/v1/longer-logs", LogSizes, LongerLogs)
 # The same by digest. A witness of 0.5.0 lacks it.
-FIND_DIFFERING_LOGS = Endpoint("/v1/differing-logs", LogHeads, DifferingLogs)
+FIND_DIFFERING_LOGS = Endpoint("/v1/differing-logs", LogRoots, DifferingLogs)
 # Unsigned, between witnesses. The reply has every token that the server holds.
 EXCHANGE_FENCING_TOKENS = Endpoint("/v1/fencing-tokens", FencingTokens, FencingTokens)

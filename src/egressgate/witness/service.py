@@ -273,7 +273,7 @@ class WitnessService:
                 task.cancel()
 
     async def _find_differing_logs(
-        self, query: messages.LogHeads, request: Request
+        self, query: messages.LogRoots, request: Request
     ) -> messages.DifferingLogs:
         indexes = (await self._find_longer_logs(query, request)).indexes
         other_indexes = [
@@ -283,12 +283,12 @@ class WitnessService:
         ]
         return messages.DifferingLogs(indexes=indexes, other_indexes=other_indexes)
 
-    def _has_other_tree(self, log: messages.LogHead) -> bool:
+    def _has_other_tree(self, log: messages.LogRoot) -> bool:
         note = self._logs.get_record(log.origin).cosigned if log.origin in self._logs.sites else None
         return note is not None and rules.read_checkpoint(log.origin, note).root != log.root
 
     async def _find_longer_logs(
-        self, query: messages.LogSizes | messages.LogHeads, _request: Request
+        self, query: messages.LogSizes | messages.LogRoots, _request: Request
     ) -> messages.LongerLogs:
         # The site with the least debt pays, so that none can block a query that names others too.
         sites = filter(None, (self._logs.sites.get(log.origin) for log in query.logs))
