@@ -11,3 +11,5 @@
 **Test.** `integration/test_backups.py`: `test_backup_is_complete_only_in_the_states_that_restore_the_group`.
 
 **Cost.** None of its own.
+
+**Review.** An independent reviewer (a model) found the changed `copy_node` fixture and the truncated log's test as strict as before, since that test still excludes every problem but the new, correct one.

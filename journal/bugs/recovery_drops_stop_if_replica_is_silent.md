@@ -14,3 +14,5 @@ Raising `UnavailableError` for the silent member would have been safe too, but `
 `test_no_new_record_exists_until_the_last_replica_is_upgraded` required a stop to wait for a replica of 0.3.0, which has not run beside a current one since 0.5.0. `test_only_a_report_without_the_feature_demands_an_upgrade` replaces it, for a feature that still needs every replica.
 
 **Cost.** None.
+
+**Review.** An independent reviewer (a model) found the replaced test as strict for every supported release, and the simulators' clients stricter, since they excuse one error less and still fail on an undelivered withdrawal.

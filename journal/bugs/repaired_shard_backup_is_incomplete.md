@@ -8,7 +8,7 @@ refused for its quota.
 **Cause.** The backup's replay stopped at a record that the shard skips and refills, and it could not tell a file that the shard never received from
 one that the replica lost.
 
-**Fix.** The running replica names its repaired records, and the leaves from which each member of a majority lacks a file. The replay skips the
+**Fix.** The running replica names its repaired records, and the leaves from which every member lacks a file. The replay skips the
 former. Files of the latter are warnings that name their site. For a stopped replica both are unknown, and stay problems.
 
 **Test.** `integration/test_backups.py`: `test_repaired_record_and_undelivered_file_leave_a_shards_backup_complete`.

@@ -12,3 +12,5 @@ says to change, so it ran as a copy with both.
 **Test.** `integration/test_backups.py`: `test_manuals_backup_of_a_directory_holds_every_lock`.
 
 **Cost.** Scripts that copied the commands need the second lock.
+
+**Review.** An independent reviewer (a model) found the adapted script as strict as the original, since only its constant changed, to the manual's two locks.

@@ -23,3 +23,5 @@ A file with no readable page no longer counts as a failed device, which also end
 **Test.** `tests/simulation/test_unknown_files.py` puts the last copy on each gate and shard replica, in each state: silent, unreadable and replaying. `system/unknown_schedule.py` does that under random faults. At 0.5.0, each of four batches of five seeds logged a needless loss.
 
 **Cost.** A file that no member has costs one more request for each search. A peer of 0.5.0 treats the new answer as silence, and waits.
+
+**Review.** An independent reviewer (a model) found the simulated directory, which now raises for an unreadable page as the real one does, as strict as before.

@@ -1,5 +1,6 @@
 """The commands in docs/backups.md, run as written, and `node backup` on running clusters."""
 
+import dataclasses
 import datetime
 import json
 import os
@@ -18,8 +19,13 @@ import pytest
 import tomli_w
 
 from egressgate.admin.backup import writer
+from egressgate.admin.backup.contents import NodeContents
+from egressgate.admin.backup.node_identity import load_node
+from egressgate.admin.backup.output_files import describe_omission, read_earlier_manifest
 from egressgate.admin.backup.verifier import verify_backup
+from egressgate.admin.roster_changes import RosterEditor
 from egressgate.errors import InputError, VerificationError
+from egressgate.owner import session
 from egressgate.storage.log_file import SLOT_SIZE_BYTES
 from tests.support.cluster import SITE, TODAY, run_cli, wait_until
 
@@ -499,6 +505,10 @@ def test_repaired_record_and_undelivered_file_leave_a_shards_backup_complete(clu
     (problem,) = run_backup(cluster, SHARD, file, expected_exit_code=75, timeout_seconds=1)["problems"]
     assert "lacks the payload file" in problem
 
+    (directory / summary["missing_files"][0]).write_bytes(b"damaged")
+    summary = run_backup(cluster, SHARD, tmp_path / "new.tar", expected_exit_code=75, timeout_seconds=1)
+    assert "missing or damaged" in summary["problems"][0]
+
 
 def test_model_log_recovers_roster_changes_that_its_backups_precede(cluster, tmp_path):
     cluster.run_release(1)
@@ -530,3 +540,58 @@ def test_manuals_backup_of_a_directory_holds_every_lock(idle_cluster, directory_
     directory = idle_cluster.directory / ("vendor" if directory_name == "vendor" else f"sites/{SITE}")
     expected = [f"{directory_name}/{path.relative_to(directory)}" for path in sorted(directory.rglob("lock"))]
     assert re.findall(rf"flock ({directory_name}/\S+)", MANUAL.read_text()) == expected
+
+
+def test_shard_backup_needs_a_file_that_a_silent_replica_may_have(cluster, tmp_path):
+    approve_adapter_plan(cluster)
+    names = cluster.list_members("shard-0")
+    cluster.kill_nodes(names[2])
+    release_adapter(cluster, 1)
+    cluster.kill_nodes(*names[:2], *cluster.list_members(f"{SITE}-gate"))
+    (payload_file,) = list_payload_files(cluster.get_node(SHARD))
+    payload_file.unlink()
+    cluster.start_nodes([SHARD, names[2]])
+
+    summary = run_backup(cluster, SHARD, file := tmp_path / "shard.tar", 75, timeout_seconds=4)
+    assert payload_file.name in summary["problems"][0]
+    cluster.start_nodes([names[1]])
+    assert run_backup(cluster, SHARD, file)["payload_file_count"] == 1
+
+
+def test_incomplete_shard_backup_keeps_what_follows_a_damaged_record(cluster, tmp_path):
+    """The site's later records do not fit after the damage, and the model log's do."""
+    file, node = tmp_path / "shard.tar", cluster.get_node(SHARD)
+    cluster.run_release(3)
+    last_window = TODAY - datetime.timedelta(days=3)
+    cluster.run_as("owner", "policy", "erase", "--from", last_window, "--to", last_window, "--yes")
+    run_backup(cluster, SHARD, tmp_path / "compacted.tar")
+    damage_offset = (node.data_dir / "mirrors.log").stat().st_size + 200
+    approve_adapter_plan(cluster)
+    release_adapter(cluster, 1)
+    cluster.run_as("operator", "model", "merge", "--label", "first")
+    intact = run_backup(cluster, SHARD, intact_file := tmp_path / "intact.tar")
+    cluster.kill_nodes(SHARD)
+    flip_bit(node.data_dir / "mirrors.log", damage_offset)
+
+    summary = run_backup(cluster, SHARD, file, expected_exit_code=75, timeout_seconds=1)
+    assert summary["payload_file_count"] == intact["payload_file_count"]
+    (model_origin,) = (origin for origin in intact["log_sizes"] if SITE not in origin)
+    assert summary["log_sizes"][model_origin] == intact["log_sizes"][model_origin]
+
+    manifest = read_earlier_manifest(
+        Path(summary["file"]), identity := load_node(node.config_file)[1].identity
+    )
+    contents = NodeContents(log_sizes=intact["log_sizes"])
+    digests = read_earlier_manifest(intact_file, identity).digests
+    assert describe_omission(file, manifest, contents, digests) is None
+    assert "lacks the payload file" in describe_omission(file, manifest, contents, {})
+
+
+def test_roster_change_succeeds_at_a_model_log_that_lacks_the_endpoint_for_its_entries(
+    idle_cluster, monkeypatch, caplog
+):
+    monkeypatch.setattr(
+        session, "READ_ROSTER_ENTRIES", dataclasses.replace(session.READ_ROSTER_ENTRIES, path="/v1/absent")
+    )
+    assert RosterEditor(idle_cluster.operator_config).revoke_certificate("operator").index
+    assert "back up the model log" in caplog.text

@@ -24,7 +24,7 @@ class StopVerdict(Message, frozen=True, kw_only=True):
 class ConfirmedCopy(Message, frozen=True, kw_only=True):
     record_index: int  # The replica's own log has the group's confirmed state up to this record.
     repaired_indexes: tuple[int, ...] = ()  # A shard's damaged records, whose content later ones repeat.
-    # By a shard's key and generation: a leaf at or before which each member of a majority lacks a file.
+    # By a shard's key and generation: a leaf at or before which every member lacks a file.
     undelivered_starts: dict[str, dict[int, int]] = msgspec.field(default_factory=dict)
 
 

@@ -2,6 +2,7 @@
 
 import asyncio
 import dataclasses
+import logging
 from collections.abc import Awaitable
 from dataclasses import dataclass
 from typing import TypeVar
@@ -15,6 +16,7 @@ from egressgate.api.vendor import READ_ROSTER_ENTRIES
 from egressgate.errors import (
     AuthorizationError,
     InputError,
+    NotFoundError,
     RefusedError,
     UnavailableError,
     VerificationError,
@@ -33,6 +35,8 @@ from egressgate.owner.signer import Signer
 from egressgate.privacy.plan import Plan, decode_plan
 from egressgate.transport.group_client import GroupClient
 from egressgate.transport.rpc import Endpoint, Message, Reply
+
+logger = logging.getLogger(__name__)
 
 _Result = TypeVar("_Result")
 
@@ -62,7 +66,10 @@ class LogSession:
         acknowledgement = await self.call_endpoint(CHANGE_ROSTER, RosterChange(roster=roster_note))
         verify_acknowledgement(acknowledgement, self.archive, roster_note)
         if self.archive.read_chain().enrolment.is_model_log:
-            store_roster_entries(self.archive, await self.call_endpoint(READ_ROSTER_ENTRIES, Empty()))
+            try:
+                store_roster_entries(self.archive, await self.call_endpoint(READ_ROSTER_ENTRIES, Empty()))
+            except NotFoundError:
+                logger.warning("back up the model log, because its leader of 0.5.0 cannot list this change")
         return acknowledgement
 
 

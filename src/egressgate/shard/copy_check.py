@@ -27,6 +27,8 @@ async def confirm_copy(quorum: Quorum) -> ConfirmedCopy:
     log.require_loaded()
     if incarnation != quorum.get_incarnation():
         raise UnavailableError("this replica has found a damaged record, and is catching up")
+    # A majority that lacks a file proves nothing, because one of its members may have lost that file.
+    has_all_listings = len(listings) == len(quorum.group.peers)
     undelivered_starts = {
         key: {
             generation: max(index, *(each.first_indexes[key][generation] for _, each in listings))
@@ -34,6 +36,7 @@ async def confirm_copy(quorum: Quorum) -> ConfirmedCopy:
             if all(generation in each.first_indexes.get(key, {}) for _, each in listings)
         }
         for key, indexes in store.files.find_first_missing_indexes().items()
+        if has_all_listings
     }
     copy = ConfirmedCopy(
         record_index=log.derived.applied_index,

@@ -37,7 +37,7 @@ class NodeContents(msgspec.Struct, kw_only=True):
     needed_names: set[str] = set()  # Those of them whose loss is not logged, and that the group has received.
     undelivered_sites: dict[str, str] = {}  # The site of each file that the shard has not received.
     erasing_directories: set[str] = set()  # In these, every file that is not in `unerased_digests` is erased.
-    damaged_index: int | None = None  # Of the first damaged record. The other fields end before it.
+    damaged_index: int | None = None  # Of the first damaged record. The other fields omit what depends on it.
     problems: list[str] = []  # Those of the log and the other state files.
 
     def list_missing_files(self, digests: Mapping[str, str]) -> list[str]:
@@ -96,6 +96,7 @@ def read_contents(
         contents = _replay_signed_log(log, SiteLedger if role == "gate" else ModelLedger)
     if log.damaged_index is not None:
         contents.damaged_index = log.damaged_index
+        contents.erasing_directories.clear()  # A record that the replay has omitted may name any file.
         contents.problems.append(f"record {log.damaged_index} of the node's log is damaged")
     journal = files.get(JOURNAL_FILE_NAME)
     if journal and (line_number := send_journal.find_damaged_line(journal.iterate_lines())):

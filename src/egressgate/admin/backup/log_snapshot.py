@@ -48,8 +48,11 @@ class LogSnapshot:
     def read_record(self, index: int) -> bytes:
         return self._log.read_entries(index, index)[0].get_data()
 
-    def iterate_records(self, repaired_indexes: Container[int] = ()) -> Iterator[tuple[int, bytes]]:
-        """Yield each record with its index, committed or not, up to the first unrepaired damage."""
+    def iterate_records(self, repaired_indexes: Container[int] | None = None) -> Iterator[tuple[int, bytes]]:
+        """Yield each record with its index, committed or not, and set `damaged_index`.
+
+        A Raft log ends at its first damage. A shard, which has `repaired_indexes`, skips each damaged record.
+        """
         index, last_index = 1, self.last_index
         while index <= self.last_index:
             try:
@@ -57,18 +60,21 @@ class LogSnapshot:
             except DamagedEntryError as error:
                 if error.index > index:
                     last_index = error.index - 1
-                elif index in repaired_indexes:
-                    index, last_index = index + 1, self.last_index
-                else:
-                    self.damaged_index = index
+                    continue
+                if index not in (repaired_indexes or ()):
+                    self.damaged_index = min(index, self.damaged_index or index)
+                if repaired_indexes is None:
                     return
+                index, last_index = index + 1, self.last_index
                 continue
             for entry in entries:
                 if entry.kind == EntryKind.APPLICATION:
                     yield entry.position.log_index, entry.get_data()
             index, last_index = index + len(entries), self.last_index
 
-    def replay_records(self, state_machine: StateMachine, repaired_indexes: Container[int] = ()) -> None:
+    def replay_records(
+        self, state_machine: StateMachine, repaired_indexes: Container[int] | None = None
+    ) -> None:
         state_machine.load_state(self._database)
         unsaved_bytes = 0
         for index, data in self.iterate_records(repaired_indexes):

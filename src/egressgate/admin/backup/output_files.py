@@ -47,7 +47,14 @@ def describe_omission(
     for origin, earlier_size in earlier.log_sizes.items():
         if (size := contents.log_sizes.get(origin, 0)) < earlier_size:
             return f"it has {size} entries of {origin}, and the manifest of {path} lists {earlier_size}"
-    for name, digest in contents.unerased_digests.items():
+    required_digests = contents.unerased_digests
+    if earlier.damaged_index not in (None, contents.damaged_index):  # Its `log_sizes` omit later entries.
+        required_digests = {
+            name: digest
+            for name, digest in earlier.digests.items()
+            if "/" in name and not contents.is_erased(name)
+        } | required_digests
+    for name, digest in required_digests.items():
         if earlier.digests.get(name) == digest != digests.get(name):
             return f"it lacks the payload file {name}, which {path} has"
     return None

@@ -39,7 +39,7 @@ def build_summary(
 ) -> BackupSummary:
     """`omission` is what the archive lacks of the manifest that `file` already has."""
     problems, missing_files = [], contents.list_missing_files(digests)
-    if needed_names := [name for name in missing_files if name in contents.needed_names]:
+    if needed_names := [name for name in missing_files if name in contents.needed_names or name in digests]:
         problems.append(
             f"{len(needed_names)} of {len(contents.needed_names)} payload files are missing or damaged, "
             f"such as {needed_names[0]}"
