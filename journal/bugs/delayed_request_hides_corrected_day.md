@@ -11,3 +11,5 @@
 **Test.** `test_day_is_compared_with_the_reading_that_the_gate_committed`.
 
 **Cost.** `sent-days-SITE.json` has further optional fields.
+
+**Review.** An independent reviewer (a model) found the checks of `test_partial_days.py` as strict as before: they list every request, and the two new ones have no totals.

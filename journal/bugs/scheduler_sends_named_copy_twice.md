@@ -13,3 +13,5 @@ Holding back for every such name would let the unit `c1 (1)` of an exporter with
 **Test.** `test_holding_back.py`. The checks in `test_discovery.py` and `test_scheduled_inputs.py` require the refusal again.
 
 **Cost.** A new marker field, which 0.5.0 ignores. An exporter that names files after other cells than the unit must pass `--files-from`.
+
+**Review.** An independent reviewer (a model) found both restored checks stricter than before.

@@ -11,3 +11,5 @@
 **Test.** `test_holding_back.py`. The tests of `test_sealing.py` and `test_discovery.py` that required the refusal now require the warning.
 
 **Cost.** The command no longer stops an export that ran twice.
+
+**Review.** An independent reviewer (a model) found the checks of sealing as strict as before: each former refusal must now be a warning, and `release` must still refuse the files.

@@ -11,3 +11,5 @@
 **Test.** `test_holding_back.py`.
 
 **Cost.** None.
+
+**Review.** An independent reviewer (a model) found the moved check as strict as before: it requires the warning inside a day, and the refusal elsewhere.

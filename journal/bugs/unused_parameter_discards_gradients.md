@@ -10,4 +10,6 @@
 
 **Test.** `test_declared_tensor_without_a_gradient_is_zero`. A case of `test_table_schemas.py` now gives its wrong shape as a list, which the writer does not measure.
 
-**Cost.** An agent that omits a declared tensor by mistake sends zeros for it.
+**Cost.** An agent that omits a declared tensor by mistake sends zeros for it, with an [alert](missing_gradients_raise_no_alert.md).
+
+**Review.** An independent reviewer (a model) found that case as strict as before: the list is stored with the same wrong shape, and another test requires the writer's refusal.

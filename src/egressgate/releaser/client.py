@@ -60,8 +60,10 @@ from egressgate.releaser.sending.roster_confirmation import RosterConfirmation
 from egressgate.releaser.sending.totals_sender import TotalsSender
 from egressgate.releaser.sending.verification import verify_reply
 from egressgate.releaser.sources.client_calls import ClientCalls
+from egressgate.releaser.sources.copies import refuse_exported_files
 from egressgate.releaser.sources.files import FileListing, Outcomes, find_outcome_files
 from egressgate.releaser.sources.marker import check_base_version
+from egressgate.releaser.sources.schema_checks import check_table_schemas
 from egressgate.releaser.sources.store import FileEntry
 from egressgate.releaser.totals import compute_totals_in_thread
 from egressgate.transport.config import load_config
@@ -452,6 +454,10 @@ class ReleaseClient:
         released_names = await self.fetch_released_queries(ledger, window, timeout_seconds)
         estimates = estimate_charges(ledger, queries, window, time_seconds, refusals, released_names)
         warnings = list_cadence_warnings(encoded_plan, window, (file.table for file in files))
+        if due_plan is not None and not files.has_only_named_files:
+            warnings += await calls.close_if_cancelled(
+                asyncio.to_thread(self._list_schedule_warnings, files, encoded_plan, due_plan)
+            )
         return DryRunReport(
             site=self.config.site,
             window=window,
@@ -461,6 +467,25 @@ class ReleaseClient:
             warnings=files.warnings + warnings + totals.diagnostics.list_warnings(),
             diagnostics=totals.diagnostics,
         )
+
+    def _list_schedule_warnings(self, files: FileListing, encoded_plan: bytes, due_plan: bytes) -> list[str]:
+        """Return each declaration that is missing, and that only the scheduler requires."""
+        if (schedule := self.config.schedule) is None:
+            return []
+        queries, warnings = decode_plan(due_plan).queries, []
+        for check_declaration in (
+            functools.partial(
+                refuse_exported_files, files, queries, self.config.row_id_column, schedule.equal_rows
+            ),
+            functools.partial(
+                check_table_schemas, files, decode_plan(encoded_plan), queries, is_unattended=True
+            ),
+        ):
+            try:
+                check_declaration()
+            except InputError as error:
+                warnings.append(f"`releaser serve` would hold this day back: {error}")
+        return warnings
 
     async def _fetch_dropped_queries(
         self, encoded_plan: bytes, window: datetime.date, query_names: Collection[str], deadline: float

@@ -27,6 +27,7 @@ class QueryDiagnostics(msgspec.Struct, frozen=True):
     unit_count: int
     clipped_unit_count: int
     is_table_empty: bool = False  # The day has files, but only in other tables than the query's.
+    omitted_tensors: list[str] = []  # They are declared, and no row has them.
 
 
 class Diagnostics(msgspec.Struct, frozen=True):
@@ -83,6 +84,11 @@ class Diagnostics(msgspec.Struct, frozen=True):
                 warnings.append(f"query {name!r} holds only noise: {cause}")
             elif "not_a_number" in query.skipped_rows:
                 warnings.append(f"query {name!r} skipped rows whose value is text that is not a number")
+            if query.omitted_tensors:
+                warnings.append(
+                    f"query {name!r} holds only noise in declared tensors that no row has, such as "
+                    f"{query.omitted_tensors[0]!r}; write their gradients, or None for an unused parameter"
+                )
         return warnings
 
 

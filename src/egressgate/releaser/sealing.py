@@ -83,6 +83,7 @@ def seal_outcomes(
             base_version=base_version,
             excluded_paths=tuple(excluded_paths := sorted(lookup.outcome_entries.keys() - paths)),
             tables=previous.tables,
+            writer_tables=previous.writer_tables,
             has_named_files=has_named_files,
         )
         manifest = build_manifest(lookup.path, dict(zip(entries, digests, strict=True)), manifest)

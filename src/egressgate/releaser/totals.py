@@ -36,7 +36,12 @@ from egressgate.releaser.sources.files import (
     convert_file_errors,
     find_outcome_files,
 )
-from egressgate.releaser.sources.schema_checks import check_table_schemas, list_unknown_tables
+from egressgate.releaser.sources.schema_checks import (
+    check_table_schemas,
+    is_declared_table,
+    list_omitted_tensors,
+    list_unknown_tables,
+)
 from egressgate.releaser.sums.batches import EncodedBatch
 from egressgate.releaser.sums.layout import Layout, compile_layout, compile_unit_layout
 from egressgate.releaser.sums.part_hashing import attach_part_digests, create_part_digests
@@ -143,11 +148,11 @@ def compute_file_totals(
     # Only the caller's selection says which table named files are. The day of the week does not.
     candidates = layout.queries if selected_names and files.has_only_named_files else whole_plan.queries
     files_by_table = split_files_by_table(files, {query.table for query in candidates}, layout.queries)
-    if not files.table_schemas and (ignored_tables := list_unknown_tables(files, whole_plan)):
+    if ignored_tables := list_unknown_tables(files, whole_plan):
         causes.add_anomalies(
             Anomaly(Cause.UNKNOWN_TABLE, f"expected {describe_table(table)}, and found {ignored_tables}")
             for table, table_files in files_by_table.items()
-            if not table_files
+            if not table_files and not is_declared_table(files, table)
         )
     register = (
         None
@@ -192,6 +197,7 @@ def _merge_totals(
         query_diagnostics[query.name] = msgspec.structs.replace(
             totals.diagnostics.queries[query.name],
             is_table_empty=bool(files) and not totals.diagnostics.file_count,
+            omitted_tensors=list_omitted_tensors(files, query),
         )
     tables = [totals.diagnostics for totals in totals_by_table.values()]
     ignored_tables = list_unknown_tables(files, plan)

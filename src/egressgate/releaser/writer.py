@@ -30,7 +30,12 @@ from egressgate.releaser.parts.table_input import (
     open_rows,
     refuse_empty_iterator,
 )
-from egressgate.releaser.parts.table_schemas import convert_table_schemas, refuse_unreadable_columns
+from egressgate.releaser.parts.table_schemas import (
+    DeclaredTables,
+    convert_table_schemas,
+    get_table_key,
+    refuse_unreadable_columns,
+)
 from egressgate.releaser.sources.declared_tables import encode_declaration
 from egressgate.releaser.sources.locations import check_location, has_url_component, is_url, resolve_location
 from egressgate.releaser.sources.marker import (
@@ -61,7 +66,7 @@ class OutcomeWriter:
 
     `tables` declares every named table that the agent writes, as {TABLE: {COLUMN: {NAME: tensor or shape}}},
     with only the columns that have tensors. The releaser then holds back a day that contradicts its plan.
-    In a named table, a declared tensor that is None or absent in a cell is zero.
+    The TABLE None is the main table. In a named table, a declared tensor that is None or absent is zero.
     """
 
     def __init__(
@@ -69,7 +74,7 @@ class OutcomeWriter:
         directory: str | os.PathLike[str],
         window: datetime.date,
         *,
-        tables: Mapping[str, Mapping[str, Mapping[str, Any]]] | None = None,
+        tables: DeclaredTables | None = None,
     ) -> None:
         self._tables: TableSchemas = UNSET if tables is None else convert_table_schemas(tables)
         self._is_declaration_stored = False
@@ -165,11 +170,11 @@ class OutcomeWriter:
 
     def _get_schema(self, table_name: str | None) -> TableSchema:
         """Raise InputError if the agent has declared its tables, and `table_name` is not one of them."""
-        if table_name is None or self._tables is UNSET:
+        if self._tables is UNSET:
             return {}
-        if (schema := self._tables.get(normalize_table_name(table_name))) is None:
+        if (key := get_table_key(table_name)) not in self._tables and table_name is not None:
             raise InputError(f"table_name {table_name!r} is not in tables, which has {sorted(self._tables)}")
-        return schema
+        return self._tables.get(key, {})
 
     def _has_part(self, name: str | None, suffix: str) -> bool:
         """A part that exists in a standard format keeps that format, so that one step replaces it."""

@@ -7,9 +7,11 @@ from typing import Any
 
 import pyarrow as pa
 import pytest
+from msgspec.structs import replace
 
 from egressgate.errors import ConflictError, InputError
 from egressgate.privacy.plan import Query, parse_plan_toml
+from egressgate.releaser.config import ScheduleConfig
 from egressgate.releaser.sealing import seal_outcomes
 from egressgate.releaser.totals import compute_totals
 from egressgate.releaser.writer import OutcomeWriter
@@ -191,3 +193,29 @@ def test_weekly_query_counts_as_another_table_on_a_weekday(tmp_path: Path, metho
     path = write_table(tmp_path / "a.csv", MAIN_COLUMNS)
     plan_toml = PLAN_TOML.replace(b'name = "tasks",', b'name = "tasks", table = "other", cadence = "week",')
     run_scenario(scenario, plan_toml=plan_toml, log_format=3)
+
+
+@pytest.mark.usefixtures("inline_threads")
+def test_dry_run_shows_the_declarations_that_the_scheduler_requires(tmp_path: Path) -> None:
+    async def list_warnings(site: ClientSite, schedule: ScheduleConfig | None) -> list[str]:
+        client = site.create_client()
+        client.config = replace(client.config, schedule=schedule)
+        return (await client.dry_run(writer.directory, START_DATE)).warnings
+
+    async def scenario(site: ClientSite) -> None:
+        assert await list_warnings(site, None) == []
+        export_warning, tensor_warning = await list_warnings(site, ScheduleConfig(directory=tmp_path))
+        assert "would hold this day back" in export_warning and "set equal_rows" in export_warning
+        assert "would hold this day back" in tensor_warning and "nothing declares" in tensor_warning
+        schedule = ScheduleConfig(directory=tmp_path, equal_rows="never")
+        assert await list_warnings(site, schedule) == [tensor_warning]
+        (writer.directory / "_SUCCESS").unlink()
+        OutcomeWriter(tmp_path, START_DATE, tables={"gradients": {"x": {"a": [2]}}}).mark_complete()
+        assert await list_warnings(site, schedule) == []
+
+    writer = OutcomeWriter(tmp_path, START_DATE)
+    write_table(writer.directory / "a.csv", MAIN_COLUMNS)
+    writer.write_table(GRADIENT_COLUMNS, table_name="gradients")
+    writer.mark_complete()
+    tensor_query = b'kind = "vector_sum", column = "x", tensors = { a = [2] }, table'
+    run_scenario(scenario, plan_toml=PLAN_TOML.replace(b'kind = "count", table', tensor_query), log_format=3)

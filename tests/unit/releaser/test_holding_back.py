@@ -9,7 +9,9 @@ from typing import Any
 
 import numpy as np
 import pyarrow as pa
+import pyarrow.parquet as pq
 import pytest
+from msgspec.structs import replace
 
 from egressgate.errors import InputError
 from egressgate.privacy.payload import decode_values
@@ -253,3 +255,155 @@ def test_empty_parts_of_a_named_table_are_no_copies(day: Path, is_arrow: bool) -
             )
         assert len(seal_outcomes(day).warnings) == warning_count
         (day / "_SUCCESS").unlink()
+
+
+TWO_TABLE_PLAN = build_plan(*TENSOR_PLAN.queries, Query(name="r", kind="count", table="r", clip_norm=1))
+
+
+@pytest.mark.parametrize("tables", [None, {"r": {}}])
+@pytest.mark.parametrize(("gradient_count", "review_count"), [(0, 1), (1, 0), (1, 1)])
+def test_writer_without_rows_holds_no_day_back(
+    day: Path, complete_day: CompleteDay, gradient_count: int, review_count: int, tables: Any
+) -> None:
+    if gradient_count:
+        write_gradients(day, "g", "x", [TENSORS], tables={"g": {"x": SHAPES}})
+    if review_count:
+        write_gradients(day, "r", "x", [1], tables=tables)
+    complete_day(day)
+    assert read_scheduled_day(TWO_TABLE_PLAN, day)[0] == [gradient_count] * 83
+
+
+@pytest.mark.parametrize("review_count", [0, 1])
+def test_writer_that_completes_the_day_must_name_every_table(day: Path, review_count: int) -> None:
+    if review_count:
+        write_gradients(day, "r", "x", [1], tables={"r": {}})
+    OutcomeWriter(day.parent, WINDOW, tables={"g": {"x": SHAPES}}).mark_complete()
+    with pytest.raises(InputError, match=r"declares only \['g'\]; .* remove _SUCCESS"):
+        read_scheduled_day(TWO_TABLE_PLAN, day)
+    (day / "_SUCCESS").unlink()
+    OutcomeWriter(day.parent, WINDOW, tables={"g": {"x": SHAPES}, "r": {}}).mark_complete()
+    assert read_scheduled_day(TWO_TABLE_PLAN, day)[0] == [0] * 83
+
+
+MAIN_TENSOR_PLAN = build_plan(replace(TENSOR_PLAN.queries[0], table=None))
+RENAMED_TENSORS = {f"{name}.default": tensor for name, tensor in TENSORS.items()}
+
+
+@pytest.mark.parametrize(
+    ("tensors", "is_declared", "message"),
+    [
+        (TENSORS, True, None),
+        (RENAMED_TENSORS, True, "tensor 'a' is absent"),
+        (RENAMED_TENSORS, False, "nothing declares the tensors .* of the main table"),
+    ],
+)
+def test_tensors_in_the_main_table_need_a_declaration(
+    day: Path, complete_day: CompleteDay, tensors: dict[str, Any], is_declared: bool, message: str | None
+) -> None:
+    writer = OutcomeWriter(day.parent, WINDOW, tables={None: {"x": tensors}} if is_declared else None)
+    writer.write_rows([{"unit": "u", "x": tensors}])
+    complete_day(day)
+    if message is None:
+        assert read_scheduled_day(MAIN_TENSOR_PLAN, day) == ([1] * 83, [])
+    else:
+        with pytest.raises(InputError, match=message):
+            read_scheduled_day(MAIN_TENSOR_PLAN, day)
+
+
+def test_struct_in_the_main_table_is_a_declaration(day: Path) -> None:
+    writer = OutcomeWriter(day.parent, WINDOW)
+    writer.write_table(pa.table({"unit": ["u"], "x": [FLAT_TENSORS]}))
+    assert read_scheduled_day(MAIN_TENSOR_PLAN, day) == ([1] * 83, [])
+    writer.write_table(pa.table({"unit": ["u"], "x": [{"a.default": [1.0]}]}))
+    with pytest.raises(InputError, match="tensor 'a' is absent"):
+        read_scheduled_day(MAIN_TENSOR_PLAN, day)
+
+
+@pytest.mark.parametrize("row_count", [0, 1])
+@pytest.mark.parametrize("table_name", [None, "g"])
+@pytest.mark.parametrize("file_format", ["parquet", "arrow", "arrows", "egtable"])
+def test_fixed_size_of_a_flat_list_is_compared_with_the_plan(
+    day: Path, file_format: str, table_name: str | None, row_count: int
+) -> None:
+    def write_vectors(size: int) -> None:
+        table = pa.table({"unit": ["u"], "x": pa.array([[1] * size], pa.list_(pa.float32(), size))})
+        table, path = table[:row_count], directory / f"a.{file_format}"
+        if file_format == "egtable":
+            OutcomeWriter(day.parent, WINDOW).write_table(table, "a", table_name=table_name)
+        elif file_format == "parquet":
+            pq.write_table(table, path)
+        else:
+            with (pa.ipc.new_file if file_format == "arrow" else pa.ipc.new_stream)(
+                path, table.schema
+            ) as sink:
+                sink.write_table(table)
+
+    (directory := day / ("_tables/g" if table_name else "")).mkdir(parents=True, exist_ok=True)
+    plan = TENSOR_PLAN if table_name else MAIN_TENSOR_PLAN
+    write_vectors(83)
+    assert read_scheduled_day(plan, day)[0] == [row_count] * 83
+    write_vectors(84)
+    with pytest.raises(InputError, match=r"column 'x' has 84 values, but .* have 83"):
+        read_scheduled_day(plan, day)
+
+
+@pytest.mark.parametrize(
+    ("parts", "omitted_name"),
+    [
+        ([[{"a": TENSORS["a"]}] * 2, [], [{"a": TENSORS["a"]}]], "b"),
+        ([[dict.fromkeys(SHAPES)]], "a"),
+        ([pa.array([{"b": FLAT_TENSORS["b"]}])], "a"),
+        ([[{"a": TENSORS["a"]}], [{"b": TENSORS["b"]}]], None),
+        ([[dict.fromkeys(SHAPES), {"a": TENSORS["a"], "b": None}]], None),
+        ([[{"a": TENSORS["a"]}], [np.ones(83)]], None),
+    ],
+)
+def test_declared_tensor_that_no_row_has_raises_an_alert(
+    day: Path, parts: list[Any], omitted_name: str | None
+) -> None:
+    writer = OutcomeWriter(day.parent, WINDOW, tables={"g": {"x": SHAPES}})
+    for cells in parts:
+        writer.write_table({"unit": range(len(cells)), "x": cells}, table_name="g")
+    writer.mark_complete()
+    warnings = read_scheduled_day(TENSOR_PLAN, day)[1]
+    assert [f"no row has, such as {omitted_name!r}" in each for each in warnings] == [True] * bool(
+        omitted_name
+    )
+
+
+def is_held_back(plan: Plan, day: Path, **options: Any) -> bool:
+    try:
+        read_scheduled_day(plan, day, **options)
+    except InputError:
+        return True
+    return False
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="open bug: only the plan's columns are read")
+def test_repetition_in_other_files_holds_back_a_day_of_distinct_rows(day: Path) -> None:
+    for name, units in (("first", range(200)), ("retry-0", range(90)), ("retry-1", range(90, 200))):
+        write_table(day / f"{name}.csv", {"unit": units})
+    seal_outcomes(day)
+    assert is_held_back(COUNT_PLAN, day, has_distinct_rows=True)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="open bug: only `tensors` need a declaration")
+def test_misspelled_table_of_an_undeclared_count_holds_back_the_day(day: Path) -> None:
+    write_gradients(day, "review", "x", [1])
+    seal_outcomes(day)
+    assert is_held_back(build_plan(Query(name="q", kind="count", table="reviews", clip_norm=1)), day)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="open bug: only cells have the length")
+def test_variable_list_of_the_wrong_length_holds_back_the_day(day: Path) -> None:
+    write_table(day / "a.parquet", {"unit": ["u"], "x": [[1.0] * 84]})
+    seal_outcomes(day)
+    assert is_held_back(MAIN_TENSOR_PLAN, day)
+
+
+@pytest.mark.xfail(strict=True, raises=InputError, reason="open bug: it looks like a staging directory")
+@pytest.mark.parametrize("unit", ["_x", "x.tmp"])
+def test_unit_with_a_hidden_or_temporary_name_does_not_stop_sealing(day: Path, unit: str) -> None:
+    export_units(day, "{unit}/a.jsonl", ["c1", unit])
+    seal_outcomes(day)
+    assert read_scheduled_day(COUNT_PLAN, day)[0] == [2]

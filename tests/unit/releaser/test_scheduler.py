@@ -379,7 +379,7 @@ def test_exported_day_is_held_back_until_the_site_rules_out_repeated_rows(
     columns = {"contract_id": ["a"], "id": [1], "update": [[1.0, 0, 0, 0]]}
     days = [
         ["a.egrows", "_tables/unread/a.csv"],
-        ["import.parquet"],
+        ["import.parquet", "b.egrows"],
         ["a.csv"],
         ["import.parquet", "retry/import.parquet"],
     ]

@@ -140,7 +140,7 @@ def test_day_from_two_paths_has_the_reference_totals_or_is_refused(tmp_path: Pat
     generator = random.Random(seed)
     case = generate_case(generator, table_name := generator.choice((None, "gradients")))
     query = case.plan.queries[-1]
-    tables = {table_name: {query.column: query.tensors}} if table_name and query.tensors else None
+    tables = {table_name: {query.column: query.tensors}} if query.tensors else None
     writer = OutcomeWriter(tmp_path, WINDOW, tables=tables)
     path_names = generator.choices(list_paths(case), k=2)
     has_struct_in_csv = case.unit_kind == "struct" and path_names.count("csv") == 1

@@ -42,8 +42,8 @@ def add_writer_records(store: Store, directory: str, manifest: Marker, entries: 
         if get_replacement_flag_path(directory, name) in entries_by_path:
             data = build_restored_part(name, download_part(store, entries_by_path[f"{directory}/{name}"]))
             restored_digests[name] = hashlib.sha256(data).hexdigest()
-    tables = merge_declarations([manifest.tables, *read_declarations(store, entries).values()])
-    return replace(manifest, restored_digests=restored_digests, tables=tables)
+    tables = merge_declarations([manifest.writer_tables, *read_declarations(store, entries).values()])
+    return replace(manifest, restored_digests=restored_digests, writer_tables=tables)
 
 
 def build_marker(

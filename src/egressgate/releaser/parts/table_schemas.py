@@ -8,18 +8,29 @@ from typing import Any
 import msgspec
 
 from egressgate.errors import InputError
-from egressgate.releaser.sources.marker import TableSchema
+from egressgate.releaser.sources.marker import MAIN_TABLE_KEY, TableSchema
 from egressgate.releaser.sources.table_paths import normalize_table_name
 
 _MAX_DIMENSION_COUNT = 8
 
+# The key is a table's name, or None. Mapping is invariant in its key, so `str | None` would reject `str`.
+DeclaredTables = Mapping[Any, Mapping[str, Mapping[str, Any]]]
 
-def convert_table_schemas(tables: Mapping[str, Mapping[str, Mapping[str, Any]]]) -> dict[str, TableSchema]:
+
+def get_table_key(table_name: str | None) -> str:
+    return MAIN_TABLE_KEY if table_name is None else normalize_table_name(table_name)
+
+
+def _get_shape(value: Any) -> tuple[int, ...]:
+    return tuple(getattr(value, "shape", value))
+
+
+def convert_table_schemas(tables: DeclaredTables) -> dict[str, TableSchema]:
     """Replace each tensor of OutcomeWriter's `tables` with its shape."""
     try:
         schemas = {
-            normalize_table_name(table): {
-                column: {name: tuple(getattr(value, "shape", value)) for name, value in tensors.items()}
+            get_table_key(table): {
+                column: {name: _get_shape(value) for name, value in tensors.items()}
                 for column, tensors in columns.items()
             }
             for table, columns in tables.items()

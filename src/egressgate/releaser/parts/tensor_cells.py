@@ -71,7 +71,10 @@ def _encode_cell(column: str, cell: Any, shapes: Mapping[str, tuple[int, ...]]) 
                 tensors[name] = TensorValues(
                     np.zeros(shapes[name], _STORED_TYPES[dtype]), dtype, shapes[name]
                 )
-        return encode_tensors(column, tensors, _concatenate_tensors)
+        # One None is deliberate. Without any tensor, the agent has probably reset its gradients.
+        has_tensor = any(value is not None for value in cell.values())
+        omitted_names = shapes.keys() - cell.keys() if has_tensor else shapes
+        return encode_tensors(column, tensors, _concatenate_tensors, omitted_names)
     return encode_tensors(column, convert_tensor(cell), _concatenate_tensors)
 
 

@@ -11,6 +11,7 @@ from typing import BinaryIO, NamedTuple
 
 import pyarrow as pa
 
+from egressgate.privacy.plan import MAX_QUERY_VALUE_COUNT
 from egressgate.releaser.parts.arrow_types import LIST_TYPES, TEXT_TYPES, has_tensor_type, is_number_type
 from egressgate.releaser.parts.part_format import TABLE_PART_MAGIC
 from egressgate.releaser.parts.table_encoding import encode_table_frames
@@ -73,8 +74,8 @@ def _extract_vector_columns(table: pa.Table, schema: TableSchema, writer: CellWr
     for index, field in enumerate(table.schema):
         if not _has_vectors(field.type):
             continue
-        if isinstance(field.type, pa.StructType | pa.MapType):
-            writer.add_layout(_describe_column_type(field))
+        if layout := describe_column_type(field):
+            writer.add_layout(layout)
         shapes = schema.get(field.name)
         inline_rows = [
             None if writer.write_cell(row_index, encode_arrow_cell(field.name, cell, shapes)) else row_index
@@ -87,8 +88,8 @@ def _extract_vector_columns(table: pa.Table, schema: TableSchema, writer: CellWr
     return table
 
 
-def _describe_column_type(field: pa.Field) -> CellLayout:
-    """The column part loses the type, which the releaser compares with its plan unless `tables` has it."""
+def describe_column_type(field: pa.Field) -> CellLayout | None:
+    """Return what the type states about tensors. A column part loses it, and the releaser compares it."""
 
     def get_shape(data_type: pa.DataType) -> tuple[int, ...] | int:
         if isinstance(data_type, pa.FixedShapeTensorType):
@@ -98,9 +99,13 @@ def _describe_column_type(field: pa.Field) -> CellLayout:
         is_fixed = isinstance(data_type, pa.FixedSizeListType) and is_number_type(data_type.value_type)
         return data_type.list_size if is_fixed else 0
 
-    is_map = isinstance(field.type, pa.MapType)
-    shapes = None if is_map else tuple((member.name, get_shape(member.type)) for member in field.type)
-    return CellLayout(field.name, "float64", 0, shapes, is_schema=True)
+    if isinstance(field.type, pa.StructType):
+        shapes = tuple((member.name, get_shape(member.type)) for member in field.type)
+        return CellLayout(field.name, "float64", 0, shapes, is_schema=True)
+    size = shape if isinstance(shape := get_shape(field.type), int) else math.prod(shape)
+    if 0 < size <= MAX_QUERY_VALUE_COUNT or isinstance(field.type, pa.MapType):
+        return CellLayout(field.name, "float64", size, None, is_schema=True)
+    return None
 
 
 def _clear_cells(column: pa.ChunkedArray, inline_rows: list[int | None]) -> pa.Array:
@@ -129,7 +134,9 @@ def encode_arrow_cell(
             tensor = tensor._replace(shape=(tensor.value_count,))  # As in any Arrow file, it is a vector.
         return encode_tensors(column, tensor, _concatenate_tensors)
     tensors: dict[object, _ArrowTensor | None] = {}
+    omitted_names = set(shapes or ())
     for name, member in _list_members(cell):
+        omitted_names.discard(name)
         if member.is_valid:  # A struct has a null member for each name that only other rows have.
             tensors[name] = None if name in tensors else _convert_member(member)
     for name, shape in shapes.items() if shapes and tensors else ():
@@ -137,7 +144,7 @@ def encode_arrow_cell(
             size = math.prod(shape)  # The narrowest type widens no other tensor.
             zeros = pa.Array.from_buffers(pa.float16(), size, [None, pa.py_buffer(bytes(2 * size))])
             tensors[name] = _ArrowTensor(zeros, shape)
-    return encode_tensors(column, tensors, _concatenate_tensors)
+    return encode_tensors(column, tensors, _concatenate_tensors, omitted_names)
 
 
 def _convert_member(member: pa.Scalar) -> _ArrowTensor | None:

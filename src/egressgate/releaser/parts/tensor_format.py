@@ -46,7 +46,9 @@ class CellLayout(msgspec.Struct, frozen=True, omit_defaults=True):
     """`tensors` has the sorted names with their shapes, and is None for a flat vector.
 
     A tensor from a flat Arrow list has only its number of values in place of a shape.
-    With `is_schema`, no cell has the layout, which describes an Arrow struct, or without `tensors` a map.
+    With `is_schema`, no cell has the layout. It describes an Arrow struct, or without `tensors` a list of the
+    fixed size `value_count`, or if that is 0, a map. Nor has any cell a layout with `omitted_tensors`, which
+    are the declared tensors that every cell of the column lacked.
     """
 
     column: str
@@ -54,6 +56,7 @@ class CellLayout(msgspec.Struct, frozen=True, omit_defaults=True):
     value_count: Annotated[int, msgspec.Meta(ge=0, le=MAX_QUERY_VALUE_COUNT)]
     tensors: tuple[tuple[str, tuple[int, ...] | int], ...] | None
     is_schema: bool = False
+    omitted_tensors: tuple[str, ...] = ()
 
     @property
     def size_bytes(self) -> int:
@@ -72,6 +75,7 @@ class EncodedCell(NamedTuple):
     layout: CellLayout
     data: memoryview
     is_inline: bool  # It also stays in the column part.
+    omitted_tensors: frozenset[str] = frozenset()
 
 
 class Tensor(Protocol):
@@ -89,6 +93,7 @@ def encode_tensors(
     column: object,
     cell: AnyTensor | Mapping[object, AnyTensor | None] | None,
     concatenate_tensors: Callable[[list[AnyTensor]], tuple[CellType, memoryview]],
+    omitted_tensors: Iterable[str] = (),
 ) -> EncodedCell | None:
     """Encode a vector, or tensors by name, in which None stands for any other value.
 
@@ -112,7 +117,9 @@ def encode_tensors(
     names = sorted(tensors)
     dtype, data = concatenate_tensors([tensors[name] for name in names])
     shapes = None if is_flat else tuple((name, tensors[name].shape) for name in names)
-    return EncodedCell(CellLayout(str(column), dtype, value_count, shapes), data, is_inline)
+    return EncodedCell(
+        CellLayout(str(column), dtype, value_count, shapes), data, is_inline, frozenset(omitted_tensors)
+    )
 
 
 def _is_valid_name(name: object) -> bool:
@@ -132,6 +139,7 @@ class CellWriter:
         self._file, self._executor = file, executor
         self.records = bytearray()
         self.layout_indexes: dict[CellLayout, int] = {}
+        self.omitted_tensors: dict[str, frozenset[str]] = {}  # By column, in every cell so far.
 
     def add_layout(self, layout: CellLayout) -> int:
         return self.layout_indexes.setdefault(layout, len(self.layout_indexes))
@@ -140,7 +148,8 @@ class CellWriter:
         """Return whether the column part must leave the cell out. The caller may then change its data."""
         if cell is None:
             return False
-        layout, data, is_inline = cell
+        layout, data, is_inline, names = cell
+        self.omitted_tensors[layout.column] = names & self.omitted_tensors.get(layout.column, names)
         self._file.write(bytes(-self._file.tell() % CELL_ALIGNMENT_BYTES))
         offset = self._file.tell()
         is_concurrent = data.nbytes >= _MIN_CONCURRENT_SIZE_BYTES
@@ -163,6 +172,9 @@ def write_tensor_part(
         column_offset = file.tell()
         column_part.seek(0)
         shutil.copyfileobj(column_part, file)
+    for column, names in cells.omitted_tensors.items():
+        if names:
+            cells.add_layout(CellLayout(column, "float64", 0, (), omitted_tensors=tuple(sorted(names))))
     offsets = _OFFSETS.pack(column_offset, file.tell(), file.tell() + len(cells.records))
     data = b"".join((cells.records, msgspec.json.encode(list(cells.layout_indexes)), offsets))
     file.write(data + _CHECKSUM.pack(zlib.crc32(data)))

@@ -442,8 +442,9 @@ class Scheduler:
         listing_seconds = asyncio.get_running_loop().time() - start_seconds
         register_entries = await asyncio.to_thread(list_register_entries, self._read_options.unit_register)
         due_plan = encode_due_plan(encoded_plan, window) or encoded_plan
-        if not (self._config.equal_rows or self._read_options.row_id_column):
-            refuse_exported_files(files, {query.table for query in decode_plan(due_plan).queries})
+        refuse_exported_files(
+            files, decode_plan(due_plan).queries, self._read_options.row_id_column, self._config.equal_rows
+        )
         totals = await compute_totals_in_thread(
             due_plan, files, options=self._read_options, approved_plan=encoded_plan
         )

@@ -55,6 +55,7 @@ class FileListing(list[OutcomeFile]):
         self.entries: list[FileEntry] = []  # Everything that was found, read or ignored.
         self.base_versions: dict[str, int | None] = {}  # By the path of each marker that covers a file.
         self.table_schemas: dict[str, dict[str, TableSchema]] = {}  # By the path of each declaration.
+        self.producer_tables: dict[str, set[str]] = {}  # By the path of each marker that names all tables.
         self.checksums: list[Checksum] = []
         self.warnings: list[str] = []  # About the arguments.
         self.unlisted_file_count = 0  # Ignored, because their manifest does not know them.
@@ -185,6 +186,7 @@ def build_listing(lookups: list[Lookup], checker: ManifestChecker) -> FileListin
     )
     listing.base_versions, listing.checksums = checker.base_versions, checker.checksums
     listing.table_schemas, listing.declared_paths = checker.table_schemas, checker.declared_paths
+    listing.producer_tables = checker.producer_tables
     for lookup in lookups:
         listing.table_schemas |= read_declarations(lookup.store, lookup.list_named_entries())
     listing.unlisted_file_count = len(checker.unlisted_entries)

@@ -10,6 +10,7 @@ from egressgate.errors import InputError
 from egressgate.releaser.parts.part_format import is_writer_part
 from egressgate.releaser.sources.checksums import Checksum, check_size
 from egressgate.releaser.sources.concurrency import map_requests
+from egressgate.releaser.sources.declared_tables import merge_declarations
 from egressgate.releaser.sources.file_names import is_ignored_path
 from egressgate.releaser.sources.marker import (
     MARKER_FILE_NAME,
@@ -35,6 +36,7 @@ class ManifestChecker:
         self._allow_partial = allow_partial
         self.base_versions: dict[str, int | None] = {}  # By the path of each marker.
         self.table_schemas: dict[str, dict[str, TableSchema]] = {}  # By the path of each marker with any.
+        self.producer_tables: dict[str, set[str]] = {}  # Likewise, of each that names all tables.
         self.checksums: list[Checksum] = []
         self.listed_entries: dict[FileEntry, str] = {}  # With the directory of the first marker to list each.
         self.sealed_entries: set[FileEntry] = set()
@@ -76,8 +78,10 @@ class ManifestChecker:
     def _apply_marker(self, scope: DirectoryScope, marker: Marker) -> None:
         source, listed_paths = scope.sidecars[MARKER_FILE_NAME], marker.list_paths()
         self.base_versions[source.path] = marker.base_version
+        if isinstance(tables := merge_declarations([marker.tables, marker.writer_tables]), dict):
+            self.table_schemas[source.path] = tables
         if isinstance(marker.tables, dict):
-            self.table_schemas[source.path] = marker.tables
+            self.producer_tables[source.path] = set(marker.tables)
         if marker.parts is not None:
             self._exclude_files(scope, marker, scope.files.keys() - listed_paths)
             for listed_entry in scope.files.values():

@@ -20,6 +20,7 @@ _HEAD_SIZE_BYTES, _HEAD_PREFIX = 2**20, b'{"egressgate_continued"'
 
 TableSchema = dict[str, dict[str, tuple[int, ...]]]  # Shapes, by column and then by tensor name.
 TableSchemas = dict[str, TableSchema] | msgspec.UnsetType  # By table name.
+MAIN_TABLE_KEY = ""  # In place of a table name.
 
 
 class Marker(msgspec.Struct, frozen=True):
@@ -39,6 +40,8 @@ class Marker(msgspec.Struct, frozen=True):
     excluded_paths: tuple[str, ...] | None = msgspec.field(default=None, name="egressgate_excluded")
     # Every named table that the producer writes, whether or not this day has rows in it.
     tables: TableSchemas = msgspec.field(default=msgspec.UNSET, name="egressgate_tables")
+    # What writers stored with their parts. A writer without rows stored nothing, so a table may be absent.
+    writer_tables: TableSchemas = msgspec.field(default=msgspec.UNSET, name="egressgate_writer_tables")
     # The producer named each file, so the name of a copy, which may come from a cell, holds no day back.
     has_named_files: bool = msgspec.field(default=False, name="egressgate_named_files")
 

@@ -2,14 +2,22 @@
 
 import math
 from collections.abc import Collection, Mapping
+from contextlib import suppress
 from functools import partial
+
+import pyarrow as pa
+import pyarrow.parquet as pq
 
 from egressgate.errors import InputError
 from egressgate.privacy.plan import Plan, Query, normalize_label
 from egressgate.releaser.parts.part_format import HEADER, is_tensor_part
-from egressgate.releaser.parts.tensor_format import read_tensor_index
+from egressgate.releaser.parts.tensor_columns import describe_column_type
+from egressgate.releaser.parts.tensor_format import CellLayout, read_tensor_index
 from egressgate.releaser.sources.concurrency import map_requests
+from egressgate.releaser.sources.day_tables import describe_table
 from egressgate.releaser.sources.files import FileListing, OutcomeFile
+from egressgate.releaser.sources.marker import MAIN_TABLE_KEY
+from egressgate.releaser.sources.range_file import RangeFile
 from egressgate.releaser.sources.store import convert_file_errors
 
 _REMEDY = "correct the plan, or write the day again in an empty directory"
@@ -17,6 +25,11 @@ _REMEDY = "correct the plan, or write the day again in an empty directory"
 
 def list_unknown_tables(files: FileListing, plan: Plan) -> list[str]:
     return sorted({file.table for file in files if file.table} - {query.table for query in plan.queries})
+
+
+def is_declared_table(files: FileListing, table: str | None) -> bool:
+    """Every declaration implies the main table."""
+    return any(table is None or table in schemas for schemas in files.table_schemas.values())
 
 
 def check_table_schemas(
@@ -27,23 +40,49 @@ def check_table_schemas(
     An unattended pass cannot refuse a day for its cells, so there a query's `tensors` must be declared.
     """
     for query in queries:
-        if query.table is None:
-            continue
+        if query.table is not None:
+            _check_table_name(files, plan, query)
         if not _compare_declarations(files, plan, query) and query.tensors and is_unattended:
             _check_undeclared_table(files, plan, query)
 
 
+def list_omitted_tensors(files: FileListing, query: Query) -> list[str]:
+    """Return the tensors of `query` that writers declared, and that no cell of the day has."""
+    names: set[str] | None = None
+    for file in files if query.tensors and query.table and files.table_schemas else ():
+        if file.table != query.table:
+            continue
+        if file.format not in ("egrows", "egtable"):
+            return []
+        if layouts := [each for each in _read_layouts(file, query) if not each.is_schema]:
+            part_names = {name for layout in layouts for name in layout.omitted_tensors}
+            if not (names := part_names if names is None else names & part_names):
+                break
+    return sorted(names or ())
+
+
+def _check_table_name(files: FileListing, plan: Plan, query: Query) -> None:
+    """A writer without rows stores no declaration, so only a marker's own `tables` must name every table."""
+    tables_by_path = dict(files.producer_tables)
+    if not is_declared_table(files, query.table) and all(file.table != query.table for file in files):
+        known_tables = {MAIN_TABLE_KEY, *(each.table for each in plan.queries)}
+        for path, schemas in files.table_schemas.items():
+            if schemas.keys() - known_tables:  # The name may be misspelled.
+                tables_by_path.setdefault(path, set(schemas))
+    for path, tables in tables_by_path.items():
+        if query.table not in tables:
+            raise InputError(
+                f"{path}: query {query.name!r} reads the table {query.table!r}, but the producer declares "
+                f"only {sorted(tables - {MAIN_TABLE_KEY})}; if the name is right, add it to `tables`, remove "
+                f"_SUCCESS and call mark_complete, and otherwise {_REMEDY}"
+            )
+
+
 def _compare_declarations(files: FileListing, plan: Plan, query: Query) -> bool:
     """Return whether the column of `query` is declared."""
-    tables = {table for schemas in files.table_schemas.values() for table in schemas}
-    if files.table_schemas and query.table not in tables:
-        raise InputError(
-            f"{min(files.table_schemas)}: query {query.name!r} reads the table {query.table!r}, but the "
-            f"producer declares only {sorted(tables)}; {_REMEDY}"
-        )
     paths_by_column = {}
     for path, schemas in files.table_schemas.items():
-        for column, shapes in schemas.get(query.table or "", {}).items():
+        for column, shapes in schemas.get(query.table or MAIN_TABLE_KEY, {}).items():
             paths_by_column[normalize_label(column)] = path
             if normalize_label(column) == _get_column(query) and (
                 differences := shapes.items() ^ (query.tensors or {}).items()
@@ -63,7 +102,8 @@ def _compare_declarations(files: FileListing, plan: Plan, query: Query) -> bool:
 def _check_undeclared_table(files: FileListing, plan: Plan, query: Query) -> None:
     """The schema of each Parquet or Arrow file serves as the declaration."""
     table_files = [file for file in files if file.table == query.table]
-    if not table_files and not files.table_schemas and (tables := list_unknown_tables(files, plan)):
+    may_be_misspelled = query.table and not table_files and not is_declared_table(files, query.table)
+    if may_be_misspelled and (tables := list_unknown_tables(files, plan)):
         raise _build_declaration_error(f"the day has only tables that no query reads, {tables}", query)
     is_local = all(file.is_local for file in table_files)
     map_requests(partial(_check_file_schema, query), table_files, is_local)
@@ -72,23 +112,46 @@ def _check_undeclared_table(files: FileListing, plan: Plan, query: Query) -> Non
 def _check_file_schema(query: Query, file: OutcomeFile) -> None:
     if file.format not in ("parquet", "arrow", "egtable"):
         raise _build_declaration_error(f"{file.path}: the file has no schema", query)
-    if file.format != "egtable":  # The readers accept only a flat list there, which has no names.
-        return
-    with convert_file_errors(file.path):
-        read_range = partial(file.store.read_file, file.entry)
-        if not is_tensor_part(read_range(0, HEADER.size)):
-            return
-        layouts = read_tensor_index(read_range, file.size_bytes).layouts
-    for layout in layouts:
-        if not layout.is_schema or normalize_label(layout.column) != _get_column(query):
+    for layout in _read_layouts(file, query):
+        if not layout.is_schema:
             continue
-        if layout.tensors is None:
+        if layout.tensors is not None:
+            # A struct may have further members that are null. A list without a fixed size has the length 0.
+            shapes = dict(layout.tensors)
+            for name, shape in (query.tensors or {}).items():
+                if shapes.get(name) not in (shape, math.prod(shape), 0):
+                    raise _build_shape_error(file.path, query, layout.column, name, shapes)
+        elif not layout.value_count:
             raise _build_declaration_error(f"{file.path}: the type of a map has no tensor names", query)
-        # A struct may have further members that are null. A list without a fixed size has the length 0.
-        shapes = dict(layout.tensors)
-        for name, shape in (query.tensors or {}).items():
-            if shapes.get(name) not in (shape, math.prod(shape), 0):
-                raise _build_shape_error(file.path, query, layout.column, name, shapes)
+        elif layout.value_count != query.size:
+            raise InputError(
+                f"{file.path}: the type of column {layout.column!r} has {layout.value_count:,} values, but "
+                f"the tensors of query {query.name!r} have {query.size:,}; {_REMEDY}"
+            )
+
+
+def _read_layouts(file: OutcomeFile, query: Query) -> list[CellLayout]:
+    """Return those of the column of `query`, from the index of a tensor part, or else from the schema."""
+    read_range = partial(file.store.read_file, file.entry)
+    with convert_file_errors(file.path):
+        head = read_range(0, HEADER.size) if file.size_bytes else b""
+        if file.format in ("egrows", "egtable") and is_tensor_part(head):
+            layouts = read_tensor_index(read_range, file.size_bytes).layouts
+        else:
+            source = pa.PythonFile(RangeFile(file.size_bytes, read_range), "r")
+            layouts = list(filter(None, map(describe_column_type, _read_fields(file, source, bytes(head)))))
+    return [layout for layout in layouts if normalize_label(layout.column) == _get_column(query)]
+
+
+def _read_fields(file: OutcomeFile, source: pa.NativeFile, head: bytes) -> list[pa.Field]:
+    with suppress(pa.ArrowException, ValueError):  # The readers accept more files, and report the others.
+        if file.format == "parquet":
+            return list(pq.read_schema(source))
+        if head.startswith(b"ARROW1"):
+            return list(pa.ipc.open_file(source).schema)
+        source.seek(0 if file.format == "arrow" else HEADER.size)
+        return list(pa.ipc.open_stream(source).schema)
+    return []
 
 
 def _get_column(query: Query) -> str:
@@ -98,8 +161,8 @@ def _get_column(query: Query) -> str:
 def _build_declaration_error(cause: str, query: Query) -> InputError:
     return InputError(
         f"{cause}, and nothing declares the tensors of query {query.name!r}; add the column {query.column!r} "
-        f"of the table {query.table!r} to OutcomeWriter's `tables`, or to egressgate_tables in the marker, "
-        "and check and send this day with `egressgate release`"
+        f"of {describe_table(query.table)} to OutcomeWriter's `tables`, or to egressgate_tables in the "
+        "marker, and check and send this day with `egressgate release`"
     )
 
 
