@@ -19,7 +19,16 @@ A model-log replica that has a later version also has the link, so pulls need no
 ## At a shard
 
 A removal becomes two more [erasure facts](erasure.md): the first declined index of each generation, and `erases_all`. Replication, stripping, compaction and statements needed no new path.
-A lower index wins, so a shard that loses all its disks also declines the refill of a removed site's earlier payloads.
+A lower index wins, so no shard may derive one from its mirror alone: after a restore, a refill or a move, that precedes merged releases.
+A second annotation therefore has the lowest position that a shard may decline. It follows all that any shard held and any version had read, and without it nothing is declined.
+
+| Option | Against |
+| --- | --- |
+| A time | It depends on the operator's clock and on the site's |
+| The position, always in a later link than the removal | It halves the number of removals |
+| The position in the same link, and a higher one later if a merge overlapped (chosen) | It needs every shard's reply. Without one, the removal is logged first, and a repeat adds the position |
+
+The position is masked with another digest of the origin, because the size of a log could identify its site. Readers of 0.5.0 ignore the annotation.
 
 A shard has three sources: the command, each later merge, and `revocations.json`. The file alone would have relied on a manual copy.
 

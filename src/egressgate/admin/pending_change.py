@@ -19,6 +19,7 @@ class ChangeRequest(msgspec.Struct, frozen=True):
     is_prepare_only: bool = False
     is_resume: bool = False
     creates_keys: bool = True  # Otherwise `description` states the whole result, so a repeat is idempotent.
+    continues_pending: bool = True  # False if `description` omits an argument that affects the roster.
 
 
 class PendingChange(msgspec.Struct, frozen=True, kw_only=True):
@@ -45,7 +46,7 @@ def select_change(
     request: ChangeRequest, pending: PendingChange | None, chain: RosterChain
 ) -> PendingChange | None:
     """Return `pending` if `request` continues it, or None if `request` makes a new change."""
-    if pending is not None and pending.description == request.description:
+    if request.continues_pending and pending is not None and pending.description == request.description:
         is_free = pending.has_free_epoch(chain)
         if request.is_resume:
             is_continued = is_free or pending.roster in chain.rosters

@@ -305,9 +305,10 @@ class RosterEditor:
         return pending.description if pending else None
 
     def _change_once(self, description: str, prepare: _Prepare) -> RosterResult:
-        """Make a change that leaves no pending file, because a later call builds the same roster."""
+        """Make a change that no later call continues, because its arguments may give another roster."""
         try:
-            return self._change_roster(ChangeRequest(description, creates_keys=False), prepare)
+            request = ChangeRequest(description, creates_keys=False, continues_pending=False)
+            return self._change_roster(request, prepare)
         finally:
             if (pending := self._read_pending_change()) is not None and pending.description == description:
                 self.cancel_change()

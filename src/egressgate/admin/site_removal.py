@@ -1,6 +1,7 @@
 """Removes a site from the vendor's fleet, and optionally its payloads from every shard."""
 
 import asyncio
+import contextlib
 import functools
 from collections.abc import Callable
 from pathlib import Path
@@ -8,6 +9,7 @@ from pathlib import Path
 import msgspec
 
 from egressgate.admin.roster_changes import RosterEditor
+from egressgate.aggregator.mirror_heads import fetch_site_logs
 from egressgate.aggregator.registry import REBUILD_ADVICE
 from egressgate.aggregator.removed_sites import send_removals
 from egressgate.aggregator.session import Session, run_operation
@@ -18,12 +20,21 @@ from egressgate.api.site_removal import (
     RemovalStatus,
     RemovalStatusRequest,
 )
-from egressgate.errors import NotFoundError, RefusedError, UnavailableError, UpgradeNeededError
-from egressgate.ledger.chain import MAX_FORMAT_2_LINK_COUNT, RosterChain
+from egressgate.errors import (
+    EgressGateError,
+    NotFoundError,
+    RefusedError,
+    UnavailableError,
+    UpgradeNeededError,
+)
+from egressgate.ledger.chain import MAX_FORMAT_2_LINK_COUNT, RosterChain, verify_chain
 from egressgate.ledger.roster import Mirror
 from egressgate.ledger.site_removal import SiteRemoval, find_removal
 from egressgate.provision.vendor import load_vendor_record
+from egressgate.tlog.checkpoint import parse_checkpoint
+from egressgate.tlog.note import parse_note
 from egressgate.transport.group_client import ShardClient
+from egressgate.transport.timing import CALL_TIMEOUT_SECONDS
 
 MAX_REMOVAL_EPOCH = MAX_FORMAT_2_LINK_COUNT - 128  # The later links are reserved for changes of keys.
 _POLL_INTERVAL_SECONDS = 0.1
@@ -51,10 +62,31 @@ def remove_site(
     origin, removal, is_logged = run_operation(config_file, prepare, timeout_seconds)
     if not is_logged:
         confirm_removal(removal)
-    # 1. Log it. From here on it binds merges and pulls, and after a crash the next merge does step 2.
     editor = RosterEditor(config_file, timeout_seconds)
-    editor.add_annotations([removal.encode_annotation(origin)], f"remove-site {site}")
-    # 2. Every shard stores it, because any may be a former one.
+
+    def add_start(removal: SiteRemoval, timeout_seconds: float) -> SiteRemoval:
+        return run_operation(
+            config_file, functools.partial(_add_declined_start, origin, removal), timeout_seconds
+        )
+
+    def log_removal(removal: SiteRemoval) -> SiteRemoval:
+        """Return the logged removal, which includes that of an earlier, interrupted command."""
+        _require_free_epoch(editor.get_chain(), origin, removal)
+        editor.add_annotations(removal.encode_annotations(origin), f"remove-site {site}")
+        return removal.merge_removal(find_removal(editor.read_archived_chain(), origin))
+
+    # 1. Log it. From here on it binds merges and pulls, and after a crash the next merge does step 3.
+    with contextlib.suppress(UnavailableError):  # A silent shard must not delay that.
+        removal = add_start(removal, min(timeout_seconds, CALL_TIMEOUT_SECONDS))
+    removal = log_removal(removal)
+    # 2. A merge may have used further releases since the start was read, but none can from now on.
+    try:
+        final_removal = add_start(removal, timeout_seconds)
+    except UnavailableError as error:
+        raise _build_unfinished_error([str(error)]) from error
+    if final_removal != removal:
+        removal = log_removal(final_removal)
+    # 3. Every shard stores it, because any may be a former one.
     enforce = functools.partial(_enforce_removal, editor.read_archived_chain(), origin, removal)
     log_formats = run_operation(config_file, enforce, timeout_seconds)
     return RemovalResult(
@@ -83,12 +115,46 @@ async def _prepare_removal(
     chain = await session.model_log_client.fetch_chain()
     logged = find_removal(chain, origin)
     removal = SiteRemoval(version_count, erases_payloads).merge_removal(logged)
-    if removal != logged and len(chain.notes) > MAX_REMOVAL_EPOCH:
+    _require_free_epoch(chain, origin, removal)
+    return origin, removal, removal == logged
+
+
+def _require_free_epoch(chain: RosterChain, origin: str, removal: SiteRemoval) -> None:
+    if removal != find_removal(chain, origin) and len(chain.notes) > MAX_REMOVAL_EPOCH:
         raise RefusedError(
             f"the model log has {len(chain.notes)} of its {MAX_FORMAT_2_LINK_COUNT} rosters, and the rest "
             "are reserved for changes of keys; pass --exclude-site to each merge"
         )
-    return origin, removal, removal == logged
+
+
+async def _add_declined_start(origin: str, removal: SiteRemoval, session: Session) -> SiteRemoval:
+    """Return `removal` with a start after each release that a shard holds or that a version has read."""
+    if removal.erases_payloads:
+        return removal
+    client, starts = session.model_log_client, [(0, 0)]
+    if removal.find_declined_start(origin) is None:  # The mirror of a log before format 3 keeps growing.
+        mirrors = session.config.shards if session.config else ()
+        starts += await asyncio.gather(*(_fetch_mirror_end(session, each, origin) for each in mirrors))
+    for version in (await client.fetch_history()).versions[-1:]:
+        usages = (each for each in (await client.fetch_usage(version)).sites if each.origin == origin)
+        starts += [(len(each.ranges) - 1, each.ranges[-1].end) for each in usages if each.ranges]
+    return removal.raise_declined_start(origin, max(starts))
+
+
+async def _fetch_mirror_end(session: Session, mirror: Mirror, origin: str) -> tuple[int, int]:
+    """Return the generation and index that follow the last payload which the shard has accepted."""
+    try:
+        reply = await fetch_site_logs(
+            ShardClient(session.http, mirror.urls), [origin], session.timeout_seconds
+        )
+    except EgressGateError as error:
+        raise UnavailableError(f"{mirror.shard} has not reported which payloads it holds: {error}") from error
+    ends = [(0, 0)]
+    for log in reply.logs:
+        size = parse_checkpoint(parse_note(log.checkpoint).text).size
+        index = size if log.declined_start is None else log.declined_start
+        ends.append((verify_chain(log.roster_notes).roster.generation, index))
+    return max(ends)
 
 
 async def _enforce_removal(
@@ -116,8 +182,11 @@ async def _enforce_removal(
         except UnavailableError as error:
             failures.append(f"{mirror.shard} has not confirmed it: {error}")
     if failures:
-        raise UnavailableError(
-            f"the removal is logged, and binds merges and pulls, but {'; '.join(failures)}. "
-            "Repeat the command"
-        )
+        raise _build_unfinished_error(failures)
     return log_formats
+
+
+def _build_unfinished_error(failures: list[str]) -> UnavailableError:
+    return UnavailableError(
+        f"the removal is logged, and binds merges and pulls, but {'; '.join(failures)}. Repeat the command"
+    )

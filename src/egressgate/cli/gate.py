@@ -152,6 +152,8 @@ def _describe_recovery(recovery: Recovery) -> str:
         lines.append(f"Those sources differ in: {names.replace('_', ' ')}.")
     if names := ", ".join(successor.unacknowledged_commands or ()):
         lines.append(f"The gate never acknowledged the last {names}. Repeat any change that is missing.")
+    if {"erase", "set-retention"}.intersection(successor.unacknowledged_commands or ()):
+        lines.append("No payload is deleted for a command that no log shows.")
     if successor.forfeited_until is not None:
         lines.append(f"Forfeited: all remaining budget until {successor.forfeited_until:%Y-%m-%d %H:%M} UTC.")
     if successor.closed_through is None:

@@ -20,6 +20,7 @@ from egressgate.ledger.period import convert_to_date
 from egressgate.ledger.plan_text import YEARLY_PERIOD_COUNTS, explain_plan
 from egressgate.ledger.site_ledger import SiteLedger
 from egressgate.owner.archive import CommandCopy
+from egressgate.owner.unproven_deletions import list_unproven_deletions
 from egressgate.privacy.plan import decode_plan
 
 _SETTING_NAMES = ("budget", "lifetime_cap", "plan", "retention_days")  # A later command replaces these.
@@ -32,7 +33,6 @@ class SourcePolicy:
 
     position: tuple[int, int]  # Its generation, and its number of commands.
     log_time: int = 0
-    is_logged: bool = True  # False for an archived command whose outcome is unknown.
     budget: SetBudget | None = None  # The pending one, if there is one.
     lifetime_cap: SetLifetimeCap | None = None
     plan: bytes | None = None
@@ -70,9 +70,7 @@ def combine_policies(policies: Sequence[SourcePolicy]) -> SourcePolicy:
 
 def drop_replaced_retention(policies: Sequence[SourcePolicy]) -> list[SourcePolicy]:
     """Remove each retention period that precedes the newest logged one. `policies` share one history."""
-    position = max(
-        (each.position for each in policies if each.is_logged and each.retention_days), default=(0, 0)
-    )
+    position = max((each.position for each in policies if each.retention_days), default=(0, 0))
     return [
         dataclasses.replace(each, retention_days=None) if each.position < position else each
         for each in policies
@@ -114,26 +112,41 @@ def read_branch_policy(branch: BranchState) -> SourcePolicy:
 
 
 def iterate_archived_policies(
-    generations: Sequence[Sequence[CommandCopy]], gate_position: tuple[int, int]
+    generations: Sequence[Sequence[CommandCopy]], gate_position: tuple[int, int], log_time: int
 ) -> Iterator[SourcePolicy]:
     """Yield the archive's newest state: every withdrawal, and each value that a setting can have.
 
     A command without an acknowledgement, of itself or of a later one, may or may not have been logged.
-    So its value counts, and so does the value before it.
+    So its value counts, and so does the value before it. One that deletes payloads needs a proof instead.
+    `log_time` is the latest time that a log has reached.
     """
     replaced_names: set[str] = set()
     for generation, copies in reversed(list(enumerate(generations))):
         is_logged, seen_names = False, set[str]()
+        unproven_notes = {each.note for each in list_unproven_deletions(copies)}
         for copy in reversed(copies):
             is_logged = is_logged or copy.acknowledgement is not None
-            policies = [_read_copy_policy(generation, each, gate_position) for each in copy.list_candidates()]
+            policies = [
+                _read_unproven_policy(generation, each, log_time)
+                if each.note in unproven_notes
+                else _read_copy_policy(generation, each, gate_position)
+                for each in copy.list_candidates()
+            ]
             changes: dict[str, Any] = dict.fromkeys(replaced_names)
-            changes["is_logged"] = is_logged and not copy.alternatives
             yield from (dataclasses.replace(each, **changes) for each in policies)
             names = set.intersection(*(each.list_settings() for each in policies))
             seen_names |= names
             replaced_names |= names if is_logged else set()
         replaced_names |= seen_names  # A successor starts with every setting of its predecessor.
+
+
+def _read_unproven_policy(generation: int, copy: CommandCopy, log_time: int) -> SourcePolicy:
+    """An `erase` only withdraws, until it expires. A log that has the command is a source of its own."""
+    policy = SourcePolicy(position=(generation, copy.command.sequence + 1), log_time=copy.log_time)
+    if (erasure := copy.find_withdrawal()) is None or log_time >= (copy.command.expires_at or 0):
+        return policy
+    withdrawal = Withdraw(first_window=erasure.first_window, last_window=erasure.last_window)
+    return dataclasses.replace(policy, withdrawals=frozenset([withdrawal]))
 
 
 def _read_copy_policy(generation: int, copy: CommandCopy, gate_position: tuple[int, int]) -> SourcePolicy:

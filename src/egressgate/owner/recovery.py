@@ -14,7 +14,7 @@ from egressgate.api.successor import GET_PREDECESSOR
 from egressgate.errors import ConflictError, NotFoundError, RefusedError, UnavailableError, UpgradeNeededError
 from egressgate.ledger.abandoned_branches import find_fork_epoch
 from egressgate.ledger.chain import RosterChain, RosterNotes, verify_chain
-from egressgate.ledger.commands import SUCCESSOR_START_SEQUENCE
+from egressgate.ledger.commands import SUCCESSOR_START_SEQUENCE, StartSuccessor
 from egressgate.ledger.roster import Roster, TreeHead
 from egressgate.owner.acknowledgement import verify_acknowledgement
 from egressgate.owner.bootstrap import sign_bootstrap
@@ -312,6 +312,8 @@ async def _report_successor(session: LogSession, started: Successor | None) -> S
     reply = await fetch_policy(session)
     roster = reply.ledger.chain.roster
     copies = session.archive.list_commands(roster.generation, SUCCESSOR_START_SEQUENCE)
+    # An archive from before the successor lacks its start, and may have an abandoned command instead.
+    copies = [copy for copy in copies if isinstance(copy.command.action, StartSuccessor)]
     is_new = reply.ledger.forfeit and reply.ledger.is_paused and not reply.ledger.lifetime_rho
     if started is None and not (is_new and copies and copies[0].acknowledgement is None):
         return None

@@ -24,6 +24,7 @@ from egressgate.owner.policy_sources import (
     read_branch_policy,
     split_pending_budget,
 )
+from egressgate.owner.unproven_deletions import list_unproven_deletions
 
 
 class SuccessorDraft(NamedTuple):
@@ -34,9 +35,9 @@ class SuccessorDraft(NamedTuple):
     def list_unacknowledged_types(self) -> tuple[str, ...]:
         """Omit a bootstrap's commands, which have no `log_time` and are not acknowledged one by one."""
         copies = itertools.takewhile(lambda copy: not copy.acknowledgement, reversed(self.lost_copies))
-        return tuple(
-            sorted({str(copy.command.action.__struct_config__.tag) for copy in copies if copy.log_time})
-        )
+        candidates = [each for copy in copies for each in copy.list_candidates() if each.log_time]
+        candidates += list_unproven_deletions(self.lost_copies)
+        return tuple(sorted({str(each.command.action.__struct_config__.tag) for each in candidates}))
 
 
 def draft_successor(
@@ -67,7 +68,7 @@ def draft_successor(
     gate_position = policies[0].position
     if diverged_sequence is not None:
         gate_position = gate_position[0], diverged_sequence
-    policies += iterate_archived_policies(generations, gate_position)
+    policies += iterate_archived_policies(generations, gate_position, max(each.log_time for each in policies))
     policy = combine_policies(drop_replaced_retention(policies) if has_one_history else policies)
     if policy.budget is None:
         raise RefusedError(

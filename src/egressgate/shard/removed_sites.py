@@ -63,7 +63,7 @@ async def enforce_removal(replica: ShardReplica, key: str) -> None:
     if not facts.erases_all:
         ledgers = (await replica.confirm_state(key)).get_site_ledgers()
         if ledgers and ledgers[max(ledgers)].supports_feature(LogFeature.ERASURE):
-            facts = ErasureFacts(declined_starts=tuple((each, ledgers[each].size) for each in ledgers))
+            facts = _build_declining_facts(removal, key, {each: ledgers[each].size for each in ledgers})
     if (record := replica.store_erasure_facts(key, facts)) is not None:
         await replica.confirm_state(ERASURE_KEY_PREFIX + key, record)
 
@@ -71,6 +71,15 @@ async def enforce_removal(replica: ShardReplica, key: str) -> None:
 def decline_payloads(replica: ShardReplica, ledger: SiteLedger, start: int) -> None:
     """Precede the leaves from `start` that lead to `ledger`, which may begin a generation or format 3."""
     key = ledger.chain.enrolment.origin
-    if ledger.supports_feature(LogFeature.ERASURE) and find_site_removal(replica, key):
-        facts = ErasureFacts(declined_starts=((ledger.chain.roster.generation, start),))
+    if ledger.supports_feature(LogFeature.ERASURE) and (removal := find_site_removal(replica, key)):
+        facts = _build_declining_facts(removal, key, {ledger.chain.roster.generation: start})
         replica.store_erasure_facts(key, facts)
+
+
+def _build_declining_facts(removal: SiteRemoval, key: str, sizes: dict[int, int]) -> ErasureFacts:
+    """Decline what follows both `sizes`, by generation, and the logged start, which a refill precedes."""
+    if (start := removal.find_declined_start(key)) is None:
+        return ErasureFacts()
+    return ErasureFacts(
+        declined_starts=tuple(max(each, start) for each in sizes.items() if each[0] >= start[0])
+    )

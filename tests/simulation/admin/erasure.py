@@ -50,9 +50,22 @@ def set_retention(simulation: Simulation, days: str) -> None:
 def remove_site(simulation: Simulation, *options: str) -> None:
     simulation.oracle.has_removal_command = True
     simulation.oracle.has_erasing_removal |= bool(options)
+    fact = simulation.oracle.add_fact("removal", _list_majority_digests(simulation))
     if simulation.run_as("operator", "vendor", "remove-site", SITE_NAME, "--yes", *options).exit_code == 0:
+        if fact.restored_holders.isdisjoint(SHARDS):
+            simulation.oracle.kept_digests |= fact.value
         simulation.counts["removals"] += 1
         simulation.counts["removals with --erase"] += bool(options)
+
+
+def _list_majority_digests(simulation: Simulation) -> set[str]:
+    """Return the digests of the payloads that a majority of some shard holds."""
+    return {
+        digest
+        for digest, payload in simulation.oracle.payloads.items()
+        for shard in SHARDS
+        if sum(_has_bytes(host, payload) for host in simulation.cluster.list_hosts(shard)) > 1
+    }
 
 
 def check_removal(simulation: Simulation) -> None:
@@ -119,9 +132,9 @@ def check_erasures(simulation: Simulation) -> None:
 
     # 3. Nothing else was removed.
     for row in report["releases"]:
-        is_permitted = (
-            row["vendor_copy"] != "erased" or oracle.has_removal_command or oracle.may_erase(row["window"])
-        )
+        is_declinable = oracle.has_removal_command and row["payload_sha256"] not in oracle.kept_digests
+        may_erase = is_declinable or oracle.has_erasing_removal or oracle.may_erase(row["window"])
+        is_permitted = row["vendor_copy"] != "erased" or may_erase
         require(is_permitted, "erased-without-command", f"{row}")
         if row["vendor_copy"] == "stored" and not oracle.may_erase(row["window"]):
             payload = oracle.payloads[row["payload_sha256"]]

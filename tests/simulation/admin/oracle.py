@@ -62,6 +62,7 @@ class Oracle(FactTable):
         self.has_removal_command = False  # `vendor remove-site` began.
         self.has_erasing_removal = False  # It had `--erase`, so a refilled gate lacks the payloads.
         self._declinable_digests: set[str] = set()  # Of the payloads that were sent after it began.
+        self.kept_digests: set[str] = set()  # Of the payloads that a shard held when a removal began.
         self._was_gate_restored = False
         self.ended_windows: dict[Fact, datetime.date] = {}  # The last that each retention ended at once.
         self.destroyed_digests: set[str] = set()  # Of the files that at some time no source had.

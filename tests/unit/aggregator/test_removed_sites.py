@@ -31,7 +31,8 @@ from tests.unit.shard.test_quota import restart_shard
 
 async def remove_first_site(vendor, *, erases_payloads=False):
     origin, client = vendor.enrolments[0].origin, vendor.session.model_log_client
-    vendor.model_keys.append_roster(auditor_keys=(SiteRemoval(0, erases_payloads).encode_annotation(origin),))
+    removal = SiteRemoval(0, erases_payloads).raise_declined_start(origin, (0, vendor.sites[0].ledger.size))
+    vendor.model_keys.append_roster(auditor_keys=removal.encode_annotations(origin))
     await client.call_leader(CHANGE_ROSTER, RosterChange(roster=vendor.model_keys.ledger.roster_notes[-1]))
     vendor.model_keys.append_handover()
     session = configure_shards(vendor.session, *vendor.mirrors)
