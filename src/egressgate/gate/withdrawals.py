@@ -21,6 +21,7 @@ from egressgate.ledger.site_ledger import SiteLedger
 from egressgate.ledger.statement import parse_statement
 from egressgate.privacy.plan import decode_plan
 from egressgate.signedlog.draft import Draft
+from egressgate.tlog.checkpoint import Checkpoint
 from egressgate.tlog.note import parse_note
 
 
@@ -30,6 +31,7 @@ class WithdrawalIndex:
     def __init__(self, log: GateLog) -> None:
         self._log = log
         self._generation = 0
+        self._checkpoint: Checkpoint | None = None  # It covers every cached command.
         self._next_sequence = 0
         self._withdrawals: dict[int, Withdraw] = {}  # By entry index, each ending by its command's date.
         self._plans = PlanHistory(log)
@@ -65,9 +67,13 @@ class WithdrawalIndex:
     def read_withdrawals(self, now_seconds: int) -> Mapping[int, Withdraw]:
         """Return every committed withdrawal by its entry's index."""
         store = self._log.store
-        if self._generation != store.generation:
+        # A successor, or a recovery that discards unwitnessed entries, replaces cached commands.
+        is_replaced = self._checkpoint is None or not store.has_prefix(self._checkpoint)
+        if is_replaced:
             self._generation, self._next_sequence, self._withdrawals = store.generation, 0, {}
             self._plans = PlanHistory(self._log)
+        if is_replaced or self._next_sequence < store.state.next_sequence:
+            self._checkpoint = store.state.build_checkpoint()
         while self._next_sequence < store.state.next_sequence:
             index = find_command_index(self._log, self._next_sequence)
             entry = self._read_entry(index)
