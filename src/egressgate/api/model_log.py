@@ -14,6 +14,8 @@ from egressgate.ledger.payload_file import PayloadFile
 from egressgate.lineage.site_lineage import LineageItem
 from egressgate.transport.rpc import Endpoint
 
+PENDING_VERSION_HEADER = "egressgate-pending-version"  # The client accepts `ModelHead.may_omit_version`.
+
 
 class ModelHeadRequest(Message, frozen=True, kw_only=True):
     origin: str  # Of the model log. Its random suffix is the capability to read the checkpoint.
@@ -23,9 +25,12 @@ class ModelHeadRequest(Message, frozen=True, kw_only=True):
     is_linearizable: bool = False
 
 
-class ModelHead(Message, frozen=True, kw_only=True):
+class ModelHead(Message, frozen=True, kw_only=True, omit_defaults=True):
     checkpoint: bytes  # The newest witnessed checkpoint.
     roster_notes: RosterNotes  # The model log's chain; empty if the checkpoint's size is `known_size`.
+    # A version after `checkpoint` is committed, or may be on the mirror alone. Set only in a linearizable
+    # reply to a request with `PENDING_VERSION_HEADER`.
+    may_omit_version: bool = False
 
 
 class LineageRequest(ChainRequest, frozen=True, kw_only=True):
@@ -57,7 +62,9 @@ class Model(Message, frozen=True, kw_only=True):
 
 
 # Unsigned, because the caller verifies the contents.
-READ_MODEL_HEAD = Endpoint("/v1/model-head", ModelHeadRequest, ModelHead)
+READ_MODEL_HEAD = Endpoint(
+    "/v1/model-head", ModelHeadRequest, ModelHead, headers=((PENDING_VERSION_HEADER, "1"),)
+)
 # Any verified replica. One that lacks the entry answers UnavailableError, so the client tries another.
 READ_LINEAGE = Endpoint("/v1/lineage", LineageRequest, LineagePage, MAX_ROSTER_CHAIN_BYTES)
 DESCRIBE_MODEL = Endpoint("/v1/model-file", ModelRequest, ModelDescription, MAX_ROSTER_CHAIN_BYTES)

@@ -394,7 +394,9 @@ class Auditor:
         # The whole fleet shares the model log's witnesses, so a periodic check accepts recent
         # cosignatures. An explicit audit must cover everything before its start, and asks them itself.
         time_seconds = reports.find_median_time() if reports and is_periodic else None
-        model_check = asyncio.create_task(self._model.cross_check(timeout_seconds, time_seconds))
+        model_check = asyncio.create_task(
+            self._model.cross_check(timeout_seconds, time_seconds, awaits_version=True)
+        )
         try:
             findings = await self._site.read_mirror(timeout_seconds)
             if findings.state == "ok":
@@ -434,7 +436,7 @@ class Auditor:
         is_compared = find_merged_position(self._records.model) <= known_position
         return Coverage(
             is_site_log_current=self._site.is_confirmed and is_compared,
-            is_model_log_current=self._model.is_confirmed,
+            is_model_log_current=self._model.is_confirmed and not self._model.may_omit_version,
             unread_entry_count=self._site.unread_entry_count + self._model.unread_entry_count,
         )
 

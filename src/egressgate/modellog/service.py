@@ -248,7 +248,9 @@ class ModelLogService:
         version = self._find_version(request.version)
         return vendor.VersionDescription(payload=await self._versions.describe_version(version))
 
-    async def _read_head(self, request: model_log.ModelHeadRequest, _: Request) -> model_log.ModelHead:
+    async def _read_head(
+        self, request: model_log.ModelHeadRequest, http_request: Request
+    ) -> model_log.ModelHead:
         if request.origin != self._first_chain.anchor.origin:
             raise NotFoundError("this service holds no model log with that origin")
         if request.is_linearizable:
@@ -258,7 +260,16 @@ class ModelLogService:
         return model_log.ModelHead(
             checkpoint=self.log.fresh_cosignatures.get_note(checkpoint.note),
             roster_notes=self.log.store.state.roster_notes[:link_count],
+            may_omit_version=request.is_linearizable
+            and model_log.PENDING_VERSION_HEADER in http_request.headers
+            and self._may_omit_version(checkpoint),
         )
+
+    def _may_omit_version(self, checkpoint: StoreCheckpoint) -> bool:
+        """On the leader. The mirror of a restored log can hold a version that no witness has seen."""
+        versions = self.log.store.state.versions
+        is_unwitnessed = bool(versions) and versions[-1].index >= checkpoint.size
+        return is_unwitnessed or bool(self.log.halt_reason or self.log.mirror_delay_reason)
 
     async def _read_lineage(
         self, request: model_log.LineageRequest, signer: VerifierKey

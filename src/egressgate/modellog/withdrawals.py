@@ -36,6 +36,7 @@ from egressgate.tlog.merkle import hash_leaf, verify_inclusion
 from egressgate.tlog.note import parse_note
 from egressgate.transport.fair_share import FairShare
 from egressgate.transport.interfaces import Request
+from egressgate.transport.timing import CALL_TIMEOUT_SECONDS
 
 # Until every replica has it, a later leader may not check versions against the positions.
 WITHDRAWAL_FEATURE = "withdrawal-positions"
@@ -87,8 +88,12 @@ class WithdrawalRegistry:
         await log.features.require_feature(WITHDRAWAL_FEATURE)
 
         # 3. Every earlier version is witnessed, so an audit that starts after the reply shows it.
-        if log.halt_reason is not None:
-            raise UnavailableError(log.halt_reason)
+        #    After a restore, only the mirror can show that the log has every version.
+        await log.wait_as_leader(
+            lambda: bool(log.halt_reason) or not log.mirror_delay_reason, CALL_TIMEOUT_SECONDS
+        )
+        if reason := log.halt_reason or log.mirror_delay_reason:
+            raise UnavailableError(reason)
         if versions := log.store.state.versions:
             await log.acknowledge_leaf(versions[-1].index)
         return Empty()

@@ -58,10 +58,9 @@ class MirrorCheck:
                 roster_notes, note_bytes = _PROOF_DECODER.decode(self._proof)
                 checkpoint = parse_checkpoint(parse_note(note_bytes).text)
                 publisher.keep_report(Report(MIRROR_SOURCE, verify_chain(roster_notes), checkpoint))
-            # Whether the mirror was a prefix after the last election that can have lost entries. The model
-            # log reads its mirror before every version instead.
+            # Whether the mirror was a prefix after the last election that can have lost entries.
             self.is_checked = self._is_check_committed = (
-                replica.store.state.chain.enrolment.is_model_log
+                replica.store.state.chain.enrolment.mirror is None
                 or not replica.node.has_weak_election_since(_follows_check)
             )
         except CorruptStateError as error:

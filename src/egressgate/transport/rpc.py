@@ -38,6 +38,7 @@ class Endpoint(Generic[Message, Reply]):
     request_type: type[Message]
     reply_type: type[Reply]
     max_request_bytes: int = DEFAULT_MAX_REQUEST_BYTES
+    headers: tuple[tuple[str, str], ...] = ()  # Of each request. A server that does not know one ignores it.
 
 
 def is_chunk_path(path: str) -> bool:
@@ -71,7 +72,8 @@ class Call(Generic[Reply]):
     ) -> None:
         body = msgspec.msgpack.encode(message)
         check_request_size(len(body), endpoint.max_request_bytes)
-        self.request = Request("POST", endpoint.path, body, {"content-type": MSGPACK_CONTENT_TYPE})
+        headers = dict((("content-type", MSGPACK_CONTENT_TYPE), *endpoint.headers))
+        self.request = Request("POST", endpoint.path, body, headers)
         self._reply_type = endpoint.reply_type
         self._credentials = credentials
         self._digest = b""

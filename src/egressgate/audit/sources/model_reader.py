@@ -1,5 +1,6 @@
 """Reads the model log: every entry and manifest, this site's usage records, and model files."""
 
+import asyncio
 import re
 from collections.abc import Sequence
 from contextlib import suppress
@@ -10,7 +11,7 @@ from egressgate.api.rosters import SiteRequest
 from egressgate.api.witness import LogReport
 from egressgate.audit.checks.log_copy import SiteHistory
 from egressgate.audit.checks.usage import ModelCopy, convert_to_leaf, create_model_history
-from egressgate.audit.findings import Assessment
+from egressgate.audit.findings import Assessment, Finding
 from egressgate.audit.sources.log_reader import LogReader
 from egressgate.audit.sources.peers import Peers, await_reply
 from egressgate.audit.sources.site_calls import call_as_site
@@ -26,7 +27,7 @@ from egressgate.transport.chunk_transfer import download_payload
 from egressgate.transport.group_client import GroupClient
 from egressgate.transport.rpc import Endpoint, Reply
 from egressgate.transport.signed import ReplyKeyError
-from egressgate.transport.timing import MAX_COSIGNATURE_AGE_SECONDS
+from egressgate.transport.timing import MAX_COSIGNATURE_AGE_SECONDS, draw_backoff_seconds
 
 
 class ModelReader(LogReader[ModelCopy, model_log.ModelHead]):
@@ -38,13 +39,25 @@ class ModelReader(LogReader[ModelCopy, model_log.ModelHead]):
         super().__init__(create_model_history(anchor, site), store, peers)
         self._site = site
         self._urls = urls
+        self.may_omit_version = False  # Of the last linearizable head. A release's usage is then unknown.
         # The new cosignatures that came with a head: each one's timestamp, and the report that it amounts to.
         self._relayed_reports: dict[Witness, tuple[int, LogReport]] = {}
         self.client = GroupClient(peers.outbound_http, urls, history=peers.history)
 
-    async def cross_check(self, timeout_seconds: float, time_seconds: int | None = None) -> None:
-        """With `time_seconds`, skip each witness whose cosignature in the head is new, and of that time."""
+    async def cross_check(
+        self, timeout_seconds: float, time_seconds: int | None = None, *, awaits_version: bool = False
+    ) -> None:
+        """With `time_seconds`, skip each witness whose cosignature in the head is new, and of that time.
+
+        With `awaits_version`, first wait up to `timeout_seconds` for a version that is not witnessed yet.
+        """
+        loop = asyncio.get_running_loop()
+        deadline, failure_count = loop.time() + timeout_seconds, 0
         await self.refresh_view(timeout_seconds)
+        while awaits_version and self.may_omit_version and self.has_quorum and loop.time() < deadline:
+            failure_count += 1
+            await asyncio.sleep(draw_backoff_seconds(failure_count, self._peers.random))
+            await self.refresh_view(timeout_seconds)
         relayed_reports, self._relayed_reports = self._relayed_reports, {}
         known_reports = {
             witness: report
@@ -54,6 +67,13 @@ class ModelReader(LogReader[ModelCopy, model_log.ModelHead]):
         get_url = partial(get_model_witness_url, self.history.anchor, self._urls)
         reports = await read_witnesses(self._peers, self.follower, timeout_seconds, known_reports, get_url)
         await self.reconcile_witnesses(reports, timeout_seconds)
+
+    def assess_view(self) -> Assessment:
+        assessment = super().assess_view()
+        if self.may_omit_version:
+            detail = "the model log may have a further version, which awaits its mirror or its witnesses"
+            assessment.lags.append(Finding("unfinished", detail))
+        return assessment
 
     async def read_model(self, manifest: Manifest, timeout_seconds: float) -> bytes:
         """Return the model that the verified `manifest` names. `timeout_seconds` restarts with each chunk."""
@@ -80,7 +100,10 @@ class ModelReader(LogReader[ModelCopy, model_log.ModelHead]):
             known_size=self.history.get_size(0),
             is_linearizable=is_linearizable,
         )
-        return await await_reply(self.client.call(model_log.READ_MODEL_HEAD, request, timeout_seconds))
+        head = await await_reply(self.client.call(model_log.READ_MODEL_HEAD, request, timeout_seconds))
+        if is_linearizable:
+            self.may_omit_version = head.may_omit_version
+        return head
 
     async def _follow_head(
         self, head: model_log.ModelHead, findings: Assessment, timeout_seconds: float
