@@ -11,4 +11,4 @@ A contradiction defers the site. Deferring on any smaller tree was rejected, bec
 
 **Test.** `test_merge_compares_the_witnesses_with_the_mirror_by_digest`.
 
-**Cost.** A new endpoint. For a witness of 0.5.0, the operator fetches each site's checkpoint if too few others confirm it. A tree from before the previous version's cursor is not compared, so such witnesses defer the site until they catch up.
+**Cost.** A new endpoint. For a witness of 0.5.0, the operator fetches each site's checkpoint if too few others confirm it.

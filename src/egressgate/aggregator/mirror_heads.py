@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import copy
 import datetime
 import functools
 from collections import defaultdict
@@ -198,11 +197,12 @@ class HeadReader:
                 )
 
     async def _has_tree(self, read: SiteRead, checkpoint: Checkpoint) -> bool:
-        """Return whether the mirror extends `checkpoint`. No entry before the cursor is read."""
+        """Return whether the mirror extends `checkpoint`. The cursor's subtrees save most reads."""
         generation, size = read.mirrored
         if checkpoint.size == size:
             return checkpoint.root == read.mirrored_root
-        frontier = copy.deepcopy(read.cursors[generation]) if generation < len(read.cursors) else Frontier()
+        cursor = read.cursors[generation] if generation < len(read.cursors) else Frontier()
+        frontier = cursor.copy_prefix(checkpoint.size)
         while frontier.size < checkpoint.size:
             item = vendor.LeafRange(
                 origin=read.enrolment.origin, generation=generation, start=frontier.size, end=checkpoint.size

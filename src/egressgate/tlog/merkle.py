@@ -77,6 +77,14 @@ class Frontier(msgspec.Struct, gc=False):
     def copy(self) -> "Frontier":
         return Frontier(self.size, self.hashes.copy())
 
+    def copy_prefix(self, max_size: int) -> "Frontier":
+        """Return the frontier of the subtrees that end at or before `max_size`."""
+        prefix = self.copy()
+        while prefix.size > max_size:
+            prefix.size &= prefix.size - 1
+            prefix.hashes.pop()
+        return prefix
+
 
 class MemoryTree:
     """A tree that holds every complete subtree hash in memory."""
