@@ -20,12 +20,11 @@ class ProgressReader:
     async def read_progress(self) -> RecoveryProgress:
         log = self._log
         await log.confirm_leadership()
-        # Any other leaf's files were on a majority before its entry was committed.
+        # Not only a refilled leaf can lack its files: a restored backup may have omitted them.
         pending = [
             leaf
             for leaf in log.store.files.leaves
-            if leaf.is_refilled
-            and leaf not in self._replicated_leaves
+            if leaf not in self._replicated_leaves
             and not log.is_payload_lost(leaf.generation, leaf.leaf_index)
         ]
         copied = [leaf for leaf in pending if all(map(log.file_repairer.check_presence, leaf.files))]

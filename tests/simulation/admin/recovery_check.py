@@ -27,7 +27,7 @@ def check_files_are_copied(simulation: Simulation) -> None:
         holder_count = sum(all(map(log.payloads.has_file, leaf.files)) for log in logs)
         is_lost = newest.is_payload_lost(leaf.generation, leaf.leaf_index)
         require(
-            is_lost or not leaf.is_refilled or 2 * holder_count > len(hosts),
+            is_lost or 2 * holder_count > len(hosts),
             "recovery-unfinished",
             f"{holder_count} replicas have the file of entry {leaf.leaf_index}",
         )
