@@ -5,6 +5,7 @@ Checkpoints leave only with a replica majority's cosignatures, and a site's leav
 checkpoint.
 """
 
+import asyncio
 import contextlib
 import dataclasses
 import functools
@@ -119,9 +120,8 @@ class _JournalledClient:
             **self._description,
         )
         self._journal.record_request(record)
-        if record.start is not None or record.chunk_digests or unlogged_note:
-            # These must survive power loss: a delivery carries data, and no log has a copy of that roster.
-            await self._journal.sync_records()
+        await asyncio.sleep(0)  # The requests of one round then share one sync.
+        await self._journal.sync_records()  # A power loss would remove an unsynced record without a trace.
         return await self._environment.http.send_request(base_url, request, timeout_seconds)
 
 
@@ -221,7 +221,7 @@ class Outbound:
             self._history,
             [Candidate(url, via) for via in (None, *self._list_relay_ids()) for url in urls],
             send_request,
-            CALL_TIMEOUT_SECONDS,
+            self._compute_timeout_seconds(),
             needed_count=max(roster.witness_threshold for roster in rosters),
             is_enough=lambda _: is_enough(),
             fan_out="all",
@@ -574,13 +574,13 @@ class Outbound:
             fails_fast=True,
             negotiator=self._negotiator,
         )
-        # Each attempt of a delivery starts with a sync, so a shorter timeout would end every retry too.
-        is_delivery = endpoint in (shard.DELIVER, shard.DELIVER_CHUNKS)
-        sync_seconds = min(self.journal.sync_seconds, MAX_SYNC_SECONDS) if is_delivery else 0.0
-        timeout_seconds = max(CALL_TIMEOUT_SECONDS, 2 * sync_seconds)
         return await group.call(
-            endpoint, message, timeout_seconds, is_probe=endpoint is shard.READ_MIRROR_HEAD
+            endpoint, message, self._compute_timeout_seconds(), is_probe=endpoint is shard.READ_MIRROR_HEAD
         )
+
+    def _compute_timeout_seconds(self) -> float:
+        """Each attempt starts with a sync, so a shorter timeout would end every retry too."""
+        return max(CALL_TIMEOUT_SECONDS, 2 * min(self.journal.sync_seconds, MAX_SYNC_SECONDS))
 
     def _list_relay_ids(self) -> Sequence[int]:
         return self.relays.list_relay_ids() if self.relays else ()

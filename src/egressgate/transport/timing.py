@@ -23,7 +23,7 @@ MIN_SHARED_BYTES_PER_SECOND = 20e3
 CALL_TIMEOUT_SECONDS = 5.0
 # The same, for a call whose servers are busy or whose transfer is slow. It covers a burst of the whole fleet.
 MAX_CALL_SECONDS = 60.0
-# A delivery's timeout is at least twice the time of the send journal's last sync, which counts up to this.
+# An outbound call's timeout is at least twice the time of the send journal's last sync, counted up to this.
 MAX_SYNC_SECONDS = 300.0
 # A download that makes progress extends its call by up to this time: the largest model at half that rate.
 MAX_DOWNLOAD_SECONDS = 900.0

@@ -148,18 +148,19 @@ def read_durable_records(drive: Drive) -> list[SendRecord]:
 
 
 @simulate_site()
-async def test_record_of_a_delivery_is_durable_before_the_request_is_sent(site: SimulatedSite) -> None:
-    drives, durable_flags = {host.name: host.drive for host in site.gates}, []
+async def test_each_record_is_durable_before_its_request_is_sent(site: SimulatedSite) -> None:
+    drives, results = {host.name: host.drive for host in site.gates}, set()
 
     def observe_request(source: str, destination: str, request: Request) -> None:
-        if request.path == DELIVER.path:
+        if source in drives and destination not in drives:
             expected = (
-                f"https://{destination}{DELIVER.path}",
+                f"https://{destination}{request.path}",
                 hashlib.sha256(inflate_body(request)).digest(),
             )
             records = read_durable_records(drives[source])
-            durable_flags.append(expected in [(record.url, record.sha256) for record in records])
+            results.add((request.path, expected in [(record.url, record.sha256) for record in records]))
 
     site.world.network.request_observers.append(observe_request)
     await site.release_window()
-    assert durable_flags and all(durable_flags)
+    assert results >= {(DELIVER.path, True), ("/add-checkpoint", True)}
+    assert all(is_durable for _, is_durable in results)
