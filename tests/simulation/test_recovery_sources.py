@@ -150,6 +150,17 @@ def test_owner_builds_on_no_other_command_with_an_acknowledged_sequence_number(m
     assert outcomes == [(True, True), (False, False)]
 
 
+def test_override_is_refused_if_the_gate_has_another_command_than_the_archive(monkeypatch) -> None:
+    results = []
+
+    def record_override(simulation: Simulation) -> None:
+        results.append(str(actions.set_witnesses(simulation, "0", "override")))
+
+    monkeypatch.setitem(actions.ACTIONS, "check", actions.ACTIONS["resume"]._replace(run=record_override))
+    run_steps(0, parse_steps(f"{CASES['sequence-number-is-reused'][1]}; wait 3; check"))
+    assert "the gate has lost commands that it acknowledged" in results[0]
+
+
 @pytest.mark.parametrize("has_old_witnesses", [False, True])
 @pytest.mark.parametrize(
     ("mirrored_steps", "witnessed_steps", "is_merged"),

@@ -62,7 +62,7 @@ from egressgate.owner.evidence import find_lost_checkpoint, read_checkpoint
 from egressgate.owner.files import read_json_file, write_json_file
 from egressgate.owner.lost_witnesses import fetch_witness_checkpoints
 from egressgate.owner.recovery import build_next_roster
-from egressgate.owner.session import LogSession, fetch_policy
+from egressgate.owner.session import LogSession, fetch_policy, find_diverged_sequence
 from egressgate.owner.signer import SignatureNeededError, list_key_files
 from egressgate.owner.supersession import KeyKind
 from egressgate.owner.token_key import TokenKey, load_message_signer
@@ -527,6 +527,8 @@ async def _check_no_command_is_lost(session: LogSession) -> None:
     archive, ledger = session.archive, (await fetch_policy(session)).ledger
     # `gate recover` stops a gate that lacks a closure, and no resume is signed until the closure is repeated.
     closure_files = [] if ledger.is_paused else archive.list_lost_closure_files(ledger)
+    if (sequence := await find_diverged_sequence(session, ledger)) is not None:
+        ledger = replace(ledger, next_sequence=sequence)
     if files := archive.list_lost_command_files(ledger) + closure_files:
         raise RefusedError(
             "the gate has lost commands that it acknowledged; run `egressgate gate recover` first. "
