@@ -12,7 +12,7 @@ import safetensors.numpy
 
 from egressgate.privacy.plan import parse_plan_toml
 from egressgate.releaser import OutcomeWriter
-from tests.support.cluster import TODAY, RunningCluster
+from tests.support.cluster import SITE, START_TIME, TODAY, RunningCluster
 
 PLAN_TOML = """
 privacy_unit = "contract_id"
@@ -178,3 +178,73 @@ def test_adam_continues_after_the_model_log_is_refilled(adam_cluster: RunningClu
     adam_cluster.run_as("operator", "model", "merge", "--label", "second")
     assert adam_cluster.run_as("operator", "model", "verify")["is_recomputed"]
     check_adam_steps(pull_query(adam_cluster, "auditor", "adapter"), STEPS_AFTER_REVERSAL)
+
+
+def save_adapter(cluster: RunningCluster, value: float) -> Path:
+    tensors = {name: np.full(tensor.shape, value, "f4") for name, tensor in INITIAL.items()}
+    safetensors.numpy.save_file(tensors, file := cluster.directory / "published.safetensors")
+    return file
+
+
+def pull_values(cluster: RunningCluster, *options: object) -> set[float]:
+    tensors = safetensors.numpy.load_file(pull_query(cluster, "auditor", "adapter", *options))
+    return {value for tensor in tensors.values() for value in tensor.ravel().tolist()}
+
+
+def start_with_second_definition(create_cluster, second_plan_toml: str) -> tuple[RunningCluster, Path, Path]:
+    """Return a cluster whose approved plan has weights of 1, and whose second plan has weights of 5."""
+    cluster = create_cluster(plan=parse_plan_toml(PLAN_TOML.encode()))
+    (first_file := cluster.directory / "first.toml").write_text(PLAN_TOML)
+    (second_file := cluster.directory / "second.toml").write_text(second_plan_toml)
+    cluster.run_as("operator", "model", "init", "--plan", first_file, "--model", save_adapter(cluster, 1))
+    options = "--plan", second_file, "--parent", 1, "--label", "second"
+    cluster.run_as("operator", "model", "publish", save_adapter(cluster, 5), *options)
+    assert pull_values(cluster) == {1}
+    return cluster, first_file, second_file
+
+
+def test_publish_and_pull_refuse_to_guess_between_two_definitions(create_cluster) -> None:
+    cluster, first_file, second_file = start_with_second_definition(
+        create_cluster, PLAN_TOML.replace('"gradient"', '"other"')
+    )
+    cluster.run_as("releaser", "release", write_one_gradient(cluster), "--window", TODAY)
+    publish = "operator", "model", "publish", save_adapter(cluster, 7), "--parent", 2, "--label", "tuned"
+    assert "select one with --plan" in cluster.run_as(*publish, expected_exit_code=2)["error"]["message"]
+    cluster.run_as(*publish, "--plan", first_file)
+    assert pull_values(cluster) == {7}
+
+    cluster.run_as("owner", "policy", "approve-plan", second_file, "--yes")
+    cluster.kill_nodes(*cluster.list_members(f"{SITE}-gate"))
+    pull = "auditor", "model", "pull", "--query", "adapter", "--output", cluster.directory / "absent"
+    assert "plan is unknown" in cluster.run_as(*pull, expected_exit_code=75)["error"]["message"]
+    assert pull_values(cluster, "--plan", second_file) == {5}
+
+
+def write_one_gradient(cluster: RunningCluster) -> Path:
+    (file := cluster.directory / "rows.jsonl").write_text('{"contract_id": 1, "gradient": [0, 0, 0, 0]}\n')
+    return file
+
+
+def test_pull_uses_the_pending_plan_once_its_period_is_due(create_cluster) -> None:
+    cluster, _, second_file = start_with_second_definition(
+        create_cluster, PLAN_TOML.replace("contract_id", "customer_id")
+    )
+    cluster.run_as("releaser", "release", write_one_gradient(cluster), "--window", TODAY)
+    cluster.run_as("owner", "policy", "approve-plan", second_file, "--yes")
+    assert pull_values(cluster) == {1}
+    cluster.set_clock(START_TIME + datetime.timedelta(days=90))
+    assert pull_values(cluster) == {5}
+
+
+def test_merge_inherits_no_reverted_recipe(adam_cluster: RunningCluster, tmp_path: Path) -> None:
+    def run_merge(age_days: int, *options: object, expected_exit_code: int = 0) -> dict:
+        release_gradient(adam_cluster, GRADIENT, TODAY - datetime.timedelta(days=age_days), base_version=1)
+        arguments = "model", "merge", "--label", f"age-{age_days}", *options
+        return adam_cluster.run_as("operator", *arguments, expected_exit_code=expected_exit_code)
+
+    (recipe_file := tmp_path / "large.toml").write_text("learning_rate = 50")
+    run_merge(2, "--recipe", recipe_file)
+    adam_cluster.run_as("operator", "model", "revert", 2, "--label", "undo")
+    assert run_merge(3)["recipe"]["learning_rate"] == -0.5
+    adam_cluster.run_as("operator", "model", "revert", 1, "--label", "undo-all")
+    assert "pass --recipe" in run_merge(4, expected_exit_code=2)["error"]["message"]

@@ -34,11 +34,25 @@ async def select_tensors(session: Session, model: bytes, query_name: str | None,
     return extract_query(model, query_name, await _resolve_layout(session, model, query_name, plan))
 
 
+async def fetch_plans_for_names(session: Session, model: bytes, parent_model: bytes) -> list[Plan]:
+    """Return the sites' plans, if a name in `model` could mean a definition that only they describe."""
+    from egressgate.lineage.model_file import decode_model  # It imports NumPy.
+
+    names = {name for layout in read_model_metadata(parent_model).queries.values() for name in layout.tensors}
+    if _names_every_definition(parent_model) or names.isdisjoint(decode_model(model)):
+        return []
+    return await _fetch_approved_plans(session)
+
+
+def _names_every_definition(model: bytes) -> bool:
+    layouts = read_model_metadata(model).queries.values()
+    return list_definition_digests(model) <= {layout.definition_sha256 for layout in layouts}
+
+
 async def _resolve_layout(session: Session, model: bytes, query_name: str, plan: Plan | None) -> QueryLayout:
     """Without `plan`, use the model's metadata, and the sites' plans if it does not name every definition."""
     digests, recorded = list_definition_digests(model), read_model_metadata(model).queries
-    is_complete = digests <= {layout.definition_sha256 for layout in recorded.values()}
-    if plan is not None or (is_complete and query_name in recorded):
+    if plan is not None or (_names_every_definition(model) and query_name in recorded):
         return find_layout(model, query_name, plan)
     candidates = {
         layout.definition_sha256: layout

@@ -13,7 +13,7 @@ from egressgate.aggregator.merge_source import (
     refuse_later_withdrawals,
 )
 from egressgate.aggregator.mirror_heads import SiteRead
-from egressgate.aggregator.model_download import select_tensors
+from egressgate.aggregator.model_download import fetch_plans_for_names, select_tensors
 from egressgate.aggregator.model_log_client import History, check_usage_size, select_overflowing_slots
 from egressgate.aggregator.release_reader import open_release_store
 from egressgate.aggregator.removed_sites import select_removed_sites, send_removals
@@ -64,8 +64,8 @@ async def merge_releases(
 ) -> VersionResult:
     """Add a version that uses every delivered release that no earlier version has considered.
 
-    Without `recipe`, it has the settings of the last merge and the default algorithm. Sites whose new leaves
-    do not fit in `max_input_bytes` are deferred, like those of an unreachable shard.
+    Without `recipe`, it has the settings of the last unreverted merge and the default algorithm. Sites whose
+    new leaves do not fit in `max_input_bytes` are deferred, like those of an unreachable shard.
     """
     recipe, excluded = recipe and validate_recipe(recipe), tuple(sorted(set(excluded_sites)))
     seen_withdrawals: defaultdict[int, set[RegisteredWithdrawal]] = defaultdict(set)  # By slot.
@@ -263,7 +263,9 @@ async def publish_model(
         files = await session.model_log_client.fetch_files(history.get_version(parent_version))
     files = drop_tensors(files, dropped_tensors)
     if model is not None:
-        files = files._replace(model=build_published_model(plan, model, files.model))
+        async with session.limit_duration("reading the sites' plans"):
+            site_plans = await fetch_plans_for_names(session, model, files.model) if plan is None else []
+        files = files._replace(model=build_published_model(plan, model, files.model, site_plans))
 
     async def build_version(attempt: VersionAttempt) -> BuiltVersion:
         if parent_version != attempt.version - 1:
@@ -411,9 +413,20 @@ def _list_updates(output: MergeOutput, recipe: Recipe) -> list[UpdatePreview]:
 
 
 async def _inherit_recipe(session: Session, history: History) -> Recipe:
-    for version in reversed(history.versions):
-        if version.manifest.recipe is not None and not version.manifest.is_published:
-            report = await session.model_log_client.fetch_merge_report(version)
-            recipe = report.requested_recipe if report else version.manifest.recipe
-            return replace(recipe.add_optimizer(version.optimizer), algorithm=MERGE_ALGORITHM)
+    """Return the settings of the last merge that no revert has discarded."""
+    merges = [each for each in history.versions if each.manifest.recipe and not each.manifest.is_published]
+    next_version = len(history.versions)
+    while next_version and (version := history.get_version(next_version)) not in merges:
+        manifest = version.manifest
+        next_version = manifest.parent_version if manifest.kind == "revert" else manifest.version - 1
+    if next_version:
+        return await _read_requested_recipe(session, version)
+    if merges and await _read_requested_recipe(session, merges[-1]) != Recipe():
+        raise InputError("every earlier merge is reverted, so this one inherits no recipe; pass --recipe")
     return Recipe()
+
+
+async def _read_requested_recipe(session: Session, merge: LoggedVersion) -> Recipe:
+    report = await session.model_log_client.fetch_merge_report(merge)
+    recipe = report.requested_recipe if report else merge.manifest.recipe or Recipe().manifest_recipe
+    return replace(recipe.add_optimizer(merge.optimizer), algorithm=MERGE_ALGORITHM)

@@ -268,6 +268,9 @@ class Auditor:
             if not self._records.site.copies:
                 _raise_first_finding(self._site.assess_view(), is_lag_fatal=True)
             self._trust_accepted_authority()
+            if query_name is not None and plan is None:
+                site_plan = await self._fetch_release_plan(timeout_seconds)
+                plan = site_plan if site_plan and query_name in site_plan.queries_by_name else None
             # 2. The model log is witnessed, extends every earlier view, and agrees with its witnesses.
             await self._model.cross_check(timeout_seconds)
             self._status = None
@@ -285,15 +288,28 @@ class Auditor:
             # 3. The file is the one that the version's manifest names.
             manifest = versions[version - 1].manifest
             model = await self._model.read_model(manifest, timeout_seconds)
-            return manifest, model if query_name is None else self._extract_query(model, query_name, plan)
+            if query_name is None:
+                return manifest, model
+            from egressgate.lineage.model_file import extract_query  # It imports NumPy.
 
-    def _extract_query(self, model: bytes, query_name: str, plan: Plan | None) -> bytes:
-        from egressgate.lineage.model_file import extract_query  # It imports NumPy.
+            return manifest, extract_query(model, query_name, find_layout(model, query_name, plan))
 
-        if plan is None and (log := self._records.site.newest_copy) is not None and log.state.plan:
-            approved_plan = decode_plan(log.state.plan)
-            plan = approved_plan if query_name in approved_plan.queries_by_name else None
-        return extract_query(model, query_name, find_layout(model, query_name, plan))
+    async def _fetch_release_plan(self, timeout_seconds: float) -> Plan | None:
+        """Return the plan of the site's next release. A stored copy of the log may lack an approval."""
+        advice = "so the site's present plan is unknown; retry, or name it with --plan"
+        if (log := self._records.site.newest_copy) is None or not log.state.is_closed:
+            await self._site.refresh_view(timeout_seconds)
+            assessment, log = self._site.assess_view(), self._records.site.newest_copy
+            if log is None or not self._site.is_current:
+                _raise_first_finding(assessment, is_lag_fatal=False)
+                raise UnavailableError(f"no quorum of the gate has shown its log, {advice}")
+        plan = log.state.plan
+        if log.state.next_plan is not None:  # An idle log opens a period only with its next release.
+            reports = await read_witnesses(self._peers, self._site.follower, timeout_seconds)
+            if reports is None or (time_seconds := reports.find_median_time()) is None:
+                raise UnavailableError(f"no witness has told the time, {advice}")
+            plan = log.state.advance_time(time_seconds).plan
+        return decode_plan(plan) if plan else None
 
     def acknowledge_gaps(
         self, reason: str, sign_statements: Callable[[Sequence[Statement], str], list[str]]

@@ -2,7 +2,8 @@
 
 import io
 import math
-from collections.abc import Collection, Mapping
+from collections import defaultdict
+from collections.abc import Collection, Iterable, Mapping
 from typing import Any
 
 import msgspec
@@ -18,6 +19,7 @@ from egressgate.lineage.estimator import Floats
 from egressgate.lineage.model_metadata import (
     DIGEST_PATTERN,
     QueryLayout,
+    list_definition_digests,
     list_layouts,
     read_header_metadata,
     read_model_metadata,
@@ -153,11 +155,52 @@ def build_initial_model(plan: Plan, model: bytes | None) -> bytes:
     return _complete_model(plan, decode_model(model) if model is not None else {}, EMPTY_MODEL_FILES.model)
 
 
-def build_published_model(plan: Plan | None, model: bytes, parent_model: bytes) -> bytes:
-    """Return `model` as `build_initial_model` does, with the parent's value for each tensor that it omits."""
-    if not (tensors := decode_model(model)):
+def build_published_model(
+    plan: Plan | None, model: bytes, parent_model: bytes, site_plans: Iterable[Plan] = ()
+) -> bytes:
+    """Return `model` as `build_initial_model` does, with the parent's value for each tensor that it omits.
+
+    Without `plan`, `site_plans` show the parent's other definitions that a tensor's name could mean.
+    """
+    if not (given := decode_model(model)):
         raise InputError("the model has no tensor")
-    return _complete_model(plan, tensors, parent_model)
+    layouts = list_layouts(plan) if plan else read_model_metadata(parent_model).queries
+    site_layouts = [layout for each in site_plans for layout in list_layouts(each).values()]
+    names = {name for layout in layouts.values() for name in layout.tensors}
+    digests = list_definition_digests(parent_model) | {each.definition_sha256 for each in layouts.values()}
+    definitions: dict[str, str] = {}  # By tensor name.
+    for layout in (*layouts.values(), *site_layouts):
+        digest = layout.definition_sha256
+        for name in layout.tensors.keys() & given.keys() & names if digest in digests - given.keys() else ():
+            if definitions.setdefault(name, digest) != digest:
+                raise InputError(
+                    f"tensor {name!r} belongs to the definitions {definitions[name][:16]} and {digest[:16]}; "
+                    "select one with --plan and a plan that has no other query with that tensor"
+                )
+    return _complete_model(plan, given, parent_model)
+
+
+def _require_one_source(given: Tensors, layouts: Mapping[str, QueryLayout], parent: Tensors) -> None:
+    """Raise if `given` has one definition's weights under two kinds of name.
+
+    A pulled model also has the parent's unrelated tensors, whose names a later plan can use. Those are
+    removed from `given`.
+    """
+    sources: defaultdict[str, set[str]] = defaultdict(set)  # By digest: one name of each kind.
+    for query_name, layout in layouts.items():
+        digest = layout.definition_sha256
+        names = {query_name, *layout.tensors} - {digest} if digest in given else set()
+        for name in names & given.keys() & parent.keys():
+            if np.array_equal(given[name], parent[name]):
+                del given[name]
+        tensor_names = sorted(layout.tensors.keys() & given.keys())[:1]
+        sources[digest].update(tensor_names, ({digest, query_name} - layout.tensors.keys()) & given.keys())
+        if len(sources[digest]) > 1:
+            first_name, second_name, *_ = sorted(sources[digest])
+            raise InputError(
+                f"the tensors {first_name!r} and {second_name!r} both have weights of query {query_name!r}; "
+                "remove one of them"
+            )
 
 
 def drop_tensors(files: ModelFiles, names: Collection[str]) -> ModelFiles:
@@ -188,6 +231,9 @@ def _complete_model(plan: Plan | None, given: Tensors, parent_model: bytes) -> b
     # The name in `given` and the size of each tensor that a merge updates, by definition digest.
     updates = {name: (name, tensor.size) for name, tensor in parent.items() if DIGEST_PATTERN.fullmatch(name)}
     layouts = metadata.queries
+    # Only `plan` gives a query's name a meaning in `given`.
+    by_digest = {layout.definition_sha256: layout for layout in layouts.values()}
+    _require_one_source(given, list_layouts(plan) if plan else by_digest, parent)
     if plan is not None:
         layouts = {name: layout for name, layout in list_layouts(plan).items() if layout.tensors}
         for name, layout in list_layouts(plan).items():

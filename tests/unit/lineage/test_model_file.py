@@ -14,10 +14,16 @@ from msgspec.structs import replace
 
 from egressgate.errors import InputError
 from egressgate.lineage.merge import compute_model
-from egressgate.lineage.model_file import build_initial_model, decode_model, encode_model
+from egressgate.lineage.model_file import (
+    build_initial_model,
+    build_published_model,
+    decode_model,
+    encode_model,
+)
 from egressgate.lineage.recipe import Recipe
 from egressgate.lineage.release_table import group_by_definition
 from egressgate.lineage.version_payload import ModelFiles
+from egressgate.privacy.plan import Plan, Query
 from tests.unit.lineage.test_merge import DIGEST, MEAN, PLANS, build_honest_pairs
 
 PLAN = PLANS["standard"]
@@ -112,3 +118,36 @@ def test_either_name_of_a_shared_definition_sets_its_weights(name: str) -> None:
     model = encode_model({name: np.ones(3), "other": np.zeros(3)})
     tensors = decode_model(build_initial_model(replace(PLAN, queries=PLAN.queries + queries), model))
     assert tensors[DIGEST].tolist() == [1, 1, 1] and name not in tensors
+
+
+def build_adapter_query(name: str, *tensor_names: str) -> Query:
+    return Query(
+        name=name, kind="vector_sum", column=name, clip_norm=1.0, tensors=dict.fromkeys(tensor_names, (1,))
+    )
+
+
+def build_adapter_plan(*queries: Query) -> Plan:
+    return replace(PLAN, queries=queries)
+
+
+def test_published_tensor_that_two_adapters_name_is_refused() -> None:
+    english, german = build_adapter_query("english", "a"), build_adapter_query("german", "a")
+    plan, tuned = build_adapter_plan(english, german), encode_model({"a": np.array([7.0])})
+    parent = build_initial_model(plan, encode_model({"a": np.ones(1)}))
+    for given_plan in (plan, None):
+        with pytest.raises(InputError, match="tensor 'a' belongs to the definitions"):
+            build_published_model(given_plan, tuned, parent)
+    tensors = decode_model(build_published_model(build_adapter_plan(english), tuned, parent))
+    assert [tensors[plan.definition_digests[name]].tolist() for name in ("english", "german")] == [[7], [1]]
+
+
+@pytest.mark.parametrize("passes_plan", [False, True])
+def test_republished_model_keeps_weights_whose_name_an_unrelated_tensor_has(passes_plan: bool) -> None:
+    first, plan = (build_adapter_plan(build_adapter_query("adapter", *names)) for names in ("b", "ab"))
+    parent = build_initial_model(first, encode_model({"a": np.ones(1), "b": np.ones(1)}))
+    parent = build_published_model(plan, encode_model({"a": np.array([2.0]), "b": np.array([3.0])}), parent)
+    given_plan = plan if passes_plan else None
+    assert build_published_model(given_plan, parent, parent) == parent
+    changed = encode_model(decode_model(parent) | {"a": np.array([4.0])})
+    with pytest.raises(InputError, match="both have weights of query"):
+        build_published_model(given_plan, changed, parent)
