@@ -103,7 +103,7 @@ class RecordLog:
         marker = decode_marker(self._disk.read_marker())
         await self._file.open_log(marker[0] if marker else None)
         self._window = LogWindow(self._file)
-        self._has_marker = marker is not None and self._contains_marker(marker)
+        self._has_marker = self._contains_marker(marker)
         if not self._has_marker:
             self._disk.delete_marker()
         # A crash can leave records beyond the marker. They are synced now, and will be acknowledged.
@@ -229,9 +229,9 @@ class RecordLog:
         if self._has_marker:
             self._disk.write_marker(encode_marker(self._file.last.log_index, self._file.last.digest))
 
-    def _contains_marker(self, marker: tuple[int, bytes]) -> bool:
+    def _contains_marker(self, marker: tuple[int, bytes] | None) -> bool:
         try:
-            return self._window.contains_prefix(*marker)
+            return marker is not None and self._window.contains_prefix(*marker)
         except CorruptStateError:
             return False
 

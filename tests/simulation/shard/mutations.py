@@ -104,7 +104,7 @@ MUTATIONS.add_mutation(
     "shard-unverified-replica-drops-branch",
     (quorum._Round, "drop_minority_branches", count_unverified_peers_for_drop),
 )
-MUTATIONS.add_mutation("shard-without-marker", (RecordLog, "_contains_marker", lambda _: True))
+MUTATIONS.add_mutation("shard-without-marker", (RecordLog, "_contains_marker", lambda *_: True))
 MUTATIONS.add_mutation("shard-damage-keeps-verification", (ShardReplica, "_handle_loss", lambda _: None))
 MUTATIONS.add_mutation("shard-catch-up-from-one-peer", (Verification, "record_listing", trust_first_listing))
 MUTATIONS.add_mutation(
