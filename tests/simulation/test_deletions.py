@@ -136,6 +136,12 @@ def test_removal_declines_later_payloads_after_a_refill() -> None:
 
 def test_removal_during_a_shard_outage_declines_nothing_by_the_size_of_a_refilled_mirror() -> None:
     run_sequence("down shard-1; remove-site; up; restore empty shard-0")
+    run_sequence("propose shard-1; accept; down shard-1; remove-site; up; restore empty shard-0 shard-1")
+
+
+def test_removal_declines_later_payloads_while_another_shard_is_down() -> None:
+    report = run_sequence("down shard-1; remove-site; release 2; up")
+    assert [row["vendor_copy"] for row in report["releases"][:6]] == ["stored"] * 4 + ["erased"] * 2
 
 
 def test_removal_keeps_a_payload_that_was_merged_while_it_ran() -> None:

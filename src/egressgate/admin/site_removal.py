@@ -20,6 +20,8 @@ from egressgate.api.site_removal import (
     RemovalStatus,
     RemovalStatusRequest,
 )
+from egressgate.api.vendor import MirroredLog
+from egressgate.api.witness import READ_KNOWN_CHECKPOINTS, LogQuery
 from egressgate.errors import (
     EgressGateError,
     NotFoundError,
@@ -33,7 +35,7 @@ from egressgate.ledger.site_removal import SiteRemoval, find_removal
 from egressgate.provision.vendor import load_vendor_record
 from egressgate.tlog.checkpoint import parse_checkpoint
 from egressgate.tlog.note import parse_note
-from egressgate.transport.group_client import ShardClient
+from egressgate.transport.group_client import GroupClient, ShardClient
 from egressgate.transport.timing import CALL_TIMEOUT_SECONDS
 
 MAX_REMOVAL_EPOCH = MAX_FORMAT_2_LINK_COUNT - 128  # The later links are reserved for changes of keys.
@@ -133,28 +135,37 @@ async def _add_declined_start(origin: str, removal: SiteRemoval, session: Sessio
         return removal
     client, starts = session.model_log_client, [(0, 0)]
     if removal.find_declined_start(origin) is None:  # The mirror of a log before format 3 keeps growing.
-        mirrors = session.config.shards if session.config else ()
-        starts += await asyncio.gather(*(_fetch_mirror_end(session, each, origin) for each in mirrors))
+        for log in await _fetch_mirrored_logs(session, origin):
+            size = parse_checkpoint(parse_note(log.checkpoint).text).size
+            index = size if log.declined_start is None else log.declined_start
+            starts.append((verify_chain(log.roster_notes).roster.generation, index))
     for version in (await client.fetch_history()).versions[-1:]:
         usages = (each for each in (await client.fetch_usage(version)).sites if each.origin == origin)
         starts += [(len(each.ranges) - 1, each.ranges[-1].end) for each in usages if each.ranges]
     return removal.raise_declined_start(origin, max(starts))
 
 
-async def _fetch_mirror_end(session: Session, mirror: Mirror, origin: str) -> tuple[int, int]:
-    """Return the generation and index that follow the last payload which the shard has accepted."""
-    try:
-        reply = await fetch_site_logs(
-            ShardClient(session.http, mirror.urls), [origin], session.timeout_seconds
-        )
-    except EgressGateError as error:
-        raise UnavailableError(f"{mirror.shard} has not reported which payloads it holds: {error}") from error
-    ends = [(0, 0)]
-    for log in reply.logs:
-        size = parse_checkpoint(parse_note(log.checkpoint).text).size
-        index = size if log.declined_start is None else log.declined_start
-        ends.append((verify_chain(log.roster_notes).roster.generation, index))
-    return max(ends)
+async def _fetch_mirrored_logs(session: Session, origin: str) -> list[MirroredLog]:
+    """Return the site's logs on every shard that replies. Raise unless that includes its present shard."""
+    logs: list[MirroredLog] = []
+    failures: dict[str, str] = {}  # By the shard's key.
+
+    async def read_shard(mirror: Mirror) -> None:
+        client = ShardClient(session.http, mirror.urls)
+        try:
+            logs.extend((await fetch_site_logs(client, [origin], session.timeout_seconds)).logs)
+        except EgressGateError as error:
+            failures[mirror.key] = f"{mirror.shard} has not reported which payloads it holds: {error}"
+
+    await asyncio.gather(*map(read_shard, session.config.shards if session.config else ()))
+    if failures:
+        # A former shard may have missed the move, of which the model log has its own copy.
+        model_log = GroupClient(session.http, session.model_log_urls)
+        reply = await model_log.call(READ_KNOWN_CHECKPOINTS, LogQuery(origin=origin), session.timeout_seconds)
+        notes = max([reply.roster_notes, *(log.roster_notes for log in logs)], key=len)
+        if not logs or verify_chain(notes).list_mirrors()[-1].key in failures:
+            raise UnavailableError("; ".join(failures.values()))
+    return logs
 
 
 async def _enforce_removal(
