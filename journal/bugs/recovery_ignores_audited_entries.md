@@ -14,3 +14,5 @@ The `admin` oracle now counts audited releases, and the simulator `admin-recover
 Two tests relied on a recovery that ignores this state: the planted defect `repeated-command-is-not-archived`, and `test_lifetime_cap_changes_after_the_auditor_saw_another_roster_branch`. Both now remove it first.
 
 **Cost.** The command holds the auditor's whole copy in memory. A generation that only the auditor has cannot be charged if it follows another roster branch, or an owner key that is lost. The command then exits with 75 until that state is moved away.
+
+**Review.** An independent reviewer (a model) found the tests that first remove the auditor's state as strict as before, and the healing step that moves it away limited to the one message that advises that.

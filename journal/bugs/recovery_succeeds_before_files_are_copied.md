@@ -11,3 +11,5 @@
 **Test.** The case `shard-is-restored-after-the-recovery` of `tests/simulation/test_recovery_sources.py`. Every `admin` seed checks the replicas' files after each successful recovery.
 
 **Cost.** A long history needs several runs, or a longer `--timeout`. With a leader of 0.5.0 the command only warns.
+
+**Review.** An independent reviewer (a model) found the oracle as strict as before when it counts a printed result with exit code 75, because healing still requires exit code 0.

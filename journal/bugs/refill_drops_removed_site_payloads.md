@@ -11,3 +11,5 @@
 **Test.** `simulation/test_deletions.py`. The `admin-erasure` oracle no longer excuses a removal without `--erase` for payloads that a shard held.
 
 **Cost.** A new annotation, and its field in `revocations.json`. A removal takes a second roster change if a shard is silent or a merge overlaps it. A removal by 0.5.0 declines nothing after a refill, until it is repeated.
+
+**Review.** An independent reviewer (a model) found `erased-without-command` stricter, and no assertion changed in `test_removed_sites.py`.

@@ -11,3 +11,5 @@
 **Test.** `test_retry_is_not_refused_before_the_successor_has_read_the_shard`.
 
 **Cost.** One more read of the shard for each successor. A branch that only a former shard holds is still adopted in the background.
+
+**Review.** An independent reviewer (a model) found the fault test stricter without its second `gate recover`, and the adapted script equal in its check, with another way to fork.

@@ -12,3 +12,5 @@
 The oracle's `retention-lost` no longer excuses an older, longer period.
 
 **Cost.** None.
+
+**Review.** An independent reviewer (a model) found the changed tests and the oracle stricter: they require one value where any longer one was excused.
