@@ -159,6 +159,25 @@ async def test_emptied_shard_replica_is_not_ready_before_its_peers_report_their_
     assert count_holders([emptied], file) == 1
 
 
+@simulate_wide_site
+async def test_shard_replica_copies_a_file_that_follows_a_lost_one(site: SimulatedSite) -> None:
+    lost_file, emptied = await deliver_file(site), site.shards[0]
+    later_file = await commit_release(site, 1)
+    await wait_until(lambda: count_holders(site.shards, later_file) == 3)
+    await asyncio.sleep(5)
+    for host in site.gates:
+        host.kill_process()
+    delete_copies(site.shards, lost_file.name)
+    await asyncio.sleep(1)
+    restore_hosts([emptied], [EMPTY_BACKUP])
+    await wait_until(emptied.program.is_ready)
+    assert count_holders([emptied], later_file) == 1
+
+    delete_copies([emptied], later_file.name)  # A verified replica finds it in its scrub.
+    await asyncio.sleep(60)
+    assert count_holders([emptied], later_file) == 1
+
+
 @pytest.mark.parametrize("start_state", SHARD_STATES)
 def test_model_recovery_reports_no_loss_while_the_last_copy_is_unknown(start_state) -> None:
     @simulate_deployment

@@ -57,6 +57,7 @@ class FileQuorum:
             0  # Of those, the ones that ended at a file for which this replica has no space.
         )
         self.forwarder = forwarder
+        self.has_copy_space = quota.has_copy_space
         self._quorum = quorum
         self._store = quorum.store
         self._quota = quota

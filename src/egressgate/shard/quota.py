@@ -76,10 +76,14 @@ class SiteQuota:
         """Like `reserve_upload`, for the files that a peer has accepted."""
         self._quorum.log.require_loaded()
         if size_bytes := self._count_unreserved_bytes(key, position):
-            free_bytes = self._disk.get_free_bytes() - size_bytes
-            if not self._has_margin(key, position, free_bytes, MAX_COPIED_TO_FREE_RATIO):
+            if not self.has_copy_space(key, position):
                 raise UnavailableError(f"the disk has no space for payload files of {size_bytes:,} bytes")
             self._quorum.store.files.add_reservation(key, position)
+
+    def has_copy_space(self, key: str, position: Position) -> bool:
+        size_bytes = self._count_unreserved_bytes(key, position)
+        free_bytes = self._disk.get_free_bytes() - size_bytes
+        return not size_bytes or self._has_margin(key, position, free_bytes, MAX_COPIED_TO_FREE_RATIO)
 
     def find_file_refusal(self, key: str, position: Position) -> str | None:
         """Return why an upload of the files of a leaf is refused, if it is."""
