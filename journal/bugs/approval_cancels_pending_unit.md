@@ -12,6 +12,7 @@ audit has both. `SiteLedger.advance_time` is the one function for the limits at 
 
 **Test.** `unit/audit/test_limit_changes.py`: `test_cancelled_pending_unit_needs_confirmation`, and the seeded
 `test_any_change_is_predicted_confirmed_and_audited_alike`. `test_plan_is_compared_with_the_one_in_force` cancels such a plan, and now expects that weakening
-too.
+too. An independent reviewer (a model) found that check stricter than before, and those of `unit/ledger/test_cadence.py` and
+`unit/gate/test_owner_recovery.py`, which only follow new signatures, as strict as before.
 
 **Cost.** Audits flag such changes in stored logs too. A pending budget that is replaced by a stricter one is no longer flagged again.

@@ -4,6 +4,13 @@ import datetime
 import re
 from pathlib import Path
 
+import pytest
+
+from egressgate.errors import UnavailableError
+from egressgate.owner import limits
+from egressgate.owner.budget_steps import LimitChange
+from egressgate.owner.client import Owner
+from egressgate.owner.session import submit_action
 from tests.support.cluster import SITE, TODAY, run_cli
 
 PLAN = 'privacy_unit = "{}"\n[[query]]\nname = "tasks"\nkind = "count"\nclip_norm = 1\n'
@@ -71,10 +78,12 @@ def test_offline_key_lowers_the_present_and_the_pending_epsilon(create_cluster, 
     key = run_cli("policy", "create-key", key_file := tmp_path / "offline.key").stdout.strip()
     cluster.run_as("owner", "roster", "rotate-key", "owner", "--new-key", key)
     arguments = ("policy", "set-budget", "--epsilon", 2, "--lifetime-epsilon", 30)
-    for _ in range(3):
+    for unsigned_count in (3, 2, 1):
         message = cluster.run_as("owner", *arguments, expected_exit_code=2)["error"]["message"]
-        (statement_file,) = [Path(word.rstrip(";")) for word in message.split() if ".txt" in word]
-        run_cli("policy", "sign", statement_file, "--key", key_file)
+        statement_files = [Path(word.rstrip(";")) for word in message.split() if ".txt" in word]
+        assert len(statement_files) == unsigned_count
+        assert read_guarantees(cluster) == [("8", "quarter"), ("8", "month")]
+        run_cli("policy", "sign", statement_files[0], "--key", key_file)
     cluster.run_as("owner", *arguments)
     assert read_guarantees(cluster) == [("2", "quarter"), ("2", "month")]
     changes = cluster.run_as("auditor", "audit")["policy_changes"][-3:]
@@ -83,6 +92,25 @@ def test_offline_key_lowers_the_present_and_the_pending_epsilon(create_cluster, 
         ("set-budget", []),
         ("set-budget", []),
     ]
+
+
+def test_interrupted_change_is_shown_and_can_be_discarded(create_cluster, monkeypatch):
+    cluster = create_cluster(epsilon="8")
+    cluster.run_as("owner", "policy", "set-budget", "--period", "month", "--yes")
+
+    async def fail_pending_budget(session, ledger, action, payload):
+        if action.period_length == "month":
+            raise UnavailableError("injected timeout")
+        return await submit_action(session, ledger, action, payload)
+
+    monkeypatch.setattr(limits, "submit_action", fail_pending_budget)
+    with pytest.raises(UnavailableError, match="only part of the change"):
+        Owner(cluster.get_config("owner")).change_limits(LimitChange({"epsilon": "2"}))
+    text = run_cli("policy", "show", "--config", cluster.get_config("owner")).stdout
+    (command,) = re.findall(r"Interrupted .* each month.*`egressgate (.*)`", text)
+    cluster.run_as("owner", *command.split())
+    assert read_guarantees(cluster) == [("2", "quarter"), None]
+    assert cluster.run_as("owner", "policy", "show")["unlogged_budget"] is None
 
 
 def test_smaller_plan_releases_after_the_bytes_of_a_larger_one(cluster, tmp_path):
@@ -95,3 +123,21 @@ def test_smaller_plan_releases_after_the_bytes_of_a_larger_one(cluster, tmp_path
     cluster.run_as("releaser", "release", outcomes, "--window", TODAY)
     cluster.run_as("owner", "policy", "approve-plan", "--proposal", digest, "--except", "update")
     assert [each["status"] for each in cluster.run_release(1)["releases"]] == ["delivered"]
+
+
+def test_review_states_the_byte_cap_that_the_approval_gives(cluster, tmp_path):
+    small_plan = PLAN.format("contract_id")
+    vector = '[[query]]\nname = "update"\nkind = "vector_sum"\ncolumn = "update"\nclip_norm = 1\ndimension = '
+    propose_plan(cluster, f"{small_plan}{vector}1000")
+    cluster.run_as(
+        "owner", "policy", "approve-plan", plan_file := cluster.directory / "proposal.toml", "--yes"
+    )
+    (outcomes := tmp_path / "rows.jsonl").write_text(f'{{"contract_id": "a", "update": {[0.001] * 1000}}}\n')
+    cluster.run_as("releaser", "release", outcomes, "--window", TODAY)
+    for plan_text, run_size_bytes in ((small_plan, 8008), (f"{small_plan}{vector}5000", 40_008)):
+        propose_plan(cluster, plan_text)
+        review = cluster.run_as("owner", "policy", "review-proposal")["proposal"]
+        assert review == cluster.run_as("owner", "plan", "explain", plan_file)
+        cluster.run_as("owner", "policy", "approve-plan", plan_file, "--yes")
+        cap_bytes = cluster.run_as("auditor", "audit")["budget"]["payload_cap_bytes"]
+        assert review["payload_cap_bytes"] == cap_bytes == 2 * 90 * run_size_bytes

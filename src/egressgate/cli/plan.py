@@ -22,6 +22,7 @@ from egressgate.cli.plan_vendor import publish_proposal, simulate_plan
 from egressgate.errors import InputError
 from egressgate.ledger import plan_text
 from egressgate.ledger.site_ledger import SiteLedger
+from egressgate.owner.budget_steps import predict_approval
 from egressgate.owner.client import Owner
 from egressgate.owner.plan_file import read_plan_file, read_tensor_shapes
 from egressgate.owner.policy import explain_site_plan, find_period_days, find_plan_start, get_budget
@@ -62,6 +63,8 @@ def explain_plan(
     ledger, time_seconds = _fetch_ledger(config, timeout_seconds)
     plan = read_plan_file(plan_file, max_query_count) if plan_file else _get_approved_plan(ledger)
     time_seconds = find_plan_start(ledger, plan, time_seconds)
+    if config and plan_file:
+        ledger = predict_approval(ledger, Owner(config, timeout_seconds).archive, plan).new
     budget = budget_options.build_budget(get_budget(ledger, time_seconds))
     explanation = explain_site_plan(plan, budget, time_seconds, ledger)
     print_result(explanation, plan_text.format_explanation(explanation), is_json)

@@ -41,7 +41,7 @@ from egressgate.ledger.partial_approval import (
     remove_queries,
 )
 from egressgate.ledger.site_ledger import SiteLedger
-from egressgate.owner.budget_steps import ChangeSteps, LimitChange, build_steps, read_record
+from egressgate.owner.budget_steps import ChangeSteps, LimitChange, build_steps, predict_approval, read_record
 from egressgate.owner.client import Owner
 from egressgate.owner.limits import require_plan_format
 from egressgate.owner.plan_file import read_plan_file
@@ -77,7 +77,9 @@ def show_policy(
     is_json: JsonOption = False,
 ) -> None:
     """Show the budget, the plan, the state of the gate, and the vendor's pending proposals."""
-    policy = Owner(config, timeout_seconds).get_policy()
+    policy = (owner := Owner(config, timeout_seconds)).get_policy()
+    unlogged_budget = read_record(owner.archive).find_unlogged_budget(policy.ledger)
+    policy = msgspec.structs.replace(policy, unlogged_budget=unlogged_budget)
     try:
         proposals = fetch_pending_proposals(config, policy, timeout_seconds)
         lines = [line for each in proposals for line in (*each.changes, f"Next step: {each.command}")]
@@ -169,16 +171,15 @@ def review_proposal(
     approved_exceptions = _list_approved_exceptions(owner, policy.ledger, proposal)
     ledger = policy.ledger.advance_time(policy.time_seconds)
     start_seconds = find_plan_start(ledger, plan, policy.time_seconds)
-    explanation = explain_site_plan(plan, budget := get_budget(ledger, start_seconds), start_seconds, ledger)
+    steps = predict_approval(ledger, owner.archive, plan)
+    budget, weakenings = get_budget(steps.new, start_seconds), steps.list_weakenings()
+    explanation = explain_site_plan(plan, budget, start_seconds, steps.new)
     changes = []
     if ledger.plan:
-        period_days = find_period_days(budget, start_seconds, ledger)
+        period_days = find_period_days(budget, start_seconds, steps.new)
         changes = plan_text.list_plan_changes(decode_plan(ledger.plan), plan, budget, period_days)
     if ledger.next_plan and policy.next_plan_sha256 != explanation.plan_sha256:
         changes.append(f"It cancels the plan that is pending for the next period: {policy.next_plan_sha256}.")
-    weakenings = build_steps(
-        policy.ledger, read_record(owner.archive), LimitChange(plan=plan)
-    ).list_weakenings()
     lines = [plan_text.format_explanation(explanation), ""]
     if effects:
         lines += [*effects, ""]

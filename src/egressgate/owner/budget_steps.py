@@ -41,10 +41,16 @@ class BudgetRecord(msgspec.Struct, frozen=True, kw_only=True):
     # It is pending, although it is not logged again yet, while one of `cancelling_budgets` is in force.
     next_budget: SetBudget | None = None
     cancelling_budgets: frozenset[SetBudget] = frozenset()
+    confirmed_start_seconds: int | None = None  # Of the period for which the owner confirmed `next_budget`.
+
+    def find_unlogged_budget(self, ledger: SiteLedger) -> SetBudget | None:
+        """Return the pending budget that an interrupted change has cancelled in `ledger`."""
+        is_cancelled = ledger.next_budget is None and ledger.budget in self.cancelling_budgets
+        return self.next_budget if is_cancelled else None
 
 
 class ChangeSteps(NamedTuple):
-    old: SiteLedger  # With any pending budget that an interrupted change has cancelled.
+    old: SiteLedger  # With any pending budget that an interrupted change has cancelled in this period.
     new: SiteLedger
     budgets: list[SetBudget]  # To be logged in this order, before the plan.
     lifetime_cap: SetLifetimeCap | None
@@ -68,8 +74,9 @@ def store_record(archive: Archive, record: BudgetRecord) -> None:
 def build_steps(ledger: SiteLedger, record: BudgetRecord, change: LimitChange) -> ChangeSteps:
     """Return the steps that `change` still needs in the open period, or raise `RefusedError`."""
     old, settings = ledger, change.settings or {}
-    if ledger.next_budget is None and ledger.budget in record.cancelling_budgets:
-        old = replace(ledger, next_budget=record.next_budget)
+    next_start_seconds = ledger.period.end if ledger.period else None
+    if unlogged_budget := record.find_unlogged_budget(ledger):
+        old = replace(ledger, next_budget=unlogged_budget)
     else:
         record = BudgetRecord(kept_caps_bytes=record.kept_caps_bytes)
     try:
@@ -82,6 +89,9 @@ def build_steps(ledger: SiteLedger, record: BudgetRecord, change: LimitChange) -
         new = replace(new, budget=replace(new.budget, payload_cap_bytes=cap_bytes))
         kept_caps_bytes |= {cap_bytes}
 
+    if record.confirmed_start_seconds != next_start_seconds:
+        old = ledger
+
     budgets = []
     if new.budget and (new.budget != ledger.budget or (ledger.next_budget and not new.next_budget)):
         budgets.append(new.budget)
@@ -89,10 +99,18 @@ def build_steps(ledger: SiteLedger, record: BudgetRecord, change: LimitChange) -
         budgets.append(new.next_budget)
     if len(budgets) == 2:
         # Until the first is logged, `record` must still complete an earlier interrupted change.
-        cancelling_budgets = record.cancelling_budgets | {budgets[0]}
-        record = BudgetRecord(next_budget=new.next_budget, cancelling_budgets=cancelling_budgets)
+        record = BudgetRecord(
+            next_budget=new.next_budget,
+            cancelling_budgets=record.cancelling_budgets | {budgets[0]},
+            confirmed_start_seconds=next_start_seconds,
+        )
     new = replace(new, lifetime_cap=cap or new.lifetime_cap)
     return ChangeSteps(old, new, budgets, cap, replace(record, kept_caps_bytes=kept_caps_bytes))
+
+
+def predict_approval(ledger: SiteLedger, archive: Archive, plan: Plan) -> ChangeSteps:
+    """Return the steps of an approval of `plan`. They can keep a byte cap, or return to the default one."""
+    return build_steps(ledger, read_record(archive), LimitChange(plan=plan))
 
 
 def _apply_change(old: SiteLedger, record: BudgetRecord, change: LimitChange) -> SiteLedger:

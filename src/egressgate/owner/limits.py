@@ -5,7 +5,6 @@ from collections.abc import Callable
 from pathlib import Path
 
 import msgspec
-from msgspec.structs import replace
 
 from egressgate.api.commands import GET_TIME
 from egressgate.api.log import Acknowledgement, Empty
@@ -25,7 +24,13 @@ from egressgate.owner.budget_steps import (
 )
 from egressgate.owner.policy import Policy, build_approval, summarize_policy
 from egressgate.owner.repeated_commands import confirm_logged_action
-from egressgate.owner.session import LogSession, fetch_policy, submit_action
+from egressgate.owner.session import (
+    LogSession,
+    advance_sequence,
+    fetch_policy,
+    require_signatures,
+    submit_action,
+)
 from egressgate.owner.stop import fetch_command_base
 from egressgate.privacy.plan import Plan
 from egressgate.transport.site_config import read_time_seconds
@@ -86,6 +91,8 @@ async def submit_limits(
     actions, logged_actions = _list_actions(ledger, change, steps)
     for logged_action in logged_actions:
         await confirm_logged_action(session, ledger, logged_action)
+    # The state between two commands can lack the pending budget, so it must not await a signature.
+    await require_signatures(session, ledger, [action for action, _ in actions])
     store_record(session.archive, steps.record)
     logged_names: list[str] = []
     for action, payload in actions:
@@ -97,9 +104,7 @@ async def submit_limits(
             raise
         logged_names.append(str(action.__struct_config__.tag))
         command = msgspec.json.decode(acknowledgement.entry, type=CommandEntry).parse_command()
-        ledger = replace(
-            ledger, next_sequence=command.sequence + 1, command_sha256=command.compute_chain_digest()
-        )
+        ledger = advance_sequence(ledger, command)
     store_record(session.archive, BudgetRecord(kept_caps_bytes=steps.record.kept_caps_bytes))
     return acknowledgement, summarize_policy(await fetch_policy(session))
 
@@ -114,8 +119,7 @@ def _list_actions(
 ) -> tuple[list[tuple[Action, bytes]], list[Action]]:
     """Return the actions to log, and those that an earlier run has logged.
 
-    With an offline key, a command runs once for each signature. The last action is always logged, so that the
-    command has a proof.
+    The last action is always logged, so that the command has a proof.
     """
     budget = steps.new.newest_budget
     actions: list[Action] = [*steps.budgets] or ([budget] if budget and change.settings else [])
@@ -130,4 +134,4 @@ def _list_actions(
     logged_actions = [action for action, _ in pairs[:-1] if action in in_force]
     if ledger.budget and ledger.budget in steps.record.cancelling_budgets:
         logged_actions.append(ledger.budget)
-    return [pair for pair in pairs if pair[0] not in logged_actions], logged_actions
+    return [*(pair for pair in pairs[:-1] if pair[0] not in logged_actions), pairs[-1]], logged_actions

@@ -3,7 +3,7 @@
 import asyncio
 import dataclasses
 import logging
-from collections.abc import Awaitable
+from collections.abc import Awaitable, Sequence
 from dataclasses import dataclass
 from typing import TypeVar
 
@@ -171,6 +171,24 @@ async def submit_action(
         session.signer.remove_resume_signatures()
     (note,) = session.signer.sign_statements([command], roster.owner_key)
     return await submit_note(session, roster.generation, note, payload, ledger.time)
+
+
+async def require_signatures(session: LogSession, ledger: SiteLedger, actions: Sequence[Action]) -> None:
+    """With an offline key, raise unless each of `actions`, as the commands after `ledger`, is signed."""
+    if session.signer.find_key(owner_key := ledger.chain.roster.owner_key) is not None:
+        return
+    commands = []
+    for action in actions:
+        commands.append(await _build_command(session, ledger, action))
+        ledger = advance_sequence(ledger, commands[-1])
+    session.signer.sign_statements(commands, owner_key)
+
+
+def advance_sequence(ledger: SiteLedger, command: Command) -> SiteLedger:
+    """Return a state on which to build the command after `command`, whose action is not applied."""
+    return msgspec.structs.replace(
+        ledger, next_sequence=command.sequence + 1, command_sha256=command.compute_chain_digest()
+    )
 
 
 async def _build_command(session: LogSession, ledger: SiteLedger, action: Action) -> Command:

@@ -123,6 +123,20 @@ def test_byte_cap_that_the_owner_set_is_kept_and_covers_the_spend(owner: LogOwne
     assert owner.log.ledger.budget.payload_cap_bytes == cap_bytes
 
 
+@pytest.mark.parametrize("has_period_ended", [False, True])
+def test_interrupted_change_needs_confirmation_after_its_period(
+    owner: LogOwner, has_period_ended: bool
+) -> None:
+    owner.set_budget(period_length="month")
+    owner.submit_change(LimitChange({"epsilon": "2"}), budget_count=1)
+    if has_period_ended:
+        owner.log.time_seconds = owner.log.ledger.period.end
+        owner.log.open_period()
+    sentences = owner.approve_plan(build_plan(1001))
+    assert ["each month" in each for each in sentences] == [True] * has_period_ended
+    assert owner.log.ledger.next_budget == SetBudget(epsilon="2", delta="1e-6", period_length="month")
+
+
 def draw_change(generator: random.Random) -> LimitChange:
     if generator.random() < 0.4:
         unit = generator.choice(["contract_id", "contract_id", "customer_id"])

@@ -8,6 +8,7 @@ import pytest
 from egressgate.audit.reports.report import PolicyChange, ReleaseFilter
 from egressgate.cli.audit_text import format_report
 from egressgate.ledger.commands import SetBudget
+from egressgate.privacy.accounting import get_grid_step
 from tests.support.audit_site import FakeSite
 from tests.support.site_log import PLAN_TOML
 
@@ -49,6 +50,17 @@ def test_pending_budget_is_in_force_once_the_period_has_ended(site: FakeSite) ->
     set_budgets(site, (5, "1e-7"))
     change = read_last_change(site)
     assert change.differences == ["Epsilon changes from 2 to 5."] and change.weakenings
+
+
+def test_noise_of_a_new_query_is_that_of_the_shortened_period(site: FakeSite) -> None:
+    site.log.append_command(SetBudget(epsilon="8", delta="1e-6", period_length="year"))
+    site.log.time_seconds = site.log.ledger.period.end
+    site.log.open_period()
+    site.log.approve_plan(PLAN_TOML + b'\n[[query]]\nname = "reviews"\nkind = "count"\nclip_norm = 1\n')
+    schedule = site.log.ledger.get_schedule()
+    sigma = schedule.charges["reviews"].grid_sigma * get_grid_step(schedule.plan.queries_by_name["reviews"])
+    (sentence,) = [each for each in read_last_change(site).differences if each.startswith("reviews")]
+    assert sentence.endswith(f"standard deviation {sigma:.4g}.")
 
 
 def test_plan_is_compared_with_the_one_in_force(site: FakeSite) -> None:
