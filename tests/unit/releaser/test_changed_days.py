@@ -898,6 +898,31 @@ def test_day_is_compared_with_the_reading_that_the_gate_committed(
     run_scenario(scenario_with_late_request)
 
 
+@pytest.mark.parametrize("request_index", [0, 1])
+def test_delayed_request_of_a_file_that_was_since_left_out_is_reported(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, request_index: int
+) -> None:
+    async def submit_without_reply(client: ReleaseClient, *arguments: Any, **options: Any) -> Any:
+        requests.append(lambda client: submit_totals(client, *arguments, **options))
+        raise UnavailableError("the request is delayed")
+
+    async def scenario(site: ClientSite) -> None:
+        async with run_scheduler(site, tmp_path) as scheduler:
+            assert await list_released_ages(site, 0) == []
+            seal_outcomes(day_directory, ["a.csv"])
+            assert await list_released_ages(site, 1) == []
+            await requests[request_index](site.create_client())
+            assert await list_released_ages(site, 3) == [1]
+        assert bool(scheduler.metrics.changed_windows) == (request_index == 0)
+
+    requests: list[Callable[[ReleaseClient], Any]] = []
+    submit_totals = ReleaseClient.submit_totals
+    monkeypatch.setattr(ReleaseClient, "submit_totals", submit_without_reply)
+    CHANGES["added"](day_directory := publish_unlisted_day(tmp_path))
+    seal_outcomes(day_directory)
+    run_scenario(scenario)
+
+
 def test_late_file_of_a_day_beyond_catch_up_days_is_reported_for_that_many_days(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:

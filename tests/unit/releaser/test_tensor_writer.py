@@ -14,6 +14,7 @@ import pytest
 from egressgate.errors import InputError
 from egressgate.privacy.plan import Query
 from egressgate.releaser.parts.part_spool import add_nonce
+from egressgate.releaser.parts.tensor_cells import TensorValues
 from egressgate.releaser.parts.tensor_format import CellLayout, read_tensor_index
 from egressgate.releaser.writer import OutcomeWriter
 from tests.unit.releaser.outcomes import build_plan, compute_values
@@ -69,6 +70,11 @@ def test_cell_is_stored_exactly_in_the_order_of_its_names(
     writer: OutcomeWriter, cell: Any, expected_dtype: str
 ) -> None:
     check_stored_cell(writer, cell, expected_dtype)
+
+
+def test_converted_tensor_of_the_benchmarks_is_stored(writer: OutcomeWriter) -> None:
+    bits = (np.arange(83, dtype=np.float32).view(np.uint32) >> 16).astype(np.uint16)
+    check_stored_cell(writer, TensorValues(bits, "bfloat16", bits.shape), "bfloat16")
 
 
 @pytest.mark.parametrize("dtype_name", ["float32", "float16", "bfloat16", "float64"])

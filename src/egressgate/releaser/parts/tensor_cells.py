@@ -80,6 +80,8 @@ def _encode_cell(column: str, cell: Any, shapes: Mapping[str, tuple[int, ...]]) 
 
 def convert_tensor(value: Any) -> TensorValues | None:
     """Return None unless `value` is a regular array of real numbers. An array on the CPU is not copied."""
+    if isinstance(value, TensorValues):  # The benchmarks pass bfloat16 without PyTorch.
+        return value
     if (torch := sys.modules.get("torch")) is not None and isinstance(value, torch.Tensor):
         if value.layout != torch.strided:  # The gradient of an embedding may be sparse.
             value = value.to_dense()

@@ -29,6 +29,9 @@ class ManualAttempt(msgspec.Struct, frozen=True, kw_only=True):
     attempt_id: Annotated[bytes, msgspec.Meta(min_length=16, max_length=16)]
     file_versions: FileVersions
     first_release: tuple[int, str] | None = None  # The index and `payload_sha256` of the first that it made.
+    read_files_sha256: str | None = (
+        None  # Of the versions that the scheduler summed, which a manifest selects.
+    )
 
 
 class _ManualDaysFile(msgspec.Struct, frozen=True, kw_only=True):

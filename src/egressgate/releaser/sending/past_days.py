@@ -89,7 +89,7 @@ class PastDayMonitor:
         for window in sent_windows:
             with self._metrics.report_errors(f"window {window} cannot be compared with its release"):
                 window_attempts = attempts.get(window, []) + self._sent_days.get_readings(window)
-                if not await self._apply_attempts(client, ledger, window, window_attempts):
+                if not await self._apply_attempts(client, ledger, window, window_attempts, time_seconds):
                     continue
                 versions = await asyncio.to_thread(self._directories.list_versions, window)
                 known_versions = self._sent_days.get_file_versions().get(window)
@@ -122,7 +122,12 @@ class PastDayMonitor:
         ) or await asyncio.to_thread(self._directories.has_unlisted_file, window)
 
     async def _apply_attempts(
-        self, client: ReleaseClient, ledger: SiteLedger, window: datetime.date, attempts: list[ManualAttempt]
+        self,
+        client: ReleaseClient,
+        ledger: SiteLedger,
+        window: datetime.date,
+        attempts: list[ManualAttempt],
+        time_seconds: float,
     ) -> bool:
         """Make the files of the committed attempt the record of `window`. Return False until it is known."""
         if window in self._sent_days.get_changed_windows() or self._checked_attempts.get(window) == attempts:
@@ -132,6 +137,14 @@ class PastDayMonitor:
             if is_committed is None:
                 return False
             if is_committed:
+                # Dropping a file before the release is a correction, which the day's files do not show.
+                if attempt.read_files_sha256 not in (None, attempts[-1].read_files_sha256):
+                    await asyncio.to_thread(self._sent_days.record_change, window, time_seconds)
+                    logger.error(
+                        "window %s was corrected too late: a delayed request released the files of an "
+                        "earlier attempt, and the release cannot be repeated",
+                        window,
+                    )
                 await asyncio.to_thread(self._sent_days.record_day, window, attempt.file_versions)
                 break
         self._checked_attempts[window] = attempts

@@ -22,6 +22,7 @@ from egressgate.api.vouching import VOUCHER_LIFETIME_SECONDS
 from egressgate.api.withdrawals import CADENCE_REASON_PREFIX, WITHDRAWN_REASON_PREFIX
 from egressgate.errors import ConflictError, EgressGateError, InputError
 from egressgate.ledger.cadence import is_due
+from egressgate.ledger.canonical import compute_digest
 from egressgate.ledger.period import SECONDS_PER_DAY, convert_to_date
 from egressgate.ledger.site_ledger import SiteLedger
 from egressgate.privacy.plan import Query, decode_plan
@@ -451,7 +452,11 @@ class Scheduler:
         read_seconds = asyncio.get_running_loop().time() - start_seconds
         self._report_diagnostics(window, totals.diagnostics, files.warnings)
         # The record precedes the request, which can take effect without a reply, even after later readings.
-        reading = ManualAttempt(attempt_id=client.create_attempt_id(), file_versions=all_versions)
+        reading = ManualAttempt(
+            attempt_id=client.create_attempt_id(),
+            file_versions=all_versions,
+            read_files_sha256=compute_digest(b"".join(sorted(versions.without_change_times))),
+        )
         reading = await asyncio.to_thread(self._sent_days.record_reading, window, reading)
         return _PreparedDay(
             window,

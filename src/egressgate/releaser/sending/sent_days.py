@@ -76,7 +76,14 @@ class SentDays:
     def record_reading(self, window: datetime.date, reading: ManualAttempt) -> ManualAttempt:
         """Return the record whose attempt ID the request must have. Readings of the same files share one."""
         readings = self.get_readings(window)
-        reading = next((each for each in readings if each.file_versions == reading.file_versions), reading)
+        reading = next(
+            (
+                each
+                for each in readings
+                if each == msgspec.structs.replace(reading, attempt_id=each.attempt_id)
+            ),
+            reading,
+        )
         readings = [*(each for each in readings if each != reading), reading][-MAX_WINDOW_ATTEMPT_COUNT:]
         self._store_records(readings=self._records.readings | {window: readings})
         return reading
