@@ -11,3 +11,5 @@
 **Test.** `test_owner_key_alone_has_no_effect` in `tests/unit/aggregator/test_stolen_keys.py`, `test_witnesses_of_an_unlogged_override_prove_no_erasure` and `test_statement_that_claims_more_than_the_log_commands_is_reported`.
 
 **Cost.** A new request. An erasure reaches a former shard only once every replica of the gate runs 0.6.0.
+
+**Review.** An independent reviewer (a model) found `test_proof_needs_a_witnessed_command_of_the_site` stricter than the test that it replaces: it keeps the three refusals, and adds a missing cosignature and an altered entry.

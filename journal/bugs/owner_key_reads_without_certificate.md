@@ -11,3 +11,5 @@
 **Test.** `test_owner_key_alone_has_no_effect` in `tests/unit/aggregator/test_stolen_keys.py`.
 
 **Cost.** See [the design](../witnessed-links.md).
+
+**Review.** An independent reviewer (a model) found the roster tests and the `rosters` schedule as strict as before: the witnesses now get the links first, and no assertion changed.

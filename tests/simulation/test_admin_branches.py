@@ -209,3 +209,20 @@ def test_model_log_refuses_an_auditor_key_that_only_a_lost_move_lists(monkeypatc
         "rotate-auditor; recover; wait 5; use-revoked",
     )
     run_steps(1, parse_steps(steps))
+
+
+def test_recovery_sends_an_override_to_the_witnesses_that_it_replaced():
+    """Otherwise they deny it to the restored shard, which knows no key of the successor."""
+    steps = "backup a; set-witnesses 1 override; rotate-replicas 012; release 5; restore a gate shard-0"
+    assert run_steps(1, parse_steps(f"{steps}; recover; recover; resume")).counts["successors"] == 1
+
+
+def test_model_log_refills_an_emptied_shard_after_an_override_and_rotations(monkeypatch):
+    def rotate_model_log_keys(simulation: Simulation) -> None:
+        for member_id in range(3):
+            arguments = ("roster", "rotate-key", "replica", "--member", member_id)
+            assert simulation.run_as("operator", *arguments).exit_code == 0
+
+    add_action(monkeypatch, "rotate-model-log", rotate_model_log_keys)
+    steps = "release 4; merge; set-witnesses 1 override operator; rotate-model-log; restore empty shard-0"
+    run_steps(1, parse_steps(f"{steps}; wait 5; recover-model; release 5; merge"))

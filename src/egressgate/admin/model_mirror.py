@@ -16,6 +16,7 @@ from egressgate.errors import InputError
 from egressgate.ledger.chain import RosterChain, verify_chain
 from egressgate.ledger.roster import Mirror
 from egressgate.owner.archive import Archive
+from egressgate.owner.overridden_witnesses import send_overrides
 from egressgate.owner.roster_entries import read_roster_entries
 from egressgate.provision.organisation import Organisation
 from egressgate.provision.vendor import (
@@ -37,6 +38,8 @@ def recover_model_log(
     notes, entries = (archive.read_chain().notes, read_roster_entries(archive)) if archive else ((), None)
 
     async def request_recovery(session: Session) -> vendor.RecoveryResult:
+        if archive is not None:
+            await send_overrides(session.outbound_http or session.http, archive)
         group = GroupClient(session.http, session.model_log_urls)
         result = await refill_model_log(group, notes, timeout_seconds, entries)
         await restore_service_proposals(session)

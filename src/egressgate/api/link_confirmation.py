@@ -38,7 +38,11 @@ class Confirmation(NamedTuple):
     def build_error(self, chain: RosterChain) -> AuthorizationError | UnavailableError:
         subject = f"roster {self.link_count} of {chain.enrolment.site}"
         if self.is_denied:
-            return AuthorizationError(f"{subject} is not logged: the witnesses of its predecessor lack it")
+            detail = f"{subject} is not logged: the witnesses of its predecessor lack it"
+            if chain.rosters[self.link_count].last_witnessed is not None:
+                command = "model recover" if chain.enrolment.is_model_log else "gate recover"
+                detail += f"; if it overrode them, run `egressgate {command}` of version 0.6.0 or later"
+            return AuthorizationError(detail)
         return UnavailableError(
             f"{subject} is not confirmed: no delivered entry has it, and too few witnesses of its "
             "predecessor have answered this service"
@@ -76,11 +80,13 @@ class LinkConfirmer:
             link_count = max(confirmation.link_count, link_count + 1)
         return Confirmation(len(chain.notes))
 
-    async def is_held_by_own_witnesses(self, chain: RosterChain) -> bool:
-        """Return whether its last witnesses hold `chain`. Only TLS shows that they are the vendor's."""
+    async def count_witness_links(
+        self, chain: RosterChain, roster: Roster, replica_key: VerifierKey | None = None
+    ) -> int:
+        """Return how many links of `chain` the witnesses of `roster` hold, or 0 if they are silent."""
         counts = _SharedCounts()
-        await self._query_sources(chain, chain.roster, [], counts, None)
-        return _count_witness_links(chain.roster, counts) == len(chain.notes)
+        await self._query_sources(chain, roster, [], counts, replica_key)
+        return _count_witness_links(roster, counts)
 
     async def _confirm_next_links(
         self, chain: RosterChain, link_count: int, counts: _SharedCounts, replica_key: VerifierKey | None

@@ -35,6 +35,7 @@ from egressgate.owner.limits import CheckSteps, estimate_gate_time, submit_activ
 from egressgate.owner.lost_moves import fetch_lost_chains
 from egressgate.owner.lost_rotation import restore_owner_rotation
 from egressgate.owner.lost_witnesses import fetch_witness_checkpoints
+from egressgate.owner.overridden_witnesses import send_site_overrides
 from egressgate.owner.policy import Policy, summarize_policy
 from egressgate.owner.recovery import Recovery, recover_log, restore_stop_before_refill, wait_for_copies
 from egressgate.owner.repeated_commands import confirm_logged_action
@@ -258,12 +259,18 @@ class Owner(LogClient):
                 missing_file_count=progress.missing_file_count,
             )
 
+        async def recover_and_send_overrides(session: LogSession) -> Recovery:
+            try:
+                return await recover_stop_and_log(session)
+            finally:  # Also after a failure: a shard that lacks an override may have refused the refill.
+                await send_site_overrides(self._config_file, session.archive)
+
         try:
-            return self.run_operation(recover_stop_and_log)
+            return self.run_operation(recover_and_send_overrides)
         except SignatureNeededError:
             if not asyncio.run(restore_owner_rotation(self._config_file, self.archive, self.signer)):
                 raise
-        return self.run_operation(recover_stop_and_log)
+        return self.run_operation(recover_and_send_overrides)
 
     async def _fetch_lost_chains(
         self,

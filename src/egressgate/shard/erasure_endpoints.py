@@ -19,7 +19,7 @@ from egressgate.api.log import Empty
 from egressgate.api.shard import MirrorRequest
 from egressgate.api.vendor import OPERATOR_ROLES
 from egressgate.errors import UpgradeNeededError, VerificationError
-from egressgate.ledger.chain import RosterChain, verify_chain
+from egressgate.ledger.chain import RosterChain
 from egressgate.ledger.erasure import MAX_ERASURE_RULE_COUNT, ErasureStatement
 from egressgate.ledger.roster import TreeHead
 from egressgate.shard.erasure_rule import ErasedPayloads, ErasureFacts
@@ -57,8 +57,8 @@ class ErasureEndpoints:
         chain = await self._confirm_chain(proof, signer)
         chain.authorize_replica(signer)
         key = chain.enrolment.origin
-        link_count = (await self._links.confirm_links(chain, self._store.get_snapshot(key))).link_count
-        facts = ErasureFacts(proof.verify_policy(verify_chain(chain.notes[:link_count])))
+        confirmed_chain = await self._links.select_confirmed_chain(chain, self._store.get_snapshot(key))
+        facts = ErasureFacts(proof.verify_policy(confirmed_chain))
         # Each replica checks this alone, so their union can exceed the limit. Nothing else depends on it.
         stored = self._store.erasures.get_facts(key)
         rule_limit = max(MAX_ERASURE_RULE_COUNT, stored.policy.count_rules())

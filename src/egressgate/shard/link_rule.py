@@ -5,8 +5,8 @@ from typing import NamedTuple
 
 from egressgate.api.link_confirmation import Confirmation, LinkConfirmer
 from egressgate.api.shard import Delivery
-from egressgate.ledger.abandoned_branches import count_shared_links
-from egressgate.ledger.chain import RosterChain
+from egressgate.ledger.abandoned_branches import count_shared_links, find_fork_epoch
+from egressgate.ledger.chain import RosterChain, verify_chain
 from egressgate.ledger.log_state import HandoverEntry, LogState, RosterEntry
 from egressgate.ledger.roster import Roster
 from egressgate.ledger.statement import parse_statement
@@ -49,14 +49,25 @@ class LinkRule:
         if snapshot.chain is not None and snapshot.chain.roster.lists_reader(signer):
             return
         is_replica = signer in chain.roster.list_replica_keys()
+        replica_key, stored_count = signer if is_replica else None, _count_stored_links(chain, snapshot)
         confirmation = await self._confirmer.confirm_links(
             chain,
-            _count_stored_links(chain, snapshot),
+            stored_count,
             skips_silent_rosters=not snapshot.mirrors or (is_replica and is_refill),
-            replica_key=signer if is_replica else None,
+            replica_key=replica_key,
         )
         if not chain.rosters[confirmation.link_count - 1].lists_reader(signer):
             raise confirmation.build_error(chain)
+        # Another branch can begin at a roster whose witnesses the site has left, and no audit asks those.
+        stored = snapshot.chain
+        is_fork = stored is not None and find_fork_epoch(stored.notes, chain.notes) is not None
+        if stored and is_fork and not chain.rosters[max(1, stored_count) - 1].lists_reader(signer):
+            held_count = await self._confirmer.count_witness_links(chain, stored.roster, replica_key)
+            if held_count and not chain.rosters[held_count - 1].lists_reader(signer):
+                raise Confirmation(held_count, is_denied=True).build_error(chain)
+
+    async def select_confirmed_chain(self, chain: RosterChain, snapshot: Snapshot) -> RosterChain:
+        return verify_chain(chain.notes[: (await self.confirm_links(chain, snapshot)).link_count])
 
     async def confirm_delivery(
         self, chain: RosterChain, logged_chain: RosterChain, snapshot: Snapshot, delivery: Delivery
@@ -88,7 +99,10 @@ class LinkRule:
         """The last resort, for a log that has lost both the keys and the witnesses that this shard knows."""
         confirmer = self._witness_confirmer
         confirmation = await confirmer.confirm_links(chain, proven_count, skips_silent_rosters=True)
-        return confirmation.link_count == len(chain.notes) and await confirmer.is_held_by_own_witnesses(chain)
+        if confirmation.link_count < len(chain.notes):
+            return False
+        # Only TLS shows that the last roster's witnesses are the vendor's.
+        return await confirmer.count_witness_links(chain, chain.roster) == len(chain.notes)
 
 
 def select_authority(chain: RosterChain, snapshot: Snapshot, signer: VerifierKey) -> RosterChain:

@@ -307,7 +307,9 @@ class SiteEndpoints:
             return
         is_evidence = (checkpoint.origin, checkpoint.size) == (expected.origin, expected.size)
         conflict = StoreConflict(origin, delivery.checkpoint)
-        if is_evidence and self._store.is_new_record(conflict) and _is_witnessed(chain, delivery):
+        is_evidence = is_evidence and self._store.is_new_record(conflict) and _is_witnessed(chain, delivery)
+        snapshot = self._store.get_snapshot(chain.enrolment.origin)
+        if is_evidence and _is_witnessed(await self.links.select_confirmed_chain(chain, snapshot), delivery):
             logger.warning(
                 "%s sent a witnessed checkpoint that conflicts with its mirror", chain.enrolment.site
             )

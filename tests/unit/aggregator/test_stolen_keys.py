@@ -15,11 +15,12 @@ from msgspec.structs import replace
 from egressgate.admin.revocation import send_to_vendor
 from egressgate.aggregator.versions import merge_releases
 from egressgate.api import shard
-from egressgate.api.erasure import ADD_ERASURE, READ_ERASURE, ErasureNotice
+from egressgate.api.erasure import ADD_ERASURE, ADD_ERASURE_PROOF, READ_ERASURE, ErasureNotice
 from egressgate.api.rosters import ADD_ROSTER, ChainRequest, call_with_chain
-from egressgate.errors import AuthorizationError, EgressGateError
+from egressgate.errors import AuthorizationError, EgressGateError, VerificationError
 from egressgate.ledger.commands import Erase
-from egressgate.ledger.roster import Replica, TreeHead, Witness
+from egressgate.ledger.roster import Replica, Supersession, TreeHead, Witness
+from egressgate.owner.recovery import build_next_roster
 from egressgate.shard.retention import RetentionClock
 from egressgate.tlog.keys import KeyType
 from egressgate.transport.group_client import GroupClient
@@ -205,6 +206,54 @@ def test_owner_key_alone_has_no_effect_while_only_other_witnesses_answer(name: s
             await list_attempts(vendor, forged, size)[name]()
 
     run_scenario(try_endpoint)
+
+
+@pytest.mark.parametrize("are_former_witnesses_up", [True, False])
+def test_branch_from_a_roster_with_former_witnesses_reads_nothing(are_former_witnesses_up: bool) -> None:
+    async def read_mirror(vendor: SimulatedVendor) -> None:
+        forged = copy_log(site := vendor.sites[0].activate_format())
+        append_override(site, **replace_witnesses(site, "next"))
+        await start_own_witnesses(vendor, site)
+        await vendor.deliver_log(site)
+        roster = build_next_roster(forged.ledger.chain, **replace_keys(forged))
+        grant = Supersession(
+            superseded_sha256=site.ledger.chain.head_sha256,
+            successor_sha256=roster.compute_successor_digest(),
+        )
+        link = replace(roster, supersessions=(grant.sign_note(site.owner_key),)).sign_note(site.owner_key)
+        await vendor.replace_witness_chains(notes := (*forged.ledger.roster_notes, link))
+        for host in () if are_former_witnesses_up else vendor.witnesses:
+            host.kill_process()
+        request = shard.MirrorReadRequest(roster_notes=notes, generation=0, start=0)
+        with pytest.raises(AuthorizationError, match="is not logged"):
+            await vendor.call_shard(forged, shard.READ_MIRROR, request)
+
+    run_scenario(read_mirror)
+
+
+@simulate_vendor()
+async def test_unconfirmed_witnesses_prove_no_conflict(vendor: SimulatedVendor) -> None:
+    forged = copy_log(site := vendor.sites[0].activate_format())
+    append_update(site)
+    await vendor.witness_log(site, 4)
+    await vendor.deliver_log(site)
+    forge_override(forged)
+    with pytest.raises(VerificationError, match="does not match the mirror"):
+        await vendor.deliver_log(forged, forged.tree.size)
+    assert not any(host.program.collect_metrics()["shard_conflicts_total"] for host in vendor.shards[0])
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a witness stores any owner-signed link")
+def test_owner_key_alone_erases_nothing_after_it_posts_its_link_to_the_witnesses() -> None:
+    async def send_proof(vendor: SimulatedVendor) -> None:
+        await vendor.deliver_log(site := vendor.sites[0].activate_format())
+        forge_override(forged := copy_log(site))
+        forged.append_command(Erase())
+        await vendor.replace_witness_chains(forged.ledger.roster_notes)
+        with pytest.raises(EgressGateError):
+            await vendor.call_shard(forged, ADD_ERASURE_PROOF, forged.prove_erasure())
+
+    run_scenario(send_proof)
 
 
 @simulate_vendor()

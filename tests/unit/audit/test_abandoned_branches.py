@@ -105,3 +105,14 @@ def test_quorum_that_an_earlier_audit_saw_in_separate_reports_proves_a_fork(site
     assert site.run_audit().verdict == "incomplete"
     witness_other_branch(site, "releases")
     assert list_checks(site.run_audit().violations) == ["fork"]
+
+
+@pytest.mark.parametrize("holder_count", [2, 4])
+def test_link_that_witnesses_hold_and_the_gate_lacks_is_reported(site: FakeSite, holder_count: int) -> None:
+    """The vendor serves the keys of such a link, and the gate continues if it keeps the replicas' keys."""
+    view, keys = site.witnesses[0], site.log.ledger.chain.roster.auditor_keys
+    link = site.log.sign_roster(auditor_keys=(*keys, derive_key("thief").verifier.encode()))
+    longer_view = LogView(view.leaves, view.checkpoint, (*view.roster_notes, link))
+    site.witnesses[:holder_count] = [longer_view] * holder_count
+    report = site.run_audit()
+    assert (report.verdict, list_checks(report.warnings)) == ("incomplete", ["roster-unlogged"])

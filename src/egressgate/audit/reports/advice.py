@@ -111,6 +111,11 @@ _ADVICE = {
         "The gate has lost data, and releases nothing until it is recovered.",
         "Start all its replicas, and run `egressgate gate recover`.",
     ),
+    "roster-unlogged": Advice(
+        "The owner's key signed a roster that the log lacks, and the vendor accepts the keys in it.",
+        "Run `egressgate gate recover`, and review `roster show`. Unless a restore lost that roster or you "
+        "cancelled it, the owner's key is stolen: rotate it, and every key that the roster added.",
+    ),
     "unread-entries": Advice("Log entries exist that no party would serve.", _UNREAD_ACTION),
     "stale-view": Advice("A log serves fewer entries than are known to exist.", _UNREAD_ACTION),
     "unfinished": Advice(

@@ -17,7 +17,8 @@ from egressgate.audit.sources.peers import Peers, await_reply, record_failure
 from egressgate.audit.sources.site_calls import call_as_site
 from egressgate.audit.store import AuditStore
 from egressgate.errors import EgressGateError, InputError, NotFoundError, UnavailableError, VerificationError
-from egressgate.ledger.chain import RosterChain, verify_chain
+from egressgate.ledger.abandoned_branches import count_shared_links
+from egressgate.ledger.chain import RosterChain, RosterNotes, verify_chain
 from egressgate.ledger.log_state import Leaf
 from egressgate.transport.group_client import GroupClient, ShardClient
 from egressgate.transport.rpc import Endpoint, Message, Reply
@@ -42,6 +43,7 @@ class SiteReader(LogReader[SiteCopy, gate.HeadReply]):
         self._client = GroupClient(peers.gate_http, urls, history=peers.history)
         self._receipt_cursors: dict[int, int] = {}  # By generation: the last size read from the gate.
         self._stop_finding: Finding | None = None
+        self._roster_finding: Finding | None = None
         self._pause_position: Position = (0, 0)  # The gate's committed position, if it was paused or closed.
 
     @property
@@ -65,6 +67,7 @@ class SiteReader(LogReader[SiteCopy, gate.HeadReply]):
     async def read_stop(self, timeout_seconds: float) -> None:
         """Ask the leader for a stop, or a pause that is not witnessed yet. Neither has a proof.
 
+        Its reply also shows whether the rosters that the witnesses have reported are committed.
         Without a leader, the previous answer is kept.
         """
         if not self.has_quorum:
@@ -74,12 +77,14 @@ class SiteReader(LogReader[SiteCopy, gate.HeadReply]):
             # The stop is read first, because committing the signed pause ends it.
             with suppress(NotFoundError):  # A replica that predates the stop, so that the group has none.
                 stop = (await self._client.call(GET_STOP, Empty(), timeout_seconds)).stop
-            ledger = (await self._client.call(gate.GET_POLICY, Empty(), timeout_seconds)).ledger
+            reply = await self._client.call(gate.GET_POLICY, Empty(), timeout_seconds)
+            ledger = reply.ledger
             position = (ledger.chain.roster.generation, ledger.size)
         except EgressGateError as error:
             self._stop_finding = Finding("stop-unknown", f"the gate did not report its stop: {error}")
             return
         self._stop_finding = None
+        self._roster_finding = None if reply.halt_reason else self._find_unlogged_roster(ledger.roster_notes)
         self._pause_position = position if ledger.is_paused or ledger.is_closed else (0, 0)
         if stop is not None:
             detail = (
@@ -88,10 +93,19 @@ class SiteReader(LogReader[SiteCopy, gate.HeadReply]):
             )
             self._stop_finding = Finding("stopped", detail)
 
+    def _find_unlogged_roster(self, committed_notes: RosterNotes) -> Finding | None:
+        """The vendor acts on a link that the witnesses hold, and anyone with the owner's key can post one."""
+        notes = self.history.chain.notes if self.history.chain else ()
+        if (epoch := count_shared_links(notes, committed_notes)) == len(notes):
+            return None
+        return Finding("roster-unlogged", f"witnesses hold a roster {epoch} that the gate has not logged")
+
     def assess_view(self) -> Assessment:
         assessment, log = super().assess_view(), self.history.newest_copy
         if self.is_retired and not self.is_reachable:
             assessment.lags = [each for each in assessment.lags if each not in self._read_findings.lags]
+        if self._roster_finding is not None:
+            assessment.lags.append(self._roster_finding)
         is_copy_releasing = log is None or not (log.state.is_paused or log.state.is_closed)
         if self._stop_finding is not None:
             assessment.warnings.append(self._stop_finding)
