@@ -1,36 +1,36 @@
-"""One site erases payloads that the last release stored, while another site stays on that release."""
+"""One site erases payloads that the last release stored, while another site stays on that release.
+
+A third site is removed before the upgrade.
+"""
 
 from tests.upgrade.fleet import Fleet
 from tests.upgrade.mixed_faults import format_window
 
 
 def check_erasure(fleet: Fleet) -> None:
-    fleet.run_steps(2, erase_beside_old_site, remove_old_site)
+    fleet.run_steps(3, erase_beside_old_site, remove_old_site)
 
 
 def erase_beside_old_site(fleet: Fleet) -> None:
-    for site in range(2):
+    for site in range(3):
         for age_days in (9, 2, 1):
             fleet.release("old", site, age_days)
         fleet.run_as("old", "auditor", site, "audit")
-    later_groups = ("site-0001-gate", "model-log")
+    fleet.run_operator("old", "vendor", "remove-site", "site-0002")
+    later_groups = ("site-0001-gate", "site-0002-gate", "model-log")
     fleet.upgrade_nodes(*(node.name for node in fleet.cluster.nodes if node.group not in later_groups))
     for name in fleet.cluster.list_members("model-log"):
-        error = fleet.run_operator("new", "vendor", "remove-site", "site-0001", exit_code=2)
-        fleet.check("to be upgraded" in str(error), f"a removal before the upgrade of {name} gave {error}")
+        fleet.run_operator("new", "vendor", "remove-site", "site-0002")
         fleet.upgrade_nodes(name)
-    commands = (
-        ("policy", "set-retention", "--days", 5, "--yes"),
-        ("policy", "erase", "--from", format_window(1), "--yes"),
-    )
-    for command in commands:
-        error = fleet.run_as("new", "owner", 0, *command, exit_code=3)
-        fleet.check("activate-format" in str(error), f"{command} did not name the remedy: {error}")
-    for command in (("policy", "activate-format"), *commands):
-        fleet.run_as("new", "owner", 0, *command)
+    fleet.run_operator("new", "vendor", "remove-site", "site-0002")
+    copies = [row["vendor_copy"] for row in fleet.run_as("old", "auditor", 2, "audit")["releases"]]
+    fleet.check(copies == ["stored"] * 6, f"the vendor's copies of the removed site are {copies}")
+    fleet.run_as("new", "owner", 0, "policy", "set-retention", "--days", 5, "--yes")
+    fleet.run_as("new", "owner", 0, "policy", "erase", "--from", format_window(1), "--yes")
 
     merge = fleet.run_operator("new", "model", "merge", "--label", "new")
-    fleet.check(merge.get("exclusion_counts") == {"erased": 2, "withdrawn": 2}, f"the merge gave {merge}")
+    expected_counts = {"erased": 2, "withdrawn": 2, "excluded-site": 6}
+    fleet.check(merge.get("exclusion_counts") == expected_counts, f"the merge gave {merge}")
     fleet.run_operator("new", "model", "verify")
     copies = [row["vendor_copy"] for row in fleet.run_as("new", "auditor", 0, "audit")["releases"][::2]]
     fleet.check(copies == ["erased", "stored", "erased"], f"the vendor's copies are {copies}")
@@ -48,9 +48,10 @@ def remove_old_site(fleet: Fleet) -> None:
     fleet.run_operator("new", "model", "merge", "--label", "removed")
     usages = list_values("old", "usage")
     fleet.check(usages == ["merged"] * 3 + ["excluded"] * 2, f"the old auditor reports {usages}")
-    error = fleet.run_as("old", "auditor", 1, "model", "pull", "--output", "model.safetensors", exit_code=75)
+    error = fleet.run_as("old", "auditor", 1, "model", "pull", "--output", "model.safetensors", exit_code=3)
     fleet.check("has removed site-0001" in str(error), f"the old pull gave {error}")
-    for options, expected in (((), "stored"), (("--erase",), "erased")):
+    # The shard stores no payload that follows the removal.
+    for options, expected in (((), ["stored"] * 4 + ["erased"]), (("--erase",), ["erased"] * 5)):
         fleet.run_operator("new", "vendor", "remove-site", "site-0001", *options)
         copies = list_values("new", "vendor_copy")
-        fleet.check(copies == [expected] * 5, f"the vendor's copies are {copies}")
+        fleet.check(copies == expected, f"the vendor's copies are {copies}")

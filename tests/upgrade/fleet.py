@@ -101,8 +101,6 @@ class Fleet:
         self.run(
             "old", "cluster", "up", "--dir", ".", "--sites", site_count, *options, "--shards", shard_count
         )
-        for site in range(site_count):  # The upgrade step that precedes any use of the new releaser.
-            self.run_as("new", "owner", site, "roster", "write-serials")
 
     def run_steps(self, site_count: int, *steps: Callable[["Fleet"], None], shard_count: int = 1) -> None:
         """Run `steps` on a new cluster, and stop it."""

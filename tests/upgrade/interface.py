@@ -1,4 +1,4 @@
-"""Runs the commands and examples in the docs of 0.4.0 with both versions, and compares the results."""
+"""Runs the commands and examples in the docs of 0.5.0 with both versions, and compares the results."""
 
 import json
 import re
@@ -98,9 +98,7 @@ cluster down --dir . -
 """
 # Each is in CHANGELOG.md, or has no effect. The key is a pattern for the start of a difference.
 EXPECTED_DIFFERENCES = {
-    r".*model.(init|publish|revert).*timeout": "the timeout follows the progress of the transfer",
-    r"/\d+ policy activate-format owner/json/": "a new site starts in the newest format",
-    r"/\d+ site close .*/json/budget/is_paused:": "the stop that precedes a closure is logged",
+    r"/interface/commands/model/publish/model_file: required=True": "`--drop-tensor` needs no file",
 }
 INPUT_FILES = {
     "plan.toml": PLAN,
@@ -140,7 +138,9 @@ def record_interface(fleet: Fleet, version: Version) -> dict[str, Any]:
             str(path): None for path in paths if not {"data", "processes"} & set(path.parts[:-1])
         }
         record["metrics"] = {
-            name: dict.fromkeys(fleet.cluster.read_metrics(name))
+            name: {
+                re.sub(r'version="[^"]*"', "version", key): None for key in fleet.cluster.read_metrics(name)
+            }
             for name in ("witness-0", "shard-0-0", "model-log-0", "site-0000-gate-0")
         }
         for index, line in enumerate(COMMANDS.strip().splitlines()):

@@ -20,22 +20,11 @@ def format_window(age_days: int) -> str:
     return str(TODAY - datetime.timedelta(days=age_days))
 
 
-def check_audits(
-    fleet: Fleet, site: int, expected_warnings: frozenset[str] = frozenset(), *, is_recovered: bool = False
-) -> None:
-    """Check that both versions accept the site's history, and report the same.
-
-    With `is_recovered`, an upgraded gate has journalled requests that an auditor of 0.4.0 cannot check.
-    """
+def check_audits(fleet: Fleet, site: int, expected_warnings: frozenset[str] = frozenset()) -> None:
+    """Check that both versions accept the site's history, and report the same."""
     old, new = (fleet.run_as(version, "auditor", site, "audit") for version in ("old", "new"))
     for report in (old, new):
-        warnings = {
-            warning["check"]
-            for warning in report.get("warnings", [])
-            if not (
-                is_recovered and report is old and "needs an auditor of version 0.5.0" in warning["detail"]
-            )
-        }
+        warnings = {warning["check"] for warning in report.get("warnings", [])}
         fleet.check(warnings <= expected_warnings, f"site {site} has the warnings {report.get('warnings')}")
     for name in ("periods", "releases", "versions"):
         for old_row, new_row in zip(old[name], new[name], strict=True):
@@ -43,7 +32,7 @@ def check_audits(
 
 
 def store_successor(fleet: Fleet, site: int) -> None:
-    """With 0.4.0, lose an entry that the mirror lacks, and start a successor log."""
+    """With 0.5.0, lose an entry that the mirror lacks, and start a successor log."""
     cluster = fleet.cluster
     shards, gates = cluster.list_members("shard-0"), cluster.list_members(f"site-{site:04}-gate")
     cluster.kill_nodes(*shards)
@@ -122,13 +111,13 @@ def join_site(fleet: Fleet, site_version: Version, vendor_version: Version, vend
 
 
 def check_unsigned_stop(fleet: Fleet, site: int) -> None:
-    """The released clients meet a stop that no entry shows."""
+    """The released clients meet a stop that the owner has not signed."""
     key_file = fleet.get_config("owner", site).with_name("owner") / "keys" / "owner-0.key"
     offline_file = key_file.rename(fleet.directory / "offline.key")
     fleet.run_as("new", "owner", site, "policy", "pause", exit_code=2)
     offline_file.rename(key_file)
     fleet.release("old", site, 30, exit_code=3)
-    fleet.check(fleet.run_as("old", "owner", site, "policy", "show")["is_paused"], "0.4.0 shows no pause")
+    fleet.check(fleet.run_as("old", "owner", site, "policy", "show")["is_paused"], "0.5.0 shows no pause")
     fleet.run_as("old", "auditor", site, "audit")
     fleet.run_as("old", "owner", site, "policy", "resume")
     fleet.release("old", site, 30)
@@ -137,7 +126,7 @@ def check_unsigned_stop(fleet: Fleet, site: int) -> None:
 
 def check_upgraded_site(fleet: Fleet, vendor_key: str) -> None:
     first, *others = fleet.cluster.list_members("site-0000-gate")
-    # Until the last replica is upgraded, one can return to 0.4.0.
+    # Until the last replica is upgraded, one can return to 0.5.0.
     fleet.upgrade_nodes(first)
     fleet.elect_leader("site-0000-gate", {first: "new"} | dict.fromkeys(others, "old"), "new")
     fleet.release("old", 0, 3)
@@ -157,11 +146,9 @@ def check_upgraded_site(fleet: Fleet, vendor_key: str) -> None:
     fleet.run_as("old", "owner", 1, "roster", "replace-replica", 1)
     fleet.run("old", "cluster", "start", "site-0001-gate-1", "--dir", ".")
     fleet.wait_until_ready("site-0001-gate-1")
-    # Only an upgraded operator sends the enrolments of the joined sites, which have delivered nothing.
-    error = fleet.run_operator("old", "model", "merge", "--label", "second", exit_code=2).get("error", {})
-    fleet.check(error.get("code") == "upgrade-needed", f"the old merge of an unstarted site gave {error}")
-    fleet.run_operator("new", "model", "revert", 3, "--label", "enrolments")
+    # The joined sites have delivered nothing.
     fleet.run_operator("old", "model", "merge", "--label", "second")
+    fleet.run_operator("new", "model", "revert", 3, "--label", "reverted")
 
 
 def check_released_site_with_new_vendor(fleet: Fleet, vendor_key: str) -> None:
@@ -174,7 +161,7 @@ def check_released_site_with_new_vendor(fleet: Fleet, vendor_key: str) -> None:
         fleet.wait_until_ready(name)
     fleet.upgrade_nodes(*others)
     fleet.run_operator("new", "model", "merge", "--label", "third")
-    fleet.run_operator("new", "vendor", "propose", "--timeout", 20)  # Its shard still runs 0.4.0.
+    fleet.run_operator("new", "vendor", "propose", "--timeout", 20)  # Its shard still runs 0.5.0.
     for name in cluster.list_members("shard-0"):
         reboot_node(fleet, "new", name)
     fleet.run_operator("new", "model", "merge", "--label", "fourth")
@@ -196,7 +183,7 @@ def check_released_site_with_new_vendor(fleet: Fleet, vendor_key: str) -> None:
 
 
 def check_mixed_faults(fleet: Fleet) -> None:
-    """Sites 0, 2 and 3 are upgraded after the vendor. Site 1 stays on 0.4.0."""
+    """Sites 0, 2 and 3 are upgraded after the vendor. Site 1 stays on 0.5.0."""
     fleet.create_cluster(4)
     try:
         for site in range(3):
@@ -209,17 +196,12 @@ def check_mixed_faults(fleet: Fleet) -> None:
         fleet.upgrade_nodes(*fleet.cluster.list_members("site-0003-gate"))
         release_past_silent_nodes(fleet, 3, 5)
         for site in range(3):
-            check_audits(
-                fleet,
-                site,
-                frozenset({"journal-gap", "successor-log", "budget-exhausted"}),
-                is_recovered=site == 0,
-            )
+            check_audits(fleet, site, frozenset({"journal-gap", "successor-log", "budget-exhausted"}))
         fleet.run_as("new", "owner", 3, "policy", "set-budget", "--lifetime-epsilon", 50)
         fleet.release("old", 3, 9)
         fleet.release("old", 1, 9)
         result = fleet.run_operator("old", "model", "merge", "--label", "old")
-        fleet.check(not result["deferred_sites"], f"0.4.0 deferred a site: {result}")
+        fleet.check(not result["deferred_sites"], f"0.5.0 deferred a site: {result}")
         fleet.run_operator("new", "model", "merge", "--label", "fifth")
         for version in range(1, 8):
             fleet.run_operator("new", "model", "verify", version)

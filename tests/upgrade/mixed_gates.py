@@ -1,7 +1,7 @@
 """Faults of the leader of a gate whose replicas run different versions.
 
 There is one site for each number of upgraded replicas and each version of the leader. During each fault,
-the releaser of 0.4.0 must deliver. Releasers are upgraded after the last replica.
+the releaser of 0.5.0 must deliver. Releasers are upgraded after the last replica.
 """
 
 import contextlib

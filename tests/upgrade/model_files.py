@@ -1,6 +1,8 @@
 """Large model versions and an optimizer, before, during and after a rolling upgrade of the vendor."""
 
 import hashlib
+import itertools
+from pathlib import Path
 
 import numpy as np
 import safetensors.numpy
@@ -40,25 +42,30 @@ def _upgrade_vendor(fleet: Fleet) -> None:
     safetensors.numpy.save_file({"update": np.ones(2), "frozen": frozen}, fleet.directory / "model")
     (fleet.directory / "adam.toml").write_text('optimizer = "adam"')
     fleet.run_operator("old", "model", "init", "--plan", "plan.toml", "--model", "model")
-    merge_with_adam = ("model", "merge", "--recipe", "adam.toml", "--label", "adam")
+    names = fleet.cluster.list_members("model-log")
+    ages = itertools.count()
 
-    first, *others = names = fleet.cluster.list_members("model-log")
+    def merge_with_adam(version: Version) -> None:
+        """Check that the merge uses a new release, and that a majority stores the version's files."""
+        previous_files = {name: _list_files(fleet, name) for name in names}
+        fleet.release("old", 0, age_days := next(ages))
+        result = fleet.run_operator(version, "model", "merge", "--recipe", "adam.toml", "--label", age_days)
+        fleet.check(result.get("release_count"), f"the {version} merge with Adam gave {result}")
+        file_counts = [len(_list_files(fleet, name) - previous_files[name]) for name in names]
+        fleet.check(file_counts.count(3) >= 2, f"the replicas have {file_counts} new files")
+
+    merge_with_adam("old")
+    first, *others = names
+    fleet.upgrade_nodes(*(node.name for node in fleet.cluster.nodes if node.role == "witness"))
     fleet.upgrade_nodes(*fleet.cluster.list_members("shard-0"), first)
     versions: dict[str, Version] = {first: "new"} | dict.fromkeys(others, "old")
-    for age_days, leader in enumerate(VERSIONS):
-        fleet.release("old", 0, age_days)
+    for leader in VERSIONS:
         fleet.elect_leader("model-log", versions, leader)
-        fleet.run_operator("new", *merge_with_adam, exit_code=2)
-        fleet.run_operator(leader, "model", "merge", "--label", leader)
-    fleet.check(not _count_files(fleet, first), "a version has files, although a replica cannot store them")
+        for version in VERSIONS:
+            merge_with_adam(version)
     fleet.upgrade_nodes(*others)
-
-    fleet.release("old", 0, len(VERSIONS))
-    result = fleet.run_operator("new", *merge_with_adam)
-    fleet.check(result.get("release_count"), f"Adam after the upgrade: {result}")
-    file_counts = [_count_files(fleet, name) for name in names]
-    fleet.check(file_counts.count(3) >= 2, f"the replicas have {file_counts} files")
+    merge_with_adam("new")
 
 
-def _count_files(fleet: Fleet, name: str) -> int:
-    return sum(name in path.parts for path in fleet.directory.glob("**/payloads/*"))
+def _list_files(fleet: Fleet, name: str) -> set[Path]:
+    return {path for path in fleet.directory.glob("**/payloads/*") if name in path.parts and not path.suffix}

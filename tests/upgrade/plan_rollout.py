@@ -1,6 +1,5 @@
 """The vendor proposes a plan to single sites, beside replicas, sites and auditors of the last release."""
 
-from tests.support.cluster import wait_until
 from tests.upgrade.fleet import PLAN, VERSIONS, Fleet, Version
 
 
@@ -27,12 +26,15 @@ def roll_out_plan(fleet: Fleet) -> None:
     (fleet.directory / "next.toml").write_text(PLAN.replace('"q0"', '"added"'))
     fleet_sha256 = fleet.run_operator("old", "plan", "propose", "plan.toml")["plan_sha256"]
     propose = ("plan", "propose", "next.toml", "--site", "site-0000")
+    check_sites(10, fleet_sha256, fleet_sha256)
+    sha256 = fleet.run_operator("old", *propose)["plan_sha256"]
     for index, name in enumerate(fleet.cluster.list_members("shard-0")):
-        error = fleet.run_operator("new", *propose, exit_code=2)
-        fleet.check("to be upgraded" in str(error), f"a proposal before the upgrade of {name} gave {error}")
-        check_sites(9 - index, fleet_sha256, fleet_sha256)
+        check_sites(9 - index, sha256, fleet_sha256)
+        result = fleet.run_operator("new", *propose)
+        fleet.check(
+            result.get("plan_sha256") == sha256, f"a proposal before the upgrade of {name} gave {result}"
+        )
         fleet.upgrade_nodes(name)
-    sha256 = wait_until(lambda: fleet.run_operator("new", *propose, exit_code=None).get("plan_sha256"))
     fleet.upgrade_nodes("model-log-0", "witness-0")
     check_sites(3, sha256, fleet_sha256)
 

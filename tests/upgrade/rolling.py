@@ -1,7 +1,8 @@
-"""Upgrades a cluster of 0.4.0 under load, node by node, as docs/upgrading.md says.
+"""Upgrades a cluster of 0.5.0 under load, node by node, as docs/upgrading.md says.
 
-Site 0 is upgraded whole, site 1 stays on 0.4.0, and site 2 keeps one replica of 0.4.0. The released
-releaser, `releaser serve` and `audit --watch` run against every site throughout.
+Site 0 is upgraded whole, site 1 stays on 0.5.0, and site 2 keeps one replica of 0.5.0. The released
+releaser, `releaser serve` and `audit --watch` run against every site.
+Site 0 upgrades the last two at the end.
 """
 
 import collections
@@ -19,6 +20,11 @@ from tests.upgrade.fleet import LOAD_QUERY_COUNT, VERSIONS, Fleet, Version
 
 SITES = range(3)
 RELEASED_MERGE_ALGORITHM = 4
+# The first word is the role whose configuration is passed.
+SERVICE_COMMANDS = {
+    "serve": ("releaser", "releaser", "serve"),
+    "watch": ("auditor", "audit", "--watch", "--json"),
+}
 SCHEDULE = '\n[schedule]\ndirectory = "%s"\nretry_interval_seconds = 2\n'
 
 
@@ -41,6 +47,7 @@ class RollingUpgrade:
                 self.check_released_clients(1)
             self.check_released_clients(0)
             self.use_new_features()
+            self.upgrade_services(0)
             self.stop_load()
             self.check_history()
             self.check_agent_parts()
@@ -83,12 +90,15 @@ class RollingUpgrade:
             auditor.write_text(auditor.read_text().replace("interval_seconds = 60.0", "interval_seconds = 3"))
             window = TODAY - datetime.timedelta(days=15)
             loop_file = Path(__file__).with_name("release_loop.py")
-            for name, arguments in {
-                "load": (loop_file, releaser, "outcomes.jsonl", window, LOAD_QUERY_COUNT),
-                "serve": ("-m", "egressgate", "releaser", "serve", "--config", releaser),
-                "watch": ("-m", "egressgate", "audit", "--watch", "--json", "--config", auditor),
-            }.items():
-                self.processes[f"{name}-{site}"] = fleet.start_process("old", f"{name}-{site}", *arguments)
+            arguments = (loop_file, releaser, "outcomes.jsonl", window, LOAD_QUERY_COUNT)
+            self.processes[f"load-{site}"] = fleet.start_process("old", f"load-{site}", *arguments)
+            for name in SERVICE_COMMANDS:
+                self.start_service("old", name, site)
+
+    def start_service(self, version: Version, name: str, site: int) -> None:
+        role, *command = SERVICE_COMMANDS[name]
+        arguments = ("-m", "egressgate", *command, "--config", self.fleet.get_config(role, site))
+        self.processes[f"{name}-{site}"] = self.fleet.start_process(version, f"{name}-{site}", *arguments)
 
     def publish_day(self) -> None:
         self.scheduled_day_count += 1
@@ -147,11 +157,10 @@ class RollingUpgrade:
         versions[second] = "new"
         for version in VERSIONS:
             fleet.elect_leader("site-0002-gate", versions, version)
-            # A leader of 0.4.0 cannot prove its roster, so an upgraded releaser sends it no totals.
-            fleet.release("new", 2, next(self.ages_by_site[2]), exit_code=0 if version == "new" else 75)
+            self.release("new", 2)
             self.pause_and_resume("new", "old", 2)
             fleet.run_as("new", "auditor", 2, "audit")
-        fleet.run_as("new", "owner", 2, "policy", "activate-format", exit_code=2)
+        fleet.run_as("new", "owner", 2, "policy", "activate-format")
         fleet.upgrade_nodes(*fleet.cluster.list_members("site-0000-gate"))
         self.release("new", 0)
         self.pause_and_resume("new", "old", 0)
@@ -184,7 +193,7 @@ class RollingUpgrade:
             "new", "model", "publish", "model", "--parent", max(self.model_digests), "--label", "own"
         )
         fleet.run_as("old", "auditor", 1, "model", "pull", "--output", "model")
-        # A pending proposal must not disturb the sites that cannot read it.
+        # A pending proposal must not disturb any site.
         addresses = ",".join(f"127.0.0.1:{port}" for port in allocate_ports(4))
         fleet.run_operator("new", "vendor", "add-witness-group", addresses)
         for site in SITES:
@@ -205,14 +214,25 @@ class RollingUpgrade:
         for word in ("Traceback", "violation", "withheld", "upgrade-needed"):
             self.fleet.check(word not in errors, f"{name}.err has the word {word}")
 
-    def stop_load(self) -> None:
-        def has_scheduled_days(site: int) -> bool:
+    def wait_for_scheduled_days(self, site: int) -> None:
+        def has_scheduled_days() -> bool:
             report = self.fleet.run_as("new", "auditor", site, "audit", "--query", "q0", exit_code=None)
             windows = {row["window"] for row in report["releases"] if row["delivery"] == "delivered"}
             return windows >= {day.name for day in (self.fleet.directory / "days").iterdir()}
 
+        wait_until(has_scheduled_days)
+
+    def upgrade_services(self, site: int) -> None:
+        """Restart `audit --watch` and `releaser serve` with this version, on the released one's state."""
+        self.wait_for_scheduled_days(site)
+        for name in ("watch", "serve"):
+            self.stop_process(f"{name}-{site}")
+            self.start_service("new", name, site)
+        self.publish_day()
+
+    def stop_load(self) -> None:
         for site in SITES:
-            wait_until(lambda site=site: has_scheduled_days(site))  # type: ignore[misc]
+            self.wait_for_scheduled_days(site)
         for name in self.processes:
             self.stop_process(name)
 
