@@ -1,7 +1,10 @@
-"""Fixtures that start local clusters, and stop them whatever the test's outcome."""
+"""Fixtures that build the Go programs, start local clusters, and stop them whatever the test's outcome."""
 
 import contextlib
+import shutil
+import subprocess
 from collections.abc import Callable, Iterator
+from pathlib import Path
 from typing import Any
 
 import pytest
@@ -38,3 +41,17 @@ create_module_cluster = pytest.fixture(_provide_clusters, name="create_module_cl
 @pytest.fixture
 def cluster(create_cluster: Callable[..., RunningCluster]) -> RunningCluster:
     return create_cluster()
+
+
+@pytest.fixture(scope="session")
+def binary_directory(tmp_path_factory: pytest.TempPathFactory) -> Path:
+    """Build the Go verifier, `litewitness` and `witnessctl`."""
+    if shutil.which("go") is None:
+        pytest.skip("the third-party programs need Go, and `go` is not on PATH")
+    directory = tmp_path_factory.mktemp("go")
+    subprocess.run(
+        ["go", "build", "-o", directory, ".", "tool"],
+        cwd=Path(__file__).parent / "interop/verifier",
+        check=True,
+    )
+    return directory

@@ -1,7 +1,5 @@
-"""Builds the third-party Go programs, and runs a cluster that they can check."""
+"""Runs a cluster that the third-party Go programs can check."""
 
-import shutil
-import subprocess
 from collections.abc import Callable
 from pathlib import Path
 
@@ -12,17 +10,6 @@ from tests.interop.site import InteropSite
 from tests.support.cluster import RunningCluster
 
 QUERIES = tuple(Query(name=f"count-{index}", kind="count", clip_norm=1.0) for index in range(40))
-
-
-@pytest.fixture(scope="session")
-def binary_directory(tmp_path_factory: pytest.TempPathFactory) -> Path:
-    if shutil.which("go") is None:
-        pytest.skip("the interoperability tests need Go, and `go` is not on PATH")
-    directory = tmp_path_factory.mktemp("go")
-    subprocess.run(
-        ["go", "build", "-o", directory, ".", "tool"], cwd=Path(__file__).parent / "verifier", check=True
-    )
-    return directory
 
 
 @pytest.fixture(scope="module")

@@ -41,11 +41,15 @@ def mark_expected_failure(name: str) -> object:
     )
 
 
+def skip_without_program(name: str) -> None:
+    if shutil.which(name) is None:
+        pytest.skip(f"{name} is not installed")
+
+
 def skip_without_requirements(script_text: str) -> None:
     words = {*PROGRAM_NAMES[:2], *re.findall(r"\w+", script_text)}
     for name in words.intersection(PROGRAM_NAMES):
-        if shutil.which(name) is None:
-            pytest.skip(f"{name} is not installed")
+        skip_without_program(name)
     for name in words:
         if re.fullmatch(r"EGRESSGATE_\d+_\d+_\d+", name) and name not in os.environ:
             pytest.skip(f"{name} does not name that release's executable")
@@ -54,13 +58,17 @@ def skip_without_requirements(script_text: str) -> None:
 
 
 @pytest.mark.parametrize("name", list(map(mark_expected_failure, SCRIPT_NAMES)))
-def test_product_keeps_its_promise(name: str, tmp_path: Path) -> None:
+def test_product_keeps_its_promise(name: str, tmp_path: Path, request: pytest.FixtureRequest) -> None:
     script = SCRIPT_DIRECTORY / f"{name}.py"
-    skip_without_requirements(script.read_text())
+    skip_without_requirements(script_text := script.read_text())
+    search_paths = [Path(sys.executable).parent, os.environ["PATH"]]
+    if "run_litewitnesses" in script_text:
+        skip_without_program("ssh-agent")
+        search_paths.insert(0, request.getfixturevalue("binary_directory"))
     process = subprocess.run(
         [*NAMESPACE_COMMAND, "sh", "-c", NAMESPACE_SCRIPT, "sh", sys.executable, script],
         cwd=tmp_path,
-        env=os.environ | {"PATH": f"{Path(sys.executable).parent}:{os.environ['PATH']}"},
+        env=os.environ | {"PATH": os.pathsep.join(map(str, search_paths))},
         stdin=subprocess.DEVNULL,
         capture_output=True,
         text=True,
