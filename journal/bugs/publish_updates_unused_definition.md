@@ -6,7 +6,7 @@
 
 **Cause.** The model's metadata has one definition for each query name, and the last `--plan` had replaced it.
 
-**Fix.** If the metadata does not describe every definition, the publish also reads the sites' plans, as the operator's pull does, and refuses a name
+**Fix.** The publish also reads the sites' plans, as the operator's pull does, and refuses a name
 with two meanings. A site's plan can cause only that refusal, and never selects a tensor.
 
 **Test.** `integration/test_adapter_models.py`: `test_publish_and_pull_refuse_to_guess_between_two_definitions`.

@@ -220,6 +220,22 @@ def test_publish_and_pull_refuse_to_guess_between_two_definitions(create_cluster
     assert pull_values(cluster, "--plan", second_file) == {5}
 
 
+def test_publish_refuses_a_name_of_an_approved_definition_without_a_tensor(create_cluster) -> None:
+    cluster = create_cluster(plan=parse_plan_toml(PLAN_TOML.encode()))
+    (plan_file := cluster.directory / "plan.toml").write_text(PLAN_TOML)
+    cluster.run_as("operator", "model", "init", "--plan", plan_file)
+    publish = "operator", "model", "publish", save_adapter(cluster, 7)
+    cluster.run_as(*publish, "--parent", 1, "--label", "first")
+    plan_file.write_text(PLAN_TOML.replace("contract_id", "contract"))
+    cluster.run_as("owner", "policy", "approve-plan", plan_file, "--yes")
+    rows_file = write_one_gradient(cluster)
+    rows_file.write_text(rows_file.read_text().replace("contract_id", "contract"))
+    cluster.run_as("releaser", "release", rows_file, "--window", TODAY)  # The shard then has the approval.
+    assert cluster.run_as(*publish, "--parent", 1, "--label", "first")["duplicate"]
+    result = cluster.run_as(*publish, "--parent", 2, "--label", "second", expected_exit_code=2)
+    assert "select one with --plan" in result["error"]["message"]
+
+
 def write_one_gradient(cluster: RunningCluster) -> Path:
     (file := cluster.directory / "rows.jsonl").write_text('{"contract_id": 1, "gradient": [0, 0, 0, 0]}\n')
     return file

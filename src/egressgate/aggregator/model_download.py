@@ -6,7 +6,7 @@ from egressgate.aggregator.approved_plans import fetch_shard_plans
 from egressgate.aggregator.inventory import locate_sites
 from egressgate.aggregator.mirror_heads import batch_by_shard
 from egressgate.aggregator.session import Session
-from egressgate.errors import InputError
+from egressgate.errors import InputError, UnavailableError
 from egressgate.lineage.model_ledger import LoggedVersion
 from egressgate.lineage.model_metadata import (
     QueryLayout,
@@ -39,20 +39,19 @@ async def fetch_plans_for_names(session: Session, model: bytes, parent_model: by
     from egressgate.lineage.model_file import decode_model  # It imports NumPy.
 
     names = {name for layout in read_model_metadata(parent_model).queries.values() for name in layout.tensors}
-    if _names_every_definition(parent_model) or names.isdisjoint(decode_model(model)):
+    if names.isdisjoint(decode_model(model)):
         return []
-    return await _fetch_approved_plans(session)
-
-
-def _names_every_definition(model: bytes) -> bool:
-    layouts = read_model_metadata(model).queries.values()
-    return list_definition_digests(model) <= {layout.definition_sha256 for layout in layouts}
+    try:
+        return await _fetch_approved_plans(session)
+    except UnavailableError as error:
+        raise UnavailableError(f"the sites' plans are unknown, so retry or pass --plan: {error}") from error
 
 
 async def _resolve_layout(session: Session, model: bytes, query_name: str, plan: Plan | None) -> QueryLayout:
     """Without `plan`, use the model's metadata, and the sites' plans if it does not name every definition."""
     digests, recorded = list_definition_digests(model), read_model_metadata(model).queries
-    if plan is not None or (_names_every_definition(model) and query_name in recorded):
+    is_complete = digests <= {layout.definition_sha256 for layout in recorded.values()}
+    if plan is not None or (is_complete and query_name in recorded):
         return find_layout(model, query_name, plan)
     candidates = {
         layout.definition_sha256: layout

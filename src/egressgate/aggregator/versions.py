@@ -33,7 +33,12 @@ from egressgate.errors import ConflictError, InputError, RefusedError, Unavailab
 from egressgate.ledger.canonical import compute_digest
 from egressgate.ledger.roster import TreeHead
 from egressgate.ledger.site_removal import map_removals
-from egressgate.lineage.algorithms import ALGORITHMS, MERGE_ALGORITHM, PUBLISH_ALGORITHM
+from egressgate.lineage.algorithms import (
+    ALGORITHMS,
+    FORMER_MERGE_ALGORITHM,
+    MERGE_ALGORITHM,
+    PUBLISH_ALGORITHM,
+)
 from egressgate.lineage.manifest import Manifest, compute_staleness
 from egressgate.lineage.merge import compute_shares, resolve_recipe
 from egressgate.lineage.model_file import build_initial_model, build_published_model, drop_tensors
@@ -104,9 +109,12 @@ async def merge_releases(
             return True
         if recipe.optimizer_settings != logged.optimizer:
             return False
-        if report is not None:
-            return recipe.manifest_recipe in (manifest.recipe, report.requested_recipe)
         # The first call may have preceded an upgrade, and so have had another default algorithm.
+        if report is not None:
+            requested = report.requested_recipe
+            if requested.algorithm == FORMER_MERGE_ALGORITHM:
+                requested = replace(requested, algorithm=MERGE_ALGORITHM)
+            return recipe.manifest_recipe in (manifest.recipe, requested)
         recorded = manifest.recipe.algorithm
         replaced = [
             number for number, rules in ALGORITHMS.items() if rules.replacement_for_repeats == recorded
@@ -263,8 +271,10 @@ async def publish_model(
         files = await session.model_log_client.fetch_files(history.get_version(parent_version))
     files = drop_tensors(files, dropped_tensors)
     if model is not None:
-        async with session.limit_duration("reading the sites' plans"):
-            site_plans = await fetch_plans_for_names(session, model, files.model) if plan is None else []
+        site_plans = []
+        if plan is None and history.find_label(label) is None:  # A later approval must not fail a repeat.
+            async with session.limit_duration("reading the sites' plans"):
+                site_plans = await fetch_plans_for_names(session, model, files.model)
         files = files._replace(model=build_published_model(plan, model, files.model, site_plans))
 
     async def build_version(attempt: VersionAttempt) -> BuiltVersion:

@@ -39,6 +39,7 @@ ALGORITHMS = {
     5: Algorithm(),
 }
 MERGE_ALGORITHM = max(ALGORITHMS)  # The default.
+FORMER_MERGE_ALGORITHM = 4  # The default of releases 0.4.0 and 0.5.0.
 # Reserved for a version whose weights the vendor supplied. In format 1 it is a merge with empty ranges.
 PUBLISH_ALGORITHM = 2**31
 

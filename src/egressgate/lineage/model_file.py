@@ -19,7 +19,6 @@ from egressgate.lineage.estimator import Floats
 from egressgate.lineage.model_metadata import (
     DIGEST_PATTERN,
     QueryLayout,
-    list_definition_digests,
     list_layouts,
     read_header_metadata,
     read_model_metadata,
@@ -160,18 +159,17 @@ def build_published_model(
 ) -> bytes:
     """Return `model` as `build_initial_model` does, with the parent's value for each tensor that it omits.
 
-    Without `plan`, `site_plans` show the parent's other definitions that a tensor's name could mean.
+    Without `plan`, `site_plans` show the other definitions that a tensor's name could mean.
     """
     if not (given := decode_model(model)):
         raise InputError("the model has no tensor")
     layouts = list_layouts(plan) if plan else read_model_metadata(parent_model).queries
     site_layouts = [layout for each in site_plans for layout in list_layouts(each).values()]
     names = {name for layout in layouts.values() for name in layout.tensors}
-    digests = list_definition_digests(parent_model) | {each.definition_sha256 for each in layouts.values()}
     definitions: dict[str, str] = {}  # By tensor name.
     for layout in (*layouts.values(), *site_layouts):
         digest = layout.definition_sha256
-        for name in layout.tensors.keys() & given.keys() & names if digest in digests - given.keys() else ():
+        for name in layout.tensors.keys() & given.keys() & names if digest not in given else ():
             if definitions.setdefault(name, digest) != digest:
                 raise InputError(
                     f"tensor {name!r} belongs to the definitions {definitions[name][:16]} and {digest[:16]}; "

@@ -71,6 +71,16 @@ async def test_pinned_merge_refuses_only_a_later_withdrawal_that_matches(vendor:
 
 
 @simulate_vendor()
+async def test_label_of_the_former_default_algorithm_is_repeatable(vendor: SimulatedVendor) -> None:
+    await vendor.deliver_updates()
+    await merge_releases(vendor.session, "first", Recipe(algorithm=4, learning_rate=-3))
+    for recipe in (Recipe(learning_rate=-3), Recipe(algorithm=4, learning_rate=-3)):
+        assert (await merge_releases(vendor.session, "first", recipe)).duplicate
+    with pytest.raises(ConflictError, match="other parameters"):
+        await merge_releases(vendor.session, "first", Recipe())
+
+
+@simulate_vendor()
 async def test_merge_inherits_the_last_settings_but_not_the_algorithm(vendor: SimulatedVendor) -> None:
     recipe = Recipe(algorithm=1, learning_rate=-3)
     await vendor.deliver_updates()
