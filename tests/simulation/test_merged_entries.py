@@ -21,6 +21,17 @@ def run_with_command(monkeypatch, steps: str, *arguments: str) -> list[CommandRe
     return results
 
 
+def test_recovery_starts_a_successor_for_merged_entries_only_once_the_owner_accepts(monkeypatch) -> None:
+    steps = (
+        "release 0; backup a; release 1; merge; empty-auditor; restore a gate witnesses shard-0; "
+        "check; recover; check"
+    )
+    unconfirmed, repeated = run_with_command(monkeypatch, steps, "owner", "gate", "recover")
+    assert (unconfirmed.exit_code, unconfirmed.output["successor"]) == (75, None)
+    assert "--accept-branch" in unconfirmed.output["unfinished_reason"]
+    assert (repeated.exit_code, repeated.output["is_stopped"]) == (0, True)
+
+
 @pytest.mark.parametrize(
     ("steps", "exit_code"),
     [

@@ -19,6 +19,7 @@ from egressgate.cli.common import (
 from egressgate.errors import UnavailableError
 from egressgate.ledger.roster import Roster
 from egressgate.owner.client import Owner
+from egressgate.owner.merged_entries import find_lost_merged_tree
 from egressgate.owner.recovery import Recovery
 from egressgate.owner.supersession import KeyKind
 from egressgate.provision.site import AUDITOR_KEY_PATH, SITE_FILE_NAME, load_site
@@ -57,7 +58,7 @@ def recover_gate(
         bool,
         typer.Option(
             "--skip-model-log",
-            help="Do not wait for the model log. A lost move's spend can be omitted.",
+            help="Do not wait for the model log. The spend of a lost move or merge can be omitted.",
         ),
     ] = False,
     accepted_branches: Annotated[
@@ -65,7 +66,7 @@ def recover_gate(
         typer.Option(
             "--accept-branch",
             metavar="SHA256",
-            help="Confirm that you, and no thief of a former owner key, signed this branch of the rosters.",
+            help="Confirm that this branch of the rosters, or of the merged entries, is your own.",
         ),
     ] = None,
     timeout_seconds: TimeoutOption = DEFAULT_TIMEOUT_SECONDS,
@@ -87,6 +88,7 @@ def recover_gate(
         accepted_branches=tuple(accepted_branches or ()),
         replace_key=functools.partial(_write_successor_key, config),
         read_audited_log=functools.partial(read_audited_log, config),
+        find_merged_tree=functools.partial(find_lost_merged_tree, config),
     )
     if (config.parent / SITE_FILE_NAME).exists():  # The owner's files may be a copy outside the directory.
         site, chain = load_site(config), owner.archive.read_chain()

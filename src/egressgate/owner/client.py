@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import functools
 import math
 import time
 from collections.abc import Awaitable, Callable
@@ -22,7 +23,7 @@ from egressgate.errors import (
     RefusedError,
     UnavailableError,
 )
-from egressgate.ledger.chain import RosterNotes, Trust
+from egressgate.ledger.chain import RosterChain, RosterNotes, Trust
 from egressgate.ledger.commands import Close, Withdraw
 from egressgate.ledger.remaining_runs import find_exhausted_cap
 from egressgate.owner.archive import Archive
@@ -35,6 +36,11 @@ from egressgate.owner.limits import CheckSteps, estimate_gate_time, submit_activ
 from egressgate.owner.lost_moves import fetch_lost_chains
 from egressgate.owner.lost_rotation import restore_owner_rotation
 from egressgate.owner.lost_witnesses import fetch_witness_checkpoints
+from egressgate.owner.merged_entries import (
+    describe_merged_tree,
+    describe_unread_usage,
+    get_tree_digest,
+)
 from egressgate.owner.overridden_witnesses import send_site_overrides
 from egressgate.owner.policy import Policy, summarize_policy
 from egressgate.owner.recovery import Recovery, recover_log, restore_stop_before_refill, wait_for_copies
@@ -214,10 +220,12 @@ class Owner(LogClient):
         accepted_branches: tuple[str, ...] = (),
         replace_key: ReplaceKey = refuse_new_key,
         read_audited_log: Callable[[], Awaitable[AuditedLog]] | None = None,
+        find_merged_tree: Callable[[LogSession, RosterChain], Awaitable[bytes | None]] | None = None,
     ) -> Recovery:
         """`replace_key` writes a successor's new key, if it must repeat a rotation of another branch.
 
         `read_audited_log` returns the auditor's copy, which can show lost entries and a lost move.
+        `find_merged_tree` is `find_lost_merged_tree` for this owner's configuration file.
         `accepted_branches` has the digests of `--accept-branch`.
         """
 
@@ -234,15 +242,30 @@ class Owner(LogClient):
                 skips_former_shard=skips_former_shard,
                 skips_model_log=skips_model_log,
             )
-            recovery = await recover_log(
+            recover_from_evidence = functools.partial(
+                recover_log,
                 session,
                 lost_chains=lost_chains,
                 accepted_branches=accepted_branches,
                 skips_former_shard=skips_former_shard,
                 skips_lost_witnesses=skips_lost_witnesses,
                 replace_key=replace_key,
-                evidence=evidence,
             )
+            recovery, merged_reason = await recover_from_evidence(evidence=evidence), None
+            if find_merged_tree and not (skips_model_log or recovery.successor):
+                chain = (await fetch_policy(session)).ledger.chain
+                try:
+                    note = await find_merged_tree(session, chain)
+                except UnavailableError as error:
+                    note, merged_reason = None, describe_unread_usage(error)
+                # A successor would turn a false claim into a lost entry, so the owner must confirm it.
+                if note and get_tree_digest(note) in accepted_branches:
+                    evidence = Evidence(audited.copies, (*witness_checkpoints, note))
+                    repeated = await recover_from_evidence(evidence=evidence)
+                    refilled_count = recovery.refilled_count + repeated.refilled_count
+                    recovery = msgspec.structs.replace(repeated, refilled_count=refilled_count)
+                elif note:
+                    merged_reason = describe_merged_tree(note)
             # The refill may have copied back the resume that ended the pause which the gate showed at first.
             is_stopped = is_stopped or await restore_stop_before_refill(session)
             # The pending stop is read first, because the gate may log it at any time.
@@ -255,7 +278,7 @@ class Owner(LogClient):
             return msgspec.structs.replace(
                 recovery,
                 is_stopped=is_stopped and not ledger.is_closed,
-                unfinished_reason=uncounted_reason or progress.delay_reason,
+                unfinished_reason=merged_reason or uncounted_reason or progress.delay_reason,
                 missing_file_count=progress.missing_file_count,
             )
 

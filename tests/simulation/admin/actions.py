@@ -358,9 +358,10 @@ def recover_gate(simulation: Simulation, option: str = "") -> CommandResult:
     key_files = set(simulation.cluster.site_directory.glob("gate-*/keys/*"))
     result = simulation.run_as("owner", *arguments)
     # The runbook permits the option in these two cases.
-    if (oracle.is_model_log_lost or not oracle.list_facts("move")) and "--skip-model-log" in str(result):
+    may_skip = oracle.is_model_log_lost or not oracle.list_facts("move")
+    if may_skip and "retry when it answers, or pass --skip-model-log" in _get_advice(result):
         result = simulation.run_as("owner", *(arguments := (*arguments, "--skip-model-log")))
-    while (match := re.search(r"--accept-branch (\w+)", str(result))) and match[1] not in arguments:
+    while (match := re.search(r"--accept-branch (\w+)", _get_advice(result))) and match[1] not in arguments:
         arguments = (*arguments, "--accept-branch", match[1])  # No owner key is stolen here.
         result = simulation.run_as("owner", *arguments)
     is_waiting = any(text in str(result) for text in ("successor's new keys", "because key_directory"))
@@ -379,6 +380,10 @@ def recover_gate(simulation: Simulation, option: str = "") -> CommandResult:
             require(simulation.counts["restores of gate"], "needless-successor", f"{result.output}")
             require(recovery.restored_holders or not needs_no_successor, "log-forked", f"{result.output}")
     return result
+
+
+def _get_advice(result: CommandResult) -> str:
+    return f"{result} {result.output.get('unfinished_reason', '')}"
 
 
 @register_action("recover-model", message_count=40)
