@@ -115,3 +115,20 @@ The checks run local processes, so they do not install the systemd units, Kubern
 `payload-files` once saw a receipt before the third upgrade. A shard replica enables a feature once a majority reports it and no peer has reported its absence. Just after its restart,
 the second replica had the first one's report but not yet the old one's, and the gate's retry arrived then. The receipt was right, because it promises a verified majority. Waiting for every peer would stop
 deliveries whenever one replica restarts while another is down. The check now sets up both states, and in the second also hashes the majority's files, and the third replica's after its upgrade.
+
+## From 0.5.0
+
+Seven checks expected refusals that only 0.4.0 gives. They now expect the success. All ten passed against 0.5.0, side by side on one machine, and found no bug.
+
+| Check | Change |
+| --- | --- |
+| `vendor-first` | An upgraded releaser delivers through an old leader. One site also upgrades `releaser serve` and `audit --watch` on their stored state |
+| `payload-files` | Each shard replica copies a missed file before and after its upgrade. Both releasers send files through both leaders, and both versions merge and audit them |
+| `model-files` | Both command lines merge with Adam under both leaders, and a majority must store each version's files |
+| `credentials` | An old shard replica confirms a revocation. The old site sees and accepts the new authority and vendor key |
+| `erasure` | No format is activated. A third site is removed by 0.5.0, and the removal is repeated during and after the model log's upgrade |
+| `plan-rollout` | A proposal to one site works at each stage of the shard's upgrade |
+| `mixed-faults` | The old command line merges beside unstarted sites, and the old auditor is excused no warning |
+
+`interface` lost its three expected differences from 0.4.0. It has one from 0.5.0, the optional file of `model publish`, and ignores the value of the `version` label.
+No check covers the routes of the vendor's first step, a pending move, a recipe with `algorithm = 4`, or the declarations for other exporters' files.
