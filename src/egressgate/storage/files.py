@@ -155,15 +155,16 @@ def open_output_file(
 
 @contextmanager
 def open_temporary_file(path: Path, target: Path, mode: int) -> Iterator[tuple[BinaryIO, Path]]:
-    """Yield a new file beside `target`, which is deleted unless the block renames it. Errors name `path`."""
+    """Yield a new file beside `target`, which the block renames. A failure deletes it, and names `path`."""
     temporary_path = target.with_name(f".egressgate-{secrets.token_hex(8)}.tmp")
     with _set_error_filename(path, temporary_path):
         descriptor = os.open(temporary_path, os.O_WRONLY | os.O_CREAT | os.O_EXCL, mode)
         try:
             with os.fdopen(descriptor, "wb") as file:
                 yield file, temporary_path
-        finally:
+        except BaseException:
             temporary_path.unlink(missing_ok=True)
+            raise
 
 
 def _copy_permissions(status: os.stat_result, descriptor: int) -> None:
