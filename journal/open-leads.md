@@ -171,3 +171,16 @@ manifests on a cluster, or `OutcomeWriter` on real NFS. The leads on overload an
 | Stores | A large file on a network mount relies on the page cache to give its hasher and its reader the same bytes. A damaged download of a marker could change `base_version` |
 | Stores | In 2 of 55 sealing races on an Azure emulator, a write raised `InputError` although its rows were sealed |
 | Imports | An import's origin omits `PGHOST`, `PGDATABASE` and an endpoint from the environment. Two unsealed imports into an object store are not serialised. A reload behind a foreign table is not detected |
+| Recovery | If the auditor's key is missing or refused, `gate recover` only warns that it has not compared the merged entries. A successor that starts for another cause does not compare them |
+| Removals | `vendor remove-site` on a restored shard that is not refilled may decline receipted, unmerged payloads. A killed one leaves a pending change, whose error advises `--resume`, which that command lacks |
+| Simulators | `admin-erasure` seed 770053 fails with `payload-omitted-without-command`. Only one shard replica held that payload at the removal, so the oracle may be wrong |
+| Rosters | After an override, a site over its quota may be unable to confirm a revocation. A rotated owner key may claim a proposed shard once the first witnesses and shard are retired. Audits miss a link that only the model log's witnesses hold |
+| Rosters | A replica's certificate may claim a client's role in a forwarded request, and standard witnesses may count in the roster's proof without a report |
+| Backups | A roster change that exits with 75 and is never resumed leaves no `roster-entries.json`. Zeros in a send journal after a power loss may keep a replica's backups incomplete. Archives are compared by size, not by root |
+| Merges | After `model recover`, merges without a report excuse every site's staleness. Repeating a label waits 20 s for a shard that is down |
+| Cadence | A weekly plan that is approved just before Sunday's release sends one day as the week. A successor cannot know a weekly plan whose approval is in no surviving entry. A day that waits for the next period may get one attempt |
+| Publishing | Without `--plan`, a tensor with a plain query's name stays unrelated if the file also has an adapter |
+| Policy | Without `budget-steps.json`, a kept byte cap counts as explicit, and a stale copy of that file may bring back a cancelled budget. `release --dry-run` may use the releaser's clock |
+| Sealing | In the main table, a row with a `None` tensor is skipped. A writer of 0.5.0 may finish a failed `outcomes seal --files-from` with every file. A dry run does not show that the scheduler needs `field_quoting` or a manifest |
+| Sealing | If a declared day has a table that no query reads, an undeclared table's only row may decide whether the day leaves |
+| Upgrades | No check covers the shards' new routes, `algorithm = 4`, a pending move, the byte cap or the producers' declarations |
