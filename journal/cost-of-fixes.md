@@ -1,4 +1,4 @@
-# What the fixes of 0.4.0 cost a fleet's night
+# What the fixes of 0.4.0 and 0.6.0 cost
 
 **Question.** Several fixes added work to each release, such as the policy version's header, CPU accounting for each site's share, and the new Parquet reader. Few were
 timed by themselves.
@@ -97,3 +97,25 @@ table below lists the largest.
 
 A night of 340 sites takes up to about 12% more CPU time than with 0.3.0, and its p99 is about 0.1 s higher.
 
+
+## The fixes of 0.6.0
+
+Three alternating runs of 0.5.0 and the candidate, on 32 cores of an AMD EPYC machine that ran nothing else. Each cell has the three runs' medians, in order.
+
+```sh
+TMPDIR=/dev/shm taskset -c 0-3 python -m benchmarks.wide_vectors --units 500 --values 1081344
+python -m benchmarks.fleet_night --sites 40 --nights 3 --forms api --idle-seconds 1
+```
+
+| Figure | Candidate | 0.5.0 | The candidate |
+| --- | --- | --- | --- |
+| Reading a wide day, s | `eb6065e0` | 1.15, 1.06, 1.11 | 1.06, 1.14, 1.09 |
+| Its CPU time, s | `eb6065e0` | 2.47, 2.27, 2.41 | 2.23, 2.45, 2.33 |
+| The small night's p50, s | `ad9ac3c5` | 0.212, 0.221, 0.239 | 0.286, 0.242, 0.214 |
+| The small night's p99, s | `ad9ac3c5` | 0.513, 0.387, 0.403 | 0.420, 0.425, 0.336 |
+
+The ranges overlap. The night's median p50 is 10% higher, which would fit the [synced send journal](bugs/power_loss_hides_journalled_requests.md) and the
+[check of the leader's time](bugs/release_leaves_while_clocks_disagree.md), but the host delayed the candidate's first run. No fix was timed by itself. Sealed days in an object store,
+the adapter night, merges, backups and the first start's replay were not timed.
+
+At `ad9ac3c5`, the wide day could not be timed, because a fix had made the writer store its gradients as text rows. An independent tester (a model) corrected that.
