@@ -1,5 +1,5 @@
-"""One unresponsive witness of four makes each `gate recover` time out, and the message names only the
-gate's replicas.
+"""One unresponsive witness of four makes the first `gate recover` time out, and its message names only
+the gate's replicas.
 
 Trigger: the gate is restored from a backup that has a release without a receipt, and a successor is
 needed. One witness accepts connections and does not answer. The other three, which are a quorum, and the
@@ -46,9 +46,9 @@ def check_scenario(fleet):
         fleet.processes[witness].send_signal(signal.SIGSTOP)
     fleet.restore_nodes("backup", *GATES)
     results = repeat_recovery(fleet)
-    names_witness = fleet.read_node_config(witness)["listen"] in str(results[-1].get("error"))
-    expected = "exit code 0 within two runs, or a message that names the unresponsive witness"
-    return results[-1]["exit_code"] == 0 or names_witness, expected, describe_attempts(results)
+    names_witness = fleet.read_node_config(witness)["listen"] in str(results[0].get("error"))
+    expected = "exit code 0 of the first run, or a message that names the unresponsive witness"
+    return results[0]["exit_code"] == 0 or names_witness, expected, describe_attempts(results)
 
 
 run_scenario(check_scenario)
