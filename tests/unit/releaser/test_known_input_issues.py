@@ -6,7 +6,6 @@ from pathlib import Path
 
 import pyarrow as pa
 import pytest
-from pyiceberg.catalog import load_catalog
 
 from egressgate.errors import InputError
 from egressgate.releaser.importing import extras
@@ -32,7 +31,9 @@ def test_release_charges_nothing_for_an_unsealed_directory_with_a_truncated_file
 @mark_known_issue("pyiceberg detects gzip only in a name that ends with .gz.metadata.json")
 def test_import_reads_iceberg_metadata_whose_name_ends_with_gz(tmp_path: Path) -> None:
     rows = pa.table({"unit": [1, 2], "day": [START_DATE] * 2})
-    catalog = load_catalog("lake", uri=f"sqlite:///{tmp_path}/catalog.db", warehouse=str(tmp_path))
+    catalog = pytest.importorskip("pyiceberg.catalog").load_catalog(
+        "lake", uri=f"sqlite:///{tmp_path}/catalog.db", warehouse=str(tmp_path)
+    )
     catalog.create_namespace("legal")
     (table := catalog.create_table("legal.tasks", rows.schema)).append(rows)
     metadata_file = Path(table.metadata_location.removeprefix("file://"))
