@@ -15,3 +15,5 @@ signature is missing.
 
 **Cost.** None. The owner carries all statements at once. A crash between the two entries still cancels the pending budget until the command is repeated,
 because no command of log format 3 sets both budgets.
+
+**Review.** An independent reviewer (a model) found the changed test stricter than before: it still signs three statements one at a time, and now also checks their count and the unchanged policy.

@@ -11,3 +11,5 @@
 **Test.** A case of `test_exported_day_is_held_back_until_the_site_rules_out_repeated_rows`.
 
 **Cost.** None.
+
+**Review.** An independent reviewer (a model) found the changed test's assertions and refusals as strict as before, but its new case replaced the only scheduled day with an import alone.

@@ -11,3 +11,5 @@
 **Test.** `test_progress_counts_the_missing_file_of_an_entry_that_was_not_refilled`. The `admin` simulators check every file too.
 
 **Cost.** A leader's first recovery confirms each file with its followers, 16 entries in a round trip.
+
+**Review.** An independent reviewer (a model) found `recovery_check.py` stricter than before, because it only lost the exemption for entries that were not refilled.

@@ -13,3 +13,5 @@ Every later audit failed with `usage-root`, and every later merge deferred the s
 **Test.** `test_recovery_starts_a_successor_for_merged_entries_only_once_the_owner_accepts`.
 
 **Cost.** One read of the model log's entries. If the auditor's key is missing or refused, the command only warns, because that key can be renewed only after the recovery.
+
+**Review.** An independent reviewer (a model) found the simulated owner as strict as before: it skips the model log under the same conditions, and `needless-successor` still rejects a successor without a restore.
