@@ -179,8 +179,8 @@ manifests on a cluster, or `OutcomeWriter` on real NFS. The leads on overload an
 | Backups | A roster change that exits with 75 and is never resumed leaves no `roster-entries.json`. Zeros in a send journal after a power loss may keep a replica's backups incomplete. Archives are compared by size, not by root |
 | Merges | After `model recover`, merges without a report excuse every site's staleness. Repeating a label waits 20 s for a shard that is down |
 | Cadence | A weekly plan that is approved just before Sunday's release sends one day as the week. A successor cannot know a weekly plan whose approval is in no surviving entry. A day that waits for the next period may get one attempt |
-| Publishing | Without `--plan`, a tensor with a plain query's name stays unrelated if the file also has an adapter |
+| Publishing | Without `--plan`, a plan that waits for the next period is ignored, and its definition starts at zero (seen once). Without `--plan`, a tensor with a plain query's name stays unrelated if the file also has an adapter |
 | Policy | Without `budget-steps.json`, a kept byte cap counts as explicit, and a stale copy of that file may bring back a cancelled budget. `release --dry-run` may use the releaser's clock |
-| Sealing | In the main table, a row with a `None` tensor is skipped. A writer of 0.5.0 may finish a failed `outcomes seal --files-from` with every file. A dry run does not show that the scheduler needs `field_quoting` or a manifest |
+| Sealing | An Arrow struct whose tensors are all null may raise no alert. A writer of 0.5.0 may finish a failed `outcomes seal --files-from` with every file. A dry run does not show that the scheduler needs `field_quoting` or a manifest |
 | Sealing | If a declared day has a table that no query reads, an undeclared table's only row may decide whether the day leaves |
-| Upgrades | No check covers the shards' new routes, `algorithm = 4`, a pending move, the byte cap or the producers' declarations |
+| Upgrades | No check changes a log's format or covers the shards' new routes, `algorithm = 4`, a pending move, the byte cap or the producers' declarations |

@@ -7,6 +7,8 @@ because a tensor "belongs to" two definitions. The departed site can never appro
 
 **Cause.** Since the fix of `publish_misses_approved_definition`, `build_published_model` counts every site's definitions, and `_fetch_approved_plans` in `aggregator/model_download.py` includes closed and removed sites.
 
-**Still open.** No fix was tried. The proposed one: ignore a closed or removed site's definition unless the parent has its tensor.
+**Fix.** A publish ignores the plans of removed sites, which never pull a later version. A closed site can still pull, so its plan counts until the vendor removes it.
 
-**Test.** `tests/open_bugs/scripts/publish_counts_removed_site_plan.py` is expected to fail.
+**Test.** `integration/test_adapter_models.py`: `test_publish_ignores_the_plan_of_a_removed_site`. No independent tester has tried this fix.
+
+**Cost.** None.

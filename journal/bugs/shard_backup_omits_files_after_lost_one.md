@@ -8,6 +8,8 @@ exited with 0, had no file, and said that the shard had not received either. 0.5
 **Cause.** `confirm_copy` in `shard/copy_check.py` compares only each replica's first missing index, and `add_logged_files` in `admin/backup/contents.py` calls every file from there on undelivered.
 A verified replica copies files after such a gap only when its scrub reaches that site.
 
-**Still open.** No fix was tried. The proposed one: call a file undelivered only if every replica lacks that file, or search the peers for each missing file before confirming the copy.
+**Fix.** Before it confirms its copy, the replica searches its peers for each file of such a site, so the archive has every file that a replica has. If it lacks the space for one, it calls none of them undelivered.
 
-**Test.** None, because the scrub starts after 10 s and can copy the file before the backup on a loaded machine.
+**Test.** `simulation/test_unknown_files.py`: `test_confirmed_copy_has_a_file_that_follows_a_lost_one`. No independent tester has tried this fix.
+
+**Cost.** One search for each undelivered file in each backup.

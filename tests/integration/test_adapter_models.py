@@ -264,3 +264,14 @@ def test_merge_inherits_no_reverted_recipe(adam_cluster: RunningCluster, tmp_pat
     assert run_merge(3)["recipe"]["learning_rate"] == -0.5
     adam_cluster.run_as("operator", "model", "revert", 1, "--label", "undo-all")
     assert "pass --recipe" in run_merge(4, expected_exit_code=2)["error"]["message"]
+
+
+def test_publish_ignores_the_plan_of_a_removed_site(create_cluster) -> None:
+    cluster = create_cluster(plan=parse_plan_toml(PLAN_TOML.encode()))
+    cluster.run_as("releaser", "release", write_one_gradient(cluster), "--window", TODAY)
+    (plan_file := cluster.directory / "new.toml").write_text(PLAN_TOML.replace('"gradient"', '"other"'))
+    cluster.run_as("operator", "model", "init", "--plan", plan_file, "--model", save_adapter(cluster, 1))
+    publish = "operator", "model", "publish", save_adapter(cluster, 7), "--parent", 1, "--label", "tuned"
+    cluster.run_as(*publish, expected_exit_code=2)
+    cluster.run_as("operator", "vendor", "remove-site", SITE, "--yes")
+    cluster.run_as(*publish)

@@ -260,3 +260,22 @@ async def test_unwitnessed_version_whose_file_is_lost_everywhere_blocks_no_later
 def test_promises_hold_while_last_copies_are_unknown_under_random_faults(first_seed: int) -> None:
     summaries = [run_unknown_state_seed(seed) for seed in range(first_seed, first_seed + 5)]
     assert sum(summary.counts["unknown copies"] for summary in summaries) > 0
+
+
+@simulate_wide_site
+async def test_confirmed_copy_has_a_file_that_follows_a_lost_one(site: SimulatedSite) -> None:
+    lost_file, shard = await deliver_file(site), site.shards[0]
+    later_file = await commit_release(site, 1)
+    await wait_until(lambda: count_holders(site.shards, later_file) == 3)
+    await asyncio.sleep(5)
+    for host in (*site.gates, *site.shards):
+        host.kill_process()
+    delete_copies(site.shards, lost_file.name)
+    delete_copies([shard], later_file.name)
+    for host in site.shards:
+        host.start_process()
+    await wait_until(lambda: all(host.program.is_ready() for host in site.shards))
+    assert count_holders([shard], later_file) == 0
+
+    assert (await shard.program.replica.confirm_copy()).undelivered_starts
+    assert count_holders([shard], later_file) == 1

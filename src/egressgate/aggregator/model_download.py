@@ -5,6 +5,7 @@ import asyncio
 from egressgate.aggregator.approved_plans import fetch_shard_plans
 from egressgate.aggregator.inventory import locate_sites
 from egressgate.aggregator.mirror_heads import batch_by_shard
+from egressgate.aggregator.removed_sites import select_removed_sites
 from egressgate.aggregator.session import Session
 from egressgate.errors import InputError, UnavailableError
 from egressgate.lineage.model_ledger import LoggedVersion
@@ -42,7 +43,7 @@ async def fetch_plans_for_names(session: Session, model: bytes, parent_model: by
     if names.isdisjoint(decode_model(model)):
         return []
     try:
-        return await _fetch_approved_plans(session)
+        return await _fetch_approved_plans(session, omits_removed_sites=True)
     except UnavailableError as error:
         raise UnavailableError(f"the sites' plans are unknown, so retry or pass --plan: {error}") from error
 
@@ -66,10 +67,13 @@ async def _resolve_layout(session: Session, model: bytes, query_name: str, plan:
     return next(iter(candidates.values()), None) or find_layout(model, query_name, None)
 
 
-async def _fetch_approved_plans(session: Session) -> list[Plan]:
+async def _fetch_approved_plans(session: Session, *, omits_removed_sites: bool = False) -> list[Plan]:
     enrolments, errors, *_ = await locate_sites(session)
     for error in errors.values():
         raise error
+    if omits_removed_sites:
+        removed_sites = select_removed_sites(session.model_log_client.history_chain, enrolments.values())
+        enrolments = {slot: each for slot, each in enrolments.items() if each.site not in removed_sites}
     calls = (
         fetch_shard_plans(session, mirror, [[enrolments[slot].origin for slot in slots] for slots in batches])
         for mirror, batches in batch_by_shard(enrolments).items()

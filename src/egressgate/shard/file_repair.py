@@ -82,7 +82,7 @@ class ShardFileRepairer:
                 with contextlib.suppress(EgressGateError):
                     if is_refill and not self._has_copied_files:
                         for key in self._files.list_incomplete_keys():
-                            await self._search_missing_files(key)
+                            await self.search_missing_files(key)
                     self._has_copied_files = True
             with contextlib.suppress(EgressGateError):
                 await self._files.recheck_unreadable_files()
@@ -108,10 +108,13 @@ class ShardFileRepairer:
                 await self._files.recheck_partial_file(key, file)
             await asyncio.sleep(max(REPAIR_INTERVAL_SECONDS, file.size_bytes / SCRUB_BYTES_PER_SECOND))
         if self._has_copied_files:  # Until then, `repair_forever` is copying them.
-            await self._search_missing_files(key)
+            await self.search_missing_files(key)
 
-    async def _search_missing_files(self, key: str) -> None:
-        """Raise unless every peer answers for each. An exchange copies none after a peer's first gap."""
+    async def search_missing_files(self, key: str) -> bool:
+        """Return whether all had space, and raise unless every peer answers for each of those.
+
+        An exchange copies no file after a peer's first gap.
+        """
         self._quorum.log.require_loaded()
         logged_files = [
             LoggedFile(key, mirror.generation, row.leaf_index, file)
@@ -119,11 +122,15 @@ class ShardFileRepairer:
             for row in self._files.list_missing_rows(key, mirror.generation)
             for file in row.files
         ]
+        is_complete = True
         for logged in logged_files:
             self._quorum.log.require_loaded()
             has_space = self._file_quorum.has_copy_space(key, (logged.generation, logged.leaf_index))
-            if has_space and self._files.has_space(logged.file) and not await self._search_peers(logged):
+            if not (has_space and self._files.has_space(logged.file)):
+                is_complete = False
+            elif not await self._search_peers(logged):
                 raise UnavailableError(f"the search for payload {logged.file.sha256} has not ended")
+        return is_complete
 
     async def accept_upload(self, logged: LoggedFile, start: int, data: bytes) -> list[int]:
         """Store and forward a range of a stored leaf's file. Return the chunks that this replica lacks."""
