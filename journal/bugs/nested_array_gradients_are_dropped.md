@@ -11,3 +11,5 @@
 **Test.** `test_table_paths.py`, source `pandas-from-arrow`, and `test_tensors_may_have_any_numbers_and_another_row_other_names`.
 
 **Cost.** None.
+
+The script's set-up is now refused, because the main table's tensors need a declaration. A copy that adds `tables[None]` passes, with and without its trigger.

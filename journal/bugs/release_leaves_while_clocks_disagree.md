@@ -19,3 +19,5 @@ A suspension after the proof delays a release that was charged in time, as an ou
 **Test.** `test_nothing_is_charged_after_the_witnesses_clocks_leave_the_sites`. `test_confirmed_time_needs_no_further_round` covers the cost.
 
 **Cost.** One signature check for each report. One more round if the first quorum of reports has a wrong clock or needs a standard witness, which sends no report.
+
+The open script `closed_site_fails_check_stop_for_good` starts a witness on another clock, and ended with a release that needed that witness. That release now waits, so the copy in `tests/open_bugs` ends at the verdict that it judges. That has had no independent review.

@@ -364,12 +364,14 @@ def test_day_that_a_predecessor_log_delivered_with_only_other_queries_does_not_w
         (None, "id", [1, 2, 3, 4]),
     ],
 )
+@pytest.mark.parametrize("part_names", [[], ["b.egrows"]])
 def test_exported_day_is_held_back_until_the_site_rules_out_repeated_rows(
     tmp_path: Path,
     caplog: pytest.LogCaptureFixture,
     equal_rows: str | None,
     row_id_column: str | None,
     expected_ages: list[int],
+    part_names: list[str],
 ) -> None:
     async def scenario(site: ClientSite) -> None:
         options = ReadOptions(row_id_column=row_id_column)
@@ -379,7 +381,7 @@ def test_exported_day_is_held_back_until_the_site_rules_out_repeated_rows(
     columns = {"contract_id": ["a"], "id": [1], "update": [[1.0, 0, 0, 0]]}
     days = [
         ["a.egrows", "_tables/unread/a.csv"],
-        ["import.parquet", "b.egrows"],
+        ["import.parquet", *part_names],
         ["a.csv"],
         ["import.parquet", "retry/import.parquet"],
     ]
