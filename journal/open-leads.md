@@ -173,7 +173,7 @@ manifests on a cluster, or `OutcomeWriter` on real NFS. The leads on overload an
 | Imports | An import's origin omits `PGHOST`, `PGDATABASE` and an endpoint from the environment. Two unsealed imports into an object store are not serialised. A reload behind a foreign table is not detected |
 | Recovery | If the auditor's key is missing or refused, `gate recover` only warns that it has not compared the merged entries. A successor that starts for another cause does not compare them |
 | Removals | `vendor remove-site` on a restored shard that is not refilled may decline receipted, unmerged payloads. A killed one leaves a pending change, whose error advises `--resume`, which that command lacks |
-| Simulators | `admin-erasure` seed 770053 fails with `payload-omitted-without-command`. Only one shard replica held that payload at the removal, so the oracle may be wrong |
+| Simulators | `admin-erasure` seeds 770053 and 9100005 fail with `payload-omitted-without-command`. Both shrink to `backup b0; down shard-0 123; release 0; restore b0 gate; up shard-0; down shard-0 0; remove-site`. Only one shard replica held that payload at the removal, so the oracle may be wrong |
 | Rosters | After an override, a site over its quota may be unable to confirm a revocation. A rotated owner key may claim a proposed shard once the first witnesses and shard are retired. Audits miss a link that only the model log's witnesses hold |
 | Rosters | A replica's certificate may claim a client's role in a forwarded request, and standard witnesses may count in the roster's proof without a report |
 | Backups | A roster change that exits with 75 and is never resumed leaves no `roster-entries.json`. Zeros in a send journal after a power loss may keep a replica's backups incomplete. Archives are compared by size, not by root |
