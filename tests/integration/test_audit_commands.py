@@ -179,7 +179,7 @@ def test_audit_and_its_bundle_are_incomplete_while_the_model_log_is_down(cluster
 
 
 def test_timeout_interrupts_an_audit_whose_requests_each_finish_in_time(audited, monkeypatch, capsys):
-    async def read_forever(*_):
+    async def read_forever(*_, **__):
         await asyncio.Event().wait()
 
     monkeypatch.setattr(JournalReader, "reconcile_journals", read_forever)
