@@ -66,7 +66,7 @@ class OutcomeWriter:
 
     `tables` declares every named table that the agent writes, as {TABLE: {COLUMN: {NAME: tensor or shape}}},
     with only the columns that have tensors. The releaser then holds back a day that contradicts its plan.
-    The TABLE None is the main table. In a named table, a declared tensor that is None or absent is zero.
+    The TABLE None is the main table. A declared tensor that is None or absent is zero.
     """
 
     def __init__(
@@ -119,7 +119,7 @@ class OutcomeWriter:
         from egressgate.releaser.parts.tensor_columns import refuse_unreadable_tensors, write_tensor_table
 
         refuse_unreadable_tensors(table := converted, schema)
-        if table_name is not None:
+        if table_name is not None or schema:
             return self._publish_part(
                 name, TABLE_PART_SUFFIX, partial(write_tensor_table, table, schema), table_name
             )
@@ -145,8 +145,8 @@ class OutcomeWriter:
     def _publish_rows(
         self, rows: Iterable[Row], name: str | None, table_name: str | None, schema: TableSchema
     ) -> OutcomePath:
-        if table_name is not None:
-            # An agent that writes only the main table need not load NumPy.
+        if table_name is not None or schema:
+            # An agent that writes only a main table without tensors need not load NumPy.
             from egressgate.releaser.parts.tensor_cells import write_tensor_rows
 
             return self._publish_part(

@@ -218,21 +218,24 @@ def test_arrow_schema_is_a_declaration(
             read_scheduled_day(TENSOR_PLAN, day)
 
 
+@pytest.mark.parametrize("table", ["g", None])
 @pytest.mark.parametrize("dtype", [np.float16, np.float32, np.float64])
 @pytest.mark.parametrize("form", ["none", "absent", "struct"])
-def test_declared_tensor_without_a_gradient_is_zero(day: Path, form: str, dtype: Any) -> None:
+def test_declared_tensor_without_a_gradient_is_zero(
+    day: Path, form: str, dtype: Any, table: str | None
+) -> None:
     a, b = (TENSORS[name].astype(dtype) for name in "ab")
     cells: list[dict[str, Any]] = [{"a": a}, {"b": b}, {"b": b}]
-    writer = OutcomeWriter(day.parent, WINDOW, tables={"g": {"x": SHAPES}})
+    writer = OutcomeWriter(day.parent, WINDOW, tables={table: {"x": SHAPES}})
     if form == "struct":
         column = pa.array([{name: each.ravel() for name, each in cell.items()} for cell in cells])
-        writer.write_table(pa.table({"unit": range(3), "x": column}), table_name="g")
+        writer.write_table(pa.table({"unit": range(3), "x": column}), table_name=table)
     else:
         defaults = dict.fromkeys(SHAPES) if form == "none" else {}
         rows = [{"unit": index, "x": defaults | cell} for index, cell in enumerate(cells)]
-        writer.write_rows(rows, table_name="g")
+        writer.write_rows(rows, table_name=table)
     writer.mark_complete()
-    assert read_scheduled_day(TENSOR_PLAN, day) == ([1] * 80 + [2] * 3, [])
+    assert read_scheduled_day(TENSOR_PLAN if table else MAIN_TENSOR_PLAN, day) == ([1] * 80 + [2] * 3, [])
 
 
 @pytest.mark.parametrize("cell", [TENSORS | {"a": TENSORS["a"].T}, np.ones(84)])
@@ -358,17 +361,25 @@ def test_fixed_size_of_a_flat_list_is_compared_with_the_plan(
         ([[{"a": TENSORS["a"]}], [np.ones(83)]], None),
     ],
 )
+@pytest.mark.parametrize("table", ["g", None])
 def test_declared_tensor_that_no_row_has_raises_an_alert(
-    day: Path, parts: list[Any], omitted_name: str | None
+    day: Path, parts: list[Any], omitted_name: str | None, table: str | None
 ) -> None:
-    writer = OutcomeWriter(day.parent, WINDOW, tables={"g": {"x": SHAPES}})
+    writer = OutcomeWriter(day.parent, WINDOW, tables={table: {"x": SHAPES}})
     for cells in parts:
-        writer.write_table({"unit": range(len(cells)), "x": cells}, table_name="g")
+        writer.write_table({"unit": range(len(cells)), "x": cells}, table_name=table)
     writer.mark_complete()
-    warnings = read_scheduled_day(TENSOR_PLAN, day)[1]
+    warnings = read_scheduled_day(TENSOR_PLAN if table else MAIN_TENSOR_PLAN, day)[1]
     assert [f"no row has, such as {omitted_name!r}" in each for each in warnings] == [True] * bool(
         omitted_name
     )
+
+
+def test_tensor_that_only_an_undeclared_writer_has_raises_no_alert(day: Path) -> None:
+    OutcomeWriter(day.parent, WINDOW).write_rows([{"unit": "u", "x": TENSORS}])
+    writer = OutcomeWriter(day.parent, WINDOW, tables={None: {"x": SHAPES}})
+    writer.write_rows([{"unit": "v", "x": {"a": TENSORS["a"]}}])
+    assert read_scheduled_day(MAIN_TENSOR_PLAN, day) == ([2] * 80 + [1] * 3, [])
 
 
 def is_held_back(plan: Plan, day: Path, **options: Any) -> bool:

@@ -13,7 +13,7 @@ from typing import BinaryIO, NamedTuple
 ROW_PART_SUFFIX, TABLE_PART_SUFFIX = ".egrows", ".egtable"
 ROW_PART_MAGIC, TABLE_PART_MAGIC = b"EGPR", b"EGPT"
 PART_FORMAT = 1
-TENSOR_PART_FORMAT = 2  # Of the parts of a named table; see tensor_format.py.
+TENSOR_PART_FORMAT = 2  # Of a named table, and of one with declared tensors; see tensor_format.py.
 FRAME_SIZE_BYTES = 4 * 2**20  # A writer ends a frame at about this size.
 
 # The magic, the format, whether the frame is the last, its index, its row count and the two sizes.

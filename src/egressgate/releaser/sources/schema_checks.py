@@ -49,12 +49,12 @@ def check_table_schemas(
 def list_omitted_tensors(files: FileListing, query: Query) -> list[str]:
     """Return the tensors of `query` that writers declared, and that no cell of the day has."""
     names: set[str] | None = None
-    for file in files if query.tensors and query.table and files.table_schemas else ():
+    for file in files if query.tensors and files.table_schemas else ():
         if file.table != query.table:
             continue
-        if file.format not in ("egrows", "egtable"):
+        if (part_layouts := _read_part_layouts(file)) is None:
             return []
-        if layouts := [each for each in _read_layouts(file, query) if not each.is_schema]:
+        if layouts := [each for each in _select_layouts(part_layouts, query) if not each.is_schema]:
             part_names = {name for layout in layouts for name in layout.omitted_tensors}
             if not (names := part_names if names is None else names & part_names):
                 break
@@ -112,7 +112,8 @@ def _check_undeclared_table(files: FileListing, plan: Plan, query: Query) -> Non
 def _check_file_schema(query: Query, file: OutcomeFile) -> None:
     if file.format not in ("parquet", "arrow", "egtable"):
         raise _build_declaration_error(f"{file.path}: the file has no schema", query)
-    for layout in _read_layouts(file, query):
+    layouts = _read_part_layouts(file)
+    for layout in _select_layouts(_read_schema_layouts(file) if layouts is None else layouts, query):
         if not layout.is_schema:
             continue
         if layout.tensors is not None:
@@ -130,17 +131,27 @@ def _check_file_schema(query: Query, file: OutcomeFile) -> None:
             )
 
 
-def _read_layouts(file: OutcomeFile, query: Query) -> list[CellLayout]:
-    """Return those of the column of `query`, from the index of a tensor part, or else from the schema."""
+def _select_layouts(layouts: list[CellLayout], query: Query) -> list[CellLayout]:
+    return [layout for layout in layouts if normalize_label(layout.column) == _get_column(query)]
+
+
+def _read_part_layouts(file: OutcomeFile) -> list[CellLayout] | None:
+    """Return None unless `file` is a tensor part."""
     read_range = partial(file.store.read_file, file.entry)
     with convert_file_errors(file.path):
-        head = read_range(0, HEADER.size) if file.size_bytes else b""
-        if file.format in ("egrows", "egtable") and is_tensor_part(head):
-            layouts = read_tensor_index(read_range, file.size_bytes).layouts
-        else:
-            source = pa.PythonFile(RangeFile(file.size_bytes, read_range), "r")
-            layouts = list(filter(None, map(describe_column_type, _read_fields(file, source, bytes(head)))))
-    return [layout for layout in layouts if normalize_label(layout.column) == _get_column(query)]
+        if file.format in ("egrows", "egtable") and is_tensor_part(_read_head(file)):
+            return read_tensor_index(read_range, file.size_bytes).layouts
+    return None
+
+
+def _read_schema_layouts(file: OutcomeFile) -> list[CellLayout]:
+    with convert_file_errors(file.path):
+        source = pa.PythonFile(RangeFile(file.size_bytes, partial(file.store.read_file, file.entry)), "r")
+        return list(filter(None, map(describe_column_type, _read_fields(file, source, _read_head(file)))))
+
+
+def _read_head(file: OutcomeFile) -> bytes:
+    return bytes(file.store.read_file(file.entry, 0, HEADER.size)) if file.size_bytes else b""
 
 
 def _read_fields(file: OutcomeFile, source: pa.NativeFile, head: bytes) -> list[pa.Field]:
