@@ -30,7 +30,7 @@ from egressgate.node.restore import finish_restore
 from egressgate.node.revocations import RevocationsReader, get_revocations_file
 from egressgate.node.thread_pool import ThreadPool
 from egressgate.storage.group_identity import GroupBinding, bind_data_directory
-from egressgate.transport.certificates import load_certificates, read_expiry_time
+from egressgate.transport.certificates import read_expiry_time
 from egressgate.transport.config import NodeConfig, ReplicaConfig
 from egressgate.transport.http_client import create_outbound_client
 from egressgate.transport.http_server import serve_http
@@ -88,9 +88,7 @@ class _NodeState:
     def __init__(self, config: NodeConfig) -> None:
         self.contexts: list[ReloadableContext] = []
         self.metric_sources: list[Callable[[], Mapping[str, float]]] = []
-        self.connection_closers: list[Callable[[], None]] = []
         self._config = config
-        self._authorities = set(load_certificates(config.tls.ca_file))
         self._expiry_time_seconds = self._read_expiry_time_seconds()
         self._has_reload_failed = False
 
@@ -99,7 +97,6 @@ class _NodeState:
             for context in self.contexts:
                 context.reload_files()
             self._expiry_time_seconds = self._read_expiry_time_seconds()
-            self._update_authorities()
         except InputError as error:
             self._has_reload_failed = True
             logger.error("certificate reload failed: %s", error)
@@ -116,14 +113,6 @@ class _NodeState:
         for collect_metrics in self.metric_sources:
             metrics.update(collect_metrics())
         return metrics
-
-    def _update_authorities(self) -> None:
-        """If an authority was removed, close the connections, because any of them may rely on it."""
-        authorities = set(load_certificates(self._config.tls.ca_file))
-        if self._authorities - authorities:
-            for close_connections in self.connection_closers:
-                close_connections()
-        self._authorities = authorities
 
     def _read_expiry_time_seconds(self) -> float:
         return read_expiry_time(self._config.tls).timestamp()
@@ -169,7 +158,7 @@ async def _serve_node(
             http.context.list_authorities,
         )
         service = create_service(environment, network)
-        state.contexts += [context, http.context]
+        state.contexts.append(context)
         state.metric_sources += [service.collect_metrics, lambda: {"ready": float(service.is_ready())}]
 
         tasks = [loop.create_task(service.run())]
@@ -180,10 +169,10 @@ async def _serve_node(
             tasks.append(loop.create_task(network.wait_for_failure()))
             state.contexts += [network.server_context, network.client_context]
             state.metric_sources.append(network.collect_metrics)
-            state.connection_closers.append(network.close_links)
+        state.contexts.append(http.context)  # Last, so that an invalid `outbound.ca_file` delays no other.
         server = await stack.enter_async_context(serve_http(config.listen, service, context))
         state.metric_sources.append(server.collect_metrics)
-        state.connection_closers.append(server.retire_connections)
+        context.on_authority_removed = server.retire_connections
         if config.metrics_listen is not None:
             router = create_monitoring_router(
                 lambda: service.is_ready() and not is_stopping.is_set(), state.collect_metrics

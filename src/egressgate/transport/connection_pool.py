@@ -9,6 +9,7 @@ from egressgate.transport.http_connector import Connector, Handshake, Route
 from egressgate.transport.interfaces import RequestMonitor
 from egressgate.transport.sockets import read_transfer_state
 from egressgate.transport.timing import HANDSHAKE_TIMEOUT_SECONDS
+from egressgate.transport.tls import is_distrusted
 
 MAX_CONNECTIONS_PER_SERVER = 1024
 
@@ -26,7 +27,9 @@ class ConnectionPool:
     def take_idle_connection(self) -> ClientConnection | None:
         while self._idle_connections:
             connection = self._idle_connections.pop()
-            if not connection.transport.is_closing():
+            if is_distrusted(connection.transport):
+                connection.transport.abort()
+            elif not connection.transport.is_closing():
                 return connection
         return None
 

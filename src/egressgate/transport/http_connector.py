@@ -24,7 +24,7 @@ from egressgate.transport.timing import (
     MAX_CALL_SECONDS,
     MIN_OVERDUE_SECONDS,
 )
-from egressgate.transport.tls import ReloadableContext
+from egressgate.transport.tls import ReloadableContext, is_distrusted
 from egressgate.transport.tls_transport import connect_tls
 
 
@@ -116,6 +116,8 @@ class Handshake:
             else:
                 connection = await self._connect_through_proxy(detector, self._route.proxy_url)
         detector.stop_probes()
+        if is_distrusted(connection.transport):
+            connection.transport.abort()
         if not connection.transport.is_closing():  # Otherwise its request fails.
             self._check_server_role(connection)
         return connection

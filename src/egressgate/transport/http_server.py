@@ -33,7 +33,7 @@ from egressgate.transport.request_queue import MIN_BATCH_SIZE, SMALLEST_CLASS_BY
 from egressgate.transport.rpc import check_request_size, is_chunk_path
 from egressgate.transport.sockets import create_listener, enable_keepalive
 from egressgate.transport.timing import HTTP_KEEPALIVE_INTERVAL_SECONDS
-from egressgate.transport.tls import get_peer_identity
+from egressgate.transport.tls import get_peer_identity, is_distrusted
 from egressgate.transport.tls_transport import TlsTransport
 from egressgate.transport.upload_admission import UploadAdmission
 
@@ -173,6 +173,8 @@ class _HttpConnection(MessageReader[HttpRequestParser]):
         if self._peer is not None:
             delay_seconds = self._server.limits.max_authenticated_seconds
             self._retirement_timer = self._server.loop.call_later(delay_seconds, self.retire_connection)
+            if is_distrusted(transport):
+                self.transport.abort()
 
     def retire_connection(self) -> None:
         """Close the connection after its active request, if any."""

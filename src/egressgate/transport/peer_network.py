@@ -55,6 +55,7 @@ from egressgate.transport.tls import (
     create_client_context,
     create_server_context,
     get_peer_identity,
+    is_distrusted,
 )
 from egressgate.transport.tls_transport import connect_tls
 
@@ -197,6 +198,8 @@ class _Link(asyncio.Protocol):
         self._remove_link()
 
     def _establish_link(self, first_frame: bytes) -> None:
+        if is_distrusted(self.transport):
+            raise AuthorizationError("an authority was removed during the set-up of this link")
         _limit_silence(self._socket, PEER_TIMEOUT_SECONDS)
         set_socket_option(self._socket, socket.IPPROTO_TCP, TCP_NOTSENT_LOWAT, MAX_UNSENT_KERNEL_BYTES)
         if BULK_HELLO_FRAME in (first_frame, self._hello_frame):
@@ -254,6 +257,8 @@ class TlsPeerNetwork:
         self.client_context = ReloadableContext(
             lambda: _offer_group(create_client_context(config.tls, check_hostname=False), group)
         )
+        for context in (self.server_context, self.client_context):
+            context.on_authority_removed = self.close_links
         self.bulk_calls = BulkCalls(self._dial_bulk_connection)
         self._group = group
         self._config = config

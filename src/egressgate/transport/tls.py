@@ -2,6 +2,7 @@
 
 import asyncio
 import ssl
+import weakref
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import contextmanager, suppress
 from pathlib import Path
@@ -14,9 +15,12 @@ from egressgate.transport.interfaces import PeerIdentity
 from egressgate.transport.refusal_log import handshake_refusals
 from egressgate.transport.system_roots import read_system_roots
 
+# Replaced contexts that trust an authority which a reload has removed. Their connections keep them alive.
+_distrusted_contexts: weakref.WeakSet[ssl.SSLContext] = weakref.WeakSet()
+
 
 class ReloadableContext(ssl.SSLContext):
-    """A context whose files can be read again. Established connections are unaffected.
+    """A context whose files can be read again. See `is_distrusted` for its earlier connections.
 
     Event loops use a context only through `wrap_bio`, which this class forwards to the latest context that
     loaded completely. Loading into a live context would leave it broken after a mismatched key.
@@ -29,6 +33,8 @@ class ReloadableContext(ssl.SSLContext):
         self._create_context = create_context
         self._context = create_context()
         self._added_authority: bytes | None = None
+        self._former_contexts: weakref.WeakSet[ssl.SSLContext] = weakref.WeakSet()
+        self.on_authority_removed: Callable[[], None] = lambda: None
 
     def reload_files(self) -> None:
         """Raises `InputError`, and keeps the previous context, if a file is invalid."""
@@ -44,13 +50,29 @@ class ReloadableContext(ssl.SSLContext):
         if added_authority is not None:
             with suppress(ssl.SSLError):  # A malformed certificate certifies no server.
                 context.load_verify_locations(cadata=added_authority)
+        self._former_contexts.add(former := self._context)
         self._context, self._added_authority = context, added_authority
+        if _may_lack_authority(context, former):
+            _distrusted_contexts.update(self._former_contexts)
+            self.on_authority_removed()
 
     def list_authorities(self) -> list[bytes]:
         return self._context.get_ca_certs(binary_form=True)
 
     def wrap_bio(self, *args: Any, **kwargs: Any) -> ssl.SSLObject:
         return self._context.wrap_bio(*args, **kwargs)
+
+
+def _may_lack_authority(context: ssl.SSLContext, former: ssl.SSLContext) -> bool:
+    """`get_ca_certs` omits a trust anchor that is no CA certificate, so that one counts as removed."""
+    kept = set(former.get_ca_certs(binary_form=True)) & set(context.get_ca_certs(binary_form=True))
+    return len(kept) < former.cert_store_stats()["x509"]
+
+
+def is_distrusted(transport: asyncio.BaseTransport) -> bool:
+    """Return whether an authority was removed since the connection began, even before its handshake."""
+    tls: ssl.SSLObject | None = transport.get_extra_info("ssl_object")
+    return tls is not None and tls.context in _distrusted_contexts
 
 
 class _ServerConnection(ssl.SSLObject):
