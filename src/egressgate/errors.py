@@ -75,6 +75,10 @@ class AuthorizationError(InputError):
     http_status = 403
 
 
+class ServerCertificateError(AuthorizationError):
+    """The client refused the server's certificate, so the server may be any other one."""
+
+
 class NotFoundError(InputError):
     """The named log, entry, version or path does not exist."""
 

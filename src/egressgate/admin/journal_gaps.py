@@ -19,9 +19,9 @@ def acknowledge_gaps(config: AuditorConfig, signer: Signer, reason: str, timeout
         async with open_auditor(config) as auditor:
             await asyncio.wait_for(auditor.cross_check(), timeout_seconds)
             summary = auditor.build_summary()
-            if not summary.is_site_log_current or any(
-                finding.check == "journal-unavailable" for finding in summary.warnings
-            ):
+            checks = {finding.check for finding in summary.warnings}
+            awaits_journal = "journal-unavailable" in checks and "gates-retired" not in checks
+            if not summary.is_site_log_current or awaits_journal:
                 raise UnavailableError("the audit could not read the whole log and every replica's journal")
             details = [
                 finding.detail for finding in summary.warnings if finding.check in _ACKNOWLEDGED_CHECKS

@@ -263,6 +263,7 @@ class Auditor:
         With `query_name`, return that query's float32 tensors under the names of `plan`, or the site's.
         """
         async with self._lock:
+            self._load_stored()
             # 1. The site's roster names its slot and authorizes the requests.
             await self._site.poll_head(timeout_seconds)
             if not self._records.site.copies:
@@ -333,8 +334,12 @@ class Auditor:
             self._trust_authority(certificate)
 
     def _load_stored(self) -> None:
+        """Adopt what any audit has stored, so that a long-lived auditor shows no less than a new one."""
+        self._store.verify_integrity()
         self._site.load_stored()
         self._erasures.load_stored()
+        self._site.may_be_retired = self._gate_findings.has_findings(self._records.site.position[0])
+        self._status = None
         if self._records.site.copies:
             self._model.follower.load_stored()
 
@@ -345,6 +350,7 @@ class Auditor:
     async def _cross_check(self, timeout_seconds: float, *, is_periodic: bool = False) -> None:
         start_time = asyncio.get_running_loop().time()
         site, model = self._records.site, self._records.model
+        self._load_stored()
         # 1. The gate's view comes first, because its roster names everyone else.
         await self._site.refresh_view(timeout_seconds)
         if site.chain is None:
@@ -378,12 +384,14 @@ class Auditor:
 
     async def _assess_journals(self, timeout_seconds: float) -> Assessment:
         site, log = self._records.site, self._records.site.newest_copy
-        generation = site.chain.roster.generation if site.chain else 0
         is_closed = log is not None and log.state.is_closed
-        may_be_retired = is_closed and not self._site.is_reachable
-        if may_be_retired and (findings := self._gate_findings.restore_findings(generation)) is not None:
+        if (
+            is_closed
+            and site.chain is not None
+            and not self._site.is_reachable
+            and (findings := self._gate_findings.restore_findings(site.chain, self._journals)) is not None
+        ):
             self._site.is_retired = True
-            self._journals.load_stored_traffic()
             return findings
         self._site.is_retired = False
         findings = await self._erasures.restore_payloads(timeout_seconds)

@@ -2,12 +2,14 @@
 
 Any number of processes may share one directory. Every write is one transaction, and a log grows only by
 compare-and-swap on its size, so the stored high-water marks never move back and never hold two histories.
+Signatures and digests reveal damage to the logs, and checksums reveal damage to the other records.
 """
 
 import hashlib
 import os
 import sqlite3
 import tempfile
+import zlib
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import closing, contextmanager, suppress
 from pathlib import Path
@@ -50,8 +52,29 @@ PRAGMA user_version = {STORE_VERSION};
 COMMIT;
 PRAGMA journal_mode = WAL;
 """
+# The triggers clear a changed record's checksum, also for a writer of 0.5.0, which computes none.
+_CHECKSUM_TRIGGERS = "".join(
+    f"CREATE TRIGGER IF NOT EXISTS clear_checksum_after_{event} AFTER {event} ON records BEGIN DELETE FROM "
+    f"checksums WHERE kind = {row}.kind AND generation = {row}.generation AND number = {row}.number; END;"
+    for event, row in (("insert", "new"), ("update", "old"), ("delete", "old"))
+)
+_CHECKSUM_SCHEMA = f"""
+BEGIN IMMEDIATE;
+CREATE TABLE IF NOT EXISTS checksums (
+    kind TEXT, generation INT, number INT, checksum INT, PRIMARY KEY (kind, generation, number)
+) WITHOUT ROWID;
+{_CHECKSUM_TRIGGERS}
+COMMIT;
+"""
 _ADD_RECORD = "INSERT OR IGNORE INTO records VALUES (?, ?, ?, ?)"
 _DELETE_RECORD = "DELETE FROM records WHERE kind = ? AND generation = ? AND number = ?"
+_ADD_CHECKSUMS = (
+    "INSERT INTO checksums SELECT kind, generation, number, crc32(data) "
+    "FROM records NATURAL LEFT JOIN checksums WHERE checksum IS NULL"
+)
+_DAMAGED_KINDS = (
+    "SELECT kind FROM records NATURAL JOIN checksums WHERE typeof(data) != 'blob' OR checksum != crc32(data)"
+)
 _LEAF_RANGE = (
     "FROM leaves WHERE log = ? AND generation = ? AND leaf_index >= ? AND leaf_index < ? ORDER BY leaf_index"
 )
@@ -82,12 +105,34 @@ class AuditStore:
     def close(self) -> None:
         self._connection.close()
 
+    def verify_integrity(self) -> None:
+        """Raise `CorruptStateError` if a record or an index is damaged. The cost is linear in the records."""
+        for table in ("heads", "records"):
+            for (result,) in self._query_rows(f"PRAGMA integrity_check({table})"):
+                if result != "ok":
+                    raise self.create_corruption_error(result)
+        for (kind,) in self._query_rows(_DAMAGED_KINDS):
+            raise self.create_corruption_error(f"a record of kind {kind!r} fails its checksum")
+
     def list_heads(self, log: LogName) -> list[tuple[int, int, bytes]]:
         """Return the generation, size and checkpoint of each stored high-water mark."""
-        return list(self._query_rows("SELECT generation, size, checkpoint FROM heads WHERE log = ?", log))
+        statement = "SELECT generation, size, CAST(ifnull(checkpoint, '') AS BLOB) FROM heads WHERE log = ?"
+        return list(self._query_rows(statement, log))
+
+    def update_checkpoints(self, log: LogName, merge_note: Callable[[int, int, bytes], bytes]) -> None:
+        """Durably replace the note of each of `list_heads`. Without a change, no write lock is taken."""
+        if all(merge_note(*head) == head[2] for head in self.list_heads(log)):
+            return
+        with self._open_transaction("IMMEDIATE"):
+            rows = [(merge_note(*head), log, head[0]) for head in self.list_heads(log)]
+            self._connection.executemany(
+                "UPDATE heads SET checkpoint = ? WHERE log = ? AND generation = ?", rows
+            )
 
     def read_leaves(self, log: LogName, generation: int, start: int, end: int) -> Iterator[Leaf]:
-        statement = f"SELECT entry, payload {_LEAF_RANGE}"
+        # One flipped bit can change a blob to text or to NULL.
+        columns = "CAST(ifnull(entry, '') AS BLOB), CAST(ifnull(payload, '') AS BLOB)"
+        statement = f"SELECT {columns} {_LEAF_RANGE}"
         return (Leaf(*row) for row in self._query_rows(statement, log, generation, start, end))
 
     def read_entries(self, log: str, generation: int, start: int, end: int) -> Iterator[tuple[bytes, int]]:
@@ -283,6 +328,10 @@ class AuditStore:
             self._connection.execute("INSERT INTO trust VALUES (?)", (anchors,))
         elif stored != (anchors,):
             raise InputError(f"the state in {self.directory} belongs to the logs of another trust file")
+        self._connection.create_function("crc32", 1, zlib.crc32)
+        if not self._connection.execute("PRAGMA table_info(checksums)").fetchall():
+            self._connection.executescript(_CHECKSUM_SCHEMA)
+            self._connection.execute(_ADD_CHECKSUMS)
         self._connection.execute("CREATE TEMP TABLE staged (log, leaf_index, entry, payload)")
 
     def _query_rows(self, statement: str, *parameters: object) -> Iterator[Any]:
@@ -294,6 +343,8 @@ class AuditStore:
         with self._translate_errors(), self._connection:
             self._connection.execute(f"BEGIN {mode}")
             yield
+            if mode == "IMMEDIATE":  # The other mode writes only to `staged`.
+                self._connection.execute(_ADD_CHECKSUMS)
 
     @contextmanager
     def _translate_errors(self) -> Iterator[None]:
@@ -303,5 +354,5 @@ class AuditStore:
             raise StoreUnavailableError(
                 f"cannot use the auditor's state in {self.directory}: {error}"
             ) from error
-        except sqlite3.DatabaseError as error:
+        except (sqlite3.DatabaseError, UnicodeDecodeError) as error:  # SQLite quotes a damaged schema.
             raise self.create_corruption_error(error) from error

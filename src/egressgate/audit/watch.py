@@ -4,6 +4,8 @@ import asyncio
 import typing
 from collections.abc import Callable
 
+import msgspec
+
 from egressgate.audit.auditor import Auditor, AuditStatus
 from egressgate.audit.findings import AuditState
 from egressgate.audit.reports.report import AuditReport
@@ -21,6 +23,7 @@ class Watcher:
         self._auditor = auditor
         self._handle_change = handle_change
         self._status: AuditStatus | None = None
+        self._comparison_key: object = None
         self._metrics: dict[str, float] = {}
         self._poll_count = 0
 
@@ -36,11 +39,27 @@ class Watcher:
         while True:
             status = await self._auditor.poll(timeout_seconds)
             self._poll_count += 1
-            if status != self._status:
-                report = self._auditor.build_summary()
-                self._status, self._metrics = status, _derive_metrics(status, report)
-                self._handle_change(report)
+            if status is not self._status:  # An idle poll returns the same object.
+                self._status, report = status, self._auditor.build_summary()
+                if (key := _build_comparison_key(status, report)) != self._comparison_key:
+                    self._comparison_key, self._metrics = key, _derive_metrics(status, report)
+                    self._handle_change(report)
             await asyncio.sleep(interval_seconds)
+
+
+def _build_comparison_key(status: AuditStatus, summary: AuditReport) -> object:
+    """Omit only what changes at an idle site's cross-checks. The day stays, because retention counts days."""
+    facts = msgspec.structs.replace(
+        summary,
+        witnessed_at=None,
+        model_witnessed_at=None,
+        cosigned_at=None,
+        model_cosigned_at=None,
+        journalled_request_count=None,
+        journalled_size_bytes=None,
+        views=[],
+    )
+    return status, facts, summary.witnessed_at and summary.witnessed_at.date()
 
 
 def _derive_metrics(status: AuditStatus, report: AuditReport) -> dict[str, float]:

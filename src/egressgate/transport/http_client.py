@@ -11,7 +11,7 @@ from collections.abc import AsyncIterator, Sequence
 from contextlib import AbstractAsyncContextManager, asynccontextmanager, suppress
 from functools import partial
 
-from egressgate.errors import AuthorizationError, InputError, UnavailableError
+from egressgate.errors import AuthorizationError, InputError, ServerCertificateError, UnavailableError
 from egressgate.transport import heartbeats
 from egressgate.transport.config import OutboundConfig, TlsConfig
 from egressgate.transport.connection_pool import ConnectionPool
@@ -75,7 +75,7 @@ class PooledHttpClient:
                 connection.abandon_exchange()
             raise
         except ssl.SSLCertVerificationError as error:
-            raise AuthorizationError(
+            raise ServerCertificateError(
                 f"the certificate of {base_url} was refused: {error.verify_message}"
             ) from None
         except OSError as error:

@@ -1,6 +1,5 @@
 """Open bugs of the audit's reports. Each test asserts the promised behaviour, and is expected to fail."""
 
-import contextlib
 import datetime
 from pathlib import Path
 
@@ -10,7 +9,6 @@ from egressgate.audit import ReleaseFilter
 from egressgate.audit.reports.html_report import render_html
 from egressgate.audit.reports.payloads import PayloadPrefixes
 from egressgate.audit.reports.release_table import build_release_table
-from egressgate.errors import CorruptStateError
 from egressgate.ledger.commands import Erase, SetLifetimeCap, SetRetention, Withdraw
 from egressgate.ledger.period import SECONDS_PER_DAY
 from egressgate.privacy.accounting import compute_epsilon
@@ -178,19 +176,3 @@ def test_lifetime_cap_that_fits_daily_queries_is_not_reported_as_refusing_all_re
     site.log.append_leaf(site.log.build_release("daily", site.today))  # The ledger admits it.
     text = render_html(report, ReleaseFilter(), PayloadPrefixes())
     require_promise("the gate refuses releases" not in text, report.warnings)
-
-
-@mark_known_issue("the auditor's database has no checksum")
-def test_flipped_bit_in_a_stored_receipt_key_changes_no_proven_report(site: FakeSite) -> None:
-    expected_releases = site.run_audit().releases
-    path = site.config.state_directory / "audit.sqlite3"
-    data = bytearray(path.read_bytes())
-    # In the SQLite index of `records`, this is the kind, the tree size 8 and the row ID 2.
-    index_record = b"receipt\x08\x02"
-    assert data.count(index_record) == 1
-    data[data.index(index_record) + len(b"receipt")] ^= 0x08
-    path.write_bytes(data)
-    with contextlib.suppress(CorruptStateError):
-        report = site.run_audit()
-        times = [str(row.delivered_at) for row in report.releases]
-        require_promise(not report.ok or report.releases == expected_releases, f"proven deliveries: {times}")

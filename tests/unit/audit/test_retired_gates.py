@@ -1,9 +1,20 @@
 """The audit of a closed site after its gates are retired."""
 
+import asyncio
+
 import pytest
 
+from egressgate.errors import AuthorizationError, ServerCertificateError
 from egressgate.ledger.commands import Close, Withdraw
-from tests.support.audit_site import GATE_URLS, MODEL_URL, SHARD_URL, WITNESS_URLS
+from tests.support.audit_site import (
+    GATE_URLS,
+    MODEL_URL,
+    SHARD_URL,
+    TIMEOUT_SECONDS,
+    WITNESS_URLS,
+    LogView,
+    list_checks,
+)
 
 
 def close_site(site):
@@ -60,3 +71,51 @@ def test_stopping_the_gates_improves_no_verdict(site, expected_verdict):
     else:
         site.halt_reason = "a witness holds a larger checkpoint"
     assert site.run_audit().verdict == audit_without_gates(site).verdict == expected_verdict
+
+
+def test_unverifiable_send_outlasts_the_gates_until_the_owner_acknowledges_it(site):
+    close_site(site)
+    site.journal_request("https://other.example/v1/report", b"query", signed_tree=b"")
+    before, after = site.run_audit(), audit_without_gates(site)
+    assert before.verdict == after.verdict == "incomplete"
+    assert list_checks(after.warnings) == sorted([*list_checks(before.warnings), "gates-retired"])
+    assert "unverifiable-send" in list_checks(after.warnings)
+    with site.open_auditor() as auditor:
+        asyncio.run(auditor.cross_check(TIMEOUT_SECONDS))
+        auditor.acknowledge_gaps(
+            "restore", lambda statements, _: [statements[0].sign_note(site.log.owner_key)]
+        )
+    report = site.run_audit()
+    assert (report.verdict, list_checks(report.acknowledged)) == ("proven", ["unverifiable-send"])
+
+
+def test_unlogged_roster_outlasts_the_gates(site):
+    close_site(site)
+    view = site.gate[0]
+    notes = (*view.roster_notes, site.log.sign_roster())
+    site.witnesses = [LogView([], view.checkpoint, notes)] * len(WITNESS_URLS)
+    for report in (site.run_audit(), audit_without_gates(site)):
+        assert (report.verdict, "roster-unlogged" in list_checks(report.warnings)) == ("incomplete", True)
+
+
+def test_only_a_closed_site_tolerates_a_foreign_server_at_the_gate_urls(site):
+    def audit_with_error(error):
+        def refuse_connection(url, _path):
+            if url in GATE_URLS:
+                raise error
+
+        site.before_request = refuse_connection
+        try:
+            return site.run_audit()
+        finally:
+            site.before_request = lambda *_: None
+
+    site.run_audit()
+    with pytest.raises(ServerCertificateError):
+        audit_with_error(ServerCertificateError("unknown issuer"))
+    close_site(site)
+    site.run_audit()
+    report = audit_with_error(ServerCertificateError("unknown issuer"))
+    assert report.ok and "gates-retired" in list_checks(report.warnings)
+    with pytest.raises(AuthorizationError):
+        audit_with_error(AuthorizationError("the auditor's certificate is revoked"))

@@ -36,6 +36,7 @@ class ErasureReader:
     def load_stored(self) -> None:
         if (log := self._history.newest_copy) is None:
             return
+        self.statements.clear()
         for _, number, note in reversed(self._store.list_records("erasure")):  # Oldest first.
             # Another audit may have stored that of a shard which only later entries name.
             if number < len(log.state.chain.list_mirrors()):

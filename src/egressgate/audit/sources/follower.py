@@ -62,6 +62,23 @@ class LogFollower(Generic[Copy]):
                     raise self._store.create_corruption_error(error) from error
                 self.history.adopt_candidate(generation, candidate)
 
+    def merge_stored_cosignatures(self) -> None:
+        """Give the copy and the state directory each witness's newest cosignature that either has."""
+        self._store.update_checkpoints(self.history.name, self._merge_checkpoint)
+
+    def _merge_checkpoint(self, generation: int, size: int, stored: bytes) -> bytes:
+        log = self.history.copies.get(generation)
+        if log is None or log.size != size or log.checkpoint == stored:
+            return stored
+        try:
+            log.state.verify_checkpoint(stored)
+        except VerificationError as error:
+            raise self._store.create_corruption_error(error) from error
+        own, log.checkpoint = log.checkpoint, stored
+        for key in log.state.chain.roster.list_witness_keys():
+            self.add_cosignature(generation, own, key)
+        return log.checkpoint
+
     def compare_checkpoint(self, generation: int, note: bytes) -> Checkpoint:
         """Return the checkpoint if it is a prefix of the copy, or is beyond it and signed by the log.
 
@@ -167,7 +184,7 @@ class LogFollower(Generic[Copy]):
     def add_cosignature(self, generation: int, note: bytes, key: VerifierKey) -> int | None:
         """Keep a witness's newer cosignature on the copy's own checkpoint, and return its timestamp.
 
-        It dates reports and bundles.
+        It dates reports and bundles, so call `merge_stored_cosignatures` before the next of those.
         """
         log, reported = self.history.copies.get(generation), parse_note(note)
         if log is None or reported.text != (own := parse_note(log.checkpoint)).text:

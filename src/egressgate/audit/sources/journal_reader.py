@@ -14,6 +14,7 @@ from egressgate.audit.checks.journal_gaps import (
     list_unlogged_urls,
     name_journal,
 )
+from egressgate.audit.checks.log_copy import Position
 from egressgate.audit.checks.send_journal import (
     MAX_DEFERRED_COUNT,
     JournalState,
@@ -59,10 +60,36 @@ class JournalReader:
             for violation in name_journal(member_id, self._decode_state(data).violations)
         ]
 
-    def load_stored_traffic(self) -> None:
-        self.traffic = _sum_traffic(
-            [self._decode_state(row[2]) for row in self._store.list_records("journal")]
-        )
+    def assess_stored_journals(self, chain: RosterChain, read_position: Position | None) -> Assessment:
+        """Judge the journals without a gate. `read_position` is where an audit last read them all."""
+        stored = {member_id: data for _, member_id, data in self._store.list_records("journal")}
+        states = [self._decode_state(stored.get(each)) for each in range(len(chain.roster.replicas))]
+        delivered_sizes = self._get_delivered_sizes() if read_position else {}
+        if read_position is not None:
+            generation, size = read_position
+            delivered_sizes[generation] = min(size, delivered_sizes.get(generation, 0))
+        return self._assess_gaps(states, delivered_sizes, chain, chain)
+
+    def _get_delivered_sizes(self) -> dict[int, int]:
+        return {each: self._site.receipts.get_delivered_size(each) for each in self._site.history.copies}
+
+    def _assess_gaps(
+        self,
+        states: Sequence[JournalState],
+        delivered_sizes: Mapping[int, int],
+        chain: RosterChain,
+        newest_chain: RosterChain,
+    ) -> Assessment:
+        """`states` must record the delivery of each generation's first `delivered_sizes` entries."""
+        self.traffic = traffic = _sum_traffic(states)
+        unjournalled_ranges = [
+            each
+            for generation, size in delivered_sizes.items()
+            for each in find_unjournalled_ranges(generation, size, traffic.sent_ranges)
+        ]
+        unlogged_urls = [list_unlogged_urls(state, newest_chain) for state in states]
+        self.gaps = JournalGaps(states, unjournalled_ranges, unlogged_urls)
+        return self.gaps.assess_gaps(chain, self._store.read_acknowledgements())
 
     async def reconcile_journals(self, timeout_seconds: float) -> Assessment:
         assessment, history = Assessment(), self._site.history
@@ -70,7 +97,7 @@ class JournalReader:
             return assessment
         timeout_seconds = min(timeout_seconds, CALL_TIMEOUT_SECONDS)
         # A poll may add receipts while the journals are read, so the sizes to cover are taken first.
-        delivered_sizes = {each: self._site.receipts.get_delivered_size(each) for each in history.copies}
+        delivered_sizes = self._get_delivered_sizes()
         stored = {member_id: data for _, member_id, data in self._store.list_records("journal")}
         states = [
             self._decode_state(stored.get(member_id)) for member_id in range(len(chain.roster.replicas))
@@ -82,11 +109,6 @@ class JournalReader:
                 "finish any interrupted `egressgate gate recover`"
             )
             assessment.lags.append(Finding("undecided-send", detail))
-        traffic = _sum_traffic(states)
-        unjournalled_ranges = []
-        if not failures:
-            for generation, size in delivered_sizes.items():
-                unjournalled_ranges += find_unjournalled_ranges(generation, size, traffic.sent_ranges)
         for member_id, state in enumerate(states):
             # If a concurrent audit stored its state first, the next audit continues from that one.
             if (data := msgspec.msgpack.encode(state)) != stored.get(member_id):
@@ -95,9 +117,7 @@ class JournalReader:
             if (failure := failures.get(member_id)) is not None:
                 detail = f"the send journal of replica {member_id}: {failure}"
                 assessment.warnings.append(Finding("journal-unavailable", detail))
-        unlogged_urls = [list_unlogged_urls(state, newest_chain) for state in states]
-        self.traffic, self.gaps = traffic, JournalGaps(states, unjournalled_ranges, unlogged_urls)
-        assessment.merge(self.gaps.assess_gaps(chain, self._store.read_acknowledgements()))
+        assessment.merge(self._assess_gaps(states, {} if failures else delivered_sizes, chain, newest_chain))
         return assessment
 
     def _decode_state(self, stored: bytes | None) -> JournalState:

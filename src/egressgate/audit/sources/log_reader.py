@@ -155,6 +155,7 @@ class LogReader(ABC, Generic[Copy, Head]):
     def _compare_witnesses(self, reports: WitnessReports | None) -> Position:
         """Return the largest position that is proven to exist."""
         self._witness_findings = compare_witnesses(reports, self.follower, self._store)
+        self.follower.merge_stored_cosignatures()
         self._has_witness_quorum = reports is not None and not self._witness_findings.lags
         with record_failure(self._witness_findings, "a stored checkpoint", self._store):
             return self.follower.find_known_position()

@@ -123,6 +123,7 @@ class ModelReader(LogReader[ModelCopy, model_log.ModelHead]):
                 key = parse_verifier_key(witness.key)
                 if timestamp := self.follower.add_cosignature(0, head.checkpoint, key):
                     self._relayed_reports[witness] = (timestamp, report)
+        self.follower.merge_stored_cosignatures()
 
     async def _call_signed(
         self, endpoint: Endpoint[SiteRequest, Reply], message: SiteRequest, timeout_seconds: float

@@ -7,7 +7,9 @@ import msgspec
 
 from egressgate.audit.checks.log_copy import Position
 from egressgate.audit.findings import Assessment, Finding
+from egressgate.audit.sources.journal_reader import JournalReader
 from egressgate.audit.store import AuditStore
+from egressgate.ledger.chain import RosterChain
 
 _LASTING_LAG_CHECKS = ("gate-halted", "undecided-send")
 
@@ -15,6 +17,10 @@ _LASTING_LAG_CHECKS = ("gate-halted", "undecided-send")
 class _FinalFindings(msgspec.Struct):
     position: Position  # Of the site log, at the last audit with a quorum of the gate.
     assessment: Assessment
+
+
+def _lacks_journal(findings: Assessment) -> bool:
+    return any(each.check == "journal-unavailable" for each in findings.warnings)
 
 
 class GateFindings:
@@ -28,8 +34,7 @@ class GateFindings:
             violations=findings.violations,
             lags=[each for each in findings.lags if each.check in _LASTING_LAG_CHECKS],
         )
-        lacks_journal = any(each.check == "journal-unavailable" for each in findings.warnings)
-        if is_complete and not (lacks_journal and final and final.position == position):
+        if is_complete and not (_lacks_journal(findings) and final and final.position == position):
             lasting.merge(Assessment(warnings=findings.warnings, acknowledged=findings.acknowledged))
             final = _FinalFindings(position, lasting)
         elif final is not None:
@@ -37,16 +42,29 @@ class GateFindings:
         if final != self._load_findings():
             self._store.replace_record("gate-findings", 0, 0, msgspec.msgpack.encode(final))
 
-    def restore_findings(self, generation: int) -> Assessment | None:
-        """Return None unless an audit was complete after the closure of `generation`."""
-        if (final := self._load_findings()) is None or final.position[0] != generation:
+    def has_findings(self, generation: int) -> bool:
+        """Return whether an audit was complete after the closure of `generation`."""
+        return (final := self._load_findings()) is not None and final.position[0] == generation
+
+    def restore_findings(self, chain: RosterChain, journals: JournalReader) -> Assessment | None:
+        """Return None unless `has_findings`. Gaps are judged again, with any later acknowledgement."""
+        if (final := self._load_findings()) is None or final.position[0] != chain.roster.generation:
             return None
+        stored = final.assessment
+        findings = Assessment(
+            violations=stored.violations,
+            lags=stored.lags,
+            warnings=[each for each in stored.warnings if each.check != "journal-gap"],
+        )
+        findings.merge(
+            journals.assess_stored_journals(chain, None if _lacks_journal(stored) else final.position)
+        )
         detail = (
             "the site is closed and no gate replica answers; the findings on its send journals are those of "
             f"the last complete audit, at {final.position[1]} entries"
         )
-        final.assessment.warnings.append(Finding("gates-retired", detail))
-        return final.assessment
+        findings.warnings.append(Finding("gates-retired", detail))
+        return findings
 
     def _load_findings(self) -> _FinalFindings | None:
         for _, _, data in self._store.list_records("gate-findings"):

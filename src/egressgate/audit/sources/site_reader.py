@@ -16,7 +16,14 @@ from egressgate.audit.sources.log_reader import LogReader
 from egressgate.audit.sources.peers import Peers, await_reply, record_failure
 from egressgate.audit.sources.site_calls import call_as_site
 from egressgate.audit.store import AuditStore
-from egressgate.errors import EgressGateError, InputError, NotFoundError, UnavailableError, VerificationError
+from egressgate.errors import (
+    EgressGateError,
+    InputError,
+    NotFoundError,
+    ServerCertificateError,
+    UnavailableError,
+    VerificationError,
+)
 from egressgate.ledger.abandoned_branches import count_shared_links
 from egressgate.ledger.chain import RosterChain, RosterNotes, verify_chain
 from egressgate.ledger.log_state import Leaf
@@ -39,6 +46,7 @@ class SiteReader(LogReader[SiteCopy, gate.HeadReply]):
         super().__init__(history, store, peers)
         self.receipts = receipts
         self.raises_refusals = True  # Otherwise a gate that refuses the auditor counts as unavailable.
+        self.may_be_retired = False  # Then a server with a foreign certificate counts as unavailable too.
         self.is_retired = False  # The site is closed, and the last cross-check needed no gate.
         self._client = GroupClient(peers.gate_http, urls, history=peers.history)
         self._receipt_cursors: dict[int, int] = {}  # By generation: the last size read from the gate.
@@ -55,7 +63,8 @@ class SiteReader(LogReader[SiteCopy, gate.HeadReply]):
     def load_stored(self) -> None:
         self.follower.load_stored()
         for generation, log in self.history.copies.items():
-            for receipt in self.receipts.read_stored(self._store, generation, -1, log.size):
+            after_size = self.receipts.get_delivered_size(generation) or -1
+            for receipt in self.receipts.read_stored(self._store, generation, after_size, log.size):
                 self.receipts.add_receipt(generation, receipt)
 
     async def read_committed_chain(self, timeout_seconds: float) -> tuple[RosterChain, bool]:
@@ -82,6 +91,7 @@ class SiteReader(LogReader[SiteCopy, gate.HeadReply]):
             position = (ledger.chain.roster.generation, ledger.size)
         except EgressGateError as error:
             self._stop_finding = Finding("stop-unknown", f"the gate did not report its stop: {error}")
+            self._roster_finding = self._find_unwitnessed_roster()
             return
         self._stop_finding = None
         self._roster_finding = None if reply.halt_reason else self._find_unlogged_roster(ledger.roster_notes)
@@ -100,12 +110,24 @@ class SiteReader(LogReader[SiteCopy, gate.HeadReply]):
             return None
         return Finding("roster-unlogged", f"witnesses hold a roster {epoch} that the gate has not logged")
 
+    def _find_unwitnessed_roster(self) -> Finding | None:
+        """Without the gate's answer, only the copy shows that a roster is logged."""
+        chain, log = self.history.chain, self.history.newest_copy
+        if chain is None or log is None or (epoch := len(log.state.roster_notes)) >= len(chain.notes):
+            return None
+        return Finding("roster-unlogged", f"witnesses hold a roster {epoch} that the verified log lacks")
+
     def assess_view(self) -> Assessment:
-        assessment, log = super().assess_view(), self.history.newest_copy
+        assessment, log, roster_finding = (
+            super().assess_view(),
+            self.history.newest_copy,
+            self._roster_finding,
+        )
         if self.is_retired and not self.is_reachable:
             assessment.lags = [each for each in assessment.lags if each not in self._read_findings.lags]
-        if self._roster_finding is not None:
-            assessment.lags.append(self._roster_finding)
+            roster_finding = self._find_unwitnessed_roster()
+        if roster_finding is not None:
+            assessment.lags.append(roster_finding)
         is_copy_releasing = log is None or not (log.state.is_paused or log.state.is_closed)
         if self._stop_finding is not None:
             assessment.warnings.append(self._stop_finding)
@@ -183,7 +205,8 @@ class SiteReader(LogReader[SiteCopy, gate.HeadReply]):
         try:
             return await await_reply(self._client.call(gate.READ_HEAD, request, timeout_seconds))
         except UnavailableError as error:
-            if self.raises_refusals and isinstance(error.__cause__, InputError):
+            is_reassigned = self.may_be_retired and isinstance(error.__cause__, ServerCertificateError)
+            if self.raises_refusals and isinstance(error.__cause__, InputError) and not is_reassigned:
                 raise error.__cause__ from None  # The auditor's own certificate or URLs are wrong.
             raise
 
