@@ -5,13 +5,14 @@ prefix, and no endpoint admits the role of its certificate.
 """
 
 import ipaddress
+import re
 from pathlib import Path
 from urllib.parse import urlsplit
 
 from egressgate.api.shard import DELIVER
-from egressgate.provision.layout import NodeLayout
+from egressgate.provision.layout import NodeLayout, format_address
 from egressgate.provision.organisation import Organisation
-from egressgate.storage.files import write_file
+from egressgate.storage.files import read_optional_file, write_file
 from egressgate.transport.interfaces import PeerIdentity
 from egressgate.transport.timing import MAX_CALL_SECONDS
 
@@ -36,6 +37,11 @@ http {{
     uwsgi_temp_path tmp;
     scgi_temp_path tmp;
     include upstreams.conf;
+
+    # Set this machine's name servers here. nginx reads neither /etc/resolv.conf nor /etc/hosts for them.
+    # Without this directive, `vendor write-balancer` writes routes that resolve names only at the start.
+    resolver {name_servers};
+    resolver_timeout 5s;
 
     server {{
         listen {port} ssl backlog=65535 so_keepalive=on;
@@ -78,6 +84,14 @@ global
     ssl-default-bind-options ssl-min-ver TLSv1.3
     ssl-default-server-options ssl-min-ver TLSv1.3
 
+# These lookups use neither /etc/hosts nor search domains.
+# Without this section, `vendor write-balancer` writes routes that resolve names only at the start.
+resolvers dns
+    parse-resolv-conf
+    hold timeout 1h  # A node keeps its last address while the name servers fail.
+    hold refused 1h
+    hold other 1h
+
 defaults
     mode http
     option clitcpka
@@ -106,6 +120,7 @@ backend not-found
 """
 _GENERATED_HEADER = "# egressgate rewrites this file. Put edits in nginx.conf or haproxy.cfg.\n"
 _IDLE_CONNECTION_COUNT = 256  # To each node, from each worker process.
+_RESOLVER_FILE = Path("/etc/resolv.conf")
 
 
 def write_balancer(vendor: Organisation, public_url: str) -> Path:
@@ -123,41 +138,70 @@ def write_balancer(vendor: Organisation, public_url: str) -> Path:
             node_field_number=url.path.count("/") + 2,
             max_body_bytes=DELIVER.max_request_bytes,
             max_call_seconds=MAX_CALL_SECONDS,
+            name_servers=" ".join(_list_name_servers()),
         )
         if not (directory / name).exists():
             write_file(directory / name, text.encode())
-    for name, format_node in (
-        ("upstreams.conf", _format_upstream),
-        ("locations.conf", _format_location),
-        ("backends.conf", _format_backend),
+    has_nginx_resolver = bool(re.search(rb"(?m)^\s*resolver\s", (directory / "nginx.conf").read_bytes()))
+    has_haproxy_resolver = bool(
+        re.search(rb"(?m)^\s*resolvers\s+dns\s", (directory / "haproxy.cfg").read_bytes())
+    )
+    for name, format_node, has_resolver in (
+        ("upstreams.conf", _format_upstream, has_nginx_resolver),
+        ("locations.conf", _format_location, has_nginx_resolver),
+        ("backends.conf", _format_backend, has_haproxy_resolver),
     ):
-        lines = map(format_node, vendor.layout.list_nodes())
+        # A name without a dot, such as localhost, needs /etc/hosts or a search domain.
+        lines = (
+            format_node(node, has_resolver and _has_host_name(node) and "." in node.address.host)
+            for node in vendor.layout.list_nodes()
+        )
         write_file(directory / name, "".join([_GENERATED_HEADER, *lines]).encode())
     return directory
 
 
-def _format_upstream(node: NodeLayout) -> str:
+def _list_name_servers() -> list[str]:
+    """Return this machine's, or else the default of resolv.conf(5). nginx accepts no IPv6 zone."""
+    text = read_optional_file(_RESOLVER_FILE).decode(errors="replace")
+    hosts = re.findall(r"(?m)^nameserver\s+([0-9A-Fa-f.:]+)(?!\S)", text)
+    return [format_address(host, 53) for host in hosts or ["127.0.0.1"]]
+
+
+def _format_upstream(node: NodeLayout, uses_resolver: bool) -> str:
+    """nginx resolves an upstream's name only at its start, and exits if that fails."""
+    if uses_resolver:
+        return ""
     address = node.address.format_socket(0)
     return f"upstream {node.name} {{ server {address}; keepalive {_IDLE_CONNECTION_COUNT}; }}\n"
 
 
-def _format_location(node: NodeLayout) -> str:
-    """The final slash of `proxy_pass` removes the prefix from the path."""
-    return (
-        f"location {urlsplit(node.url).path}/ "
-        f"{{ proxy_pass https://{node.name}/; proxy_ssl_name {_get_certificate_name(node)}; }}\n"
+def _format_location(node: NodeLayout, uses_resolver: bool) -> str:
+    """The final slash of `proxy_pass` removes the prefix from the path. A variable needs a rewrite."""
+    prefix, route = urlsplit(node.url).path, f"proxy_pass https://{node.name}/"
+    if uses_resolver:
+        route = (
+            f"set $node {node.address.format_socket(0)}; rewrite ^{prefix}(/.*) $1 break; "
+            "proxy_pass https://$node"
+        )
+    return f"location {prefix}/ {{ {route}; proxy_ssl_name {_get_certificate_name(node)}; }}\n"
+
+
+def _format_backend(node: NodeLayout, uses_resolver: bool) -> str:
+    server = f"server node {node.address.format_socket(0)} verifyhost {_get_certificate_name(node)}"
+    options = (
+        " init-addr libc,none" * _has_host_name(node) + " resolvers dns resolve-prefer ipv4" * uses_resolver
     )
-
-
-def _format_backend(node: NodeLayout) -> str:
-    address = node.address.format_socket(0)
-    return f"backend {node.name}\n    server node {address} verifyhost {_get_certificate_name(node)}\n"
+    return f"backend {node.name}\n    {server}{options}\n"
 
 
 def _get_certificate_name(node: NodeLayout) -> str:
     """Both balancers ignore a certificate's IP addresses, and match the common name if it has no DNS name."""
+    return node.address.host if _has_host_name(node) else node.name
+
+
+def _has_host_name(node: NodeLayout) -> bool:
     try:
         ipaddress.ip_address(node.address.host)
     except ValueError:
-        return node.address.host
-    return node.name
+        return True
+    return False

@@ -40,6 +40,9 @@ class ConnectionPool:
 
         Otherwise the requests to an overloaded server would each add a handshake, and finish none.
         """
+        for connection in self.connections if is_repeat else ():
+            if connection.get_wait_start_time() < math.inf:
+                connection.demote_address()
         handshake = self._take_spare_handshake(is_repeat) or self._start_handshake()
         monitor.read_progress = handshake.read_progress
         if self.route.silence_start_time < math.inf:

@@ -16,10 +16,11 @@ from egressgate.transport.http_message import encode_head
 from egressgate.transport.interfaces import RequestProgress
 from egressgate.transport.loss_detector import LossDetector, get_acknowledgement_timeout
 from egressgate.transport.redaction import redact_url
-from egressgate.transport.resolver import Resolver
+from egressgate.transport.resolver import Resolver, SocketAddress
 from egressgate.transport.sockets import enable_keepalive, race_addresses, read_transfer_state
 from egressgate.transport.timing import (
     CONNECTION_ATTEMPT_DELAY_SECONDS,
+    HANDSHAKE_ATTEMPT_DELAY_SECONDS,
     HTTP_KEEPALIVE_INTERVAL_SECONDS,
     MAX_CALL_SECONDS,
     MIN_OVERDUE_SECONDS,
@@ -108,23 +109,66 @@ class Handshake:
 
     async def _open_connection(self) -> ClientConnection:
         async with self._timeout:
-            self._detector = detector = LossDetector(await self._connect_socket())
+            addresses = await self._connector.resolver.resolve_host(self._next_hop.host, self._next_hop.port)
+            self._detector = detector = LossDetector(await self._connect_socket(addresses))
             self._on_connect()
-            enable_keepalive(detector.socket, HTTP_KEEPALIVE_INTERVAL_SECONDS)
-            if self._route.proxy_url is None:
-                connection = await self._connect_directly(detector)
+            if len(addresses) == 1:
+                connection = await self._run_handshake(detector)
             else:
-                connection = await self._connect_through_proxy(detector, self._route.proxy_url)
-        detector.stop_probes()
+                connection = await self._race_handshakes(detector, addresses)
+        connection.detector.stop_probes()
         if is_distrusted(connection.transport):
             connection.transport.abort()
         if not connection.transport.is_closing():  # Otherwise its request fails.
             self._check_server_role(connection)
         return connection
 
-    async def _connect_socket(self) -> socket.socket:
+    async def _run_handshake(self, detector: LossDetector) -> ClientConnection:
+        enable_keepalive(detector.socket, HTTP_KEEPALIVE_INTERVAL_SECONDS)
+        if self._route.proxy_url is None:
+            return await self._connect_directly(detector)
+        return await self._connect_through_proxy(detector, self._route.proxy_url)
+
+    async def _race_handshakes(
+        self, detector: LossDetector, addresses: list[SocketAddress]
+    ) -> ClientConnection:
+        """Finish the handshake of `detector`. If it is overdue, the other `addresses` compete with it."""
+        try:
+            address = detector.socket.family, detector.socket.getpeername()
+        except OSError:  # It has been reset already.
+            return await self._run_handshake(detector)
+        resolver, hop = self._connector.resolver, self._next_hop
+        demote_address = partial(resolver.demote_address, hop.host, hop.port, address)
+        other_addresses = [each for each in addresses if each != address]
+
+        async def connect_to_other_address() -> ClientConnection:
+            await asyncio.sleep(HANDSHAKE_ATTEMPT_DELAY_SECONDS)
+            return await self._race_handshakes(
+                LossDetector(await race_addresses(other_addresses)), other_addresses
+            )
+
+        tasks = [own_task := self._loop.create_task(self._run_handshake(detector))]
+        tasks += [self._loop.create_task(connect_to_other_address())] if other_addresses else []
+        connection = None
+        try:
+            await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
+            if not own_task.done() and tasks[-1].exception() is None:
+                connection = tasks[-1].result()
+                demote_address()
+            else:
+                connection = await own_task
+                connection.demote_address = demote_address
+            return connection
+        except OSError:
+            demote_address()
+            raise
+        finally:
+            for task in tasks:
+                if not (task.cancel() or task.cancelled() or task.exception() or task.result() is connection):
+                    task.result().transport.abort()
+
+    async def _connect_socket(self, addresses: list[SocketAddress]) -> socket.socket:
         route = self._route
-        addresses = await self._connector.resolver.resolve_host(self._next_hop.host, self._next_hop.port)
         self._connect_time = self._loop.time()
         self._last_address_time = self._connect_time + (len(addresses) - 1) * CONNECTION_ATTEMPT_DELAY_SECONDS
         route.silence_start_time = min(route.silence_start_time, self._connect_time)

@@ -19,6 +19,7 @@ class Resolver:
     def __init__(self) -> None:
         self._lookups: dict[tuple[str, int], _Lookup] = {}
         self._last_addresses: dict[tuple[str, int], list[SocketAddress]] = {}
+        self._failed_addresses: dict[tuple[str, int], list[SocketAddress]] = {}  # The latest failure last.
 
     async def resolve_host(
         self, host: str, port: int, wait_seconds: float = CONNECTION_ATTEMPT_DELAY_SECONDS
@@ -32,7 +33,19 @@ class Resolver:
         await asyncio.wait([lookup], timeout=wait_seconds if is_known else None)
         if key not in self._last_addresses:
             raise OSError(f"the name lookup (DNS) of {host} failed: {lookup.result()}")
-        return self._last_addresses[key]
+        addresses, failed_addresses = self._last_addresses[key], self._failed_addresses.get(key, [])
+        return [each for each in addresses if each not in failed_addresses] + [
+            each for each in failed_addresses if each in addresses
+        ]
+
+    def demote_address(self, host: str, port: int, address: SocketAddress) -> bool:
+        """Make `address` the last of `host` in later results. Return whether `host` has another."""
+        addresses = self._last_addresses.get(key := (host, port), [])
+        if not (other_addresses := [each for each in addresses if each != address]):
+            return False
+        earlier_failures = [each for each in self._failed_addresses.get(key, []) if each in other_addresses]
+        self._failed_addresses[key] = [*earlier_failures, address]
+        return True
 
     def _start_lookup(self, key: tuple[str, int]) -> _Lookup:
         loop = asyncio.get_running_loop()

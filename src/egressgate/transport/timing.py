@@ -60,6 +60,8 @@ MAX_CONFIRMATION_SECONDS = 2.0
 
 # The next address of a host is tried after this time, the default of RFC 8305, section 5.
 CONNECTION_ATTEMPT_DELAY_SECONDS = 0.25
+# It is also tried after a handshake has taken this long. The kernel of a hung server accepts connections.
+HANDSHAKE_ATTEMPT_DELAY_SECONDS = 1.0
 # TCP doubles its retransmission delay, so a connection that outlived a longer partition would stay silent
 # after it. A peer link is closed after this time without an acknowledgement, and a dial after a third of it.
 PEER_TIMEOUT_SECONDS = 3
