@@ -2,17 +2,20 @@
 
 import asyncio
 import tempfile
+from contextlib import closing
 from pathlib import Path
 
 from msgspec.structs import replace
 
 from egressgate.audit.auditor import open_auditor
-from egressgate.audit.checks.log_copy import SiteHistory
+from egressgate.audit.checks.log_copy import SiteHistory, create_site_history
 from egressgate.audit.checks.periods import list_lost_generations
 from egressgate.audit.config import AuditorConfig
 from egressgate.audit.reports.report import AuditReport, ReleaseRow
-from egressgate.errors import EgressGateError, RefusedError, UnavailableError
-from egressgate.ledger.canonical import MAX_COUNT
+from egressgate.audit.sources.follower import LogFollower
+from egressgate.audit.store import AuditStore
+from egressgate.errors import EgressGateError, RefusedError, UnavailableError, UpgradeNeededError
+from egressgate.ledger.chain import Trust
 from egressgate.ledger.commands import SetBudget
 from egressgate.ledger.forfeit import list_lost_periods
 from egressgate.ledger.period import convert_to_date
@@ -40,10 +43,15 @@ async def read_audited_log(owner_config_file: Path) -> AuditedLog:
         return AuditedLog()
     if not (config := load_auditor_config(owner_config_file)).state_directory.exists():
         return AuditedLog()
+    # Only public keys verify the state, so the auditor's own key and certificate may be missing.
+    trust = load_config(config.trust_file, Trust)
+    site = create_site_history(trust.site)  # It evicts nothing, so it outlasts the store.
     try:
-        # Nothing is evicted, so that each copy computes its roots after the store is closed.
-        async with open_auditor(config, max_cached_entry_count=MAX_COUNT) as auditor:
-            site = auditor.records.site
+        with closing(AuditStore(config.state_directory, trust)) as store:
+            store.verify_integrity()
+            LogFollower(site, store).load_stored()
+    except UpgradeNeededError:
+        raise
     except EgressGateError as error:
         raise UnavailableError(
             f"the auditor's state has not shown whether a restore lost entries; repair it, or move "

@@ -110,7 +110,7 @@ class Auditor:
         self._model = ModelReader(trust.model_log, site, self._store, self._peers, config.model_log_urls)
         self._journals = JournalReader(self._site, self._store, self._peers, config.gate_urls)
         self._gate_findings = GateFindings(self._store)
-        self._payloads = PayloadReader(site, self._peers, config.gate_urls)
+        self._payloads = PayloadReader(self._site, self._peers, config.gate_urls)
         self._proposals = ProposalReader(
             site, self._peers, self._model.client, lambda: self._model.history.chain
         )
@@ -209,7 +209,7 @@ class Auditor:
     async def fetch_release(
         self, index: int, generation: int | None = None, timeout_seconds: float = QUORUM_TIMEOUT_SECONDS
     ) -> ReleaseDetail:
-        """Like `describe_release`, but download a payload that is a file, unless it is lost."""
+        """Like `describe_release`, but download a payload that is a file, unless no copy remains."""
         detail = self.describe_release(index, generation)
         payload = await self._payloads.fetch_file(detail.release.generation, index, timeout_seconds)
         return detail if payload is None else detail.add_payload(payload)

@@ -22,7 +22,7 @@ from egressgate.audit.checks.fork_evidence import (
     verify_evidence,
 )
 from egressgate.audit.checks.log_copy import Copy, LogHistory, create_site_history
-from egressgate.audit.checks.periods import assess_forfeits, assess_recoveries
+from egressgate.audit.checks.periods import assess_forfeits, assess_kept_entries, assess_recoveries
 from egressgate.audit.checks.receipts import ReceiptIndex
 from egressgate.audit.checks.usage import assess_usage, convert_to_leaf, create_model_history
 from egressgate.audit.findings import Assessment, Coverage, Finding
@@ -134,11 +134,6 @@ class _BundleVerifier:
         while self._is_next(records.LeafRecord):
             generation = self._verify_generation()
             receipt_notes[generation] = [record.note for record in self._take_group(records.ReceiptRecord)]
-        log = site.newest_copy
-        if log is not None and log.absent_indexes and not log.state.supports_feature(LogFeature.ERASURE):
-            raise VerificationError(
-                "payload-digest", f"at index {log.absent_indexes[0]}, the payload is missing"
-            )
         # 2. Each receipt is that of an enrolled shard, for a prefix of its generation, in order.
         for generation, notes in receipt_notes.items():
             self._verify_receipts(generation, notes)
@@ -156,6 +151,8 @@ class _BundleVerifier:
         if not self._is_next(None):
             raise VerificationError("bundle-order", "a record is outside its section")
         # 5. The site's auditor sealed exactly these records, with one verdict.
+        if not verdicts or verdicts[0].coverage.is_model_log_current:  # Otherwise it may lack a removal.
+            self._verify_absent_payloads()
         self._verify_seal(sum(map(len, receipt_notes.values())), len(forks))
         if len(verdicts) != (bundle_format > 1):
             detail = f"a bundle of format {bundle_format} cannot have {len(verdicts)} verdict records"
@@ -172,6 +169,7 @@ class _BundleVerifier:
         is_site_current = verdict.coverage.is_site_log_current and not verdict.lags
         assessment.merge(assess_usage(site, model, is_site_current, set()))
         assessment.merge(assess_recoveries(site))
+        assessment.merge(assess_kept_entries(site))
         assessment.merge(assess_recoveries(model))
         assessment.merge(assess_forfeits(site, self._records.receipts))
         assessment.merge(assess_conditions(self._records))
@@ -212,6 +210,15 @@ class _BundleVerifier:
         site.verify_candidate(generation, candidate, checkpoint.note.encode())
         site.adopt_candidate(generation, candidate)
         return generation
+
+    def _verify_absent_payloads(self) -> None:
+        """In a log format without erasures, a shard drops only the payloads of a removed site."""
+        log = self._records.site.newest_copy
+        if log is None or not log.absent_indexes or log.state.supports_feature(LogFeature.ERASURE):
+            return
+        if not (self._records.find_removal() or self._records.erasure_statements):
+            detail = f"at index {log.absent_indexes[0]}, the payload is missing"
+            raise VerificationError("payload-digest", detail)
 
     def _verify_receipts(self, generation: int, notes: list[str]) -> None:
         receipts, previous_size = self._records.receipts, -1

@@ -118,10 +118,12 @@ def audit_site(
                     payload_bundle_file=bundle_file if includes_payloads else None,
                 )
             )
-            output.write_audit_files(auditor, report)
+            with options.preserve_violation(report):
+                output.write_audit_files(auditor, report)
             # A failed audit with no records has nothing to export, and its verdict is the result.
             if bundle_file is not None and report.tree_size and not includes_payloads:
-                auditor.export_bundle(bundle_file)
+                with options.preserve_violation(report):
+                    auditor.export_bundle(bundle_file)
             return report
 
     report = asyncio.run(run_audit())
@@ -175,17 +177,20 @@ def show_release(
     result = {name: getattr(report, name) for name in ("ok", "verdict", "state", "violations", "warnings")}
     text = format_verdict(report)
     if detail is not None:
-        if detail.payload is None and (payload_file or tensors_file):
-            if report.ok:
-                raise NotFoundError(f"the gate logged the payload of entry {index} as lost")
-            raise UnavailableError(f"the payload of entry {index} is lost, or the gate did not serve it")
-        payload = detail.payload or b""
-        contents = (detail.proof.encode(), detail.policy.encode(), payload)
-        for path, data in zip((proof_file, policy_file, payload_file), contents, strict=True):
-            if path is not None:
-                options.write_output_file(path, data)
-        if tensors_file is not None:
-            options.write_output_file(tensors_file, convert_to_safetensors(detail.definition, payload))
+        with options.preserve_violation(report):
+            if detail.payload is None and (payload_file or tensors_file):
+                if report.ok:
+                    raise NotFoundError(
+                        f"the payload of entry {index} is lost or erased, and no copy remains"
+                    )
+                raise UnavailableError(f"the payload of entry {index} is lost, or was not served")
+            payload = detail.payload or b""
+            contents = (detail.proof.encode(), detail.policy.encode(), payload)
+            for path, data in zip((proof_file, policy_file, payload_file), contents, strict=True):
+                if path is not None:
+                    options.write_output_file(path, data)
+            if tensors_file is not None:
+                options.write_output_file(tensors_file, convert_to_safetensors(detail.definition, payload))
         fields = msgspec.structs.asdict(detail)
         result |= msgspec.structs.asdict(fields.pop("release")) | fields
         text += "\n\n" + format_release(detail, has_all_values)

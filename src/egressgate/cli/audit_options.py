@@ -1,6 +1,8 @@
 """The options and outputs that `audit`, `budget`, `verify` and `model pull` share."""
 
 import datetime
+from collections.abc import Iterator
+from contextlib import contextmanager
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Annotated
@@ -12,8 +14,8 @@ from egressgate.audit.reports.csv_report import render_csv
 from egressgate.audit.reports.payloads import PayloadPrefixes
 from egressgate.audit.reports.report import AuditReport, ReleaseFilter
 from egressgate.cli.audit_text import format_report
-from egressgate.cli.common import check_utf8, print_json, print_text
-from egressgate.errors import InputError
+from egressgate.cli.common import check_utf8, print_json, print_progress, print_text
+from egressgate.errors import EgressGateError, InputError
 from egressgate.storage.files import open_output_file
 
 
@@ -97,6 +99,17 @@ class ReportOutput:
             print_json(self.selection.filter_report(report))
         else:
             print_text(format_report(report, self.selection, self.has_all_rows))
+
+
+@contextmanager
+def preserve_violation(report: AuditReport) -> Iterator[None]:
+    """Print an output's failure as a warning if `report` has a violation, which then sets the exit code."""
+    try:
+        yield
+    except (EgressGateError, OSError) as error:
+        if not report.violations:
+            raise
+        print_progress(f"warning: a requested file was not written: {error}")
 
 
 def write_output_file(path: Path, data: bytes) -> None:

@@ -11,6 +11,7 @@ from egressgate.audit.auditor import QUORUM_TIMEOUT_SECONDS, Auditor, open_audit
 from egressgate.audit.config import AuditorConfig
 from egressgate.audit.reports.report import AuditReport
 from egressgate.audit.store import BUSY_TIMEOUT_SECONDS
+from egressgate.cli.audit_options import preserve_violation
 from egressgate.cli.common import create_optional_timeout_option
 from egressgate.errors import UnavailableError
 
@@ -66,9 +67,13 @@ async def run_limited_audit(
         async with limit_duration(timeout_seconds) as request_timeout_seconds:
             report = await auditor.run_audit(request_timeout_seconds)
             if payload_bundle_file is not None and report.tree_size:
-                return await auditor.export_bundle_with_payloads(payload_bundle_file, request_timeout_seconds)
+                with preserve_violation(report):
+                    return await auditor.export_bundle_with_payloads(
+                        payload_bundle_file, request_timeout_seconds
+                    )
             return await auditor.check_payloads(request_timeout_seconds) if checks_payloads else report
     except _AuditTimeoutError:
         if (report := auditor.build_report()).tree_size and payload_bundle_file is not None:
-            auditor.export_bundle(payload_bundle_file)
+            with preserve_violation(report):
+                auditor.export_bundle(payload_bundle_file)
         return report

@@ -40,6 +40,7 @@ def verify_bundle(
     report = verify_file(
         bundle_file, load_config(trust_file, Trust), payloads.add_payload if output.html_file else None
     )
-    output.write_files(report, payloads)
+    with options.preserve_violation(report):
+        output.write_files(report, payloads)
     output.print_report(report)
     raise typer.Exit(report.exit_code)

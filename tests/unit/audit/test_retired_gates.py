@@ -4,6 +4,8 @@ import asyncio
 
 import pytest
 
+from egressgate.api.payloads import Chunks
+from egressgate.api.shard import READ_MIRROR_CHUNKS
 from egressgate.errors import AuthorizationError, ServerCertificateError
 from egressgate.ledger.commands import Close, Withdraw
 from tests.support.audit_site import (
@@ -15,6 +17,8 @@ from tests.support.audit_site import (
     LogView,
     list_checks,
 )
+from tests.support.site_log import SHARD_KEY
+from tests.unit.audit.test_payload_files import FileSite
 
 
 def close_site(site):
@@ -119,3 +123,26 @@ def test_only_a_closed_site_tolerates_a_foreign_server_at_the_gate_urls(site):
     assert report.ok and "gates-retired" in list_checks(report.warnings)
     with pytest.raises(AuthorizationError):
         audit_with_error(AuthorizationError("the auditor's certificate is revoked"))
+
+
+@pytest.mark.parametrize("is_erased", [False, True])
+def test_payload_file_is_read_from_the_shard(tmp_path, is_erased):
+    site = FileSite(tmp_path).run_nights()
+    file = site.get_file(index := site.file_indexes[0])
+    payload = None if is_erased else site.log.files[file.sha256]
+
+    async def read_chunks(message, _):
+        return Chunks(data=(payload or b"")[file.locate_chunks(range(message.start, message.end))])
+
+    async def fetch_release():
+        with site.open_auditor() as auditor:
+            await auditor.run_audit(TIMEOUT_SECONDS)
+            return await auditor.fetch_release(index, None, 10), await auditor.check_payloads(10)
+
+    site.routers[SHARD_URL].add_signed(READ_MIRROR_CHUNKS, read_chunks, "shard-0", SHARD_KEY)
+    close_site(site)
+    site.run_audit()
+    site.stopped_urls.update(GATE_URLS)
+    detail, report = asyncio.run(fetch_release())
+    assert (detail.payload, detail.release.is_payload_verified) == (payload, not is_erased)
+    assert (report.ok, report.checked_file_count) == (True, not is_erased)

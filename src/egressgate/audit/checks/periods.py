@@ -208,6 +208,28 @@ def assess_recoveries(history: LogHistory[Copy]) -> Assessment:
     return assessment
 
 
+def assess_kept_entries(history: SiteHistory) -> Assessment:
+    """Flag each ended generation whose copy is shorter than the one that its recovery kept.
+
+    A successor lists the gate's own copy and its receipted prefix as charges without rho. A copy that only an
+    auditor held is listed only with rho, and one that only witnesses showed has no whole root.
+    """
+    kept_sizes: dict[int, int] = {}
+    for charge in history.newest_copy.state.branch_charges if history.newest_copy else ():
+        if not charge.rho and not is_listed_head(charge.head):
+            kept_sizes[charge.generation] = max(charge.head.size, kept_sizes.get(charge.generation, 0))
+    lags = [
+        Finding(
+            "unread-entries",
+            f"the recovery kept {size} entries of generation {generation}, and the bundle has only "
+            f"{history.get_size(generation)}",
+        )
+        for generation, size in kept_sizes.items()
+        if history.get_size(generation) < size
+    ]
+    return Assessment(lags=lags)
+
+
 def assess_forfeits(history: SiteHistory, receipts: ReceiptIndex) -> Assessment:
     """Check what each successor forfeits against the earlier logs. Replay enforces it from there on.
 

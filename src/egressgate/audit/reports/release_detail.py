@@ -35,7 +35,8 @@ class ReleaseDetail(msgspec.Struct, frozen=True, kw_only=True):
 
     def add_payload(self, payload: bytes) -> "ReleaseDetail":
         values = None if self.definition.tensors else decode_values(self.definition, payload)
-        return msgspec.structs.replace(self, payload=payload, values=values)
+        release = msgspec.structs.replace(self.release, is_payload_verified=True)
+        return msgspec.structs.replace(self, release=release, payload=payload, values=values)
 
 
 def describe_release(

@@ -1,31 +1,68 @@
-"""Downloads payload files from the gate. An audit does so only when it is asked to."""
+"""Downloads payload files from the gate, or from the shard once the gates are retired.
+
+An audit does so only when it is asked to.
+"""
 
 from collections.abc import Callable, Sequence
+from contextlib import suppress
 
 from egressgate.api.gate_files import download_release
-from egressgate.audit.checks.log_copy import SiteHistory
+from egressgate.api.shard import READ_MIRROR_CHUNKS, MirrorChunksRequest
 from egressgate.audit.checks.payload_losses import find_payload_file, list_lost_positions
 from egressgate.audit.findings import Assessment, Finding
-from egressgate.audit.sources.peers import Peers
+from egressgate.audit.sources.peers import Peers, await_reply
+from egressgate.audit.sources.site_calls import call_as_site
+from egressgate.audit.sources.site_reader import SiteReader
 from egressgate.errors import EgressGateError, NotFoundError, VerificationError
+from egressgate.ledger.payload_file import PayloadFile
+from egressgate.transport.chunk_transfer import download_payload
 from egressgate.transport.group_client import GroupClient
 
 FileHandler = Callable[[int, int, bytes], None]  # It gets the generation, the index and the verified payload.
 
 
 class PayloadReader:
-    def __init__(self, history: SiteHistory, peers: Peers, urls: Sequence[str]) -> None:
+    def __init__(self, site: SiteReader, peers: Peers, urls: Sequence[str]) -> None:
         self.assessment = Assessment()  # Of the last `check_files`.
         self.checked_positions: set[tuple[int, int]] = set()
-        self._history = history
+        self._site = site
+        self._history = site.history
+        self._peers = peers
         self._client = GroupClient(peers.gate_http, urls)
 
     async def fetch_file(self, generation: int, index: int, timeout_seconds: float) -> bytes | None:
-        """Return the file of a verified entry, or None if it has none or the log states its loss."""
+        """Return the file of a verified entry, or None if it has none or no copy of it remains."""
         file = find_payload_file(self._history, generation, index)
         if file is None or (generation, index) in list_lost_positions(self._history):
             return None
+        if self._site.is_retired:
+            return await self._fetch_mirrored_file(generation, index, file, timeout_seconds)
         return await download_release(self._client.call, generation, index, file, timeout_seconds)
+
+    async def _fetch_mirrored_file(
+        self, generation: int, index: int, file: PayloadFile, timeout_seconds: float
+    ) -> bytes | None:
+        if (chain := self._history.chain) is None or chain.enrolment.mirror is None:
+            return None
+        client = self._peers.get_shard_client(chain.enrolment.mirror)
+
+        async def fetch_range(chunks: range) -> bytes:
+            request = MirrorChunksRequest(
+                roster_notes=chain.notes,
+                generation=generation,
+                index=index,
+                file_index=0,
+                start=chunks.start,
+                end=chunks.stop,
+            )
+            call = call_as_site(self._history, client, READ_MIRROR_CHUNKS, request, timeout_seconds)
+            if not (data := (await await_reply(call)).data):
+                raise NotFoundError(f"every replica of the shard lacks the file of entry {index}")
+            return data
+
+        with suppress(NotFoundError):
+            return await download_payload(file, fetch_range, timeout_seconds)
+        return None
 
     async def check_files(self, timeout_seconds: float, handle_file: FileHandler | None = None) -> None:
         """Verify each file in turn. After a cancellation, `assessment` states that it is unfinished."""
@@ -41,7 +78,8 @@ class PayloadReader:
                     if isinstance(error, NotFoundError) and generation < self._history.position[0]:
                         lost_indexes.append(index)
                         continue
-                    source = f"gate, in the payload of entry {index} of generation {generation}"
+                    role = "shard" if self._site.is_retired else "gate"
+                    source = f"{role}, in the payload of entry {index} of generation {generation}"
                     if isinstance(error, VerificationError) and error.check == "payload-digest":
                         self.assessment.violations.append(Finding.from_error(error, source))
                         continue
