@@ -14,6 +14,7 @@ from egressgate.errors import AuthorizationError, UnavailableError
 from egressgate.owner.signer import SignatureNeededError, Signer
 from egressgate.releaser.client import ReleaseClient
 from egressgate.releaser.config import ReleaserConfig
+from egressgate.transport.certificates import read_identity
 from egressgate.transport.config import TlsConfig, load_config
 from egressgate.transport.http_client import create_internal_client
 from egressgate.transport.interfaces import HttpClient
@@ -80,6 +81,8 @@ def test_each_role_is_revoked_on_open_connections_and_after_a_restart(
 
     for role in ROLES:
         asyncio.run(revoke_role(role))
+    tls_directories = {role: cluster.get_config(role).parent / role / "tls" for role in ROLES}
+    serials = {role: read_identity(path / "certificate.pem").serial for role, path in tls_directories.items()}
     cluster.run_as("owner", "roster", "rotate-key", "auditor")
     cluster.run_as("owner", "site", "renew-certificates")
     cluster.restart_nodes()
@@ -89,12 +92,12 @@ def test_each_role_is_revoked_on_open_connections_and_after_a_restart(
     cluster.run_release()
     report = cluster.run_as("auditor", "audit", "--export", tmp_path / "bundle")
     assert [change["description"] for change in report["policy_changes"][-4:]] == [
-        *(f"Revoked the {role} certificates below serial 1" for role in ROLES),
+        *(f"Revoked the {role} certificates below serial {serials[role]}" for role in ROLES),
         "Changed the auditor keys",
     ]
     run_cli("verify", tmp_path / "bundle", "--trust", cluster.get_config("trust"))
     roster_text = run_cli("roster", "show", "--config", cluster.get_config("owner")).stdout
-    assert "The releaser's certificates below serial 1 are revoked." in roster_text
+    assert f"The releaser's certificates below serial {serials['releaser']} are revoked." in roster_text
 
 
 @pytest.mark.parametrize("is_mirror_lost", [False, True])
@@ -198,7 +201,7 @@ def test_restored_file_of_a_finished_replacement_does_not_block_another(cluster:
     cluster.kill_nodes(names[2])
     editor = RosterEditor(cluster.get_config("owner"), timeout_seconds=1)
     roster = editor.replace_replica(2, is_prepare_only=True).roster
-    assert [replica.serial for replica in roster.replicas] == [0, 1, 1]
+    assert [replica.serial > 0 for replica in roster.replicas] == [False, True, True]
 
 
 def test_backup_of_an_interrupted_revocation_is_not_resumed(cluster: RunningCluster) -> None:

@@ -193,7 +193,7 @@ def test_second_replacement_is_unfinished_until_the_client_reports_its_serials(
     result = cluster.run_as(role, "roster", "replace-replica", 2, "--resume")
     assert result["is_resumed"] and result["is_check_only"]
     roster = cluster.run_as(role, "roster", "show")
-    assert (roster["epoch"], [each["serial"] for each in roster["replicas"]]) == (2, [0, 1, 1])
+    assert (roster["epoch"], [each["serial"] > 0 for each in roster["replicas"]]) == (2, [False, True, True])
     replace_member(cluster, group, 0, is_file_copied=False)
 
 

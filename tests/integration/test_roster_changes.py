@@ -67,7 +67,7 @@ def test_replacement_takes_over_from_a_lost_leader_under_load(loaded_cluster):
         cluster.kill_nodes(lost.name)
         shutil.rmtree(lost.config_file.parent)
         result = cluster.run_as("owner", "roster", "replace-replica", lost.name[-1])
-        assert result["roster"]["replicas"][int(lost.name[-1])]["serial"] == 1
+        assert result["roster"]["replicas"][int(lost.name[-1])]["serial"] > 0
         cluster.start_nodes([lost.name])
         wait_until_ready(cluster, lost.name)
 

@@ -7,10 +7,10 @@ from unittest import mock
 
 from msgspec.structs import replace
 
-from egressgate.admin import moves as node_moves
 from egressgate.admin.moves import move_node
 from egressgate.cluster.topology import Node
 from egressgate.errors import RefusedError
+from egressgate.provision import organisation as organisation_module
 from egressgate.provision.layout import PORTS_PER_NODE, Address
 from tests.support.cluster import wait_until
 
@@ -67,5 +67,5 @@ def apply_move(directory: Path, moved_node: Node) -> None:
         return True
 
     # Every machine's copy of the site must get the same serial.
-    with mock.patch.object(node_moves, "read_clock_serial", return_value=0):
+    with mock.patch.object(organisation_module, "read_clock_serial", return_value=0):
         wait_until(try_move)

@@ -18,7 +18,6 @@ SCRIPT_NAMES = sorted(
     path.stem for path in SCRIPT_DIRECTORY.glob("*.py") if not path.stem.endswith("support")
 )
 INTERMITTENT_NAMES = (
-    "interrupted_move_skips_revocation",
     "distant_replica_journal_is_never_read",
     "slow_peer_link_never_copies_files",
 )

@@ -195,7 +195,9 @@ def test_replica_rotation_revokes_the_key_of_an_earlier_branch():
     assert run_steps(55, parse_steps(f"deploy delete-retired-keys; {steps}")).counts["successors"] == 1
 
 
-def test_successor_does_not_start_while_it_would_revoke_a_running_replica():
+def test_successor_does_not_start_while_it_would_revoke_a_running_replica(monkeypatch):
+    # With a correct clock, the last replacement has the highest serial of both branches.
+    monkeypatch.setattr("egressgate.provision.organisation.read_clock_serial", lambda: 0)
     steps = format_fork_steps("replace 1; wait 2; replace 1; wait 2", "wait 2; replace 1; restore b shard-0")
     with pytest.raises(ViolationError, match="revoked the certificate of member 1"):
         run_steps(1, parse_steps(steps))

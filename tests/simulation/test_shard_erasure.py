@@ -1,16 +1,20 @@
 """A shard removes erased payloads from every disk, and no other byte, under faults at any step."""
 
 import asyncio
+import contextlib
 import functools
 import itertools
 from unittest import mock
 
+import msgspec
 import pytest
 
-from egressgate.api import shard
+from egressgate.api import shard, vendor
 from egressgate.api.erasure import ADD_ERASURE_PROOF
+from egressgate.errors import UnavailableError
 from egressgate.ledger.commands import SetRetention
 from egressgate.shard.log_rewrite import ENTRY_FILE_NAME, INDEX_FILE_NAME
+from egressgate.shard.repair import Repairer
 from tests.simulation.outcome import ViolationError
 from tests.simulation.runtime.disk import EMPTY_BACKUP, FakeDisk
 from tests.simulation.runtime.loop import run_simulation
@@ -167,6 +171,44 @@ async def test_notice_erases_without_its_entry_also_on_a_replica_that_missed_it(
     await site.wait_for_removal(schedule.erased_indexes)
     await schedule.shard.start_hosts()
     assert site.list_stored_indexes(schedule.shard.hosts[2]).isdisjoint(schedule.erased_indexes)
+
+
+@pytest.mark.parametrize(
+    "endpoint",
+    [vendor.READ_RANGES, vendor.READ_SITE_CHUNKS, shard.READ_MIRROR, shard.READ_MIRROR_CHUNKS],
+    ids=lambda each: each.path,
+)
+def test_replica_that_missed_a_notice_serves_no_erased_payload(endpoint) -> None:
+    async def read_payloads(schedule) -> None:
+        site, simulated = schedule.site, schedule.shard
+        simulated.hosts[2].kill_process()
+        schedule.append_erasure(2, 1)
+        proof = site.log.prove_erasure()
+        await site.call_shard(0, ADD_ERASURE_PROOF, checkpoint=proof.checkpoint, entries=proof.entries)
+        await site.wait_for_removal(schedule.erased_indexes)
+        file_index = max(schedule.erased_indexes)
+        whole_log = vendor.LeafRange(origin=site.origin, generation=0, start=0, end=file_index + 1)
+        chunk_fields = {"index": file_index, "start": 0, "end": 1}
+        send_request = {
+            vendor.READ_RANGES.path: lambda: simulated.call_as_operator(
+                2, endpoint, vendor.RangesRequest(ranges=[whole_log])
+            ),
+            vendor.READ_SITE_CHUNKS.path: lambda: simulated.call_as_operator(
+                2, endpoint, vendor.SiteChunksRequest(origin=site.origin, generation=0, **chunk_fields)
+            ),
+            shard.READ_MIRROR.path: lambda: site.call_shard(2, endpoint, start=0),
+            shard.READ_MIRROR_CHUNKS.path: lambda: site.call_shard(2, endpoint, file_index=0, **chunk_fields),
+        }[endpoint.path]
+        reply = None
+        with mock.patch.object(Repairer, "_exchange_differences", mock.AsyncMock()):  # A slow repair.
+            simulated.hosts[2].start_process()
+            while reply is None:
+                await asyncio.sleep(0.01)
+                with contextlib.suppress(UnavailableError):
+                    reply = msgspec.msgpack.encode(await send_request())
+        assert not [index for index in schedule.erased_indexes if site.payloads[index][1][:8] in reply]
+
+    run_scenario(read_payloads)
 
 
 @simulate_shard

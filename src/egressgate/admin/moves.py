@@ -1,6 +1,5 @@
 """Moves a node to another address. It keeps its name, its signing keys and its data."""
 
-import time
 from collections.abc import Callable
 from pathlib import Path
 from typing import Any, Literal
@@ -79,11 +78,13 @@ def move_node(
     *,
     allows_direct_sites: bool = False,
     finish_move: Callable[[], None] = lambda: None,
+    report_move: Callable[[MoveResult], None] = lambda _: None,
 ) -> MoveResult:
     """Change the files of the organisation whose `owner.toml` or `operator.toml` is `config_file`.
 
     `retirement_code` is None only if the disk of the node's old machine is destroyed. `finish_move` is the
-    caller's last step, which runs under the lock and is repeated after an interruption.
+    caller's last step under the lock, and `report_move` follows without it. Until that has returned, a
+    repeated call runs both again.
     """
     chain = RosterEditor(config_file).read_archived_chain()
     mirror = chain.enrolment.mirror
@@ -120,7 +121,7 @@ def move_node(
         editor, serial = ConfigEditor(), _read_serial(old_tls)
         # A witness's peers may hold the minimum serial of a move that a restore has undone.
         if retirement_code is None or new.role == "witness":
-            serial = organisation.allocate_serial(new.directory_name, max(serial, read_clock_serial()))
+            serial = organisation.allocate_serial(new.directory_name, serial)
         if retirement_code is None:
             _edit_minimum_serials(editor, organisation, new, serial)
         _edit_own_config(editor, organisation, old, new, is_built_in=is_built_in)
@@ -148,8 +149,7 @@ def move_node(
         if is_built_in:
             _issue_certificate(organisation, new, old_tls, serial, keeps_old_hosts=bool(direct_sites))
         finish_move()
-        move_file.unlink()
-    return MoveResult(
+    result = MoveResult(
         node=new.name,
         old_address=move.old_address.format_socket(0),
         address=address.format_socket(0),
@@ -164,11 +164,9 @@ def move_node(
         needed_serial=serial if serial and not is_built_in else None,
         needs_serial_update=retirement_code is None and new in layout.list_replicas(),
     )
-
-
-def read_clock_serial() -> int:
-    """Return the time in milliseconds. It exceeds the serials of moves that a restored directory lacks."""
-    return time.time_ns() // 10**6
+    report_move(result)
+    move_file.unlink(missing_ok=True)
+    return result
 
 
 def _read_serial(tls: TlsConfig) -> int:

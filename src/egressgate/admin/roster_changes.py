@@ -53,6 +53,7 @@ from egressgate.ledger.revocation import (
     compute_minimum_serials,
     encode_revocation,
     list_auditor_keys,
+    parse_minimum_serial,
 )
 from egressgate.ledger.roster import Roster, TreeHead, Witness
 from egressgate.ledger.site_removal import map_removals
@@ -82,7 +83,6 @@ from egressgate.transport.timing import CALL_TIMEOUT_SECONDS, DEFAULT_TIMEOUT_SE
 logger = logging.getLogger(__name__)
 
 _ROSTER_GROWTH_BYTES = 512  # A successor's roster adds a checkpoint, and a later key may have a longer name.
-_MAX_REISSUE_COUNT = 1024
 _KEY_CHANGES = "revoke-certificate", "rotate-key"
 _RESUME_ADVICE = "To finish this change with the same keys, repeat the command with --resume"
 
@@ -331,16 +331,14 @@ class RosterEditor:
             raise InputError(f"no witness was changed: {'; '.join(mismatches)}")
 
     def _restore_access(self, role: str) -> None:
-        """Reissue the caller's certificate until the log accepts it. A backup may hold a revoked one."""
-        for _ in range(_MAX_REISSUE_COUNT):
-            try:
-                self.get_chain()
-                return
-            except AuthorizationError as error:
-                if f"revoked this {role} certificate" not in str(error):
-                    raise
+        """Reissue the caller's certificate if the log has revoked it, as it may be after a restore."""
+        try:
+            self.get_chain()
+        except AuthorizationError as error:
+            if (minimum_serial := parse_minimum_serial(str(error), role)) is None:
+                raise
             with self.organisation.hold_lock(self._timeout_seconds):
-                self.organisation.reissue_client_certificate(role, 0)
+                self.organisation.reissue_client_certificate(role, minimum_serial)
 
     def _change_roster(
         self,

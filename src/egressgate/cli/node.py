@@ -91,21 +91,30 @@ def move_node(
     """
     if (retirement_code is not None) == is_disk_destroyed:
         raise InputError("pass either --retired, with the code from `node retire`, or --disk-destroyed")
-    result = moves.move_node(
-        config, name, Address.parse_text(address), retirement_code, allows_direct_sites=allows_direct_sites
+
+    def report_move(result: moves.MoveResult) -> None:
+        if result.needs_serial_update:
+            print_progress("logging the revocation of the old copy")
+            try:
+                editor = RosterEditor(config, timeout_seconds)
+                roster_urls.update_roster_serials(editor, editor.read_archived_chain().roster)
+                result = replace(
+                    result,
+                    needs_serial_update=False,
+                    changed_files=[*result.changed_files, editor.organisation.serials_file],
+                )
+            except EgressGateError as error:  # The group may need the moved replica for its quorum.
+                print_progress(f"warning: the log has not confirmed the revocation of the old copy: {error}")
+        print_result(result, describe_steps(result), is_json)
+
+    moves.move_node(
+        config,
+        name,
+        Address.parse_text(address),
+        retirement_code,
+        allows_direct_sites=allows_direct_sites,
+        report_move=report_move,
     )
-    if result.needs_serial_update:
-        try:
-            editor = RosterEditor(config, timeout_seconds)
-            roster_urls.update_roster_serials(editor, editor.read_archived_chain().roster)
-            result = replace(
-                result,
-                needs_serial_update=False,
-                changed_files=[*result.changed_files, editor.organisation.serials_file],
-            )
-        except EgressGateError as error:  # The group may need the moved replica for its quorum.
-            print_progress(f"warning: the log has not confirmed the revocation of the old copy: {error}")
-    print_result(result, describe_steps(result), is_json)
 
 
 def describe_steps(result: moves.MoveResult, *, keeps_data: bool = True) -> str:

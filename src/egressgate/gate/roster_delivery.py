@@ -12,8 +12,6 @@ from egressgate.transport.timing import MAX_PAUSE_SECONDS, MIN_PAUSE_SECONDS
 
 # A replica without it would relay these requests, and serve their records to an auditor that rejects them.
 ROSTER_DELIVERY_FEATURE = "roster-delivery"
-# By the epoch of a move: the digest of the former shard's newest link, or nothing if that link is the move.
-_FORMER_MIRROR_SETTING = "former-mirror/1/{}"
 MAX_FORMER_RETRY_SECONDS = 3600.0  # The vendor may have removed the shard.
 
 logger = logging.getLogger(__name__)
@@ -30,7 +28,7 @@ async def deliver_rosters_forever(log: GateLog) -> None:
         chain = verify_chain(log.store.state.roster_notes[: log.count_witnessed_links()])
         async with asyncio.TaskGroup() as group:
             tasks = [
-                group.create_task(_deliver_chain(log, chain, move_epoch))
+                group.create_task(_deliver_chain_forever(log, chain, move_epoch))
                 for move_epoch in (None, *list_move_epochs(chain.rosters))
             ]
             await log.wait_as_leader(functools.partial(has_other_count, len(chain.notes)))
@@ -38,21 +36,29 @@ async def deliver_rosters_forever(log: GateLog) -> None:
                 task.cancel()
 
 
-async def _deliver_chain(log: GateLog, chain: RosterChain, move_epoch: int | None) -> None:
-    """Return once `chain` is on the shard that the site left at `move_epoch`, or else on the present one."""
+async def _deliver_chain_forever(log: GateLog, chain: RosterChain, move_epoch: int | None) -> None:
+    """Keep `chain` on the shard that the site left at `move_epoch`, or else on the present one.
+
+    It stores no progress, and repeats at each recheck, because the shard may have been restored.
+    """
     retry_seconds = MIN_PAUSE_SECONDS
     while True:
         try:
             if move_epoch is None:
-                return await _update_present_mirror(log, chain)
-            return await _update_former_mirror(log, chain, move_epoch)
+                await _update_present_mirror(log, chain)
+            else:
+                await log.get_mirror().send_rosters(chain, chain.rosters[move_epoch - 1].mirror)
         except NotLeaderError:
             raise
         except EgressGateError as error:
             shard = "the shard" if move_epoch is None else "a shard that the site left"
             logger.warning("%s lacks roster %d: %s", shard, chain.roster.epoch, error)
-        await asyncio.sleep(retry_seconds)
-        retry_seconds = min(2 * retry_seconds, MAX_FORMER_RETRY_SECONDS if move_epoch else MAX_PAUSE_SECONDS)
+            await asyncio.sleep(retry_seconds)
+            max_retry_seconds = MAX_FORMER_RETRY_SECONDS if move_epoch else MAX_PAUSE_SECONDS
+            retry_seconds = min(2 * retry_seconds, max_retry_seconds)
+        else:
+            retry_seconds = MIN_PAUSE_SECONDS
+            await log.wait_until_recheck(lambda: False)
 
 
 async def _update_present_mirror(log: GateLog, chain: RosterChain) -> None:
@@ -65,11 +71,3 @@ async def _update_present_mirror(log: GateLog, chain: RosterChain) -> None:
         ):
             return
     await log.get_mirror().send_rosters(chain)
-
-
-async def _update_former_mirror(log: GateLog, chain: RosterChain, move_epoch: int) -> None:
-    name = _FORMER_MIRROR_SETTING.format(move_epoch)
-    value = b"" if chain.roster.epoch == move_epoch else bytes.fromhex(chain.head_sha256)
-    if log.store.settings.get(name) != value:
-        await log.get_mirror().send_rosters(chain, chain.rosters[move_epoch - 1].mirror)
-        await log.commit_setting(name, value)

@@ -64,3 +64,9 @@ def check_client_serial(roster_notes: RosterNotes, role: str, serial: int, minim
             f"the owner revoked this {role} certificate: its serial is {serial}, and the minimum "
             f"is {minimum_serial}; copy {role}/tls from the administrator's directory"
         )
+
+
+def parse_minimum_serial(message: str, role: str) -> int | None:
+    """Return the minimum serial that a refusal by `check_client_serial` states, if `message` is one."""
+    match = re.search(rf"revoked this {role} certificate: .*? the minimum is ([0-9]{{1,15}});", message)
+    return int(match[1]) if match else None

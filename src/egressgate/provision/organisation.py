@@ -8,6 +8,7 @@ import functools
 import itertools
 import os
 import shutil
+import time
 from collections.abc import Iterator, Sequence
 from contextlib import AbstractContextManager, contextmanager
 from dataclasses import dataclass
@@ -243,9 +244,8 @@ class Organisation:
         record, certificate_file = self._read_serials(), self.get_tls_config(directory_name).certificate_file
         # The certificate is absent if it was moved to its machine.
         identity = certificates.read_identity(certificate_file) if certificate_file.exists() else None
-        serial = (
-            max(minimum_serial, record.serials.get(directory_name, 0), identity.serial if identity else 0) + 1
-        )
+        issued_serial = max(record.serials.get(directory_name, 0), identity.serial if identity else 0)
+        serial = max(minimum_serial, issued_serial, read_clock_serial()) + 1
         self._write_serials(replace(record, serials=record.serials | {directory_name: serial}))
         return serial
 
@@ -362,6 +362,11 @@ class Organisation:
         data = read_bounded_file(self.log_directory / name, "file", MAX_INPUT_FILE_BYTES)
         write_file(target_directory / name, data, is_secret=name.endswith(".key"))
         return target_directory / name
+
+
+def read_clock_serial() -> int:
+    """Return the time in milliseconds. It exceeds the serials that a restored directory lacks."""
+    return int(time.time() * 1000)
 
 
 def _is_replaceable(path: Path) -> bool:

@@ -115,8 +115,7 @@ class OperatorEndpoints:
         snapshots = await self.confirm_sites(request.origins)
         # Only now does a replica that was behind know every retention period.
         await self._retention.advance_sites(request.origins)
-        keys = [ERASURE_KEY_PREFIX + key for key in filter(self._store.erasures.is_known, request.origins)]
-        await _gather_results(map(self._replica.confirm_state, keys))
+        await self._confirm_erasures(request.origins)
         reasons = {origin: DIVERGENCE_REASON for origin in request.origins if origin not in snapshots}
         for origin, snapshot in snapshots.items():
             if (reason := self._replica.quota.find_refusal(snapshot)) is not None:
@@ -164,6 +163,7 @@ class OperatorEndpoints:
         return logs
 
     async def _read_chunks(self, request: vendor.SiteChunksRequest, _: Request) -> Chunks:
+        await self._confirm_erasures([request.origin])
         mirrors = (await self._replica.confirm_state(request.origin)).list_site_mirrors()
         mirror = next((each for each in mirrors if each.generation == request.generation), None)
         if (logged := self._store.segments.find_file(mirror, request.index, 0)) is None:
@@ -173,7 +173,8 @@ class OperatorEndpoints:
         )
 
     async def _read_ranges(self, request: vendor.RangesRequest, _: Request) -> vendor.RangesPage:
-        snapshots = await self.confirm_sites([item.origin for item in request.ranges])
+        await self._confirm_erasures(origins := [item.origin for item in request.ranges])
+        snapshots = await self.confirm_sites(origins)
         mirrors = {
             (origin, mirror.ledger.chain.roster.generation): mirror
             for origin, snapshot in snapshots.items()
@@ -237,6 +238,11 @@ class OperatorEndpoints:
         if not self._replica.log.is_loaded or self._replica.log.derived.rebuild_count != rebuild_count:
             raise UnavailableError("this replica has rebuilt its state during the request")
         return snapshots
+
+    async def _confirm_erasures(self, origins: list[str]) -> None:
+        """Fetch the erasures that no entry holds, such as a former site's. This replica may know of none."""
+        keys = [ERASURE_KEY_PREFIX + origin for origin in dict.fromkeys(origins)]
+        await _gather_results(map(self._replica.confirm_state, keys))
 
     def _list_conflicts(self, origin: str) -> list[vendor.MirrorConflict]:
         """Use this replica's newest state, which has the evidence from the answers of its peers."""

@@ -56,7 +56,14 @@ from egressgate.shard.records import (
 from egressgate.shard.removed_sites import decline_payloads, enforce_removal
 from egressgate.shard.replica import ShardReplica
 from egressgate.shard.segments import LoggedFile
-from egressgate.shard.snapshot import PROPOSAL_KEY, REVISION_KEY, TARGETED_KEY, MirrorState, Snapshot
+from egressgate.shard.snapshot import (
+    ERASURE_KEY_PREFIX,
+    PROPOSAL_KEY,
+    REVISION_KEY,
+    TARGETED_KEY,
+    MirrorState,
+    Snapshot,
+)
 from egressgate.shard.store import is_replay_costly
 from egressgate.tlog.checkpoint import Checkpoint, parse_checkpoint
 from egressgate.tlog.keys import VerifierKey
@@ -236,7 +243,7 @@ class SiteEndpoints:
         return MissingChunks(indexes=await stager.write_chunks(logged, delivery.start, delivery.data))
 
     async def _read_chunks(self, request: shard.MirrorChunksRequest, signer: VerifierKey) -> Chunks:
-        read = await self._read_mirror(request, signer, accepts_former_site=True)
+        read = await self._read_mirror(request, signer, accepts_former_site=True, reads_payloads=True)
         logged = self._store.segments.find_file(read.mirror, request.index, request.file_index)
         if logged is None or request.end > logged.file.chunk_count:  # The mirror may hold another branch.
             return Chunks(data=b"")
@@ -331,7 +338,9 @@ class SiteEndpoints:
         return replace(head, later_roster_notes=read.later_roster_notes)
 
     async def _read_page(self, request: shard.MirrorReadRequest, signer: VerifierKey) -> shard.MirrorPage:
-        read = await self._read_mirror(request, signer, accepts_former_site=True, accepts_read_grant=True)
+        read = await self._read_mirror(
+            request, signer, accepts_former_site=True, accepts_read_grant=True, reads_payloads=True
+        )
         mirror = read.mirror
         sizes = await self._replica.file_quorum.confirm_sizes(read.snapshot)
         # A refilled log keeps one checkpoint of each page, so each may have to fit one delivery later.
@@ -418,9 +427,12 @@ class SiteEndpoints:
         accepts_former_site: bool = False,
         accepts_read_grant: bool = False,
         confirms_signer: bool = True,
+        reads_payloads: bool = False,
     ) -> _AuthorizedRead:
         """Return the requested log as a majority holds it, if that state's roster admits `signer`."""
         request_chain = verify_chain(request.expand_notes(self._find_chain))
+        if reads_payloads:  # This replica may have missed an erasure that no entry holds.
+            await self._replica.confirm_state(ERASURE_KEY_PREFIX + request_chain.enrolment.origin)
         snapshot, chain = await self._confirm_site(
             request_chain.notes, None, accepts_former_site, accepts_read_grant
         )

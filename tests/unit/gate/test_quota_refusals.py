@@ -122,6 +122,17 @@ async def test_former_shard_stores_the_move(site, session):
 
 
 @simulate_owner
+async def test_restored_former_shard_gets_the_rosters_again(site, session):
+    backups = take_backups(site.shards)
+    await move_to_new_shard(site, session)
+    await asyncio.sleep(10)
+    assert list_mirrored_epochs(site) == [1] * 3
+    restore_hosts(site.shards, backups)
+    await asyncio.sleep(1800)
+    assert list_mirrored_epochs(site) == [1] * 3
+
+
+@simulate_owner
 async def test_former_shard_gets_a_move_that_a_successor_overtakes(site, session):
     kill_hosts(site.shards)
     new_hosts, enrolment = start_new_shard(site)

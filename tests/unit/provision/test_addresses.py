@@ -1,8 +1,12 @@
 """The files that a public URL and a move produce. No node runs."""
 
+import contextlib
+import functools
+import io
 import random
 import shutil
 from pathlib import Path
+from unittest import mock
 
 import pytest
 from msgspec.structs import replace
@@ -14,6 +18,7 @@ from egressgate.admin.retirement import NodeFilesConfig, retire_node
 from egressgate.admin.roster_changes import RosterEditor
 from egressgate.admin.vendor_witnesses import replace_witness
 from egressgate.aggregator.config import OperatorConfig
+from egressgate.cli import node as node_commands
 from egressgate.cli.node import describe_steps
 from egressgate.cluster.local import DEFAULT_PLAN
 from egressgate.cluster.provisioning import SiteDefinition, provision_cluster
@@ -261,6 +266,34 @@ def test_repeat_of_a_finished_move_does_not_fence_the_new_copy(tmp_path: Path) -
     old_serial = read_serial(config_file, "gate-1")
     moves.move_node(config_file, "gate-1", next_address, None)
     assert_peer_accepts_only_the_newest_copy(config_file, old_serial)
+
+
+def test_move_that_is_interrupted_while_it_logs_the_revocation_can_be_repeated(tmp_path: Path) -> None:
+    _, config_file = provision_directories(tmp_path, None)
+    address = allocate_addresses(25)[0].format_socket(0)
+    run_move = functools.partial(
+        node_commands.move_node, "gate-1", address, config_file, is_disk_destroyed=True
+    )
+    with mock.patch.object(
+        RosterEditor, "raise_serials", side_effect=[KeyboardInterrupt, mock.Mock()]
+    ) as raise_serials:
+        with pytest.raises(KeyboardInterrupt):
+            run_move()
+        with contextlib.redirect_stdout(io.StringIO()) as output:
+            run_move()
+    raise_serials.assert_called_with([0, read_serial(config_file, "gate-1"), 0])
+    assert "releaser.toml" in output.getvalue()
+
+
+@pytest.mark.parametrize("name", ["releaser", "gate-1"])
+def test_restored_directory_issues_a_serial_above_those_that_it_has_lost(tmp_path: Path, name: str) -> None:
+    _, config_file = provision_directories(tmp_path, None)
+    site, serials = RosterEditor(config_file).organisation, []
+    for time_seconds in (1.8e9, 1.8e9 + 1):
+        (site.log_directory / "serials.json").unlink(missing_ok=True)
+        with mock.patch("time.time", return_value=time_seconds):
+            serials.append(site.allocate_serial(name, 0))
+    assert serials[0] < serials[1]
 
 
 def test_move_that_keeps_the_address_can_be_repeated_after_a_restore(tmp_path: Path) -> None:
