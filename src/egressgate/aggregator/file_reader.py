@@ -109,7 +109,7 @@ class FileReader:
         except VerificationError as error:
             read.error = error
         except NotFoundError as error:
-            read.is_file_missing = True
+            read.missing_file_positions.add((release.generation, release.index))
             read.error = UnavailableError(f"{error}; the site's gate refills it, or logs its loss")
         finally:
             self._idle_windows.put_nowait(window)

@@ -35,10 +35,8 @@ from egressgate.errors import (
 )
 from egressgate.ledger.canonical import compute_digest
 from egressgate.ledger.commands import PlanProposal
-from egressgate.ledger.entries import ReleaseEntry
 from egressgate.ledger.formats import find_plan_format_error
 from egressgate.ledger.roster import Enrolment, Mirror
-from egressgate.ledger.site_ledger import SiteLedger
 from egressgate.privacy.plan import Plan, encode_plan
 from egressgate.tlog.keys import MessageSigner
 from egressgate.transport.group_client import ShardClient
@@ -60,7 +58,7 @@ class FleetSite(msgspec.Struct, frozen=True, kw_only=True):
     last_delivery_time: int | None = None
     conflicts: list[vendor.MirrorConflict] = msgspec.field(default_factory=list)
     is_checked: bool = False  # False unless the model log and two of each witness quorum replied.
-    # The base versions in the site's newest run that the model log lacks. A merge excludes such updates.
+    # The base versions of the window's releases that the model log lacks. A merge excludes such updates.
     unknown_base_versions: list[int] = msgspec.field(default_factory=list)
     arrival_time: int | None = None  # When the shard stored the window's last release.
     missing_queries: list[str] = msgspec.field(default_factory=list)  # Neither released nor withdrawn.
@@ -130,6 +128,7 @@ async def fetch_fleet_status(session: Session, window: datetime.date) -> list[Fl
             for read, status in zip(reads, statuses, strict=True):
                 fields = asdict(status)
                 file_refusal = fields.pop("file_refusal") or None
+                versions = fields.pop("base_versions") or ()
                 site = FleetSite(
                     site=read.enrolment.site,
                     shard=mirror.shard,
@@ -144,8 +143,7 @@ async def fetch_fleet_status(session: Session, window: datetime.date) -> list[Fl
                 elif read.is_behind and site.state != "delivered":
                     site = replace(site, state="behind")
                 if history is not None:
-                    versions = await _fetch_base_versions(group, read, status.query_count, timeout_seconds)
-                    unknown = sorted(version for version in versions if version > len(history.versions))
+                    unknown = [version for version in versions if version > len(history.versions)]
                     site = replace(
                         site,
                         is_checked=has_positions and read.witnessed.is_conclusive,
@@ -185,38 +183,6 @@ async def _load_proven_positions(session: Session, history: History, reads: Iter
         read.cursors = list(cursors.get(read.enrolment.origin, ()))
         read.withdrawal = withdrawals.get(read.enrolment.origin, read.withdrawal)
     return True
-
-
-async def _fetch_base_versions(
-    group: ShardClient, read: SiteRead, query_count: int, timeout_seconds: float
-) -> set[int]:
-    """Return the base versions of the mirror's last releases, as far back as they have the same window."""
-    generation, end = read.mirrored
-    window, versions, leaf_count = None, set[int](), query_count + 1
-    while end > 0:
-        start = max(0, end - leaf_count)
-        item = vendor.LeafRange(origin=read.enrolment.origin, generation=generation, start=start, end=end)
-        for entry in reversed(await _fetch_releases(group, item, timeout_seconds)):
-            if entry.window != (window := window or entry.window):
-                return versions
-            if entry.base_version is not None:
-                versions.add(entry.base_version)
-        end, leaf_count = start, 2 * leaf_count
-    return versions
-
-
-async def _fetch_releases(
-    group: ShardClient, item: vendor.LeafRange, timeout_seconds: float
-) -> list[ReleaseEntry]:
-    releases: list[ReleaseEntry] = []
-    while item.start < item.end:
-        page = await group.call(vendor.READ_RANGES, vendor.RangesRequest(ranges=[item]), timeout_seconds)
-        if not (leaves := page.leaves[0]):
-            break
-        item = replace(item, start=item.start + len(leaves))
-        entries = (SiteLedger.decode_entry(leaf.entry) for leaf in leaves)
-        releases += [entry for entry in entries if isinstance(entry, ReleaseEntry)]
-    return releases
 
 
 async def check_log_formats(

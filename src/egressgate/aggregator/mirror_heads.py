@@ -54,7 +54,8 @@ class SiteRead:
     releases: SiteReleases | None = None
     error: EgressGateError | None = None  # Set exactly when `releases` is not.
     missing_position: LogPosition | None = None  # The end of a range that the mirror could not return.
-    is_file_missing: bool = False  # Whether `error` is a payload file that no replica has.
+    # The generation and index of each needed payload file that no replica has. `error` names one of them.
+    missing_file_positions: set[tuple[int, int]] = field(default_factory=set)
     mirrored: LogPosition = field(default_factory=LogPosition)
     mirrored_root: bytes = EMPTY_ROOT
     roster: Roster | None = None  # The mirror's newest.

@@ -35,7 +35,7 @@ OPERATOR_ROLES = ("operator",)
 MAX_BATCH_SITE_COUNT = 32
 # In `READ_WINDOW_STATUS`: the operator accepts `log_format` for every site.
 LOG_FORMATS_HEADER = "egressgate-log-formats"
-# In `READ_WINDOW_STATUS`: the operator accepts `next_plan_sha256`, which one of 0.5.0 rejects.
+# In `READ_WINDOW_STATUS`: the operator accepts `next_plan_sha256` and `base_versions`, unlike one of 0.5.0.
 NEXT_PLANS_HEADER = "egressgate-next-plans"
 
 Origins = Annotated[list[str], msgspec.Meta(max_length=MAX_BATCH_SITE_COUNT)]  # Each is `Enrolment.origin`.
@@ -137,7 +137,9 @@ class WindowStatus(Message, frozen=True, kw_only=True):
     outstanding_queries: list[str] | msgspec.UnsetType = msgspec.UNSET  # They wait for a payload file.
     lost_queries: list[str] | msgspec.UnsetType = msgspec.UNSET
     file_refusal: str | msgspec.UnsetType = msgspec.UNSET  # Why the shard refuses the site's next file.
+    # These are omitted without `NEXT_PLANS_HEADER`.
     next_plan_sha256: str | msgspec.UnsetType = msgspec.UNSET  # Of a plan that awaits the next period.
+    base_versions: list[int] | msgspec.UnsetType = msgspec.UNSET  # Those that the window's releases name.
 
 
 class WindowStatuses(Message, frozen=True, kw_only=True):

@@ -90,8 +90,8 @@ def show_status(
     for site in sites:
         for version in site.unknown_base_versions:
             print_progress(
-                f"warning: the newest run of {site.site} names base version {version}, which does not exist; "
-                "a merge excludes its updates as stale"
+                f"warning: a release of {site.site} for {window} names base version {version}, which does "
+                "not exist; a merge excludes its updates as stale"
             )
     if conflicting := [site.site for site in sites if site.conflicts]:
         raise VerificationError(

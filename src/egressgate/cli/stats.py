@@ -2,6 +2,7 @@
 
 import csv
 import dataclasses
+import decimal
 import io
 from collections.abc import Iterator, Sequence
 from pathlib import Path
@@ -49,6 +50,10 @@ CSV_HEADER = (
     "base_versions",
     "cadence",
 )
+
+# The fewest significant digits in the text. A narrow interval gets more.
+TOTAL_DIGIT_COUNT = 6
+RATIO_DIGIT_COUNT = 4
 
 app = create_app("Export the statistics that model versions merged.")
 
@@ -192,6 +197,22 @@ def _format_name(name: str, cadence: str) -> str:
     return f"{name} (weekly)" if cadence == "week" else name
 
 
+def _count_digits(interval: Sequence[float] | None, min_digit_count: int) -> int:
+    """Return the significant digits that show two digits of the width of `interval`."""
+    low, high = map(decimal.Decimal, interval or (0, 0))
+    return max(min_digit_count, max(abs(low), abs(high)).adjusted() - (high - low).adjusted() + 2)
+
+
+def _format_interval(interval: Sequence[float], min_digit_count: int) -> str:
+    """Round outward, so that the text covers the whole of `interval`."""
+    digit_count = _count_digits(interval, min_digit_count)
+    bounds = (
+        decimal.Context(digit_count, rounding).create_decimal(str(bound))
+        for bound, rounding in zip(interval, (decimal.ROUND_FLOOR, decimal.ROUND_CEILING), strict=True)
+    )
+    return " to ".join(f"{float(bound):.{digit_count}g}" for bound in bounds)
+
+
 def _format_export(result: "StatisticsExport") -> str:
     versions = f"Versions {result.first_version} to" if result.first_version < result.version else "Version"
     header = (
@@ -217,8 +238,8 @@ def _format_export(result: "StatisticsExport") -> str:
             (
                 _format_name(f"{ratio.numerator}/{ratio.denominator}", ratio.cadence),
                 label if len(ratio.labels) > 1 else None,
-                None if value is None else f"{value:.4g}",
-                "{:.4g} to {:.4g}".format(*interval) if interval else "the denominator may be 0",
+                None if value is None else f"{value:.{_count_digits(interval, RATIO_DIGIT_COUNT)}g}",
+                _format_interval(interval, RATIO_DIGIT_COUNT) if interval else "the denominator may be 0",
                 f"{ratio.site_count}/{result.enrolled_site_count}",
                 base_version,
             )
@@ -239,7 +260,8 @@ def _list_text_rows(result: "StatisticsExport") -> Iterator[tuple[object, ...]]:
         if item.query.kind == "vector_sum":
             yield name, None, f"{item.query.size} values", error, None, *coverage
             continue
-        for label, total, (low, high) in zip(
+        for label, total, interval in zip(
             item.query.categories or [None], item.totals, item.total_intervals, strict=True
         ):
-            yield name, label, f"{total:.6g}", error, f"{low:.6g} to {high:.6g}", *coverage
+            text = f"{total:.{_count_digits(interval, TOTAL_DIGIT_COUNT)}g}"
+            yield name, label, text, error, _format_interval(interval, TOTAL_DIGIT_COUNT), *coverage

@@ -7,7 +7,6 @@ import msgspec
 
 from egressgate.ledger.cadence import WEEK_DAY_COUNT, RunCounts, count_period_runs
 from egressgate.ledger.commands import PeriodLength, SetBudget, SetLifetimeCap
-from egressgate.ledger.run_sequence import RunSequence
 from egressgate.ledger.schedule import compute_schedule
 from egressgate.privacy.accounting import compute_epsilon, compute_rho_cap, get_grid_step
 from egressgate.privacy.encodings import BLOCK_VALUE_COUNT, INTEGER_SIZES_BYTES, Encoding
@@ -56,7 +55,7 @@ def explain_plan(
     budget: SetBudget,
     period_days: range,
     lifetime_cap: SetLifetimeCap | None = None,
-    lifetime_rho_remaining: int = 0,
+    lifetime_run_count: int | None = None,
 ) -> PlanExplanation:
     """Return what `plan` reads, sends and costs in a period. `period_days` count from 1970."""
     run_counts = count_period_runs(period_days, budget.runs_per_period)
@@ -79,11 +78,9 @@ def explain_plan(
         for query, charge in zip(plan.queries, schedule.charges.values(), strict=True)
     ]
     period_count = YEARLY_PERIOD_COUNTS[budget.period_length]
-    yearly_rho, lifetime_run_count = period_count * rho_cap, None
+    yearly_rho = period_count * rho_cap
     if lifetime_cap is not None:
         yearly_rho = min(yearly_rho, compute_rho_cap(lifetime_cap.epsilon, lifetime_cap.delta))
-        runs = RunSequence(schedule, period_days.start, period_days.start)
-        lifetime_run_count = runs.count_admitted_runs("rho", lifetime_rho_remaining)
     return PlanExplanation(
         plan_sha256=schedule.plan_sha256,
         privacy_unit=plan.privacy_unit,

@@ -8,12 +8,12 @@ import msgspec
 
 from egressgate.api.gate import PolicyReply
 from egressgate.api.stop import Stop
-from egressgate.errors import InputError
+from egressgate.errors import InputError, VerificationError
 from egressgate.ledger.canonical import MAX_COUNT, compute_digest
 from egressgate.ledger.commands import ApprovePlan, Erase, SetBudget, SetLifetimeCap
-from egressgate.ledger.period import compute_period_bounds, convert_to_date, convert_to_days
+from egressgate.ledger.period import SECONDS_PER_DAY, compute_period_bounds, convert_to_date, convert_to_days
 from egressgate.ledger.plan_text import PlanExplanation, explain_plan
-from egressgate.ledger.remaining_runs import Cap
+from egressgate.ledger.remaining_runs import Cap, count_lifetime_runs
 from egressgate.ledger.site_ledger import SiteLedger
 from egressgate.ledger.weakening import describe_transition_year
 from egressgate.privacy.accounting import compute_rho_cap
@@ -82,8 +82,8 @@ def explain_site_plan(
 ) -> PlanExplanation:
     """Explain `plan` for the period of `time_seconds`, under any lifetime cap of `ledger`."""
     ledger, days = ledger.advance_time(time_seconds), find_period_days(budget, time_seconds, ledger)
-    remaining_rho = ledger.compute_remaining_lifetime_rho() or 0
-    explanation = explain_plan(plan, budget, days, ledger.lifetime_cap, remaining_rho)
+    run_count = _count_plan_runs(plan, budget, time_seconds, ledger) if ledger.lifetime_cap else None
+    explanation = explain_plan(plan, budget, days, ledger.lifetime_cap, run_count)
     warnings = [*explanation.warnings, *describe_transition_year(ledger)]
     if ledger.period and days.start > find_period_days(budget, time_seconds).start:
         start = convert_to_date(ledger.period.start)
@@ -92,6 +92,22 @@ def explain_site_plan(
             "to more than a later year. `egressgate budget` lists the spend of its earlier periods."
         )
     return msgspec.structs.replace(explanation, warnings=warnings)
+
+
+def _count_plan_runs(plan: Plan, budget: SetBudget, time_seconds: int, ledger: SiteLedger) -> int:
+    """Return the runs that the lifetime cap admits with `budget` and `plan`, from `time_seconds` on."""
+    if budget != ledger.budget:
+        try:
+            ledger = ledger.predict_budget(budget)
+        except VerificationError:  # Its cap is below this period's spend, so only the next one can have it.
+            ledger = msgspec.structs.replace(ledger, next_budget=budget)
+    if (plan_bytes := encode_plan(plan)) != ledger.plan:
+        ledger = ledger.predict_plan(plan_bytes)
+    if ledger.period is None:
+        ledger = msgspec.structs.replace(ledger, period=ledger.build_next_period(time_seconds))
+    # A run sends the previous day's window, so today's run is over once that window is released.
+    has_run_today = max(ledger.released_queries, default=0) >= convert_to_date(time_seconds).toordinal() - 1
+    return count_lifetime_runs(ledger, time_seconds + has_run_today * SECONDS_PER_DAY) or 0
 
 
 def find_period_days(budget: SetBudget, time_seconds: float, ledger: SiteLedger | None = None) -> range:

@@ -49,6 +49,7 @@ class _Releases(NamedTuple):
     arrival_times: dict[str, int]  # Those of the receipts, by query name.
     outstanding_queries: list[str]
     lost_queries: list[str]
+    base_versions: set[int]
 
 
 async def build_window_status(
@@ -64,7 +65,9 @@ async def build_window_status(
         replica.quota.find_file_refusal(snapshot.key, (mirror.generation, sizes[mirror.origin].majority))
         for mirror in mirrors
     ]
-    plan_digests, arrivals, outstanding_queries, lost_queries = await history.find_releases(snapshot, sizes)
+    releases = await history.find_releases(snapshot, sizes)
+    plan_digests, arrivals, outstanding_queries, lost_queries, base_versions = releases
+    incomplete_queries = {*outstanding_queries, *lost_queries}
 
     def list_missing(plan: bytes | None) -> list[str]:
         return [query for query in _list_queries(plan, window) if query not in arrivals]
@@ -72,7 +75,10 @@ async def build_window_status(
     # 1. The plan is that of the releases, or else that of the night.
     if plan_digests:
         digests = dict.fromkeys(reversed(plan_digests))
-        plan = min(map(replica.store.find_plan, digests), key=lambda plan: len(list_missing(plan)))
+        plan = min(
+            map(replica.store.find_plan, digests),
+            key=lambda plan: len(set(list_missing(plan)) - incomplete_queries),
+        )
     else:
         plan = (await history.find_policy(())).plan
 
@@ -84,7 +90,7 @@ async def build_window_status(
         missing = [name for name in missing if name not in withdrawn]
         if withdrawn and not missing:
             state = "withdrawn"
-        elif set(missing).intersection(outstanding_queries + lost_queries):
+        elif incomplete_queries.intersection(missing):
             state = "partial"
         elif refusal := await history.find_refusal(missing or list(queries)):
             state = refusal
@@ -104,12 +110,15 @@ async def build_window_status(
         rho_remaining=ledger.period.rho_cap - ledger.period.rho_spent if ledger.period else None,
         last_delivery_time=max(mirror.receipt_time for mirror in mirrors),
         arrival_time=max(arrivals.values(), default=None),
-        missing_queries=[] if state == "not-joined" else missing,
+        missing_queries=[
+            name for name in missing if name not in incomplete_queries and state != "not-joined"
+        ],
         outstanding_queries=outstanding_queries or msgspec.UNSET,
         lost_queries=lost_queries or msgspec.UNSET,
         file_refusal=next(filter(None, file_refusals), msgspec.UNSET),
         last_window=datetime.date.fromordinal(max(ordinals)) if ordinals else None,
         log_format=ledger.log_format,
+        base_versions=sorted(base_versions) or msgspec.UNSET,
     )
 
 
@@ -137,7 +146,7 @@ class _SiteHistory:
 
     async def find_releases(self, snapshot: Snapshot, sizes: Mapping[str, CompleteSizes]) -> _Releases:
         """A release has arrived once a majority holds its payload and every earlier one."""
-        releases = _Releases([], {}, [], [])
+        releases = _Releases([], {}, [], [], set())
         for mirror in self._mirrors:
             pending = {
                 name for name in mirror.ledger.query_bits if mirror.ledger.is_released(self._window, name)
@@ -149,6 +158,8 @@ class _SiteHistory:
                     entry = SiteLedger.decode_entry(leaf.entry)
                     if isinstance(entry, ReleaseEntry) and entry.window == self._window:
                         releases.plan_digests.append(entry.plan_sha256)
+                        if entry.base_version is not None:
+                            releases.base_versions.add(entry.base_version)
                         if entry.file and not snapshot.is_file_needed(mirror.generation, leaf_index):
                             releases.lost_queries.append(entry.query)
                         elif leaf_index < sizes[mirror.origin].majority:

@@ -4,9 +4,12 @@ import contextlib
 import datetime
 from unittest import mock
 
+import pytest
+
 from egressgate.aggregator import file_reader
 from egressgate.aggregator.inspection import describe_version, recompute_version
 from egressgate.aggregator.versions import merge_preview, merge_releases, preview_merge
+from egressgate.errors import NotFoundError, UnavailableError
 from egressgate.ledger.commands import Withdraw
 from egressgate.privacy.accounting import GRID_BOUND
 from tests.support.site_log import START_DATE, WIDE_PLAN_TOML
@@ -70,3 +73,23 @@ async def test_concurrent_downloads_are_bounded(vendor):
     with record_downloads() as (_, active_counts):
         assert (await merge_releases(vendor.session, "first")).release_count == 12
     assert max(active_counts) == file_reader.MAX_CONCURRENT_FILE_COUNT
+
+
+@simulate_vendor(site_count=1)
+async def test_only_the_loss_of_the_missing_file_makes_a_version_unverifiable(vendor):
+    (site,) = vendor.sites
+    withdrawn_index, used_index = [await deliver_night(vendor, site, age_days) for age_days in (0, 1)]
+    site.append_command(Withdraw(first_window=START_DATE))
+    await vendor.deliver_log(site)
+    await merge_releases(vendor.session, "first")
+    with mock.patch.object(
+        file_reader, "download_release_file", side_effect=NotFoundError("no replica has it")
+    ):
+        for index, error_type, message in (
+            (withdrawn_index, UnavailableError, "refills it"),
+            (used_index, NotFoundError, f"needs the payload of entry {used_index} "),
+        ):
+            site.append_loss(index)
+            await vendor.deliver_log(site)
+            with pytest.raises(error_type, match=message):
+                await recompute_version(vendor.session)

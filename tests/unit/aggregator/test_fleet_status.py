@@ -207,6 +207,21 @@ async def test_plan_change_keeps_the_state_and_base_versions_of_todays_run(vendo
 
 
 @simulate_vendor(site_count=1)
+async def test_unknown_base_versions_are_those_of_the_requested_window(vendor: SimulatedVendor) -> None:
+    (site,) = vendor.sites
+    for day, base_version in ((-1, 7), (0, 8)):
+        site.append_leaf(site.build_release("update", get_window(day), base_version=base_version))
+    await vendor.deliver_log(site)
+    for day, expected in ((-2, []), (-1, [7]), (0, [8])):
+        (status,) = await fetch_fleet_status(vendor.session, get_window(day))
+        assert status.unknown_base_versions == expected
+    # An operator of 0.5.0 sends no header, and rejects unknown fields.
+    client = ShardClient(vendor.session.http, site.ledger.chain.enrolment.mirror.urls)
+    request = StatusRequest(origins=[site.ledger.chain.enrolment.origin], window=START_DATE)
+    assert (await client.call(READ_WINDOW_STATUS, request, 10)).sites[0].base_versions is msgspec.UNSET
+
+
+@simulate_vendor(site_count=1)
 async def test_later_delivery_of_a_closed_successor_keeps_past_nights_closed(vendor: SimulatedVendor) -> None:
     (site,) = vendor.sites
     await vendor.deliver_log(site)

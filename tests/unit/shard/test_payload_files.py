@@ -345,7 +345,7 @@ async def test_file_beyond_the_quota_is_refused_until_the_quota_is_raised(vendor
     head = await vendor.deliver_log(site)
     assert (head.size, head.missing_indexes) == (len(site.leaves), (index,))
     [status] = await fetch_fleet_status(vendor.session, START_DATE)
-    assert (status.state, status.outstanding_queries) == ("partial", ["update"])
+    assert (status.state, status.outstanding_queries, status.missing_queries) == ("partial", ["update"], [])
     assert "raise site_quota_mib" in status.unavailable_reason
     await restart_shard(vendor)
     await upload_file(vendor, site, index)
@@ -361,7 +361,7 @@ async def test_loss_refunds_the_quota_and_deletes_the_partial_file(vendor):
     site.append_loss(index)
     await deliver_wide_night(vendor, 1)
     [status] = await fetch_fleet_status(vendor.session, START_DATE)
-    assert (status.state, status.lost_queries) == ("partial", ["update"])
+    assert (status.state, status.lost_queries, status.missing_queries) == ("partial", ["update"], [])
     await set_quota(vendor, 6)  # No transfer names the file after a restart.
     await asyncio.sleep(5)
     assert not [path for host in vendor.shards[0] for path in host.drive.files if path.endswith(".partial")]
