@@ -1,46 +1,16 @@
 """Open bugs of large files. Each test asserts the promised behaviour, and is expected to fail."""
 
 import asyncio
-import contextlib
-import errno
 from unittest import mock
 
-from egressgate.errors import RefusedError, UnavailableError
-from tests.simulation.runtime.disk import FakeDirectory
 from tests.simulation.runtime.loop import get_loop_seconds, wait_until
 from tests.simulation.runtime.network import FakePeerNetwork
-from tests.simulation.system.clients import SiteClients
-from tests.simulation.system.deployment import Deployment
-from tests.simulation.test_system import simulate_deployment, wait_until_ready
-from tests.simulation.test_version_files import MODEL_SIZE_BYTES, add_large_version
 from tests.support.known_issues import mark_known_issue, require_promise
 from tests.unit.gate.site import SimulatedSite, list_statuses
 from tests.unit.gate.test_payload_replication import commit_release, simulate_wide_site
 from tests.unit.gate.test_totals_uploads import start_upload
 
 SLOW_BYTES_PER_SECOND = 32_000
-
-
-@mark_known_issue("`VersionWriter.write_chunks` checks no free space, and ENOSPC stops the replica")
-@simulate_deployment
-async def test_version_that_does_not_fit_stops_no_replica(deployment: Deployment, _: SiteClients) -> None:
-    hosts, write_range = deployment.model_log.hosts, FakeDirectory.write_range
-
-    async def write_within_capacity(directory: FakeDirectory, name: str, offset: int, data: bytes) -> None:
-        if len(data) > directory._disk.get_free_bytes():
-            raise OSError(errno.ENOSPC, "simulated full disk")
-        await write_range(directory, name, offset, data)
-
-    await wait_until_ready(deployment)
-    for host in hosts:
-        host.drive.capacity_bytes = MODEL_SIZE_BYTES // 2
-    with (
-        mock.patch.object(FakeDirectory, "write_range", write_within_capacity),
-        contextlib.suppress(RefusedError, UnavailableError),
-    ):
-        await add_large_version(deployment, timeout_seconds=20)
-    errors = {host.name: host.exit_error for host in hosts if not host.is_running}
-    require_promise(not errors, errors)
 
 
 async def measure_step_down_seconds(site: SimulatedSite) -> float:

@@ -295,6 +295,31 @@ def test_record_that_stays_damaged_does_not_hide_an_earlier_recovered_one() -> N
     run_simulation(run_scenario())
 
 
+@pytest.mark.parametrize("has_other_copy", [True, False])
+def test_damaged_record_needs_only_a_member_that_has_it(has_other_copy: bool) -> None:
+    async def run_scenario() -> None:
+        shard, branch = SimulatedShard(0, 3), build_branches(0)[0]
+        await shard.start_hosts()
+        await asyncio.sleep(2)
+        first_host, last_host = shard.hosts[2], shard.hosts[2 if has_other_copy else 1]
+        first_host.kill_process()
+        head = await shard.deliver_range(0, branch, 0, branch.sizes[0])
+        last_host.kill_process()
+        shard.hosts[0].drive.files[ENTRY_FILE_NAME].content[100] ^= 1
+        await asyncio.sleep(30)
+        assert shard.get_replica(0).store.totals.damaged_indexes
+        if not has_other_copy:
+            first_host.start_process()
+            await asyncio.sleep(30)
+            with pytest.raises(UnavailableError):
+                await shard.read_head(0, branch)
+            last_host.start_process()
+            await asyncio.sleep(30)
+        assert await shard.read_head(0, branch) == head
+
+    run_simulation(run_scenario())
+
+
 def test_member_starts_after_a_failed_write_left_an_unreadable_tail() -> None:
     async def run_scenario() -> None:
         shard = SimulatedShard(0, 3)

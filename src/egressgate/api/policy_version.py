@@ -29,7 +29,7 @@ UNCHECKED_HEADER = "egressgate-unchecked"
 NEW_WINDOW_HEADER = "egressgate-if-new-window"
 # In a release request: the releaser reads an entry whose payload is a file.
 PAYLOAD_FILES_HEADER = "egressgate-payload-files"
-_HEADER_PATTERN = re.compile(r"[0-9]{1,18}(,[0-9]{1,18}){4}")
+_HEADER_PATTERN = re.compile(r"([0-9]{1,18},){4}[0-9]{1,6}")  # A day of six digits is a valid date.
 # One for each task, because concurrent releases can share a client.
 _pinned_position: ContextVar[tuple[int, int] | None] = ContextVar("pinned_position", default=None)
 

@@ -13,6 +13,7 @@ from egressgate import limits
 from egressgate.api.gate import ReleaseRequest
 from egressgate.api.policy_version import PolicyVersion
 from egressgate.errors import (
+    ActionNeededError,
     ConflictError,
     EgressGateError,
     InputError,
@@ -164,7 +165,7 @@ class Sequencer:
             submission.refusals, submission.error = {}, None
             try:
                 await self._add_releases(draft, submission)
-            except (InputError, OutdatedRequestError) as error:
+            except (InputError, OutdatedRequestError, ActionNeededError) as error:
                 submission.error = error
         if self._unreplicated_files:
             draft.truncate_leaves(int(has_period_entry))
@@ -212,18 +213,26 @@ class Sequencer:
             for query, charge in charges.items()
             if query not in payloads or payloads[query][0] != charge
         }
+        file_sizes = {
+            query: charge.payload_size_bytes
+            for query, charge in charges.items()
+            if stores_payload_files(ledger) and charge.payload_size_bytes > limits.MAX_INLINE_PAYLOAD_BYTES
+        }
+        if file_sizes:
+            await self._log.require_space(sum(file_sizes.values()))
         self.is_waiting_for_noise = True
         try:
             draws = await self._noise_supply.take_noise(ledger, charges)
         finally:
             self.is_waiting_for_noise = False
-        has_files = stores_payload_files(ledger)
         for query, charge in charges.items():
             build_payload = functools.partial(
                 add_noise, submission.request.totals[query], draws.pop(query), charge.encoding
             )
-            is_file = has_files and charge.payload_size_bytes > limits.MAX_INLINE_PAYLOAD_BYTES
-            payloads[query] = charge, (await self._store_file(build_payload) if is_file else build_payload())
+            payloads[query] = (
+                charge,
+                (await self._store_file(build_payload) if query in file_sizes else build_payload()),
+            )
 
     async def _store_file(self, build_payload: Callable[[], bytes]) -> PayloadFile:
         """A crash before the commit leaves a file that no entry names. It is never sent, and is deleted."""

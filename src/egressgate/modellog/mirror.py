@@ -6,13 +6,14 @@ needs no successor. A log from version 0.1.0 has no mirror until a roster names 
 
 import asyncio
 import contextlib
-from collections.abc import AsyncIterator, Iterator
+from collections.abc import AsyncIterator, Iterator, Sequence
 
 from egressgate.api.log import Acknowledgement
 from egressgate.api.shard import MAX_RANGE_BYTES
 from egressgate.api.usage_evidence import CONFIRM_MODEL_USAGE, ModelClaimsRequest
 from egressgate.api.vendor import RosterEntries
 from egressgate.errors import (
+    ActionNeededError,
     EgressGateError,
     NotFoundError,
     NotLeaderError,
@@ -83,11 +84,11 @@ class ModelMirror:
                 await self._require_prefix()
         return await self._log.change_roster(roster_note)
 
-    async def require_file_support(self, file: PayloadFile) -> None:
-        """Raise unless the mirror accepts files. Otherwise a version with `file` could not be witnessed."""
-        if self.has_mirror:
+    async def stage_files(self, files: Sequence[PayloadFile]) -> None:
+        """Put the files of the next leaf on a mirror majority. The largest is likeliest to be refused."""
+        for file in sorted(files, key=lambda each: -each.size_bytes) if self.has_mirror else ():
             with self._report_mirror_failure():
-                await self._log.get_mirror().stage_model_chunks(self._log.store.state.size, file, 0, b"")
+                await self._upload_file(self._log.store.state.size, file)
 
     async def prepare_witnessing(self, state: LogState) -> None:
         # Every replica can build the genesis entry again from its `bootstrap_file`.
@@ -255,7 +256,7 @@ class ModelMirror:
         """Whatever the shard answers, it is a delay for the model log's own clients."""
         try:
             yield
-        except NotLeaderError:
+        except (NotLeaderError, ActionNeededError):
             raise
         except EgressGateError as error:
             raise UnavailableError(

@@ -19,6 +19,7 @@ from egressgate.modellog.mirror import ModelMirror
 from egressgate.modellog.usage_evidence import require_evidence
 from egressgate.modellog.version_reader import VersionReader
 from egressgate.modellog.withdrawals import WithdrawalRegistry
+from egressgate.node.payload_store import NoSpaceError
 from egressgate.signedlog.log import SignedLog, refuse_invalid_entry
 from egressgate.transport.interfaces import Request
 
@@ -45,6 +46,9 @@ class VersionWriter:
         try:
             with refuse_invalid_entry():
                 indexes = await self._log.payloads.write_chunks(request.file, request.start, request.data)
+        except NoSpaceError:
+            await self._log.require_space(request.file.size_bytes)
+            raise
         except OSError as error:
             raise UnavailableError(f"the leader cannot store a file of the version: {error}") from error
         return MissingChunks(indexes=indexes)
@@ -67,14 +71,16 @@ class VersionWriter:
             await log.features.require_feature(VERSION_FORMAT_FEATURE)
         files = stored.payload_files if isinstance(stored, FileVersion) else ()
         with log.payloads.hold_files(files):
-            # 1. The version is valid, and a majority has its files. A crash leaves files that no entry names.
+            # 1. The version is valid, and a majority and the mirror have its files, so a full disk cannot
+            #    keep it from the witnesses. A crash leaves files that no entry names.
             usage = await self._verify_version(stored, manifest, request.evidence)
             if usage is not None and files:
-                await self._mirror.require_file_support(files[0])
+                await log.require_space(sum(file.size_bytes for file in files), is_on_leader=True)
+                await self._mirror.stage_files(files)
                 await log.replicate_files(files)
             # 2. Its leaf is committed. After a crash, the next leader continues with step 3.
             index = await self._commit_version(request.payload, manifest, usage)
-        # 3. The mirror stores the files and then the leaf, and the witnesses cosign.
+        # 3. The mirror stores the leaf, and the witnesses cosign.
         return await log.acknowledge_leaf(index)
 
     async def _verify_version(

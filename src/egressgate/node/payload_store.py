@@ -12,6 +12,7 @@ import errno
 import functools
 import hashlib
 import logging
+import re
 import weakref
 from collections.abc import Callable, Coroutine, Iterable, Iterator
 from typing import Any
@@ -32,6 +33,8 @@ PARTIAL_SUFFIX = ".partial"
 # A transfer names a file for this long after its last request. That outlasts the requests' own timeouts.
 TRANSFER_IDLE_SECONDS = 600.0
 _BLOCK_SIZE_BYTES = 16 * CHUNK_SIZE_BYTES  # Bounds the memory that hashing one file takes.
+_MIN_MARGIN_BYTES = 2**19  # Files leave this much, or an eighth of their size, for the log.
+_NAME_PATTERN = re.compile(r"[0-9a-f]{64}")
 _MAX_PARTIAL_COUNT = 1024  # The missing chunks of further partial files are found by reading them again.
 
 logger = logging.getLogger(__name__)
@@ -42,6 +45,14 @@ class UnreadableFileError(UnavailableError):
 
     # A call between members carries only an error's message, so its receiver looks for this text.
     TEXT = "its disk cannot read the payload file"
+
+
+class NoSpaceError(UnavailableError):
+    """A file does not fit the disk. Nothing was written."""
+
+
+def fits_free_space(size_bytes: int, free_bytes: int) -> bool:
+    return size_bytes + max(size_bytes // 8, _MIN_MARGIN_BYTES) <= free_bytes
 
 
 class WriteFailure:
@@ -69,6 +80,7 @@ class PayloadStore:
     """Every method that reads or writes checks sizes and digests.
 
     A failed write or sync raises `OSError`, and reaches `write_failure` even if its caller was cancelled.
+    A write raises `NoSpaceError` first, unless the rest of its file fits.
     """
 
     def __init__(
@@ -85,6 +97,7 @@ class PayloadStore:
             set()
         )  # A write to one of these files is dropped, as if it were complete.
         self._directory = environment.disk.open_directory(directory_name)
+        self._get_free_bytes = environment.disk.get_free_bytes
         self._run_in_worker = environment.run_in_worker
         # The keys of all five are file names.
         self._locks: weakref.WeakValueDictionary[str, asyncio.Lock] = weakref.WeakValueDictionary()
@@ -93,6 +106,9 @@ class PayloadStore:
         self._hold_counts: collections.Counter[str] = collections.Counter()
         self._transfer_times: dict[str, float] = {}  # In loop time, the oldest first.
         self._unsynced_names: set[str] = set()  # Final names that a power loss could still undo.
+
+    def has_space(self, size_bytes: int) -> bool:
+        return fits_free_space(size_bytes, self._get_free_bytes())
 
     def has_file(self, file: PayloadFile) -> bool:
         """Return whether `file` is complete and durable. It reads no content."""
@@ -179,8 +195,9 @@ class PayloadStore:
             self._hold_counts -= counts
 
     def list_names(self) -> list[str]:
-        """Return the `PayloadFile.name` of each complete or partial file."""
-        return sorted({name.removesuffix(PARTIAL_SUFFIX) for name in self._directory.list_names()})
+        """Return the `PayloadFile.name` of each complete or partial file, and no name such as lost+found."""
+        names = {name.removesuffix(PARTIAL_SUFFIX) for name in self._directory.list_names()}
+        return sorted(filter(_NAME_PATTERN.fullmatch, names))
 
     async def delete_files(self, names: Iterable[str]) -> list[str]:
         """Delete the files that no holder and no transfer names, and return their names.
@@ -240,6 +257,10 @@ class PayloadStore:
         if missing is None or (name in self._unreadable_files and not data):
             missing = await self._scan_partial_file(file, missing)
         if not missing.isdisjoint(chunks):
+            if not self.has_space(min(file.size_bytes, len(missing) * CHUNK_SIZE_BYTES)):
+                raise NoSpaceError(
+                    f"the disk has too little free space for a file of {file.size_bytes:,} bytes"
+                )
             await self._directory.write_range(name + PARTIAL_SUFFIX, start * CHUNK_SIZE_BYTES, data)
             missing.difference_update(chunks)
             self.written_range_count += 1

@@ -32,7 +32,7 @@ def finish_restore(data_directory: Path, disk: Disk) -> None:
         disk.delete_database(DATABASE_NAME)
         # `tar` syncs nothing, and a node takes a payload file's final name as proof that it is durable.
         for directory in data_directory.glob(f"{PAYLOAD_DIRECTORY_PATTERN}/"):
-            for path in directory.iterdir():
+            for path in filter(Path.is_file, directory.iterdir()):
                 with path.open("rb") as file:
                     os.fsync(file.fileno())
             sync_directory(directory)

@@ -16,7 +16,7 @@ import msgspec
 
 from egressgate.ledger.payload_file import PayloadFile
 from egressgate.node.environment import Environment
-from egressgate.node.payload_store import PayloadStore, UnreadableFileError, WriteFailure
+from egressgate.node.payload_store import PayloadStore, UnreadableFileError, WriteFailure, fits_free_space
 from egressgate.shard.erasure_index import ErasureIndex
 from egressgate.shard.segments import Mirror
 from egressgate.shard.snapshot import Snapshot
@@ -168,7 +168,7 @@ class MirrorFiles:
     def has_space(self, file: PayloadFile) -> bool:
         """For a file that no stored leaf names, and that therefore has no reservation."""
         free_bytes = self._environment.disk.get_free_bytes() - self.count_reserved_bytes()
-        return free_bytes >= file.size_bytes + file.size_bytes // 8
+        return fits_free_space(file.size_bytes, free_bytes)
 
     def is_reserved(self, key: str, position: Position) -> bool:
         return position in self._reservations.get(key, ())

@@ -9,11 +9,11 @@ from collections import defaultdict
 from collections.abc import Awaitable, Callable
 from typing import NamedTuple
 
-from egressgate.errors import EgressGateError, UnavailableError
-from egressgate.node.payload_store import TRANSFER_IDLE_SECONDS
+from egressgate.errors import ActionNeededError, EgressGateError, UnavailableError
+from egressgate.node.payload_store import TRANSFER_IDLE_SECONDS, fits_free_space
 from egressgate.node.waiting import Spawn, open_task_scope
 from egressgate.shard.file_repair import ShardFileRepairer
-from egressgate.shard.peer_messages import FILES_FEATURE, CopyRequest, Done, Refusal
+from egressgate.shard.peer_messages import FILES_FEATURE, CopyRequest, DiskUsage, Done, Refusal
 from egressgate.shard.peers import Peer
 from egressgate.shard.quorum import CONFIRM_TIMEOUT_SECONDS, Quorum
 from egressgate.shard.segments import LoggedFile
@@ -98,10 +98,17 @@ class ModelFileStager:
 
     def _start_staging(self, logged: LoggedFile) -> None:
         self._orphans[logged.key].pop(logged.file.name, None)
-        if not (
-            self._files.has_space(logged.file) or self._files.open_store(logged.key).has_file(logged.file)
-        ):
-            raise UnavailableError(f"the disk has no space for a file of {logged.file.size_bytes:,} bytes")
+        file = logged.file
+        if self._files.has_space(file) or self._files.open_store(logged.key).has_file(file):
+            return
+        usages = [peer.disk_usage for peer in self._group.peers.values()]
+        peer_count = sum(
+            not isinstance(each, DiskUsage) or fits_free_space(file.size_bytes, each.free_bytes)
+            for each in usages
+        )
+        raise (ActionNeededError if peer_count < self._group.majority else UnavailableError)(
+            f"the shard's disks have too little free space for {file.size_bytes:,} bytes; enlarge them"
+        )
 
     async def _answer_after_copy(self, peer: Peer, call_id: int, logged: LoggedFile) -> None:
         is_stored = False

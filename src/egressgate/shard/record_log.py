@@ -21,6 +21,7 @@ from egressgate.shard.log_rewrite import (
     require_space,
 )
 from egressgate.shard.records import SkipDamagedRecord, encode_record
+from egressgate.shard.snapshot import Snapshot
 from egressgate.shard.store import ShardStore
 from egressgate.storage.derived_state import CORRUPTION_ERRORS, DerivedState
 from egressgate.storage.entries import (
@@ -76,6 +77,8 @@ class RecordLog:
         self.changes = ChangeSignal()  # Signals each append, sync and load.
         self.derived = DerivedState(disk, store, MAX_UNSAVED_SIZE_BYTES)
         self.is_loaded = False  # Whether the state reflects every record. Until then it must not be read.
+        # The state before the last reload, if a damaged record caused that while the log had its marker.
+        self.undamaged_snapshots: list[Snapshot] | None = None
         self._disk = disk
         self._store = store
         self._random = random_source
@@ -238,6 +241,8 @@ class RecordLog:
     def _schedule_reload(self, cause: Exception) -> CorruptStateError:
         if self.is_loaded:
             self.is_loaded, self._rebuild_cause = False, cause
+            is_complete = self._has_marker and isinstance(cause, DamagedEntryError)
+            self.undamaged_snapshots = self._store.list_changed_snapshots(0) if is_complete else None
             self.changes.notify_waiters()
         return CorruptStateError(str(cause))
 

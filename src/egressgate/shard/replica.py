@@ -257,7 +257,7 @@ class ShardReplica:
             repairs.append(tasks.create_task(self._compute_schedules()))
             repairs.append(tasks.create_task(self.file_repairer.repair_forever(verification.is_caught_up)))
             if not verification.is_complete:
-                await self._changes.wait_until(lambda: verification.is_complete or has_ended())
+                await self._changes.wait_until(lambda: has_ended() or self._update_completion(verification))
                 await self.log.wait_until_synced()
                 if not has_ended():
                     self.log.start_marker()
@@ -265,6 +265,18 @@ class ShardReplica:
             await self._changes.wait_until(has_ended)
             for task in repairs:
                 task.cancel()
+
+    def _update_completion(self, verification: Verification) -> bool:
+        """Return whether `verification` is complete, as it is once a damaged record's state is back."""
+        if (
+            not verification.is_complete
+            and self.log.is_loaded
+            and (snapshots := self.log.undamaged_snapshots)
+        ):
+            verification.is_complete = all(
+                self.store.get_snapshot(each.key).has_regained(each) for each in snapshots
+            )
+        return verification.is_complete
 
     async def _compute_schedules(self) -> None:
         """Otherwise the first night after a start would decode every plan, which doubles its cost."""

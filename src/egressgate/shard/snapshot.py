@@ -118,6 +118,15 @@ class Snapshot(msgspec.Struct, frozen=True, gc=False):
         sizes = {head.origin: head.size for head in self.heads}
         return all(head.size < sizes.get(head.origin, 0) or head in self.heads for head in heads)
 
+    def has_regained(self, former: "Snapshot") -> bool:
+        """Return whether this state includes `former`. Where a branch may differ, sizes do not prove it."""
+        has_branch = (
+            self.advance_chain or former.advance_chain or any(each.conflicts for each in former.mirrors)
+        )
+        return self.heads == former.heads or (
+            bool(former.mirrors) and not has_branch and self.has_reached(former.heads)
+        )
+
     def list_site_mirrors(self) -> list[MirrorState[SiteLedger]]:
         """The model log has none."""
         return [mirror for mirror in self.mirrors if type(mirror.ledger) is SiteLedger]

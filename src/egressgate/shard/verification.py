@@ -7,6 +7,9 @@ counted, it and a lagging peer would form a majority without those leaves. So it
    included the old incarnation is then complete, so another of its members holds the leaves.
 2. Only then, every peer lists its heads.
 3. The replica is verified for a key once it has agreed on it with each peer that listed other heads.
+
+A replica that finds a damaged record still knows its former state. Once it has regained that from any peer,
+it again holds all that it has acknowledged, and needs none of these steps.
 """
 
 from collections.abc import Collection

@@ -35,6 +35,7 @@ from egressgate.signedlog.draft import Draft, State
 from egressgate.signedlog.features import FeatureNegotiator
 from egressgate.signedlog.file_repair import FileRepairer
 from egressgate.signedlog.file_search import FileSearch, LogLoss
+from egressgate.signedlog.file_space import SpaceCheck
 from egressgate.signedlog.forwarding import Forwarder
 from egressgate.signedlog.fresh_cosignatures import FreshCosignatures
 from egressgate.signedlog.mirror_link import MirrorLink
@@ -81,6 +82,7 @@ class SignedLog(Generic[State]):
         self.payloads = replica.payloads
         self.peer_files = replica.peer_files
         self.replicate_files = replica.prefetcher.replicate_files
+        self.require_space = SpaceCheck(replica.node, replica.payloads, replica.calls).require_space
         self.is_payload_lost = replica.store.is_payload_lost
         self.file_repairer = FileRepairer(replica)
         self._orphan_collector = OrphanCollector(replica, self._confirm_complete_log)

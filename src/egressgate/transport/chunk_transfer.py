@@ -10,7 +10,7 @@ import random
 from collections.abc import Awaitable, Callable, Iterable
 from typing import NamedTuple, Protocol
 
-from egressgate.errors import NotLeaderError, UnavailableError, VerificationError
+from egressgate.errors import ActionNeededError, NotLeaderError, UnavailableError, VerificationError
 from egressgate.ledger.payload_file import ChunkBuffer, PayloadFile, count_chunks
 from egressgate.transport.timing import POLL_INTERVAL_SECONDS, draw_backoff_seconds
 from egressgate.transport.transfer_window import TransferWindow
@@ -190,7 +190,7 @@ class _Transfer:
             if not missing.isdisjoint(chunks) or not all(index in self._all_chunks for index in missing):
                 raise UnavailableError(f"the receiver did not accept chunks {chunks.start} to {chunks.stop}")
         except UnavailableError as error:
-            if self._fails_fast or isinstance(error, NotLeaderError):
+            if self._fails_fast or isinstance(error, NotLeaderError | ActionNeededError):
                 raise
             # The chunks may have arrived, so only a later reply decides what is sent again.
             self._failure_count, self._last_error, self._unsent = self._failure_count + 1, error, set()

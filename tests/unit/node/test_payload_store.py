@@ -17,6 +17,7 @@ from egressgate.ledger.payload_file import describe_payload
 from egressgate.limits import CHUNK_SIZE_BYTES
 from egressgate.node.disk import open_disk
 from egressgate.node.payload_store import TRANSFER_IDLE_SECONDS, PayloadStore
+from egressgate.node.restore import HEADER_FILE_NAME, MANIFEST_FILE_NAME, finish_restore
 from tests.simulation.runtime.disk import Drive
 from tests.simulation.runtime.loop import run_simulation
 
@@ -199,3 +200,20 @@ def test_damage_during_a_write_is_a_local_error_that_a_retry_repairs():
         assert await store.read_file(FILE) == PAYLOAD
 
     run_simulation(run())
+
+
+def test_orphan_sweep_ignores_a_subdirectory(tmp_path, runtime_directory):
+    (directory := tmp_path / "payloads/lost+found").mkdir(parents=True)
+    with open_disk(tmp_path, runtime_directory) as disk:
+        store = create_store(disk)
+        assert asyncio.run(store.delete_files(store.list_names())) == []
+    assert directory.is_dir()
+
+
+def test_restore_ignores_a_subdirectory(tmp_path, runtime_directory):
+    (tmp_path / "payloads/lost+found").mkdir(parents=True)
+    for name in (HEADER_FILE_NAME, MANIFEST_FILE_NAME):
+        (tmp_path / name).write_text("\n")
+    with open_disk(tmp_path, runtime_directory) as disk:
+        finish_restore(tmp_path, disk)
+    assert not (tmp_path / HEADER_FILE_NAME).exists()
