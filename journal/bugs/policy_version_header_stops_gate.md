@@ -6,7 +6,7 @@
 
 **Cause.** The header's pattern allowed 18 digits, and the sequencer converted the day to a date. The OverflowError ended the leader's task.
 
-**Fix.** The day has at most six digits, so the header is invalid, and the release is refused before any charge. A seeded fuzzer sends every endpoint
+**Fix.** A day beyond the year 9999 makes the header invalid, and the release is refused before any charge. A seeded fuzzer sends every endpoint
 of every role requests with valid credentials and mutated fields and headers. It requires a reply, no internal error and running nodes.
 
 **Test.** `test_only_a_day_that_is_a_valid_date_is_parsed`, and `test_every_endpoint_answers_fuzzed_requests`, which rediscovers the crash without the

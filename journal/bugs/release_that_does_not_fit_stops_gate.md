@@ -13,5 +13,7 @@ requests go on. If only the leader lacks it, a follower takes over, as it did wh
 
 **Test.** `tests/unit/gate/test_file_space.py`; all five cases fail without the fix.
 
+**Changed check.** The new round trip shifted the ranges of `test_upload_resumes_after_a_fault_at_nine_tenths`, so its fault came after the last request, and its own guard failed. The fault now also loses the request in flight.
+
 **Cost.** One round trip between replicas for each release with a file, and one `statvfs` for each written range. The small queries of a refused
 request wait with it. Files leave 512 KiB free, or an eighth of their size.

@@ -5,6 +5,7 @@ every reply, and a client repeats it in each request that changes state. The gat
 which only a client that is still running sends again. It refuses totals without a version.
 """
 
+import datetime
 import re
 from collections.abc import Callable, Iterator, Mapping
 from contextlib import contextmanager
@@ -29,7 +30,8 @@ UNCHECKED_HEADER = "egressgate-unchecked"
 NEW_WINDOW_HEADER = "egressgate-if-new-window"
 # In a release request: the releaser reads an entry whose payload is a file.
 PAYLOAD_FILES_HEADER = "egressgate-payload-files"
-_HEADER_PATTERN = re.compile(r"([0-9]{1,18},){4}[0-9]{1,6}")  # A day of six digits is a valid date.
+_HEADER_PATTERN = re.compile(r"[0-9]{1,18}(,[0-9]{1,18}){4}")
+_MAX_DAY = (datetime.date.max - datetime.date(1970, 1, 1)).days
 # One for each task, because concurrent releases can share a client.
 _pinned_position: ContextVar[tuple[int, int] | None] = ContextVar("pinned_position", default=None)
 
@@ -51,7 +53,8 @@ class PolicyVersion(NamedTuple):
 
 def parse_policy_version(headers: Mapping[str, str]) -> PolicyVersion | None:
     value = headers.get(POLICY_VERSION_HEADER, "")
-    return PolicyVersion(*map(int, value.split(","))) if _HEADER_PATTERN.fullmatch(value) else None
+    version = PolicyVersion(*map(int, value.split(","))) if _HEADER_PATTERN.fullmatch(value) else None
+    return version if version and version.day <= _MAX_DAY else None
 
 
 @contextmanager

@@ -409,17 +409,19 @@ class ReleaseClient:
         wait_for: WaitFor = "delivered",
         timeout_seconds: float = DEFAULT_TIMEOUT_SECONDS,
         attempt_id: bytes | None = None,
+        downloads_values: bool = True,
     ) -> ReleaseReport:
         """Release `Totals.payloads` that were computed for `encoded_plan`.
 
         The gate trusts that they are clipped. Raises ConflictError if the plan is no longer the approved one.
         A release that a request with another `attempt_id` made is a duplicate.
+        Without `downloads_values`, a payload file's `values` are None. As a list, each takes 32 bytes.
         """
         deadline = asyncio.get_running_loop().time() + timeout_seconds
         request = _build_request(
             encoded_plan, payloads, window, base_version, wait_for, attempt_id or self.create_attempt_id()
         )
-        return await self._submit_request(request, encoded_plan, deadline)
+        return await self._submit_request(request, encoded_plan, deadline, downloads_values)
 
     async def dry_run(
         self,
@@ -521,7 +523,7 @@ class ReleaseClient:
         return await gate.call(RELEASE, request, deadline - loop.time())
 
     async def _submit_request(
-        self, request: ReleaseRequest, encoded_plan: bytes, deadline: float
+        self, request: ReleaseRequest, encoded_plan: bytes, deadline: float, downloads_values: bool = True
     ) -> ReleaseReport:
         """Resend unfinished queries until each is refused or reaches `request.wait_for`, or `deadline`."""
         loop = asyncio.get_running_loop()
@@ -565,7 +567,7 @@ class ReleaseClient:
             if unfinished:
                 await asyncio.sleep(max(next_poll_time - loop.time(), 0.001))
         for name, release in releases.items():
-            if release.status in ("logged", "delivered") and release.values is None:
+            if downloads_values and release.status in ("logged", "delivered") and release.values is None:
                 timeout_seconds = max(deadline - loop.time(), CALL_TIMEOUT_SECONDS)
                 releases[name] = await add_file_values(
                     self._get_gate().call, release, replies[name], encoded_plan, timeout_seconds

@@ -23,7 +23,7 @@ from egressgate.releaser.results import Totals
 from egressgate.releaser.sealing import seal_outcomes
 from egressgate.releaser.sending.scheduler import Scheduler
 from egressgate.releaser.sources.files import FileListing
-from egressgate.releaser.totals import compute_file_totals
+from egressgate.releaser.totals import compute_file_totals, compute_totals_in_thread
 from egressgate.releaser.writer import OutcomeWriter
 from tests.support.site_log import PLAN_TOML, START_DATE, START_TIME_SECONDS
 from tests.unit.gate.test_recovery import sign_successor
@@ -124,6 +124,34 @@ def test_catches_up_waits_for_markers_and_releases_empty_days(tmp_path: Path) ->
     publish_day(tmp_path, 4)
     publish_day(tmp_path, 6)
     run_scenario(scenario)
+
+
+def test_catch_up_holds_only_the_totals_that_fit_the_memory_limit(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    async def compute_wide_totals(*arguments: Any, options: ReadOptions, **keywords: Any) -> Totals:
+        limits_mib.append(options.memory_limit_mib)
+        totals = await compute_totals_in_thread(*arguments, options=options, **keywords)
+        return Totals(totals.payloads | {"padding": bytes(100 * 2**20)}, totals.diagnostics)
+
+    async def submit_without_padding(scheduler: Scheduler, client: ReleaseClient, day: Any) -> Any:
+        del day.totals.payloads["padding"]
+        return await submit_day(scheduler, client, day)
+
+    async def scenario(site: ClientSite) -> None:
+        await asyncio.sleep(SEND_TIME_SECONDS - site.get_time_seconds())  # All four days are then due.
+        async with run_scheduler(site, tmp_path):
+            assert await list_released_ages(site, 1) == [3, 4]
+            assert await list_released_ages(site, 2) == [1, 2, 3, 4]
+
+    limits_mib: list[int] = []
+    submit_day = Scheduler._submit_day
+    monkeypatch.setattr(Scheduler, "_submit_day", submit_without_padding)
+    monkeypatch.setattr("egressgate.releaser.sending.scheduler.compute_totals_in_thread", compute_wide_totals)
+    for age_days in range(1, 5):
+        publish_day(tmp_path, age_days)
+    run_scenario(scenario)
+    assert limits_mib == [1024, 924] * 2
 
 
 @pytest.mark.parametrize(

@@ -28,7 +28,7 @@ from egressgate.ledger.site_ledger import SiteLedger
 from egressgate.privacy.plan import Query, decode_plan
 from egressgate.releaser.client import ReleaseClient
 from egressgate.releaser.config import ScheduleConfig
-from egressgate.releaser.options import DEFAULT_READ_OPTIONS, ReadOptions
+from egressgate.releaser.options import DEFAULT_READ_OPTIONS, MIN_MEMORY_LIMIT_MIB, ReadOptions
 from egressgate.releaser.results import Diagnostics, Totals
 from egressgate.releaser.sending.due_queries import encode_due_plan, list_cadence_warnings, list_unread_tables
 from egressgate.releaser.sending.estimates import estimate_charges
@@ -57,6 +57,7 @@ _FINAL_ANNOUNCEMENT_LEAD_SECONDS = VOUCHER_LIFETIME_SECONDS / 2
 _FINAL_LISTING_LEAD_SECONDS = 5.0
 _CLOCK_POLL_INTERVAL_SECONDS = 1.0
 _CHECK_INTERVAL_SECONDS = 10.0
+_HELD_TOTALS_DIVISOR = 8  # An attempt reads no further day once its totals exceed this part of the memory.
 _FINAL_REASON_PREFIXES = (WITHDRAWN_REASON_PREFIX, CADENCE_REASON_PREFIX)
 
 _StartedDays = asyncio.Queue[tuple[bytes, datetime.date]]  # Each day's plan and window, as its read starts.
@@ -75,6 +76,11 @@ class _PreparedDay:
     listing_seconds: float
     read_seconds: float  # Including the listing.
     totals: Totals
+
+
+def _count_held_mib(days: list[_PreparedDay]) -> int:
+    """The plan fixes the size of totals, so no row affects it."""
+    return sum(len(payload) for day in days for payload in day.totals.payloads.values()) >> 20
 
 
 class Scheduler:
@@ -300,7 +306,7 @@ class Scheduler:
             async with self._hold_back_on_error(client, ledger, day.window):
                 if await asyncio.to_thread(is_outdated, day):
                     days[days.index(day)] = await self._read_day(
-                        client, day.window, day.encoded_plan, day.marker
+                        client, day.window, day.encoded_plan, day.marker, days
                     )
                 continue
             days.remove(day)
@@ -355,7 +361,7 @@ class Scheduler:
         self._cadence_checked_windows.intersection_update(windows)
         for window in self._reported_diagnostics.keys() - windows:
             del self._reported_diagnostics[window]
-        days = []
+        days: list[_PreparedDay] = []
         day_counts: Counter[DayState] = Counter()
         for window in sorted(set(windows) - self._withdrawn_windows):
             if await has_release(client, ledger, window):
@@ -363,10 +369,13 @@ class Scheduler:
             await self._report_weekly_tables(ledger.plan, window)
             if has_no_due_query(ledger, window) or await self._record_withdrawal(client, ledger, window):
                 continue
+            if _count_held_mib(days) > self._read_options.memory_limit_mib // _HELD_TOTALS_DIVISOR:
+                logger.info("windows from %s on follow in the next attempt, to keep memory_limit_mib", window)
+                break
             result: _PreparedDay | DayState | None = "held_back"
             with self.metrics.report_errors(f"window {window} is held back"):
                 result = await self._prepare_day(
-                    client, ledger, window, time_seconds, window == windows[0], started_days
+                    client, ledger, window, time_seconds, window == windows[0], started_days, days
                 )
             if isinstance(result, _PreparedDay):
                 days.append(result)
@@ -395,6 +404,7 @@ class Scheduler:
         time_seconds: int,
         is_newest: bool,
         started_days: _StartedDays,
+        held_days: list[_PreparedDay],
     ) -> _PreparedDay | DayState | None:
         """Return the day's totals, or why it has none. An earlier day without a directory gives None."""
         if (marker := await asyncio.to_thread(self._directories.read_marker, window)) is None:
@@ -419,7 +429,7 @@ class Scheduler:
             logger.warning("window %s waits: %s", window, reason)
             return "waiting"
         started_days.put_nowait((ledger.plan, window))
-        day = await self._read_day(client, window, ledger.plan, marker)
+        day = await self._read_day(client, window, ledger.plan, marker, held_days)
         for query in queries:
             if query.name not in reasons:
                 ledger.charge_admission(window, query.name, time_seconds)
@@ -436,7 +446,12 @@ class Scheduler:
         )
 
     async def _read_day(
-        self, client: ReleaseClient, window: datetime.date, encoded_plan: bytes, marker: Marker
+        self,
+        client: ReleaseClient,
+        window: datetime.date,
+        encoded_plan: bytes,
+        marker: Marker,
+        held_days: list[_PreparedDay],
     ) -> _PreparedDay:
         start_seconds = asyncio.get_running_loop().time()
         files, versions, all_versions = await asyncio.to_thread(self._directories.list_files, window, marker)
@@ -446,9 +461,11 @@ class Scheduler:
         refuse_exported_files(
             files, decode_plan(due_plan).queries, self._read_options.row_id_column, self._config.equal_rows
         )
-        totals = await compute_totals_in_thread(
-            due_plan, files, options=self._read_options, approved_plan=encoded_plan
+        limit_mib = max(
+            MIN_MEMORY_LIMIT_MIB, self._read_options.memory_limit_mib - _count_held_mib(held_days)
         )
+        options = replace(self._read_options, memory_limit_mib=limit_mib)
+        totals = await compute_totals_in_thread(due_plan, files, options=options, approved_plan=encoded_plan)
         read_seconds = asyncio.get_running_loop().time() - start_seconds
         self._report_diagnostics(window, totals.diagnostics, files.warnings)
         # The record precedes the request, which can take effect without a reply, even after later readings.
@@ -500,6 +517,7 @@ class Scheduler:
             base_version=day.marker.base_version,
             wait_for="logged",
             attempt_id=day.reading.attempt_id,
+            downloads_values=False,
         )
         duplicate_flags = {item.duplicate for item in report.releases if item.index is not None}
         if len(duplicate_flags) > 1:
