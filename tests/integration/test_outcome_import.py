@@ -1,6 +1,8 @@
 """`outcomes import`, on real Delta Lake and Iceberg tables and a real PostgreSQL server."""
 
 import datetime
+import gzip
+import json
 import os
 import shutil
 import signal
@@ -22,6 +24,7 @@ from deltalake import DeltaTable, write_deltalake
 from pyiceberg.catalog import load_catalog
 from pyiceberg.conversions import to_bytes
 from pyiceberg.manifest import DataFileContent
+from pyiceberg.typedef import Record
 from pyiceberg.types import DateType, LongType
 
 from egressgate.errors import ConflictError, InputError, UnavailableError
@@ -31,13 +34,14 @@ from egressgate.releaser.importing import day_import, extras
 from egressgate.releaser.importing import iceberg as iceberg_source
 from egressgate.releaser.importing.day_import import import_outcomes
 from tests.support.cluster import TODAY, run_cli, wait_until
-from tests.support.lakehouse import commit_delete_file, commit_deletion_vector
+from tests.support.lakehouse import commit_data_file, commit_delete_file, commit_deletion_vector
 from tests.support.object_store import StoreResponse, serve_object_store
 from tests.support.postgres_server import (
     PASSWORD,
     execute_statements,
     find_program_directory,
     run_postgres_server,
+    run_transaction_pooler,
 )
 
 WINDOW = datetime.date(2020, 2, 10)
@@ -250,7 +254,6 @@ def test_iceberg_int96_timestamp_does_not_overflow(iceberg, import_day, day_dire
     assert pq.read_table(day_directory / "import.parquet").to_pylist() == rows.to_pylist()
 
 
-@pytest.mark.xfail(strict=True, raises=InputError, reason="the query has a cast that PostgreSQL refuses")
 @pytest.mark.parametrize(
     ("definition", "columns"),
     [
@@ -269,7 +272,6 @@ def test_postgres_user_defined_type_is_imported(postgres, definition, columns, i
     assert import_day(postgres.create_source()).row_count == 1
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the error names another cause")
 def test_missing_select_privilege_is_named(postgres, import_day):
     postgres.append_rows(build_rows([1]))
     execute_statements(postgres.uri, f"CREATE USER {postgres.name} PASSWORD '{PASSWORD}'")
@@ -278,7 +280,6 @@ def test_missing_select_privilege_is_named(postgres, import_day):
         import_day(extras.create_postgresql_source(uri, postgres.name))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the error names a missing temporary file")
 def test_concurrent_sealing_is_named(delta, import_day, monkeypatch):
     def write_before_concurrent_import(*arguments, write_day_file=day_import.write_day_file):
         write_day_file(*arguments)
@@ -290,6 +291,69 @@ def test_concurrent_sealing_is_named(delta, import_day, monkeypatch):
     monkeypatch.setattr(day_import, "write_day_file", write_before_concurrent_import)
     with pytest.raises(InputError, match="by a concurrent process"):
         import_day(delta.create_source())
+
+
+@pytest.mark.skipif(not shutil.which("pgbouncer"), reason="pgbouncer is not installed")
+def test_postgres_import_works_behind_a_transaction_pooler(postgres, import_day, day_directory):
+    # At the server's own time zone, the second row would be in the window, and the first would not.
+    times = [datetime.datetime(2020, 2, day, 23, tzinfo=datetime.UTC) for day in (10, 9)]
+    postgres.append_rows(pa.table({"unit": [1, 2], "day": times}))
+    with run_transaction_pooler(postgres.uri) as uri:
+        import_day(extras.create_postgresql_source(uri, postgres.name))
+    assert read_units(day_directory) == [1]
+
+
+@pytest.mark.parametrize(("query", "idle_seconds"), [("", 30), ("?keepalives_idle=90", 90)])
+def test_postgres_connection_probes_a_silent_server(import_day, query, idle_seconds):
+    with ThreadPoolExecutor() as executor, socket.create_server(("127.0.0.1", 0)) as server:
+        uri = f"postgresql://user@127.0.0.1:{server.getsockname()[1]}/db{query}"
+        executor.submit(import_day, extras.create_postgresql_source(uri, "tasks"))
+        connection, (_, port) = server.accept()
+
+        def read_keepalive_seconds():
+            rows = map(str.split, Path("/proc/net/tcp").read_text().splitlines())
+            timers = [row[5].split(":") for row in rows if row[1] == f"0100007F:{port:04X}"]
+            return next((int(ticks, 16) / 100 for kind, ticks in timers if kind == "02"), None)
+
+        with connection:
+            connection.recv(1)
+            wait_until(read_keepalive_seconds)
+            assert idle_seconds - 30 < read_keepalive_seconds() <= idle_seconds
+
+
+def test_iceberg_metadata_may_have_the_suffix_gz(iceberg, import_day):
+    iceberg.append_rows(build_rows([1, 2]))
+    path = Path(iceberg.table.metadata_location.removeprefix("file://"))
+    path.with_name("v1.metadata.json.gz").write_bytes(gzip.compress(path.read_bytes()))
+    path.with_name("version-hint.text").write_text("1\n")
+    assert import_day(extras.create_iceberg_source(str(path.parents[1]))).row_count == 2
+
+
+def test_iceberg_window_column_may_have_nanoseconds(iceberg, import_day, day_directory):
+    times = [datetime.datetime(2020, 2, day, 12) for day in (10, 11)]
+    iceberg.append_rows((rows := pa.table({"unit": [1, 2], "day": times}))[:0])
+    commit_data_file(iceberg.table, rows.set_column(1, "day", rows["day"].cast(pa.timestamp("ns"))), Record())
+    path = Path(iceberg.table.metadata_location.removeprefix("file://"))
+    metadata = json.loads(path.read_text()) | {
+        "format-version": 3,
+        "next-row-id": 0,
+    }  # pyiceberg writes no 3.
+    metadata["schemas"][0]["fields"][1]["type"] = "timestamp_ns"
+    path.write_text(json.dumps(metadata))
+    import_day(iceberg.create_source())
+    assert read_units(day_directory) == [1]
+
+
+def test_iceberg_file_may_lack_a_required_partition_column(iceberg, import_day, day_directory):
+    rows = build_rows([1, 2])
+    iceberg.append_rows(
+        rows.cast(rows.schema.set(1, pa.field("day", pa.date32(), nullable=False)))[:0], "day"
+    )
+    commit_data_file(
+        iceberg.table, rows.drop_columns("day"), Record((WINDOW - datetime.date(1970, 1, 1)).days)
+    )
+    import_day(iceberg.create_source())
+    assert pq.read_table(day_directory / "import.parquet").to_pylist() == rows.to_pylist()
 
 
 def test_only_selected_columns_are_copied(table, import_day, day_directory):

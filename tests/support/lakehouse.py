@@ -41,6 +41,25 @@ def commit_deletion_vector(directory: Path, positions: list[int]) -> None:
     (directory / f"_delta_log/{1:020}.json").write_text("\n".join(map(json.dumps, actions)))
 
 
+def commit_data_file(table: Table, rows: pa.Table, partition: Record) -> None:
+    """Add a file that has the first columns of `table`, in any types."""
+    path = Path(table.location().removeprefix("file://"), f"{uuid.uuid4()}.parquet")
+    fields = [
+        each.with_metadata({"PARQUET:field_id": str(number)}) for number, each in enumerate(rows.schema, 1)
+    ]
+    pq.write_table(rows.cast(pa.schema(fields)), path)
+    data_file = DataFile.from_args(
+        content=DataFileContent.DATA,
+        file_path=str(path),
+        file_format=FileFormat.PARQUET,
+        partition=partition,
+        record_count=len(rows),
+        file_size_in_bytes=path.stat().st_size,
+    )
+    with table.transaction() as transaction, transaction.update_snapshot().fast_append() as append:
+        append.append_data_file(data_file)
+
+
 def commit_delete_file(table: Table, rows: pa.Table, content: DataFileContent, **statistics: object) -> None:
     """Add a delete file to an unpartitioned Iceberg table."""
     path = Path(table.location().removeprefix("file://"), f"data/{uuid.uuid4()}-deletes.parquet")

@@ -43,6 +43,40 @@ def run_postgres_server(program_directory: Path) -> Iterator[str]:
                 process.send_signal(signal.SIGQUIT)
 
 
+@contextlib.contextmanager
+def run_transaction_pooler(server_uri: str) -> Iterator[str]:
+    """Yield the URI of a PgBouncer that gives consecutive transactions different sessions."""
+    from adbc_driver_postgresql.dbapi import connect
+
+    user = "nobody" if os.geteuid() == 0 else None
+    with tempfile.TemporaryDirectory(dir="/tmp") as name:
+        if user:
+            shutil.chown(name, user)
+        Path(name, "pgbouncer.ini").write_text(
+            f"[databases]\npostgres = host={server_uri.partition('?host=')[2]} "
+            f"user=postgres password={PASSWORD}\n"
+            f"[pgbouncer]\nunix_socket_dir = {name}\nlisten_port = 5432\nauth_type = any\n"
+            "pool_mode = transaction\nserver_round_robin = 1\n"
+        )
+        with subprocess.Popen(
+            ["pgbouncer", "pgbouncer.ini"], cwd=name, user=user, stderr=subprocess.DEVNULL
+        ) as process:
+            try:
+                wait_until(Path(name, ".s.PGSQL.5432").exists)
+                uri = f"postgresql://postgres@/postgres?host={name}"
+                with contextlib.ExitStack() as stack:  # Each open transaction adds a session to the pool.
+                    for _ in range(5):
+                        cursor = stack.enter_context(
+                            stack.enter_context(connect(uri, autocommit=True)).cursor()
+                        )
+                        cursor.adbc_statement.set_sql_query("BEGIN")
+                        cursor.adbc_statement.execute_update()
+                        stack.callback(cursor.execute, "COMMIT")
+                yield uri
+            finally:
+                process.kill()
+
+
 def execute_statements(uri: str, *statements: str) -> None:
     from adbc_driver_postgresql.dbapi import connect
 

@@ -6,6 +6,7 @@ import io
 import os
 import signal
 import sys
+import threading
 import traceback
 from collections.abc import Sequence
 from typing import Annotated
@@ -53,6 +54,8 @@ COMMAND_SUMMARIES = {
     "witness": "Run a witness.",
     "aggregator": "Run a replica of an aggregator shard or the model log.",
 }
+
+_SIGNAL_MESSAGE_TIMEOUT_SECONDS = 2.0
 
 
 def run_cli() -> None:
@@ -162,7 +165,10 @@ def _reject_separator() -> None:
 
 def _report_signal(arguments: Sequence[str], exit_code: int) -> int:
     if (signal_number := exit_code - SIGNAL_EXIT_CODE_BASE) > 0:
+        # The message blocks if stderr is a full pipe. A further signal leaves the timer running.
+        (timer := threading.Timer(_SIGNAL_MESSAGE_TIMEOUT_SECONDS, os._exit, [exit_code])).start()
         _print_error(arguments, "interrupted", f"interrupted by signal {signal_number}")
+        timer.cancel()
     return exit_code
 
 

@@ -110,7 +110,11 @@ class _OutputDay:
         with convert_file_errors(self.path):
             write_content = partial(write_day_file, origin, schema, batches)
             day = open_day(self._output, str(self._window))
-            day.publish_part(self.file_name, write_content, self.check_conflicts)
+            try:
+                day.publish_part(self.file_name, write_content, self.check_conflicts)
+            except FileNotFoundError:  # An import that seals the day removes the others' temporary files.
+                self.check_conflicts()
+                raise
 
     def seal_files(self, base_version: int | None) -> None:
         root, separator, query = self._output.partition("?")

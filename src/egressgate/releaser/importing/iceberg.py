@@ -26,12 +26,17 @@ from pyiceberg.io.pyarrow import (
 )
 from pyiceberg.manifest import FileFormat
 from pyiceberg.schema import Schema, visit_with_partner
-from pyiceberg.table import FileScanTask, StaticTable, Table
+from pyiceberg.table import FileScanTask, Table
 from pyiceberg.types import ListType, MapType
 
 from egressgate.errors import InputError
 from egressgate.releaser.importing.iceberg_io import build_io_properties
-from egressgate.releaser.importing.iceberg_metadata import find_current_metadata, has_equality_deletes
+from egressgate.releaser.importing.iceberg_metadata import (
+    METADATA_SUFFIXES,
+    find_current_metadata,
+    has_equality_deletes,
+    load_static_table,
+)
 from egressgate.releaser.importing.source import Comparison, TableSnapshot, choose_batch_row_count
 from egressgate.releaser.importing.store_options import open_store_options
 
@@ -69,6 +74,8 @@ def _build_snapshot(table: Table) -> TableSnapshot:
         time_suffix = ""
         if pa.types.is_timestamp(window_type := schema.field(window_column).type):
             time_suffix = "T00:00:00+00:00" if window_type.tz else "T00:00:00"
+            if window_type.unit == "ns":  # pyiceberg has no literal of that type, so every file is read.
+                comparisons = ()
         for operator, day in comparisons:
             scan = scan.filter(_PREDICATES[operator](window_column, day + time_suffix))
         if has_equality_deletes(table, tasks := list(scan.plan_files())):
@@ -103,11 +110,9 @@ def _load_static_table(location: str, options: dict[str, str]) -> Table:
             "--iceberg accepts no URL but s3://; name a table of another store through its catalog"
         )
     properties = build_io_properties(options)
-    if not location.endswith(".metadata.json"):
+    if not location.endswith(METADATA_SUFFIXES):
         location = find_current_metadata(location, properties)
-    if not location.endswith(".metadata.json"):
-        raise InputError(f"pyiceberg cannot read the table's current version, {Path(location).name}")
-    return StaticTable.from_metadata(location, properties)
+    return load_static_table(location, properties)
 
 
 def _read_file(table: Table, schema: Schema, task: FileScanTask) -> Iterator[pa.RecordBatch]:
@@ -130,6 +135,13 @@ def _read_file(table: Table, schema: Schema, task: FileScanTask) -> Iterator[pa.
         )
         partition_values = _get_column_projection_values(
             task.file, schema, table.schema(), table.specs()[task.file.spec_id], file_schema.field_ids
+        )
+        # The visitor fills in a partition's value only for an optional column.
+        schema = Schema(
+            *(
+                field.model_copy(update={"required": False}) if field.field_id in partition_values else field
+                for field in schema.fields
+            )
         )
         file_schema = Schema(*(field for field in file_schema.fields if field.field_id in schema.field_ids))
         batches = _read_row_groups(file, [field.name for field in file_schema.fields])

@@ -4,13 +4,15 @@ import itertools
 import posixpath
 from collections.abc import Sequence
 
+from pyiceberg.catalog.noop import NoopCatalog
 from pyiceberg.io import load_file_io
 from pyiceberg.manifest import DataFileContent, ManifestContent
-from pyiceberg.table import FileScanTask, Table
+from pyiceberg.serializers import FromByteStream, GzipCompressor
+from pyiceberg.table import FileScanTask, StaticTable, Table
 
 from egressgate.errors import InputError
 
-_METADATA_SUFFIXES = (".metadata.json", ".gz.metadata.json", ".metadata.json.gz")
+METADATA_SUFFIXES = (".metadata.json", ".gz.metadata.json", ".metadata.json.gz")
 
 
 def find_current_metadata(directory: str, properties: dict[str, str]) -> str:
@@ -22,13 +24,23 @@ def find_current_metadata(directory: str, properties: dict[str, str]) -> str:
                 "the table's version-hint.text is not a number, so its current version is unknown; "
                 "name its current *.metadata.json, or its name in a catalog"
             )
-    current = f"{directory}/v{int(hint)}{_METADATA_SUFFIXES[0]}"
+    current = f"{directory}/v{int(hint)}{METADATA_SUFFIXES[0]}"
     for version in itertools.count(int(hint)):
-        locations = (f"{directory}/v{version}{suffix}" for suffix in _METADATA_SUFFIXES)
+        locations = (f"{directory}/v{version}{suffix}" for suffix in METADATA_SUFFIXES)
         if (location := next((each for each in locations if file_io.new_input(each).exists()), None)) is None:
             break
         current = location
     return current
+
+
+def load_static_table(location: str, properties: dict[str, str]) -> Table:
+    """`StaticTable.from_metadata` knows only one of the two suffixes of compressed metadata."""
+    if not location.endswith(".gz"):
+        return StaticTable.from_metadata(location, properties)
+    with load_file_io(properties, location).new_input(location).open() as stream:
+        metadata = FromByteStream.table_metadata(stream, compression=GzipCompressor())
+    file_io = load_file_io(properties | metadata.properties, location)
+    return StaticTable((location,), metadata, location, file_io, NoopCatalog(location))
 
 
 def has_equality_deletes(table: Table, tasks: Sequence[FileScanTask]) -> bool:

@@ -16,7 +16,9 @@ from egressgate.releaser.importing.source import Comparison, TableSnapshot, buil
 
 _CONNECT_TIMEOUT_SECONDS = 30
 # libpq would take the rest of a password with a literal / or @ for a host, and send it to a name server.
-_URI = re.compile(r"postgres(ql)?://([^/@]*@)?[^@?]*(\?\w+=.*)?", re.DOTALL)
+_URI = re.compile(r"(?P<address>postgres(ql)?://([^/@]*@)?[^@?]*)(\?(?P<query>\w+=.*))?", re.DOTALL)
+# A lost server ends the import after a minute, not after hours. A URI's own parameters follow and override.
+_KEEPALIVE_QUERY = "keepalives_idle=30&keepalives_interval=10&keepalives_count=3&tcp_user_timeout=60000"
 # The settings of a role or a database must change neither the day's bounds nor any cell's text.
 _SETTINGS = {
     "client_encoding": "UTF8",
@@ -47,23 +49,28 @@ _TABLE_CONDITIONS = (  # The exact spelling precedes SQL's quoting and case fold
 
 @contextmanager
 def open_snapshot(uri: str, table_name: str) -> Iterator[TableSnapshot]:
-    if not _URI.fullmatch(uri):
+    if not (match := _URI.fullmatch(uri)):
         raise InputError(
             "--sql must be a URI such as postgresql://HOST/DATABASE, "
             "with each / and @ of a user name or password percent-encoded"
         )
     os.environ.setdefault("PGCONNECT_TIMEOUT", str(_CONNECT_TIMEOUT_SECONDS))
+    uri = f"{match['address']}?{'&'.join(filter(None, (_KEEPALIVE_QUERY, match['query'])))}"
     with connect(uri, autocommit=True) as connection, connection.cursor() as cursor:
-        for setting, value in _SETTINGS.items():
-            cursor.execute(f"SET {setting} = '{value}'")
+        _begin_transaction(cursor)
         table, is_lockable = _find_table(cursor, table_name)
-        _begin_transaction(cursor, table, is_lockable)
+        if not is_lockable:  # A query waits for the same lock as LOCK TABLE, but also takes the snapshot.
+            _fetch_rows(cursor, f"SELECT 1 FROM {table} LIMIT 0")
+        _execute_command(cursor, "ROLLBACK")
+        _begin_transaction(cursor)
+        if is_lockable:  # Before the snapshot is taken. After TRUNCATE, an earlier one would see no rows.
+            _execute_command(cursor, f"LOCK TABLE {table} IN ACCESS SHARE MODE")
         ((version,),) = _fetch_rows(cursor, "SELECT txid_current_snapshot()::text")
         table_columns = {row[0]: PostgresColumn(*row) for row in _fetch_rows(cursor, COLUMNS_QUERY, table)}
 
         def select_rows(columns: list[str], clauses: str) -> pa.RecordBatchReader:
             expressions = ", ".join(table_columns[name].build_expression() for name in columns)
-            cursor.execute(f"SELECT {expressions} FROM {table} {clauses}")
+            cursor.execute(f"SELECT * FROM (SELECT {expressions} FROM {table}) AS converted {clauses}")
             return cursor.fetch_record_batch()
 
         def convert_batch(batch: pa.RecordBatch) -> pa.RecordBatch:
@@ -101,10 +108,14 @@ def _find_table(cursor: Cursor, name: str) -> tuple[str, bool]:
     raise InputError(f"--table {name!r} is no table or view of the database; write SCHEMA.NAME or NAME")
 
 
-def _begin_transaction(cursor: Cursor, table: str, is_lockable: bool) -> None:
-    """Lock `table` before the snapshot is taken. After TRUNCATE, an earlier snapshot would see no rows."""
-    if not is_lockable:  # A query waits for the same lock, but would also take the snapshot.
-        _fetch_rows(cursor, f"SELECT 1 FROM {table} LIMIT 0")
-    cursor.execute("BEGIN ISOLATION LEVEL REPEATABLE READ, READ ONLY")
-    if is_lockable:
-        cursor.execute(f"LOCK TABLE {table} IN ACCESS SHARE MODE")
+def _execute_command(cursor: Cursor, command: str) -> None:
+    """Take one round trip. `Cursor.execute` takes several, which a pooler may send to different sessions."""
+    cursor.adbc_statement.set_sql_query(command)
+    cursor.adbc_statement.execute_update()
+
+
+def _begin_transaction(cursor: Cursor) -> None:
+    """Every query runs in one, because a pooler keeps a session, and its settings, only for that long."""
+    _execute_command(cursor, "BEGIN ISOLATION LEVEL REPEATABLE READ, READ ONLY")
+    for setting, value in _SETTINGS.items():
+        _execute_command(cursor, f"SET LOCAL {setting} = '{value}'")

@@ -9,18 +9,20 @@ import pyarrow as pa
 
 from egressgate.releaser.importing.source import quote_identifier
 
-# Resolves domains and arrays to the type of their elements.
+# Resolves domains and arrays to the type of their elements. An array of arrays is read like a record.
 COLUMNS_QUERY = """
-    WITH RECURSIVE columns(number, name, type_id, modifier, is_array) AS (
-        SELECT attnum, attname, atttypid, atttypmod, false FROM pg_attribute
+    WITH RECURSIVE columns(number, name, type_id, modifier, depth) AS (
+        SELECT attnum, attname, atttypid, atttypmod, 0 FROM pg_attribute
         WHERE attrelid = $1::regclass AND attnum > 0 AND NOT attisdropped
         UNION ALL
         SELECT number, name, CASE typtype WHEN 'd' THEN typbasetype ELSE typelem END,
-            CASE typtype WHEN 'd' THEN typtypmod ELSE modifier END, is_array OR typtype <> 'd'
+            CASE typtype WHEN 'd' THEN typtypmod ELSE modifier END, depth + (typtype <> 'd')::int
         FROM columns JOIN pg_type ON pg_type.oid = type_id WHERE typtype = 'd' OR typcategory = 'A'
     )
-    SELECT name::text, CASE typtype WHEN 'c' THEN 'record' WHEN 'b' THEN typname::text ELSE 'text' END,
-        modifier, is_array
+    SELECT name::text,
+        CASE WHEN typtype = 'c' OR depth > 1 THEN 'record'
+            WHEN typtype = 'b' THEN typname::text ELSE 'text' END,
+        modifier, depth > 0
     FROM columns JOIN pg_type ON pg_type.oid = type_id WHERE typtype <> 'd' AND typcategory <> 'A'
     ORDER BY number
 """

@@ -10,7 +10,10 @@ from egressgate.errors import EgressGateError, InputError, UnavailableError
 _INPUT_CAUSES = {
     "it has equality deletes, which pyiceberg cannot apply; compact it, as with Spark's rewrite_data_files "
     "and its option remove-dangling-deletes": "equality delete",
-    "authentication failed": "authentication failed|no password supplied|unauthorized|OAuthError",
+    # ADBC gives a missing privilege the status UNAUTHORIZED too.
+    "authentication failed": (
+        "authentication failed|no password supplied|unauthorized(?!.*permission denied)|OAuthError"
+    ),
     "the server's pg_hba.conf does not admit this client": r"pg_hba\.conf",
     "the role does not exist": 'role ".*" does not exist',
     "the database does not exist": 'database ".*" does not exist',
