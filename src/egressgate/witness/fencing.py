@@ -3,12 +3,14 @@
 Only a holder of the witness's key can compute a fencing token. The new copy gives its peers one that names a
 minimum serial, which covers copies that the administrator's directory never held. It adds one for each
 destroyed TLS key, which a copy of version 0.4.0 needs. A witness that a received token covers stops for good.
+A peer keeps the tokens of a listed witness by the key that signed them, so no other client can displace them.
 """
 
 import asyncio
 import contextlib
 import dataclasses
 import hashlib
+import itertools
 from http import HTTPStatus
 
 from msgspec.structs import replace
@@ -17,11 +19,12 @@ from egressgate.api.witness import EXCHANGE_FENCING_TOKENS, MAX_FENCING_TOKEN_CO
 from egressgate.errors import EgressGateError, InputError, UnavailableError
 from egressgate.node.environment import Environment
 from egressgate.storage.files import write_file
-from egressgate.tlog.keys import SigningKey
+from egressgate.tlog.keys import SigningKey, VerifierKey
 from egressgate.transport.certificates import read_identity
 from egressgate.transport.interfaces import Request, Response
 from egressgate.transport.retirement_code import compute_retirement_code, read_destroyed_codes
 from egressgate.transport.rpc import Call
+from egressgate.transport.signed import NONCE_SIZE_BYTES, SIGNER_HEADER, Credentials, verify_request
 from egressgate.transport.timing import CALL_TIMEOUT_SECONDS
 from egressgate.witness.config import WitnessConfig
 from egressgate.witness.service import WitnessService
@@ -31,6 +34,7 @@ MIN_DELAY_SECONDS = 1.0
 MAX_DELAY_SECONDS = 60.0
 MAX_SITE_DELAY_SECONDS = 3600.0  # For a site's own witness without tokens. Every site has the same peers.
 _SERIAL_BYTES = 8
+_AUDIENCE = "witness"  # The sender knows only the URL of a peer. The reply has no signature.
 
 
 class FencedWitnessService(WitnessService):
@@ -52,8 +56,10 @@ class FencedWitnessService(WitnessService):
         identity = read_identity(config.tls.certificate_file)
         self._own_serial = max(identity.serial if identity else 0, config.minimum_serial or 0)
         self._token_key = key
-        self._peer_tokens: list[bytes] = []  # Not durable, because the peers repeat them.
-        self._call = Call(EXCHANGE_FENCING_TOKENS, FencingTokens(tokens=self._destroyed_tokens), None)
+        # By a listed witness's key, or None for any other sender. Not durable, because the peers repeat them.
+        self._peer_tokens: dict[VerifierKey | None, list[bytes]] = {}
+        credentials = Credentials(key, _AUDIENCE, key.verifier, environment.random, bytes(NONCE_SIZE_BYTES))
+        self._call = Call(EXCHANGE_FENCING_TOKENS, FencingTokens(tokens=self._destroyed_tokens), credentials)
         self._unchecked_urls = set(config.peer_urls)  # They have answered no exchange since the start.
         self._fenced = asyncio.Event()
         self._check_marker()
@@ -72,16 +78,25 @@ class FencedWitnessService(WitnessService):
                 task.cancel()
             await asyncio.wait(tasks)
 
-    async def _handle_exchange(self, message: FencingTokens, _request: Request) -> FencingTokens:
-        tokens = dict.fromkeys([*message.tokens, *self._peer_tokens])
-        self._peer_tokens = list(tokens)[:MAX_FENCING_TOKEN_COUNT]
-        return FencingTokens(tokens=self._peer_tokens)
+    async def _handle_exchange(self, message: FencingTokens, request: Request) -> FencingTokens:
+        signer = (await verify_request(request, _AUDIENCE))[0] if SIGNER_HEADER in request.headers else None
+        if message.tokens:
+            sender = signer if signer and self._is_listed(signer) else None
+            self._peer_tokens[sender] = _merge_tokens(message.tokens, self._peer_tokens.get(sender, []))
+        # A copy of version 0.5.0 signs no request, so it gets the tokens of every key.
+        keys = [signer] if signer else filter(None, self._peer_tokens)
+        return FencingTokens(tokens=_merge_tokens(*(self._peer_tokens.get(key, []) for key in (*keys, None))))
+
+    def _is_listed(self, key: VerifierKey) -> bool:
+        rosters = (site.chain.roster for site in self._logs.sites.values())
+        return key in self._peer_tokens or any(key in roster.list_witness_keys() for roster in rosters)
 
     async def send_request(self, base_url: str, request: Request, timeout_seconds: float) -> Response:
         """Send a request of a catch-up, and exchange tokens before its response lets this copy sign."""
         response = await self._http.send_request(base_url, request, timeout_seconds)
         if base_url in self._unchecked_urls:
-            exchange = replace(request, path=self._call.request.path, body=self._call.request.body)
+            call = self._call.request
+            exchange = replace(request, path=call.path, body=call.body, headers=call.headers)
             with contextlib.suppress(UnavailableError):  # A proxy may block this path.
                 await self._exchange_tokens(base_url, exchange, timeout_seconds)
         return response
@@ -90,7 +105,7 @@ class FencedWitnessService(WitnessService):
         """Raise `InputError` if the peer has this copy's token. A proxy that blocks it answers 404."""
         response, tokens = await self._http.send_request(peer_url, request, timeout_seconds), []
         with contextlib.suppress(EgressGateError):
-            tokens = self._call.decode_reply(response).tokens
+            tokens = self._call.decode_verified_reply(response).tokens
         if any(map(self._is_fenced_by, tokens)):
             self._fenced.set()
             raise InputError("this copy is fenced")
@@ -124,6 +139,10 @@ class FencedWitnessService(WitnessService):
                 f"this copy of {self._config.name} was replaced by `node move --disk-destroyed`, and another "
                 "has run with its key; delete this copy, or move the witness back with `node move`"
             )
+
+
+def _merge_tokens(*token_lists: list[bytes]) -> list[bytes]:
+    return list(dict.fromkeys(itertools.chain(*token_lists)))[:MAX_FENCING_TOKEN_COUNT]
 
 
 def _compute_token(key: SigningKey, retirement_code: str) -> bytes:
