@@ -1,7 +1,7 @@
 """Bounds the bytes that one site, and all sites together, store on a shard.
 
-Leaves are judged by the site's leaves alone, so none waits for a payload file. A file is judged before its
-first chunk, with the site's leaves and earlier files, and must leave space for every site's leaves.
+Leaves are judged by what the site has stored, so none waits for a missing payload file. A file is judged
+before its first chunk, with the site's leaves and earlier files, and must leave space for all leaves.
 A replica that copies from a peer only protects its own disk, with half the margin.
 Rosters have their own request, to which no quota applies.
 """
@@ -21,6 +21,7 @@ DEFAULT_SITE_QUOTA_MIB = 32 * 1024  # Ten years of the largest plan.
 # One site therefore leaves a ninth of the space that it could use to the others, however small the disk is.
 MAX_STORED_TO_FREE_RATIO = 8
 MAX_COPIED_TO_FREE_RATIO = 2 * MAX_STORED_TO_FREE_RATIO
+_BEFORE_FIRST_POSITION: Position = (0, -1)
 
 logger = logging.getLogger(__name__)
 
@@ -174,7 +175,8 @@ class SiteQuota:
         )
 
     def _describe_excess(self, snapshot: Snapshot) -> str | None:
-        if snapshot.count_stored_bytes() < self._quota_mib * 2**20:
+        file_bytes = self._quorum.store.files.count_charged_bytes(snapshot.key, _BEFORE_FIRST_POSITION)
+        if snapshot.count_stored_bytes() + file_bytes < self._quota_mib * 2**20:
             return None
         return f"the site has used its {self._quota_mib:,} MiB; the vendor must raise site_quota_mib"
 

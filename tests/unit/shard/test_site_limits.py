@@ -1,0 +1,20 @@
+"""No key that a shard admits takes more than its share of the disk or of a counter."""
+
+import pytest
+
+from egressgate.errors import UnavailableError
+from egressgate.ledger.canonical import compute_digest
+from egressgate.ledger.commands import ApprovePlan
+from tests.unit.aggregator.vendor import SimulatedVendor, simulate_vendor
+from tests.unit.shard.test_payload_files import append_wide_night, deliver_wide_night, set_quota
+
+
+@simulate_vendor(site_count=1)
+async def test_quota_counts_the_stored_files_against_later_leaves(vendor: SimulatedVendor) -> None:
+    await set_quota(vendor, 6)
+    await deliver_wide_night(vendor)
+    append_wide_night(site := vendor.sites[0], 1, as_file=False)
+    await vendor.deliver_log(site)  # The last accepted delivery may cross the quota.
+    site.append_command(ApprovePlan(plan_sha256=compute_digest(site.ledger.plan)), site.ledger.plan)
+    with pytest.raises(UnavailableError, match="raise site_quota_mib"):
+        await vendor.deliver_log(site)
