@@ -4,7 +4,7 @@
 and a cancelled link blocked the site, all without a trace in the log. [An earlier design](roster-delivery.md) had accepted that, because a thief can name its own witnesses.
 
 **Rule.** Trust moves forward from link 0, one confirmed roster at a time, so only witnesses that a confirmed roster lists count. `api/link_confirmation.py` and `shard/link_rule.py` hold the rule,
-and [the protocol](../docs/protocol.md#confirmed-links) specifies it. A thief can still [give a link to the real witnesses](bugs/owner_key_posts_link_to_witnesses.md), which audits report.
+and [the protocol](../docs/protocol.md#confirmed-links) specifies it. A later change added [a second credential](second-credential.md), and removed the exceptions for silent witnesses.
 
 ## Messages
 
@@ -36,10 +36,8 @@ The shard's call to the witnesses also let the model log ask it too early, and r
 
 ## What remains
 
-- While a site's witnesses are silent to a shard, a recovery and a thief of the owner key send the same bytes. The three exceptions then serve both.
 - A site's audit cannot tell a link that only the model log's witnesses hold from one that this log has yet to witness, so it reports neither.
 - A stolen first owner key can claim a shard that has lost every disk, with another link 0, before the gate refills it.
 - A site's roster chooses the URLs to which a shard and the model log open a TLS connection. No request follows unless the certificate verifies, and no reply reaches the site.
-- A shard that has entries of a site, and lacks over 32 links whose witnesses are all silent, accepts no delivery until another shard of the chain answers or it is emptied.
 
 **Cost.** Shards need a route to the witnesses and to each other. A link that precedes its entry costs one round trip to the witnesses, or 2 s if they hang. A night without a roster change sends nothing more. Speed: not measured.

@@ -39,7 +39,7 @@ def recover_model_log(
 
     async def request_recovery(session: Session) -> vendor.RecoveryResult:
         if archive is not None:
-            await send_overrides(session.outbound_http or session.http, archive)
+            await send_overrides(session.outbound_http or session.http, archive, config_file.parent)
         group = GroupClient(session.http, session.model_log_urls)
         result = await refill_model_log(group, notes, timeout_seconds, entries)
         await restore_service_proposals(session)

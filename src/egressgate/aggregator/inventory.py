@@ -25,7 +25,7 @@ from egressgate.errors import AuthorizationError, EgressGateError, UnavailableEr
 from egressgate.ledger.chain import RosterChain, verify_chain
 from egressgate.ledger.commands import PlanProposal
 from egressgate.ledger.roster import Enrolment, Mirror
-from egressgate.ledger.statement import parse_statement, parse_statement_text
+from egressgate.ledger.statement import parse_statement, parse_statement_text, select_signature
 from egressgate.tlog.note import parse_note
 from egressgate.transport.call_history import CallHistory, Candidate
 from egressgate.transport.calls import Answers, Attempt, run_call
@@ -197,7 +197,8 @@ async def restore_targeted_proposals(
 ) -> None:
     """Like `_restore_proposal`. Every shard gets all of them, so a site that moves keeps its proposal."""
     with contextlib.suppress(EgressGateError, OSError):
-        proposals = find_targeted_proposals(inventories.values(), ProposalArchive(session.config)).proposals
+        targeted = find_targeted_proposals(inventories.values(), ProposalArchive(session.config))
+        proposals = tuple(each for each in targeted.proposals if has_newest_signer(session, each.proposal))
         names = {
             name
             for name, each in inventories.items()
@@ -225,3 +226,8 @@ async def publish_proposal(
     await asyncio.gather(
         *(group.call(vendor.PUBLISH_PROPOSAL, request, session.timeout_seconds) for group in groups)
     )
+
+
+def has_newest_signer(session: Session, note: str) -> bool:
+    """A shard refuses a proposal from before the last rotation of the vendor key, which may have leaked."""
+    return session.config is None or select_signature(note, session.config.vendor_key) is not None

@@ -9,6 +9,7 @@ from egressgate.aggregator.config import OperatorConfig
 from egressgate.aggregator.inventory import (
     fetch_inventory,
     find_newest_proposal,
+    has_newest_signer,
     merge_epochs,
     publish_proposal,
     restore_targeted_proposals,
@@ -86,7 +87,8 @@ async def rebuild_registry(
 
     pairs = list(zip(config.shards, inventories, strict=True))
     unreachable_shards = [shard.shard for shard, item in pairs if item is _NO_REPLY]
-    if (proposal := find_newest_proposal(inventories, ProposalArchive(config).read_plan())) is not None:
+    proposal = find_newest_proposal(inventories, ProposalArchive(config).read_plan())
+    if proposal is not None and has_newest_signer(session, proposal.proposal):
         shards = [shard for shard, item in pairs if item is not _NO_REPLY and item.proposal != proposal]
         await publish_proposal(session, shards, proposal)
     await restore_targeted_proposals(session, config.shards, {shard.shard: item for shard, item in pairs})

@@ -2,12 +2,13 @@
 
 An owner key alone can sign any link, so its signature proves nothing about the log. A link is **confirmed**
 once the witnesses of an earlier confirmed roster hold it, or a shard of the chain does, which applies the
-same rule. The gate and every audit then see it. The first link needs no confirmation.
+same rule. A witness stores only links that a gate's key has endorsed. The first link needs no confirmation.
 """
 
 import functools
 from typing import NamedTuple
 
+from egressgate.api.rosters import CONFIRMATION_ADVICE
 from egressgate.api.witness import READ_KNOWN_CHECKPOINTS, REPORT_LOG, LogQuery
 from egressgate.errors import AuthorizationError, UnavailableError
 from egressgate.ledger.abandoned_branches import count_shared_links, intersects_every_quorum
@@ -45,7 +46,7 @@ class Confirmation(NamedTuple):
             return AuthorizationError(detail)
         return UnavailableError(
             f"{subject} is not confirmed: no delivered entry has it, and too few witnesses of its "
-            "predecessor have answered this service"
+            f"predecessor have answered this service; {CONFIRMATION_ADVICE}"
         )
 
 
@@ -67,8 +68,8 @@ class LinkConfirmer:
     ) -> Confirmation:
         """Return how many links of `chain` are confirmed, given that its first `trusted_count` are.
 
-        `skips_silent_rosters` is for a shard that holds no entry of the log, and so has nothing to lose: the
-        witnesses of an early roster may have been retired years ago.
+        The witnesses of an early roster may have been retired years ago. With `skips_silent_rosters`, only a
+        denial refuses a link, so the result is no proof.
         `replica_key` is for that key's read. A source whose own last roster lists it then confirms every
         link, because a recovery can add the keys of one branch to another.
         """

@@ -18,6 +18,9 @@ from egressgate.ledger.chain import MAX_FORMAT_2_LINK_COUNT, RosterChain, Roster
 from egressgate.transport.rpc import Endpoint, Reply
 
 MAX_SUFFIX_LINK_COUNT = 32  # In one request. With four witnesses, they have about 80 kB.
+CONFIRMATION_ADVICE = (
+    "if that lasts, the vendor must pass the owner's rosters.json to `egressgate vendor confirm-rosters`"
+)
 _MAX_ATTEMPT_COUNT = 6  # Each replica of a group may lack other links.
 
 
@@ -53,13 +56,15 @@ class ChainRequest(Message, frozen=True, kw_only=True, omit_defaults=True):
 
 SiteRequest = TypeVar("SiteRequest", bound=ChainRequest)
 
-# On witnesses, shards and the model log. The last two store only confirmed links. Anyone may send it,
-# because the owner signed each link; a shard needs any key's signature, and signs its durable reply.
+# On witnesses, shards and the model log. A witness stores only endorsed links, and the others only confirmed
+# ones. A shard needs any key's signature, and signs its durable reply.
 ADD_ROSTER = Endpoint("/v1/add-roster", ChainRequest, Empty, MAX_ROSTER_CHAIN_BYTES)
 # On shards and the model log; role operator. The replica enforces these witnessed links of the model log.
 ADD_VENDOR_ROSTER = Endpoint("/v1/add-vendor-roster", ChainRequest, Empty, MAX_ROSTER_CHAIN_BYTES)
 # On a shard that the vendor is about to propose to a site; role operator. It stores that site's first link.
 ADD_FIRST_LINK = Endpoint("/v1/add-first-link", ChainRequest, Empty, MAX_ROSTER_CHAIN_BYTES)
+# On a shard; role operator. It stores a site's links that none of its keys and witnesses can confirm.
+CONFIRM_ROSTERS = Endpoint("/v1/confirm-rosters", ChainRequest, Empty, MAX_ROSTER_CHAIN_BYTES)
 
 
 def shorten_chain(request: SiteRequest, first_epoch: int) -> SiteRequest:

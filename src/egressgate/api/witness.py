@@ -7,6 +7,8 @@ newest roster lists it. The note may hold other witnesses' cosignatures, which i
 checkpoint reached its quorum.
 """
 
+import contextlib
+import random
 from collections.abc import Iterable
 from typing import Annotated, Self
 
@@ -14,11 +16,15 @@ import msgspec
 
 from egressgate.api import rosters
 from egressgate.api.log import Message
+from egressgate.errors import AuthorizationError
 from egressgate.ledger.canonical import Count
 from egressgate.ledger.chain import RosterNotes
-from egressgate.ledger.roster import TreeHead
+from egressgate.ledger.roster import TreeHead, Witness
 from egressgate.tlog.checkpoint import Checkpoint
-from egressgate.transport.rpc import Endpoint
+from egressgate.tlog.keys import SigningKey, parse_verifier_key
+from egressgate.transport.interfaces import HttpClient
+from egressgate.transport.rpc import Call, Endpoint
+from egressgate.transport.signed import Credentials
 
 ADD_CHECKPOINT_PATH = "/add-checkpoint"
 ROSTER_EPOCH_HEADER = "egressgate-roster-epoch"
@@ -125,7 +131,7 @@ class FencingTokens(Message, frozen=True, kw_only=True):
     ]
 
 
-# Needs no request signature, because the owner signed the chain. Idempotent, and durable before the reply.
+# See `witness/link_admission.py`. Idempotent, and durable before the reply if a key has signed the request.
 ADD_ROSTER = rosters.ADD_ROSTER
 # Signed by any key; the audience is the name of the witness's key, which signs the reply. It reports only
 # durable state, and a witness without its marker first catches up on the log.
@@ -139,5 +145,30 @@ READ_KNOWN_CHECKPOINTS_BATCH = Endpoint("/v1/known-checkpoints-batch", LogQueryB
 FIND_LONGER_LOGS = Endpoint("/v1/longer-logs", LogSizes, LongerLogs)
 # The same by digest. A witness of 0.5.0 lacks it.
 FIND_DIFFERING_LOGS = Endpoint("/v1/differing-logs", LogRoots, DifferingLogs)
-# Unsigned, between witnesses. The reply has every token that the server holds.
+# Between witnesses. The reply has the tokens of the key that signed the request, and then the unsigned ones.
 EXCHANGE_FENCING_TOKENS = Endpoint("/v1/fencing-tokens", FencingTokens, FencingTokens)
+
+
+async def send_endorsed_links(
+    http: HttpClient,
+    target: Witness,
+    page: AddRoster,
+    keys: Iterable[SigningKey],
+    random_source: random.Random,
+    timeout_seconds: float,
+) -> None:
+    """Send `page` under each of `keys` until `target` accepts one, and otherwise without a signature.
+
+    The sender does not know which roster the witness holds. The reply has no signature.
+    """
+
+    async def send_call(credentials: Credentials | None) -> None:
+        call = Call(ADD_ROSTER, page, credentials)
+        call.decode_verified_reply(await http.send_request(target.url, call.request, timeout_seconds))
+
+    witness_key = parse_verifier_key(target.key)
+    for key in keys:
+        with contextlib.suppress(AuthorizationError):
+            await send_call(Credentials(key, witness_key.name, witness_key, random_source))
+            return
+    await send_call(None)

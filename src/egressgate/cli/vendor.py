@@ -8,7 +8,7 @@ from typing import Annotated
 
 import typer
 
-from egressgate.admin import renewal, site_removal, vendor_proposals, vendor_witnesses
+from egressgate.admin import renewal, roster_confirmation, site_removal, vendor_proposals, vendor_witnesses
 from egressgate.admin.public_url import set_public_url
 from egressgate.admin.replacement import describe_needed_certificate, is_authority_external
 from egressgate.admin.vendor_authority import AuthorityEditor, OverlapChange
@@ -205,6 +205,23 @@ def _describe_removal(result: site_removal.RemovalResult) -> Iterator[str]:
         if is_legacy:
             yield f"Its log has format {result.log_format}, so its shard also stores new ones."
     yield "Copy each shard's tls/revocations.json to its machine, so that no restore undoes this."
+
+
+@app.command(
+    "confirm-rosters", epilog=format_example(f"egressgate vendor confirm-rosters rosters.json {_CONFIG}")
+)
+def confirm_rosters(
+    chain_file: Annotated[Path, typer.Argument(metavar="FILE", help="The owner's archive/rosters.json.")],
+    config: ConfigOption,
+    timeout_seconds: TimeoutOption = DEFAULT_TIMEOUT_SECONDS,
+    is_json: JsonOption = False,
+) -> None:
+    """Accept a site's rosters after it has lost every witness and gate key that its shard knows.
+
+    A thief of the owner's key can write such a file too, so first check that it is from the site.
+    """
+    result = roster_confirmation.confirm_rosters(config, chain_file, timeout_seconds)
+    print_result(result, f"{result.shard} has roster {result.epoch} of {result.site}.", is_json)
 
 
 @app.command("rebuild-registry", epilog=format_example(f"egressgate vendor rebuild-registry {_CONFIG}"))

@@ -69,6 +69,10 @@ class _ClosureMarker(msgspec.Struct, frozen=True, kw_only=True):
     format: Literal[1] = 1
 
 
+def read_chain_file(path: Path) -> RosterChain:
+    return verify_chain(read_json_file(path, _ChainCopy).roster_notes)
+
+
 @dataclass(frozen=True, slots=True)
 class Archive:
     directory: Path
@@ -76,8 +80,7 @@ class Archive:
 
     def read_chain(self) -> RosterChain:
         """Return the longest chain that is known to be in the log."""
-        copy = read_json_file(self.directory / "rosters.json", _ChainCopy)
-        return verify_chain(copy.roster_notes).verify_anchor(self.anchor)
+        return read_chain_file(self.directory / "rosters.json").verify_anchor(self.anchor)
 
     def find_chain(self) -> RosterChain | None:
         """Like `read_chain`, but return None if the archive has no chain."""

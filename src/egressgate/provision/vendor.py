@@ -5,7 +5,7 @@ import collections
 import contextlib
 import functools
 import secrets
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Collection, Sequence
 from pathlib import Path
 from typing import Literal
 
@@ -16,6 +16,7 @@ from egressgate.aggregator.credential_checks import require_newest_credentials
 from egressgate.aggregator.registry import get_enrolment_path, load_enrolments
 from egressgate.aggregator.registry_repair import RegistryRepair, rebuild_registry
 from egressgate.aggregator.session import Session, run_operation
+from egressgate.aggregator.vacated_shards import list_vacated_shards
 from egressgate.api.log import Bootstrap
 from egressgate.api.witness import FIND_LONGER_LOGS, LogSizes
 from egressgate.errors import ConflictError, EgressGateError, InputError, NotFoundError
@@ -214,7 +215,13 @@ def enrol_site(
         groups = run_operation(
             config_file, functools.partial(_select_reachable_groups, groups), timeout_seconds
         )
-    responses = enrol_sites(config_file, [request], shard, reserve_slot, repair.unreachable_shards, groups)
+    vacated_shards = set[str]()
+    if shard is None:
+        operation = functools.partial(list_vacated_shards, config, repair.unreachable_shards)
+        vacated_shards = run_operation(config_file, operation, timeout_seconds)
+    responses = enrol_sites(
+        config_file, [request], shard, reserve_slot, repair.unreachable_shards, groups, vacated_shards
+    )
     return responses[0], repair
 
 
@@ -236,8 +243,8 @@ def repair_registry(
     config_file: Path, timeout_seconds: float, *, requires_unused_shards: bool = True
 ) -> RegistryRepair:
     """Run `rebuild_registry` while no other command enrols a site."""
-    config = load_config(config_file, OperatorConfig)
     with hold_lock(config_file.parent / "lock"):
+        config = load_config(config_file, OperatorConfig)
         return run_operation(
             config_file,
             lambda session: rebuild_registry(session, config, requires_unused_shards=requires_unused_shards),
@@ -252,21 +259,22 @@ def enrol_sites(
     reserve_slot: ReserveSlot = lambda _, min_slot: min_slot,
     unreachable_shards: Sequence[str] = (),
     reachable_groups: WitnessGroups = (),
+    vacated_shards: Collection[str] = (),
 ) -> list[str]:
     """Add each site to the registry and return its signed response. A repeat gets the same enrolment.
 
     The default `reserve_slot` is only for a directory that the caller has just created, and that no
     backup can therefore hold without these sites.
     """
-    config = load_config(config_file, OperatorConfig)
-    record = load_vendor_record(config_file.parent)
-    key = load_vendor_key(config)
-    model_log_urls = list_model_log_urls(record.layout, config)
-    groups, responses = reachable_groups or record.witness_groups, []
-    with hold_lock(config_file.parent / "lock"):
+    with hold_lock(config_file.parent / "lock"):  # `vendor rotate-key` changes these files.
+        config = load_config(config_file, OperatorConfig)
+        record = load_vendor_record(config_file.parent)
+        key = load_vendor_key(config)
+        model_log_urls = list_model_log_urls(record.layout, config)
+        groups, responses = reachable_groups or record.witness_groups, []
         registry = _Registry(config, record.layout, shard)
         for request in requests:
-            enrolment = registry.assign_enrolment(request, reserve_slot, unreachable_shards)
+            enrolment = registry.assign_enrolment(request, reserve_slot, unreachable_shards, vacated_shards)
             is_earlier = enrolment.vendor_key != config.vendor_key
             note = enrolment.sign_note(load_vendor_key(config, enrolment.vendor_key) if is_earlier else key)
             write_file(get_enrolment_path(config.registry_directory, request.site), note.encode())
@@ -282,7 +290,7 @@ def enrol_sites(
 
 
 class _Registry:
-    """Assigns slots in order, and each new site to the reachable shard with the fewest sites."""
+    """Assigns slots in order, and each new site to the reachable, unvacated shard with the fewest sites."""
 
     def __init__(self, config: OperatorConfig, layout: VendorLayout, shard: str | None) -> None:
         enrolments = load_enrolments(config.registry_directory, *config.vendor_keys)
@@ -299,7 +307,11 @@ class _Registry:
             raise NotFoundError(f"the vendor has no shard named {shard}")
 
     def assign_enrolment(
-        self, request: EnrolmentRequest, reserve_slot: ReserveSlot, unreachable_shards: Sequence[str]
+        self,
+        request: EnrolmentRequest,
+        reserve_slot: ReserveSlot,
+        unreachable_shards: Sequence[str],
+        vacated_shards: Collection[str],
     ) -> Enrolment:
         if (enrolment := self._enrolments.get(request.site)) is not None:
             if enrolment.owner_key != request.owner_key:
@@ -311,7 +323,12 @@ class _Registry:
         if (slot := reserve_slot(origin, self._next_slot)) >= MAX_SLOT_COUNT:
             raise InputError(f"all {MAX_SLOT_COUNT} slots are assigned")
         mirror = min(
-            self._mirrors, key=lambda each: (each.shard in unreachable_shards, self._site_counts[each.shard])
+            self._mirrors,
+            key=lambda each: (
+                each.shard in vacated_shards,
+                each.shard in unreachable_shards,
+                self._site_counts[each.shard],
+            ),
         )
         self._enrolments[request.site] = enrolment = Enrolment(
             site=request.site,

@@ -4,9 +4,12 @@ from collections.abc import Iterator
 from typing import NamedTuple
 
 from egressgate.api.link_confirmation import Confirmation, LinkConfirmer
+from egressgate.api.rosters import CONFIRMATION_ADVICE
 from egressgate.api.shard import Delivery
+from egressgate.errors import AuthorizationError
 from egressgate.ledger.abandoned_branches import count_shared_links, find_fork_epoch
 from egressgate.ledger.chain import RosterChain, verify_chain
+from egressgate.ledger.endorsement import list_gate_signers
 from egressgate.ledger.log_state import HandoverEntry, LogState, RosterEntry
 from egressgate.ledger.roster import Roster
 from egressgate.ledger.statement import parse_statement
@@ -29,14 +32,28 @@ class LinkRule:
     def __init__(self, replica: ShardReplica) -> None:
         self._confirmer = LinkConfirmer(replica.environment, replica.settings.shard)
         self._witness_confirmer = LinkConfirmer(replica.environment)
+        self._unconfirmed_chains: dict[str, RosterChain] = {}  # By `Enrolment.origin`.
+
+    def keep_unconfirmed_chain(self, chain: RosterChain) -> None:
+        """Let later requests name these links, which are too many for one. That gives them no authority."""
+        self._unconfirmed_chains[chain.enrolment.origin] = chain
+
+    def find_named_chain(self, snapshot: Snapshot) -> RosterChain | None:
+        """Return the longest chain in which a request's `roster_base` can name a link."""
+        stored, kept = snapshot.chain, self._unconfirmed_chains.get(snapshot.key)
+        if kept is not None and (stored is None or stored.notes[-1] in kept.notes[:-1]):
+            return kept
+        self._unconfirmed_chains.pop(snapshot.key, None)
+        return stored
 
     async def confirm_links(
         self, chain: RosterChain, snapshot: Snapshot, proven_count: int = 0
     ) -> Confirmation:
         """It sends no request if `snapshot` has all of `chain`."""
         trusted_count = max(proven_count, _count_stored_links(chain, snapshot))
+        skips_silent_rosters = not snapshot.mirrors
         return await self._confirmer.confirm_links(
-            chain, trusted_count, skips_silent_rosters=not snapshot.mirrors
+            chain, trusted_count, skips_silent_rosters=skips_silent_rosters
         )
 
     async def confirm_signer(
@@ -44,7 +61,7 @@ class LinkRule:
     ) -> None:
         """Raise unless a confirmed roster lists `signer` too. The last link of `chain` does.
 
-        With `is_refill`, only a denial refuses a replica's key: a recovery may have lost the witnesses too.
+        With `is_refill`, silence refuses a replica's key as a denial does, so that the gate tries its others.
         """
         if snapshot.chain is not None and snapshot.chain.roster.lists_reader(signer):
             return
@@ -53,11 +70,16 @@ class LinkRule:
         confirmation = await self._confirmer.confirm_links(
             chain,
             stored_count,
-            skips_silent_rosters=not snapshot.mirrors or (is_replica and is_refill),
+            skips_silent_rosters=not snapshot.mirrors,  # Such a shard has nothing to read.
             replica_key=replica_key,
         )
         if not chain.rosters[confirmation.link_count - 1].lists_reader(signer):
-            raise confirmation.build_error(chain)
+            error = confirmation.build_error(chain)
+            if is_replica and is_refill:
+                raise AuthorizationError(
+                    f"{error}; {CONFIRMATION_ADVICE}" if confirmation.is_denied else str(error)
+                )
+            raise error
         # Another branch can begin at a roster whose witnesses the site has left, and no audit asks those.
         stored = snapshot.chain
         is_fork = stored is not None and find_fork_epoch(stored.notes, chain.notes) is not None
@@ -89,14 +111,15 @@ class LinkRule:
             if not _is_proven(chain, snapshot, proven_count, signed):
                 confirmation = await self.confirm_links(chain, snapshot, proven_count)
                 proven_count = confirmation.link_count
-                if not _is_proven(chain, snapshot, proven_count, signed):
-                    if await self._has_replaced_lost_witnesses(chain, proven_count):
-                        return
+                if not _is_proven(chain, snapshot, proven_count, signed) and not (
+                    _has_former_signer(chain, snapshot, proven_count, signed.note)
+                    and await self._has_replaced_lost_witnesses(chain, proven_count)
+                ):
                     raise confirmation.build_error(chain)
             proven_count = max(proven_count, signed.link_count)
 
     async def _has_replaced_lost_witnesses(self, chain: RosterChain, proven_count: int) -> bool:
-        """The last resort, for a log that has lost both the keys and the witnesses that this shard knows."""
+        """The last resort, for a log that has lost the witnesses and most keys that this shard knows."""
         confirmer = self._witness_confirmer
         confirmation = await confirmer.confirm_links(chain, proven_count, skips_silent_rosters=True)
         if confirmation.link_count < len(chain.notes):
@@ -129,12 +152,21 @@ def _is_proven(chain: RosterChain, snapshot: Snapshot, proven_count: int, signed
     # The model log's checkpoints precede their cosignatures, and have only its newest roster's signatures.
     if not any(chain.enrolment.is_model_log or each.last_witnessed for each in new_rosters):
         return True
+    return any(
+        each.has_replica_quorum(verify_signatures(signed.note, each.list_replica_keys()))
+        for each in _list_trusted_rosters(chain, snapshot, proven_count)
+    )
+
+
+def _has_former_signer(chain: RosterChain, snapshot: Snapshot, proven_count: int, note: Note) -> bool:
+    return bool(list_gate_signers(note, _list_trusted_rosters(chain, snapshot, proven_count)))
+
+
+def _list_trusted_rosters(chain: RosterChain, snapshot: Snapshot, proven_count: int) -> list[Roster]:
     rosters = [chain.rosters[proven_count - 1]]
     if snapshot.chain is not None and chain.supersedes_branch(snapshot.chain):
         rosters.append(snapshot.chain.roster)
-    return any(
-        each.has_replica_quorum(verify_signatures(signed.note, each.list_replica_keys())) for each in rosters
-    )
+    return rosters
 
 
 def _iterate_handovers(chain: RosterChain, delivery: Delivery) -> Iterator[_SignedChain]:

@@ -25,6 +25,7 @@ from egressgate.ledger.commands import PlanProposal
 from egressgate.ledger.log_state import Leaf
 from egressgate.ledger.statement import verify_any_signer
 from egressgate.privacy.plan import decode_plan
+from egressgate.shard.operator_links import OperatorLinks
 from egressgate.shard.peer_messages import TARGETED_FEATURE
 from egressgate.shard.quorum import DIVERGENCE_REASON, DivergedError
 from egressgate.shard.receipts import find_receipted_prefix
@@ -69,6 +70,7 @@ class OperatorEndpoints:
             PUBLISH_TARGETED_PROPOSALS, self._publish_targeted_proposals, vendor.OPERATOR_ROLES
         )
         router.add_endpoint(vendor.READ_INVENTORY, self._read_inventory, vendor.OPERATOR_ROLES)
+        OperatorLinks(self._replica).add_routes(router)
         router.add_endpoint(READ_REMOVAL_STATUS, self._read_removal_status, vendor.OPERATOR_ROLES)
 
     async def _read_removal_status(self, request: RemovalStatusRequest, _: Request) -> RemovalStatus:
@@ -257,7 +259,7 @@ class OperatorEndpoints:
 
     def _verify_proposal(self, note: str, plan: bytes) -> PlanProposal:
         keys = self._replica.environment.get_revocations().list_vendor_keys(self._replica.settings.vendor_key)
-        proposal = verify_any_signer(note, PlanProposal, keys)
+        proposal = verify_any_signer(note, PlanProposal, keys[-1:])  # A former key may have leaked.
         if proposal.plan_sha256 != compute_digest(plan):
             raise VerificationError("plan", "the plan is not the one that the proposal names")
         decode_plan(plan)

@@ -16,7 +16,7 @@ from typing import Any, Protocol, TypeVar
 from egressgate.api import shard, witness
 from egressgate.api.erasure import ADD_ERASURE_PROOF, ErasureProof
 from egressgate.api.gate import SendRecord
-from egressgate.api.roster_proof import SignedReport
+from egressgate.api.roster_proof import SignedReport, build_shard_query
 from egressgate.api.rosters import ADD_ROSTER, ChainRequest, add_rosters, call_with_chain, select_first_epoch
 from egressgate.api.usage_evidence import CONFIRM_MODEL_USAGE, ModelClaimsRequest
 from egressgate.errors import (
@@ -265,16 +265,30 @@ class Outbound:
             attempt.target, request, attempt.timeout_seconds
         )
 
-    async def send_roster(self, attempt: WitnessAttempt, next_chain: RosterChain | None = None) -> None:
+    async def send_roster(
+        self, attempt: WitnessAttempt, target: Witness, next_chain: RosterChain | None = None
+    ) -> None:
         """Send the log's own chain. `next_chain` only approves a witness that is not in it."""
-        chain = self._get_chain()
+        chain, held_keys = (
+            self._get_chain(),
+            {key.verifier.encode(): key for key in self._keyring.list_cosignature_keys()},
+        )
+        # The witness usually holds the last roster but one.
+        rosters = (*reversed(chain.rosters[:-1]), chain.roster)
+        vkeys = dict.fromkeys(roster.replicas[self._member_id].key for roster in rosters)
+        keys = [held_keys[vkey] for vkey in vkeys if vkey in held_keys]
 
         async def send_page(page: ChainRequest) -> None:
             client = self._create_client(
                 attempt.via, next_chain or chain, generation=chain.roster.generation, epoch=page.epoch
             )
-            await call_endpoint(
-                attempt.bind_client(client), attempt.target, ADD_ROSTER, page, attempt.timeout_seconds
+            await witness.send_endorsed_links(
+                attempt.bind_client(client),
+                target,
+                page,
+                keys,
+                self._environment.random,
+                attempt.timeout_seconds,
             )
 
         # A third party's witness may be of version 0.4.0, which accepts only a whole chain.
@@ -326,6 +340,38 @@ class Outbound:
         )
         signed = SignedReport(signer=call.request.headers[SIGNER_HEADER], response=response)
         return call.decode_reply(response), signed
+
+    async def fetch_signed_head(self, chain: RosterChain, nonce: bytes) -> SignedReport:
+        """Like `fetch_signed_report`, from the shard. Raise `UnavailableError` unless it accepts the key."""
+        mirror, roster = get_mirror(chain), chain.roster
+        credentials = dataclasses.replace(
+            self._create_credentials(chain, mirror.shard, mirror.key), nonce=nonce
+        )
+        call = Call(shard.READ_MIRROR_HEAD, build_shard_query(chain), credentials)
+
+        async def send_query(attempt: Attempt[str]) -> SignedReport:
+            client = self._create_client(attempt.via, chain, generation=roster.generation, epoch=roster.epoch)
+            response = await attempt.bind_client(client).send_request(
+                attempt.target, call.request, attempt.timeout_seconds
+            )
+            call.decode_reply(response)
+            return SignedReport(signer=call.request.headers[SIGNER_HEADER], response=response)
+
+        answers = await run_call(
+            self._history,
+            [Candidate(url, via) for via in (None, *self._list_relay_ids()) for url in mirror.urls],
+            send_query,
+            self._compute_timeout_seconds(),
+            operation=shard.READ_MIRROR_HEAD.path,
+            fails_fast=True,
+            max_timeout_seconds=MAX_CALL_SECONDS,
+        )
+        if not answers.replies:
+            raise UnavailableError(
+                f"standard witnesses cannot confirm the roster, and {mirror.shard} has not: "
+                f"{answers.describe_errors()}"
+            )
+        return next(iter(answers.replies.values()))
 
     async def fetch_mirror_head(self, generation: int, chain: RosterChain) -> shard.MirrorHead:
         message = shard.MirrorRequest(
@@ -565,18 +611,37 @@ class Outbound:
         message: ChainRequest,
     ) -> Reply:
         description = description | {"epoch": message.epoch}
-        group = ShardClient(
-            self._create_client(None, chain, **description),
-            mirror.urls,
-            self._create_credentials(chain, mirror.shard, mirror.key),
-            self._history,
-            relays={via: self._create_client(via, chain, **description) for via in self._list_relay_ids()},
-            fails_fast=True,
-            negotiator=self._negotiator,
-        )
-        return await group.call(
-            endpoint, message, self._compute_timeout_seconds(), is_probe=endpoint is shard.READ_MIRROR_HEAD
-        )
+
+        async def call_shard(credentials: Credentials) -> Reply:
+            group = ShardClient(
+                self._create_client(None, chain, **description),
+                mirror.urls,
+                credentials,
+                self._history,
+                relays={
+                    via: self._create_client(via, chain, **description) for via in self._list_relay_ids()
+                },
+                fails_fast=True,
+                negotiator=self._negotiator,
+            )
+            return await group.call(
+                endpoint,
+                message,
+                self._compute_timeout_seconds(),
+                is_probe=endpoint is shard.READ_MIRROR_HEAD,
+            )
+
+        credentials = self._create_credentials(chain, mirror.shard, mirror.key)
+        try:
+            return await call_shard(credentials)
+        except AuthorizationError:
+            own_key = self._keyring.find_key(chain.roster.replicas[self._member_id].key)
+            if own_key is None or own_key.verifier == credentials.signing_key.verifier:
+                raise
+        # The shard refused the roster's key earlier, and may have confirmed that roster since.
+        reply = await call_shard(dataclasses.replace(credentials, signing_key=own_key))
+        self._keyring.refused_keys[chain.head_sha256, mirror.shard].discard(own_key.verifier)
+        return reply
 
     def _compute_timeout_seconds(self) -> float:
         """Each attempt starts with a sync, so a shorter timeout would end every retry too."""

@@ -14,11 +14,12 @@ from egressgate.api.roster_proof import (
     confirms_roster,
     derive_nonce,
     has_confirming_quorum,
+    needs_shard_report,
 )
 from egressgate.api.witness import LogReport
 from egressgate.errors import UnavailableError, VerificationError
 from egressgate.ledger.roster import CLOCK_TOLERANCE_SECONDS, Witness
-from egressgate.signedlog.outbound import WitnessAttempt
+from egressgate.signedlog.outbound import WitnessAttempt, get_mirror
 from egressgate.signedlog.publisher import Publisher
 from egressgate.signedlog.replica import LogReplica
 from egressgate.tlog.keys import VerifierKey, parse_verifier_key
@@ -58,7 +59,11 @@ async def prove_roster(
         return has_confirming_quorum(chain.roster, reports)
 
     answers = await replica.outbound.call_witnesses(
-        [chain.roster], request_report, has_quorum, _finish_requests, operation="report"
+        [chain.roster],
+        request_report,
+        has_quorum,
+        _finish_requests,
+        operation="report",
     )
     if not has_quorum():
         # A failed round sets `is_delayed`. Waiting for it limits the rate of the releaser's retries.
@@ -66,6 +71,12 @@ async def prove_roster(
             async with asyncio.timeout(MAX_BACKOFF_SECONDS):
                 await publisher.request_round()
         raise UnavailableError(f"no witness quorum confirmed the roster: {answers.describe_errors()}")
+    if needs_shard_report(chain.roster, reports):
+        try:
+            reports[get_mirror(chain).key] = await replica.outbound.fetch_signed_head(chain, nonce)
+        except UnavailableError:
+            if needs_shard_report(chain.roster, reports):  # The slower witnesses have not replied meanwhile.
+                raise
     if not chain.roster.has_witness_quorum(confirming_keys):
         publisher.clock.discard_time()  # The totals are then admitted only after a round of cosignatures.
     return RosterProof(roster_notes=chain.notes, salt=salt, reports=reports)

@@ -50,7 +50,7 @@ async def require_cosignature(
             old_size = size
         elif response.status in (403, 404) and not witness.is_standard:
             try:
-                await outbound.send_roster(attempt, next_chain)
+                await outbound.send_roster(attempt, witness, next_chain)
             except AuthorizationError as error:
                 raise WitnessRefusedError(f"it does not admit the log: {error}") from error
         else:

@@ -5,7 +5,7 @@ import collections
 import contextlib
 from typing import Any, NamedTuple
 
-from egressgate.errors import UnavailableError, UnreachableError, VerificationError
+from egressgate.errors import AuthorizationError, UnavailableError, UnreachableError, VerificationError
 from egressgate.ledger.log_state import LogState
 from egressgate.ledger.period import SECONDS_PER_DAY
 from egressgate.ledger.roster import Witness
@@ -49,6 +49,7 @@ class WitnessClient:
         self._claimed_sizes: dict[int, dict[str, int]] = collections.defaultdict(dict)
         self._locks: dict[tuple[str, int | None], asyncio.Lock] = collections.defaultdict(asyncio.Lock)
         self._attempted_sizes: dict[str, int] = {}  # By witness key.
+        self._sent_links: set[tuple[str, str]] = set()  # A witness's key, and the digest of a link.
         self._newest_request: _WitnessSubmission | None = None
 
     def get_claimed_sizes(self) -> dict[str, int]:
@@ -128,14 +129,29 @@ class WitnessClient:
         stored_note = parse_note(stored.note)
         return stored_note if state.outgoing_epoch is None else stored_note.add_signatures(note.signatures)
 
-    async def _send_witnessed_branch(self, attempt: WitnessAttempt, witness_size: int) -> None:
+    async def _send_unwitnessed_links(
+        self, witness: Witness, attempt: WitnessAttempt, state: LogState
+    ) -> None:
+        """Precede their first checkpoint. A witness that has refused that one accepts unsigned links too."""
+        sent_link = (witness.key, state.chain.head_sha256)
+        is_witnessed = state.roster_notes == self._store.get_witnessed_chain().notes
+        if not (is_witnessed or witness.is_standard or sent_link in self._sent_links):
+            with contextlib.suppress(
+                AuthorizationError, VerificationError
+            ):  # The checkpoint shows the cause.
+                await self._outbound.send_roster(attempt, witness)
+            self._sent_links.add(sent_link)
+
+    async def _send_witnessed_branch(
+        self, witness: Witness, attempt: WitnessAttempt, witness_size: int
+    ) -> None:
         """Show a quorum's cosignatures to a witness whose own tree may be on an abandoned branch."""
         if (stored := self._store.head.checkpoint) is not None:
             read_subtree = self._store.get_subtree_reader(stored.generation)
             proof = build_consistency_proof(witness_size, stored.size, read_subtree)
             with contextlib.suppress(VerificationError):  # Its keys are being rotated, or the chains diverge.
                 await self._outbound.send_checkpoint(attempt, parse_note(stored.note), witness_size, proof)
-                await self._outbound.send_roster(attempt)
+                await self._outbound.send_roster(attempt, witness)
 
     async def _add_checkpoint(
         self, witness: Witness, attempt: WitnessAttempt, request: _WitnessSubmission
@@ -143,6 +159,7 @@ class WitnessClient:
         state, note, size = request
         generation = state.chain.roster.generation
         size_key, may_follow_quorum = (witness.key, generation), not witness.is_standard
+        await self._send_unwitnessed_links(witness, attempt, state)
         for _ in range(_MAX_ATTEMPT_COUNT):
             old_size = min(self._sizes.get(size_key, self._store.head.witnessed_size), size)
             proof = build_consistency_proof(old_size, size, self._store.get_subtree_reader(generation))
@@ -154,14 +171,14 @@ class WitnessClient:
             witness_size = read_conflict_size(response)
             if response.status in (403, 404) and not witness.is_standard:
                 self.has_conflict |= response.status == 403
-                await self._outbound.send_roster(attempt)
+                await self._outbound.send_roster(attempt, witness)
             elif witness_size is not None and witness_size <= state.size:
                 self._sizes[size_key] = witness_size
                 if witness_size > size:
                     break
             elif response.status == 422 and may_follow_quorum and old_size <= self._store.head.witnessed_size:
                 self.has_conflict, may_follow_quorum = True, False
-                await self._send_witnessed_branch(attempt, old_size)
+                await self._send_witnessed_branch(witness, attempt, old_size)
                 self._sizes.pop(size_key, None)
             else:
                 self.has_conflict |= response.status in (409, 422)

@@ -63,7 +63,7 @@ async def verify_request(
     """Return the key that signed `request` for `audience`, and its digest. The caller authorises the key."""
     try:
         signature = _decode_signature(request.headers)
-        signer = _decode_signer(request.headers[SIGNER_HEADER])
+        signer = decode_signer(request.headers[SIGNER_HEADER])
         hash_request = functools.partial(_hash_request, audience, request.path, request.headers, request.body)
         if run_in_worker is not None and len(request.body) > LARGE_BODY_BYTES:
             digest = await run_in_worker(hash_request)
@@ -90,10 +90,10 @@ def verify_reply(response: Response, request_digest: bytes, credentials: Credent
     _verify_reply_signature(response, request_digest, credentials.reply_key, credentials.audience)
 
 
-def verify_relayed_reply(request: Request, response: Response, reply_key: VerifierKey) -> None:
-    """Like `verify_reply`, for another party's `request` to the audience that `reply_key` names."""
-    digest = _hash_request(reply_key.name, request.path, request.headers, request.body)
-    _verify_reply_signature(response, digest, reply_key, reply_key.name)
+def verify_relayed_reply(request: Request, response: Response, reply_key: VerifierKey, audience: str) -> None:
+    """Like `verify_reply`, for another party's `request`."""
+    digest = _hash_request(audience, request.path, request.headers, request.body)
+    _verify_reply_signature(response, digest, reply_key, audience)
 
 
 def _verify_reply_signature(
@@ -129,7 +129,7 @@ def _encode_signature(key: SigningKey, message: bytes) -> str:
     return f"{SIGNATURE_VERSION} {base64.b64encode(key.sign_message(message)).decode()}"
 
 
-def _decode_signer(header: str) -> VerifierKey:
+def decode_signer(header: str) -> VerifierKey:
     return parse_verifier_key(binascii.a2b_base64(header, strict_mode=True).decode())
 
 

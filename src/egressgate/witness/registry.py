@@ -121,6 +121,17 @@ class LogRegistry:
         self._index_site(site)
         return chain
 
+    async def fetch_other_copies(
+        self, origin: str, chain: RosterChain, *, asks_peers: bool = True
+    ) -> dict[str, KnownCheckpoints]:
+        """Return by URL what the peers, the stored chain's shard and that of `chain` know of `origin`."""
+        mirror = chain.enrolment.mirror
+        shard_urls = (*self._get_shard_urls(chain.enrolment.origin), *(mirror.urls if mirror else ()))
+        peer_urls = self._config.peer_urls if asks_peers else ()
+        return await self._peers.fetch_known_checkpoints(
+            origin, peer_urls, tuple(dict.fromkeys(shard_urls)), includes_silent=True
+        )
+
     async def wait_until_caught_up(self, origin: str) -> None:
         """Catch up on `origin` once per marker. Afterwards it is in `sites`, unless no peer knows it."""
         if self.is_caught_up(origin):

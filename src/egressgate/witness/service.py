@@ -32,9 +32,11 @@ from egressgate.transport.error_body import JSON_CONTENT_TYPE, encode_error
 from egressgate.transport.fair_share import FairShare
 from egressgate.transport.interfaces import Request, Response
 from egressgate.transport.router import Router
+from egressgate.transport.signed import SIGNER_HEADER, verify_request
 from egressgate.transport.timing import MIN_OVERDUE_SECONDS
 from egressgate.witness import rules
 from egressgate.witness.config import WitnessConfig
+from egressgate.witness.link_admission import LinkAdmission
 from egressgate.witness.registry import LogRegistry
 from egressgate.witness.stop_check import WitnessStopCheck
 from egressgate.witness.store import LogRecord
@@ -50,6 +52,8 @@ class WitnessService:
         if key.verifier.key_type is not KeyType.COSIGNATURE:
             raise InputError(f"key_file holds {key.verifier.name}, which is not a cosignature key")
         self._logs = LogRegistry(config, key, environment)
+        self._links = LinkAdmission(self._logs)
+        self._key_name = key.verifier.name
         self._share = FairShare(environment.get_cpu_seconds)
         self._loaded = asyncio.Event()
         self._cosignature_count = 0
@@ -110,18 +114,23 @@ class WitnessService:
         checkpoint = parse_checkpoint(note.text)
         origin = checkpoint.origin
 
-        # 1. The log is known (404), and the witness has not forgotten anything about it (503).
-        if origin not in self._logs.sites:
-            raise NotFoundError("the witness has no roster for this origin")
-        await self._logs.wait_until_caught_up(origin)
+        await self._links.answer_challenge(note, checkpoint, epoch := _parse_epoch(request.headers))
+        try:
+            # 1. The log is known (404), and the witness has not forgotten anything about it (503).
+            if origin not in self._logs.sites:
+                raise NotFoundError("the witness has no roster for this origin")
+            await self._logs.wait_until_caught_up(origin)
 
-        # 2. The log key and a replica majority of the newest roster signed the checkpoint (403).
-        chain = self._logs.sites[origin].chain
-        _authorize_checkpoint(note, chain, request.headers)
+            # 2. The log key and a replica majority of the newest roster signed the checkpoint (403).
+            chain = self._logs.sites[origin].chain
+            _authorize_checkpoint(note, chain, epoch)
+        except (NotFoundError, AuthorizationError):
+            self._links.open_challenge(note, checkpoint)
+            raise
 
         async def cosign_checkpoint() -> Response:
             if (newest_chain := self._logs.sites[origin].chain) is not chain:
-                _authorize_checkpoint(note, newest_chain, request.headers)
+                _authorize_checkpoint(note, newest_chain, epoch)
 
             # 3. It extends the cosigned tree (400, 409, 422). No await separates that check from the write.
             previous = self._logs.get_record(origin)
@@ -212,9 +221,10 @@ class WitnessService:
         notes = message.expand_notes(lambda origin: sites[origin].chain if origin in sites else None)
 
         async def store_chain() -> None:
-            abandoned_chain = await self._logs.find_abandoned_chain(notes)
-            chain = self._logs.add_chain(notes, abandoned_chain)
-            await self._logs.wait_until_durable(chain.roster.origin)
+            is_signed = SIGNER_HEADER in request.headers
+            signer = (await verify_request(request, self._key_name))[0] if is_signed else None
+            await self._links.add_chain(self._logs.verify_admitted_chain(notes), signer)
+            await self._logs.wait_until_durable(origin)
 
         origin = self._logs.verify_admitted_chain(notes[:1]).enrolment.origin
         await self._share.run_in_turn((origin, "roster"), len(request.body), store_chain)
@@ -308,9 +318,13 @@ class WitnessService:
         )
 
 
-def _authorize_checkpoint(note: Note, chain: RosterChain, headers: Mapping[str, str]) -> None:
+def _parse_epoch(headers: Mapping[str, str]) -> int:
     epoch_header = headers.get(messages.ROSTER_EPOCH_HEADER, "0").encode(errors="replace")
-    if parse_decimal(epoch_header, messages.ROSTER_EPOCH_HEADER) > chain.roster.epoch:
+    return parse_decimal(epoch_header, messages.ROSTER_EPOCH_HEADER)
+
+
+def _authorize_checkpoint(note: Note, chain: RosterChain, epoch: int) -> None:
+    if epoch > chain.roster.epoch:
         raise AuthorizationError(f"the witness's roster chain ends at epoch {chain.roster.epoch}")
     try:
         chain.roster.verify_replica_signatures(note)

@@ -37,7 +37,7 @@ def heal_and_check(simulation: Simulation) -> None:
         _override_lost_witnesses(simulation)
     has_model_log = _recover_model_log(simulation)
     _recover_owner_access(simulation)
-    _repeat_command("recover", lambda: _recover_gate(simulation))
+    _repeat_command("recover", lambda: _run_with_confirmation(simulation, lambda: _recover_gate(simulation)))
     actions.restart_hosts(simulation, "gate")  # A new leader asks the witnesses and the mirror again.
     _finish_roster_changes(simulation, has_model_log)
 
@@ -77,6 +77,21 @@ def _repeat_command(
         if (result := run_command()).exit_code != 75:
             break
     require(result.exit_code in (0, *other_exit_codes), f"healed-{name}-fails", str(result))
+    return result
+
+
+def _run_with_confirmation(simulation: Simulation, run_command: Callable[[], CommandResult]) -> CommandResult:
+    """The operator may help only if the shard has lost a rotation whose former keys are deleted."""
+    result, counts = run_command(), simulation.counts
+    has_lost_keys = "delete-retired-keys" in simulation.options and counts["restores of gate"]
+    is_shard_restored = counts["restores of shard-0"] or counts["restores of shard-1"]
+    if has_lost_keys and is_shard_restored and "vendor confirm-rosters" in str(result):
+        chain_file = simulation.cluster.site_directory / "owner/archive/rosters.json"
+        simulation.run_as("operator", "vendor", "confirm-rosters", chain_file)
+        counts["confirmations by the operator"] += 1
+        if not simulation.cluster.groups["witnesses-0"]:
+            _override_lost_witnesses(simulation)
+        return run_command()
     return result
 
 
@@ -190,7 +205,9 @@ def _finish_roster_changes(simulation: Simulation, has_model_log: bool) -> None:
             actions.cancel_roster_change(simulation)
             return simulation.run_as("owner", "roster", "rotate-key", "auditor")
 
-        _repeat_command("rotation", rotate_auditor_key, *exit_codes)
+        _repeat_command(
+            "rotation", lambda: _run_with_confirmation(simulation, rotate_auditor_key), *exit_codes
+        )
 
 
 def _resume_or_close(simulation: Simulation) -> bool:

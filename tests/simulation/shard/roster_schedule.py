@@ -4,17 +4,16 @@ import contextlib
 import functools
 
 from egressgate.api import shard
-from egressgate.api.rosters import ADD_ROSTER, ChainRequest, add_rosters
+from egressgate.api.rosters import ADD_ROSTER, add_rosters
 from egressgate.errors import AuthorizationError
-from egressgate.transport.rpc import call_endpoint
 from tests.simulation.outcome import RunSummary
 from tests.simulation.runtime.host import Host
 from tests.simulation.runtime.loop import run_simulation
-from tests.simulation.shard.fleet import REQUEST_TIMEOUT_SECONDS
 from tests.simulation.shard.schedule import ShardSchedule, SiteHistory
 from tests.simulation.system.checks import require
 from tests.simulation.system.schedule import forbid_error_logs
 from tests.support.site_log import WITNESS_KEYS
+from tests.support.witness_links import send_endorsed_chain
 from tests.unit.aggregator.vendor import create_witness
 
 
@@ -33,8 +32,7 @@ class RosterSchedule(ShardSchedule):
         for host in self._witnesses:
             host.start_process()
             for branch in (site.sent_branches[0] for site in self._sites):
-                message = ChainRequest(roster_notes=branch.checkpoints[branch.sizes[-1]][1])
-                await call_endpoint(http, host.url, ADD_ROSTER, message, REQUEST_TIMEOUT_SECONDS)
+                await send_endorsed_chain(http, host.url, branch.checkpoints[branch.sizes[-1]][1])
         return await super().run_schedule()
 
     async def _read_head(self, member_id: int, site: SiteHistory) -> None:

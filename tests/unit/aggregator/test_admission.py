@@ -181,7 +181,7 @@ async def test_shard_limits_a_site_and_an_unauthorised_key(vendor: SimulatedVend
 async def test_witness_limits_other_readers_but_not_the_sites_replicas(vendor: SimulatedVendor) -> None:
     site, host = vendor.sites[0], vendor.witnesses[0]
     add_roster = msgspec.msgpack.encode(witness.AddRoster(roster_notes=site.ledger.roster_notes))
-    await prepare_request(vendor, host, "", witness.ADD_ROSTER, add_roster, UNKNOWN_KEY)()
+    await prepare_request(vendor, host, "witness-0", witness.ADD_ROSTER, add_roster, UNKNOWN_KEY)()
     query = msgspec.msgpack.encode(witness.LogQuery(origin=site.ledger.chain.roster.origin))
     send_flood_request, send_replica_request = (
         prepare_request(vendor, host, WITNESS_KEYS[0].verifier.name, witness.REPORT_LOG, query, key)

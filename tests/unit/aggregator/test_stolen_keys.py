@@ -6,18 +6,18 @@ Each forgery is tried at each endpoint that acts on a roster chain. The thief ha
 import asyncio
 import copy
 import functools
-import re
 from collections.abc import Awaitable, Callable
 
 import pytest
 from msgspec.structs import replace
 
 from egressgate.admin.revocation import send_to_vendor
+from egressgate.admin.roster_confirmation import store_chain
 from egressgate.aggregator.versions import merge_releases
 from egressgate.api import shard
-from egressgate.api.erasure import ADD_ERASURE, ADD_ERASURE_PROOF, READ_ERASURE, ErasureNotice
+from egressgate.api.erasure import ADD_ERASURE, READ_ERASURE, ErasureNotice
 from egressgate.api.rosters import ADD_ROSTER, ChainRequest, call_with_chain
-from egressgate.errors import AuthorizationError, EgressGateError, VerificationError
+from egressgate.errors import AuthorizationError, EgressGateError, UnavailableError, VerificationError
 from egressgate.ledger.commands import Erase
 from egressgate.ledger.roster import Replica, Supersession, TreeHead, Witness
 from egressgate.owner.recovery import build_next_roster
@@ -39,9 +39,6 @@ from tests.unit.aggregator.vendor import (
 )
 
 REFUSAL_PATTERN = "is not (logged|confirmed)|upgrade needed"
-REFILL_PATTERN = (
-    "/v1/mirror(-chunks)? as other/replica"  # A recovery that has lost its witnesses sends these.
-)
 
 
 def copy_log(site: SiteLogBuilder) -> SiteLogBuilder:
@@ -65,12 +62,18 @@ def replace_witnesses(log: SiteLogBuilder, name: str) -> dict[str, object]:
     return {"witnesses": tuple(witnesses)}
 
 
-def replace_keys(log: SiteLogBuilder) -> dict[str, object]:
-    """Like `replace_witnesses`, for the replicas' and the auditor's keys."""
+def replace_keys(log: SiteLogBuilder, *, keeps_log_key: bool = False) -> dict[str, object]:
+    """Like `replace_witnesses`, for the replicas' keys, the auditor's key and the log key."""
+    if not keeps_log_key:
+        log.log_key = derive_key("other/log").rename_key(log.log_key.verifier.name)
     log.replica_keys = [derive_key(f"other/replica-{index}", KeyType.COSIGNATURE) for index in range(3)]
     log.auditor_key = derive_key("other/auditor")
     replicas = tuple(Replica(key.verifier.encode()) for key in log.replica_keys)
-    return {"replicas": replicas, "auditor_keys": (log.auditor_key.verifier.encode(),)}
+    return {
+        "replicas": replicas,
+        "auditor_keys": (log.auditor_key.verifier.encode(),),
+        "log_key": log.log_key.verifier.encode(),
+    }
 
 
 def append_override(log: SiteLogBuilder, **changes: object) -> None:
@@ -91,13 +94,12 @@ def forge_override_after_link(log: SiteLogBuilder) -> None:
     append_override(log, **replace_witnesses(log, "thief"))
 
 
-def forge_successor(log: SiteLogBuilder) -> None:
+def forge_successor(log: SiteLogBuilder, *, keeps_log_key: bool = False) -> None:
+    changes = replace_witnesses(log, "thief") | replace_keys(log, keeps_log_key=keeps_log_key)
     log.log_key = log.log_key.rename_key(log.ledger.chain.enrolment.format_origin(1))
-    changes = replace_witnesses(log, "thief") | replace_keys(log)
     head = TreeHead(log.tree.size, log.tree.compute_root().hex())
-    note = log.sign_roster(
-        generation=1, log_key=log.log_key.verifier.encode(), last_witnessed=head, **changes
-    )
+    changes["log_key"] = log.log_key.verifier.encode()
+    note = log.sign_roster(generation=1, last_witnessed=head, **changes)
     log.start_log((*log.ledger.roster_notes, note))
     log.activate_format()
 
@@ -108,9 +110,8 @@ async def start_own_witnesses(vendor: SimulatedVendor, log: SiteLogBuilder) -> N
         for key in log.witness_keys
     ]
     await vendor.start_hosts(hosts)
-    http, message = vendor.world.create_client("site"), ChainRequest(roster_notes=log.ledger.roster_notes)
-    for host in hosts:
-        await call_endpoint(http, host.url, ADD_ROSTER, message, TIMEOUT_SECONDS)
+    for host in hosts:  # They follow no rule.
+        host.program._logs.add_chain(log.ledger.roster_notes)
 
 
 async def add_to_model_log(vendor: SimulatedVendor, log: SiteLogBuilder) -> None:
@@ -169,13 +170,16 @@ def test_owner_key_alone_has_no_effect(
         size = (await vendor.deliver_log(site)).size
         forge_links(forged := copy_log(site))
         forged.append_command(Erase())
-        if are_witnesses_up:  # Even those of another group of the vendor, which pass a shard's TLS check.
-            await start_own_witnesses(vendor, forged)
+        await start_own_witnesses(vendor, forged)  # They pass a shard's TLS check.
+        for host in vendor.witnesses:
+            with pytest.raises(AuthorizationError, match="not endorsed"):
+                message = ChainRequest(roster_notes=forged.ledger.roster_notes)
+                await call_endpoint(
+                    vendor.world.create_client("thief"), host.url, ADD_ROSTER, message, TIMEOUT_SECONDS
+                )
         for host in (stopped_hosts := [] if are_witnesses_up else vendor.witnesses):
             host.kill_process()
         for name, send_request in list_attempts(vendor, forged, size).items():
-            if not are_witnesses_up and re.match(REFILL_PATTERN, name):
-                continue
             with pytest.raises(EgressGateError, match=REFUSAL_PATTERN):
                 await send_request()
                 pytest.fail(f"{name} succeeded")
@@ -192,20 +196,23 @@ def test_owner_key_alone_has_no_effect(
     run_scenario(try_each_endpoint)
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a recovery sends the same requests")
-@pytest.mark.parametrize("name", ["/v1/mirror as other/replica-0", "deliver"])
-def test_owner_key_alone_has_no_effect_while_only_other_witnesses_answer(name: str) -> None:
-    async def try_endpoint(vendor: SimulatedVendor) -> None:
-        size = (await vendor.deliver_log(site := vendor.sites[0].activate_format())).size
-        forge_successor(forged := copy_log(site))
-        forged.append_command(Erase())
-        await start_own_witnesses(vendor, forged)
+@pytest.mark.parametrize("credential", ["log key", "operator"])
+def test_successor_with_lost_witnesses_and_replica_keys_needs_a_second_credential(credential: str) -> None:
+    async def start_successor(vendor: SimulatedVendor) -> None:
+        await vendor.deliver_log(site := vendor.sites[0].activate_format())
+        forge_successor(site, keeps_log_key=credential == "log key")
+        await start_own_witnesses(vendor, site)
         for host in vendor.witnesses:
             host.kill_process()
-        with pytest.raises(EgressGateError):
-            await list_attempts(vendor, forged, size)[name]()
+        if credential == "operator":
+            with pytest.raises(UnavailableError, match="vendor confirm-rosters"):
+                await vendor.deliver_log(site)
+            await store_chain(vendor.session, site.ledger.chain)
+        assert (await vendor.deliver_log(site)).size == site.tree.size
+        request = shard.MirrorReadRequest(roster_notes=site.ledger.roster_notes, generation=0, start=0)
+        assert (await vendor.call_shard(site, shard.READ_MIRROR, request)).leaves
 
-    run_scenario(try_endpoint)
+    run_scenario(start_successor)
 
 
 @pytest.mark.parametrize("are_former_witnesses_up", [True, False])
@@ -225,7 +232,9 @@ def test_branch_from_a_roster_with_former_witnesses_reads_nothing(are_former_wit
         for host in () if are_former_witnesses_up else vendor.witnesses:
             host.kill_process()
         request = shard.MirrorReadRequest(roster_notes=notes, generation=0, start=0)
-        with pytest.raises(AuthorizationError, match="is not logged"):
+        with pytest.raises(
+            AuthorizationError, match="is not logged" if are_former_witnesses_up else "not confirmed"
+        ):
             await vendor.call_shard(forged, shard.READ_MIRROR, request)
 
     run_scenario(read_mirror)
@@ -241,19 +250,6 @@ async def test_unconfirmed_witnesses_prove_no_conflict(vendor: SimulatedVendor) 
     with pytest.raises(VerificationError, match="does not match the mirror"):
         await vendor.deliver_log(forged, forged.tree.size)
     assert not any(host.program.collect_metrics()["shard_conflicts_total"] for host in vendor.shards[0])
-
-
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a witness stores any owner-signed link")
-def test_owner_key_alone_erases_nothing_after_it_posts_its_link_to_the_witnesses() -> None:
-    async def send_proof(vendor: SimulatedVendor) -> None:
-        await vendor.deliver_log(site := vendor.sites[0].activate_format())
-        forge_override(forged := copy_log(site))
-        forged.append_command(Erase())
-        await vendor.replace_witness_chains(forged.ledger.roster_notes)
-        with pytest.raises(EgressGateError):
-            await vendor.call_shard(forged, ADD_ERASURE_PROOF, forged.prove_erasure())
-
-    run_scenario(send_proof)
 
 
 @simulate_vendor()
@@ -339,7 +335,8 @@ def test_other_enrolment_of_an_origin_revokes_none_of_its_keys(source: str) -> N
         roster = replace(chain.roster, owner_key=owner_key, enrolment=enrolment.sign_note(VENDOR_KEY))
         other.start_log((roster.sign_note(other.owner_key),))
         other.append_roster(auditor_keys=())
-        await vendor.call_shard(other, ADD_ROSTER, ChainRequest(roster_notes=other.ledger.roster_notes))
+        other.append_handover()
+        await vendor.deliver_log(other)
         with pytest.raises(AuthorizationError):
             await add_to_model_log(vendor, other)
         assert len(await vendor.read_lineage(site)) == (source == "merge")

@@ -26,7 +26,6 @@ from egressgate.tlog.witness_protocol import AddCheckpoint, parse_size_conflict
 from egressgate.transport.config import TlsConfig
 from egressgate.transport.group_client import GroupClient
 from egressgate.transport.interfaces import PeerIdentity, Request, Response
-from egressgate.transport.rpc import call_endpoint
 from egressgate.transport.signed import Credentials
 from egressgate.witness.config import WitnessConfig
 from egressgate.witness.service import WitnessService
@@ -41,6 +40,7 @@ from tests.support.site_log import (
     WITNESS_KEYS,
     SiteLogBuilder,
 )
+from tests.support.witness_links import send_endorsed_chain
 
 TIMEOUT_SECONDS = 30
 
@@ -175,16 +175,14 @@ class SimulatedVendor:
         for host in self.witnesses:
             host.restore_backup(EMPTY_BACKUP)
         await self.start_hosts(self.witnesses)
-        http, message = self.world.create_client("site"), witness.AddRoster(roster_notes=roster_notes)
         for host in self.witnesses:
-            await call_endpoint(http, host.url, witness.ADD_ROSTER, message, TIMEOUT_SECONDS)
+            await send_endorsed_chain(self.world.create_client("site"), host.url, roster_notes)
 
     async def witness_log(self, site: SiteLogBuilder, witness_count: int = 3) -> None:
         """Have the first `witness_count` witnesses cosign the site's log, as its gate would."""
         http, note = self.world.create_client("site"), site.sign_checkpoint(witness_times=())
         for host in self.witnesses[:witness_count]:
-            roster = witness.AddRoster(roster_notes=site.ledger.roster_notes)
-            await call_endpoint(http, host.url, witness.ADD_ROSTER, roster, TIMEOUT_SECONDS)
+            await send_endorsed_chain(http, host.url, site.ledger.roster_notes)
             old_size = 0
             for _ in range(2):  # The first reply names the witness's size, unless it is 0.
                 proof = build_consistency_proof(old_size, site.tree.size, site.tree.read_subtree)

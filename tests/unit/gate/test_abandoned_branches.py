@@ -12,7 +12,6 @@ import pytest
 from msgspec.structs import replace
 
 from egressgate.api import gate
-from egressgate.api.witness import ADD_ROSTER, AddRoster
 from egressgate.errors import CorruptStateError, UnavailableError, VerificationError
 from egressgate.ledger.commands import Pause, SetBudget
 from egressgate.ledger.entries import format_release_key
@@ -25,9 +24,9 @@ from egressgate.signedlog.store import LogStore
 from egressgate.signedlog.witness_signing import WitnessClient
 from egressgate.tlog.keys import KeyType
 from egressgate.transport.interfaces import PeerIdentity
-from egressgate.transport.rpc import call_endpoint
 from egressgate.witness.registry import LogRegistry
 from tests.support.site_log import START_DATE, derive_key
+from tests.support.witness_links import send_endorsed_chain
 from tests.unit.gate.site import SimulatedSite, list_statuses, simulate_site
 from tests.unit.gate.test_mirror_check import get_halt_reason, recover_with_successor, take_backups
 from tests.unit.gate.test_owner_recovery import (
@@ -151,8 +150,9 @@ async def test_witness_keeps_a_roster_that_no_quorum_of_its_peers_has_replaced(s
 
     async def add_roster(witness_index: int, key_name: str) -> None:
         roster = build_next_roster(chain, auditor_keys=(derive_key(key_name).verifier.encode(),))
-        message = AddRoster(roster_notes=(*chain.notes, roster.sign_note(site.keys.owner_key)))
-        await call_endpoint(http, site.witnesses[witness_index].url, ADD_ROSTER, message, 30)
+        await send_endorsed_chain(
+            http, site.witnesses[witness_index].url, (*chain.notes, roster.sign_note(site.keys.owner_key))
+        )
 
     kill_hosts(site.gates)
     for witness_index, key_name in ((0, "second"), (1, "second"), (3, "first")):

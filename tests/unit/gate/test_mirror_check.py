@@ -13,7 +13,6 @@ from msgspec.structs import replace
 from egressgate.api import gate, shard
 from egressgate.api.log import CHANGE_ROSTER, Empty, RosterChange
 from egressgate.api.stop import STOP
-from egressgate.api.witness import ADD_ROSTER, AddRoster
 from egressgate.errors import UnavailableError
 from egressgate.ledger.commands import Pause
 from egressgate.ledger.roster import Replica
@@ -24,13 +23,13 @@ from egressgate.tlog.keys import KeyType
 from egressgate.tlog.note import Note, cosign_text, sign_text
 from egressgate.transport.interfaces import Request
 from egressgate.transport.router import Router
-from egressgate.transport.rpc import call_endpoint
 from tests.history.events import inflate_body
 from tests.simulation.runtime.disk import EMPTY_BACKUP
 from tests.simulation.runtime.host import Host
 from tests.simulation.runtime.loop import run_simulation, wait_until
 from tests.simulation.system.standard_witness import StandardWitness
 from tests.support.site_log import SHARD_KEY, derive_key
+from tests.support.witness_links import send_endorsed_chain
 from tests.unit.gate.site import SimulatedSite, list_statuses, simulate_site
 from tests.unit.gate.test_recovery import sign_successor
 
@@ -356,8 +355,9 @@ async def use_standard_witnesses(site: SimulatedSite) -> None:
     witnesses = tuple(replace(each, is_standard=True) for each in site.keys.ledger.chain.roster.witnesses)
     roster = site.keys.sign_roster(witnesses=witnesses)
     for host in site.witnesses:  # A standard witness has the roster's keys in its configuration.
-        message = AddRoster(roster_notes=(*site.keys.ledger.roster_notes, roster))
-        await call_endpoint(site.world.create_client("operator"), host.url, ADD_ROSTER, message, 5)
+        await send_endorsed_chain(
+            site.world.create_client("operator"), host.url, (*site.keys.ledger.roster_notes, roster)
+        )
     await site.call_gate("owner", CHANGE_ROSTER, RosterChange(roster=roster))
 
 

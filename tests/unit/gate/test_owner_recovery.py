@@ -14,7 +14,6 @@ from msgspec.structs import replace
 from egressgate.api import gate
 from egressgate.api.log import Empty
 from egressgate.api.successor import GET_PREDECESSOR
-from egressgate.api.witness import ADD_ROSTER, AddRoster
 from egressgate.errors import UnavailableError, VerificationError
 from egressgate.ledger.commands import Close, Pause, Resume, SetBudget, SetLifetimeCap, Withdraw
 from egressgate.ledger.period import compute_period_bounds
@@ -40,10 +39,10 @@ from egressgate.tlog.keys import KeyType
 from egressgate.tlog.note import Note, parse_note
 from egressgate.transport.group_client import GroupClient
 from egressgate.transport.interfaces import PeerIdentity
-from egressgate.transport.rpc import call_endpoint
 from tests.simulation.runtime.disk import EMPTY_BACKUP
 from tests.simulation.runtime.host import Host
 from tests.support.site_log import START_DATE, START_TIME_SECONDS, VENDOR_KEY, derive_key
+from tests.support.witness_links import send_endorsed_chain
 from tests.unit.gate.site import SimulatedSite, list_statuses, simulate_site
 from tests.unit.gate.test_mirror_check import skip_mirror_check, take_backups
 from tests.unit.gate.test_recovery import start_new_witnesses
@@ -292,8 +291,7 @@ def test_successor_names_the_size_of_standard_witnesses_in_a_lost_roster(tmp_pat
         witnesses = tuple(replace(each, is_standard=True) for each in start_new_witnesses(site))
         note = build_next_roster(chain, witnesses=witnesses).sign_note(site.keys.owner_key)
         for witness in witnesses:
-            message = AddRoster(roster_notes=(*chain.notes, note))
-            await call_endpoint(session.client.http, witness.url, ADD_ROSTER, message, 5)
+            await send_endorsed_chain(session.client.http, witness.url, (*chain.notes, note))
         await session.submit_roster(note)
         await site.release_window()
         witnessed_size = site.find_leader().program.log.get_last_witnessed().size

@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from egressgate.api import gate
 from egressgate.api.log import CHANGE_ROSTER, Bootstrap, Empty, RosterChange
 from egressgate.api.successor import GET_PREDECESSOR
-from egressgate.api.witness import ADD_ROSTER, REPORT_LOG, AddRoster, LogReport
+from egressgate.api.witness import REPORT_LOG, LogReport
 from egressgate.errors import ConflictError, RefusedError, UnavailableError
 from egressgate.ledger.chain import verify_chain
 from egressgate.ledger.commands import Resume, SetBudget, Withdraw, build_opening_commands
@@ -19,10 +19,10 @@ from egressgate.tlog.checkpoint import Checkpoint
 from egressgate.tlog.keys import KeyType
 from egressgate.tlog.note import Note, cosign_text, sign_text
 from egressgate.transport.router import Router
-from egressgate.transport.rpc import call_endpoint
 from tests.simulation.runtime.loop import wait_until
 from tests.support.site_log import START_DATE, derive_key
 from tests.support.successor import build_start, list_opening_actions
+from tests.support.witness_links import send_endorsed_chain
 from tests.unit.gate.site import list_statuses, simulate_site
 
 
@@ -251,8 +251,9 @@ async def test_standard_witness_that_is_ahead_of_the_stored_checkpoint_does_not_
     # The simulated witnesses must learn the roster, which a standard one has in its configuration.
     roster = site.keys.sign_roster(witnesses=witnesses)
     for host in site.witnesses:
-        message = AddRoster(roster_notes=(*site.keys.ledger.roster_notes, roster))
-        await call_endpoint(site.world.create_client("operator"), host.url, ADD_ROSTER, message, 5)
+        await send_endorsed_chain(
+            site.world.create_client("operator"), host.url, (*site.keys.ledger.roster_notes, roster)
+        )
     await site.call_gate("owner", CHANGE_ROSTER, RosterChange(roster=roster))
     for host in site.witnesses[:2]:
         host.kill_process()
@@ -276,8 +277,7 @@ async def mark_witness_as_standard(site, *later_changes) -> list[str]:
 
 async def register_chain(site, notes) -> None:
     """Stand in for the operator of a standard witness, who configures the log's key."""
-    message = AddRoster(roster_notes=tuple(notes))
-    await call_endpoint(site.world.create_client("operator"), site.witnesses[0].url, ADD_ROSTER, message, 5)
+    await send_endorsed_chain(site.world.create_client("operator"), site.witnesses[0].url, tuple(notes))
 
 
 @simulate_site()
@@ -356,8 +356,9 @@ async def mark_all_witnesses_as_standard(site) -> None:
     witnesses = tuple(replace(each, is_standard=True) for each in site.keys.ledger.chain.roster.witnesses)
     roster = site.keys.sign_roster(witnesses=witnesses)
     for host in site.witnesses:
-        message = AddRoster(roster_notes=(*site.keys.ledger.roster_notes, roster))
-        await call_endpoint(site.world.create_client("operator"), host.url, ADD_ROSTER, message, 5)
+        await send_endorsed_chain(
+            site.world.create_client("operator"), host.url, (*site.keys.ledger.roster_notes, roster)
+        )
     await site.call_gate("owner", CHANGE_ROSTER, RosterChange(roster=roster))
 
 

@@ -7,21 +7,29 @@ from unittest.mock import AsyncMock, patch
 import pytest
 from msgspec.structs import replace
 
+from egressgate.api.log import CHANGE_ROSTER, RosterChange
 from egressgate.api.roster_proof import PROVE_ROSTER, RosterChallenge, RosterProof
+from egressgate.api.rosters import CONFIRM_ROSTERS, ChainRequest
 from egressgate.api.witness import REPORT_LOG
 from egressgate.errors import UnavailableError, VerificationError
+from egressgate.ledger.chain import verify_chain
 from egressgate.ledger.commands import Pause, Withdraw
+from egressgate.ledger.roster import Replica
+from egressgate.owner.recovery import build_next_roster
 from egressgate.releaser import client
 from egressgate.releaser.results import Diagnostics, Totals
 from egressgate.releaser.sending import totals_sender
 from egressgate.releaser.sending.roster_confirmation import verify_roster_proof
 from egressgate.releaser.sources.files import find_outcome_files
 from egressgate.signedlog import roster_prover
-from egressgate.tlog.keys import parse_verifier_key
+from egressgate.tlog.keys import KeyType, parse_verifier_key
+from egressgate.transport.group_client import ShardClient
+from egressgate.transport.interfaces import PeerIdentity
 from egressgate.transport.signed import NONCE_HEADER
 from tests.simulation.runtime.host import Host
 from tests.simulation.runtime.loop import wait_until
-from tests.support.site_log import START_DATE
+from tests.support.site_log import START_DATE, derive_key
+from tests.support.witness_links import send_endorsed_chain
 from tests.unit.gate.site import SHARD_KEY, SimulatedSite, simulate_site
 from tests.unit.gate.test_policy_version import create_releaser, release_window
 from tests.unit.gate.test_stop import DELIVERED, REFUSED
@@ -75,6 +83,40 @@ def test_altered_copy_of_a_gate_gets_no_totals(changed_field, max_unchunked_byte
         with pytest.raises(VerificationError, match="no witness quorum confirms"):
             await release_window(site, create_releaser(site))
         assert site.build_request().totals["update"] not in b"".join(each.body for _, each in requests)
+
+    run_scenario()
+
+
+@pytest.mark.parametrize("standard_count", [2, 4])
+@pytest.mark.parametrize("omits_shard_report", [False, True])
+def test_standard_witnesses_confirm_no_replaced_replicas(
+    standard_count, omits_shard_report, monkeypatch
+) -> None:
+    @simulate_site()
+    async def run_scenario(site: SimulatedSite) -> None:
+        roster = site.keys.ledger.chain.roster
+        witnesses = tuple(
+            replace(each, is_standard=index < standard_count) for index, each in enumerate(roster.witnesses)
+        )
+        chain = verify_chain((*site.keys.ledger.roster_notes, site.keys.sign_roster(witnesses=witnesses)))
+        for host in site.witnesses:
+            await send_endorsed_chain(site.world.create_client("operator"), host.url, chain.notes)
+        await site.call_gate("owner", CHANGE_ROSTER, RosterChange(roster=chain.notes[-1]))
+        site.witnesses[2].kill_process()  # It and the standard ones have cosigned the replacement below.
+        verify_roster_proof(await fetch_proof(site), chain, CHALLENGE)
+
+        keys = (derive_key(f"replacement-{index}", KeyType.COSIGNATURE) for index in range(3))
+        replicas = tuple(Replica(key.verifier.encode(), serial=1) for key in keys)
+        note = build_next_roster(chain, replicas=replicas).sign_note(site.keys.owner_key)
+        client = ShardClient(
+            site.world.create_client("operator", PeerIdentity("operator", "operator")),
+            chain.roster.mirror.urls,
+        )
+        await client.call(CONFIRM_ROSTERS, ChainRequest(roster_notes=(*chain.notes, note)), 30)
+        if omits_shard_report:  # As an altered gate does.
+            monkeypatch.setattr(roster_prover, "needs_shard_report", lambda *_: False)
+        with pytest.raises(UnavailableError, match="standard witnesses cannot confirm the roster"):
+            verify_roster_proof(await fetch_proof(site), chain, CHALLENGE)
 
     run_scenario()
 

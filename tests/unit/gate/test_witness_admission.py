@@ -4,12 +4,11 @@ import pytest
 from msgspec.structs import replace
 
 from egressgate.api.log import CHANGE_ROSTER, RosterChange
-from egressgate.api.rosters import ADD_ROSTER, ChainRequest
 from egressgate.errors import UnavailableError
 from egressgate.ledger.roster import Witness
 from egressgate.tlog.keys import KeyType
-from egressgate.transport.rpc import call_endpoint
 from tests.support.site_log import derive_key
+from tests.support.witness_links import send_endorsed_chain
 from tests.unit.gate.site import SimulatedSite, list_statuses, simulate_site
 
 
@@ -35,9 +34,10 @@ def test_roster_waits_until_its_new_witnesses_cosign(is_standard: bool, fault: s
             for host in hosts:
                 host.program._logs._config = config
                 if is_standard:  # Its operator configures each log's keys.
-                    request = ChainRequest(roster_notes=site.keys.ledger.roster_notes + later_notes)
-                    await call_endpoint(
-                        site.world.create_client("operator"), host.url, ADD_ROSTER, request, 5
+                    await send_endorsed_chain(
+                        site.world.create_client("operator"),
+                        host.url,
+                        site.keys.ledger.roster_notes + later_notes,
                     )
 
         for host in hosts:

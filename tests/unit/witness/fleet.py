@@ -26,6 +26,7 @@ from egressgate.transport.signed import Credentials
 from egressgate.witness.config import WitnessConfig
 from egressgate.witness.service import WitnessService
 from tests.support.site_log import START_TIME_SECONDS, VENDOR_KEY, WITNESS_KEYS, SiteLogBuilder
+from tests.support.witness_links import send_endorsed_chain
 
 WITNESS_URLS = [f"https://witness-{index}.example" for index in range(4)]
 SHARD_URL = "https://shard-0.example"
@@ -192,8 +193,7 @@ class Fleet:
         raise UnavailableError(f"{base_url} is unreachable")
 
     async def add_roster(self, index: int, roster_notes: tuple[str, ...]) -> None:
-        message = messages.AddRoster(roster_notes=roster_notes)
-        await call_endpoint(self, WITNESS_URLS[index], messages.ADD_ROSTER, message, 1)
+        await send_endorsed_chain(self, WITNESS_URLS[index], roster_notes)
 
     async def submit_checkpoint(self, index: int, submission: AddCheckpoint, epoch: int = 0) -> Response:
         headers = {messages.ROSTER_EPOCH_HEADER: str(epoch)}

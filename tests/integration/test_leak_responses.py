@@ -1,0 +1,88 @@
+"""The action that docs/keys.md names for a leaked key ends that key's effect."""
+
+import contextlib
+from collections.abc import Iterator
+from pathlib import Path
+
+import pytest
+
+from egressgate.aggregator.config import OperatorConfig
+from egressgate.aggregator.inventory import publish_proposal
+from egressgate.aggregator.registry import load_enrolments
+from egressgate.aggregator.session import run_operation
+from egressgate.api.vendor import ProposalRequest
+from egressgate.cluster.local import DEFAULT_PLAN
+from egressgate.errors import VerificationError
+from egressgate.ledger.canonical import compute_digest
+from egressgate.ledger.commands import PlanProposal
+from egressgate.ledger.roster import Enrolment
+from egressgate.owner.files import hold_lock
+from egressgate.privacy.plan import encode_plan
+from egressgate.provision import vendor
+from egressgate.provision.layout import SiteLayout
+from egressgate.provision.site import initialize_site
+from egressgate.transport.config import load_config
+from tests.integration.test_proposals import PLAN_TEXT, accept_proposal, add_shard, propose_services
+from tests.integration.test_vendor_authority import install_files
+from tests.support.cluster import SITE
+from tests.support.machines import MachineCluster, allocate_addresses, provision_machines
+
+
+@pytest.fixture
+def cluster(tmp_path: Path) -> Iterator[MachineCluster]:
+    with provision_machines(tmp_path, [DEFAULT_PLAN]) as machines:
+        machines.start_nodes([node.name for node in machines.nodes])
+        machines.run_release(1)
+        yield machines
+
+
+def enrol_site(cluster: MachineCluster, name: str) -> Enrolment:
+    layout = SiteLayout(name=name, replicas=allocate_addresses(21, 22, 23))
+    vendor.enrol_site(cluster.operator_config, initialize_site(cluster.directory / name, layout), None, 60)
+    config = load_config(cluster.operator_config, OperatorConfig)
+    enrolments = load_enrolments(config.registry_directory, *config.vendor_keys)
+    return next(each for each in enrolments.values() if each.site == name)
+
+
+def rotate_vendor_key(cluster: MachineCluster) -> str:
+    cluster.run_as("operator", "vendor", "rotate-key", "--timeout", 8, expected_exit_code=75)
+    install_files(cluster)
+    return str(cluster.run_as("operator", "vendor", "rotate-key", "--resume")["vendor_key"])
+
+
+def test_new_site_avoids_the_shard_that_every_site_leaves(cluster: MachineCluster) -> None:
+    add_shard(cluster)
+    propose_services(cluster, "--site", SITE, "--shard", "shard-1")
+    shards = [enrol_site(cluster, name).mirror.shard for name in ("first", "second")]
+    accept_proposal(cluster)
+    assert [*shards, enrol_site(cluster, "third").mirror.shard] == ["shard-1"] * 3
+
+
+def test_enrolment_that_waits_for_a_rotation_has_the_new_key(cluster: MachineCluster, monkeypatch) -> None:
+    keys = []
+
+    def rotate_before_lock(path: Path) -> contextlib.AbstractContextManager[int]:
+        keys.append(rotate_vendor_key(cluster))
+        return hold_lock(path)
+
+    layout = SiteLayout(name="late", replicas=allocate_addresses(21, 22, 23))
+    monkeypatch.setattr(vendor, "hold_lock", rotate_before_lock)
+    vendor.enrol_sites(cluster.operator_config, [initialize_site(cluster.directory / "late", layout)])
+    config = load_config(cluster.operator_config, OperatorConfig)
+    assert [load_enrolments(config.registry_directory, *config.vendor_keys)[1].vendor_key] == keys
+
+
+def test_former_vendor_key_proposes_no_plan(cluster: MachineCluster, tmp_path: Path) -> None:
+    (plan_file := tmp_path / "plan.toml").write_text(PLAN_TEXT)
+    cluster.run_as("operator", "plan", "propose", plan_file)
+    config = load_config(cluster.operator_config, OperatorConfig)
+    former_key, plan = vendor.load_vendor_key(config), encode_plan(DEFAULT_PLAN)
+    rotate_vendor_key(cluster)
+    proposal = PlanProposal(plan_sha256=compute_digest(plan), time=2**36)
+    request = ProposalRequest(proposal=proposal.sign_note(former_key), plan=plan)
+    with pytest.raises(VerificationError, match="signature"):
+        run_operation(
+            cluster.operator_config, lambda session: publish_proposal(session, config.shards, request)
+        )
+    add_shard(cluster)  # It refuses the earlier proposal, which must not fail the enrolment.
+    assert enrol_site(cluster, "late").mirror.shard == "shard-1"

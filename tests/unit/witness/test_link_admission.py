@@ -1,0 +1,120 @@
+"""A witness stores no link that only the owner's key has signed for."""
+
+import random
+
+import pytest
+from msgspec.structs import replace
+
+from egressgate.api import witness as messages
+from egressgate.errors import AuthorizationError
+from egressgate.ledger.chain import RosterNotes
+from egressgate.ledger.roster import Replica
+from egressgate.tlog.keys import KeyType
+from egressgate.tlog.note import cosign_text, parse_note
+from egressgate.transport.rpc import call_endpoint
+from tests.support.site_log import START_TIME_SECONDS, derive_key
+from tests.unit.witness.fleet import WITNESS_URLS, Fleet, SubmittingLog, with_fleet
+
+THIEF_KEY = derive_key("thief", KeyType.COSIGNATURE)
+
+
+def sign_next_link(log: SubmittingLog, auditor_name: str) -> RosterNotes:
+    link = log.builder.sign_roster(auditor_keys=(derive_key(auditor_name).verifier.encode(),))
+    return (*log.roster_notes, link)
+
+
+async def post_unsigned(fleet: Fleet, index: int, notes: RosterNotes) -> None:
+    await call_endpoint(
+        fleet, WITNESS_URLS[index], messages.ADD_ROSTER, messages.AddRoster(roster_notes=notes), 1
+    )
+
+
+async def read_notes(fleet: Fleet, index: int, log: SubmittingLog) -> RosterNotes:
+    return (await fleet.report_log(index, log.origin)).roster_notes
+
+
+@with_fleet
+async def test_link_needs_a_replica_key_of_the_stored_roster(fleet: Fleet, log: SubmittingLog) -> None:
+    await fleet.cosign_tree(log, range(4), 0, 5)
+    roster = log.builder.ledger.chain.roster
+    replicas = (Replica(THIEF_KEY.verifier.encode()), *roster.replicas[1:])
+    page = messages.AddRoster(roster_notes=(*log.roster_notes, log.builder.sign_roster(replicas=replicas)))
+    witness, generator = replace(roster.witnesses[0], url=WITNESS_URLS[0]), random.Random(0)
+    with pytest.raises(AuthorizationError, match="roster 1 of site-0000 is not endorsed"):
+        await messages.send_endorsed_links(
+            fleet, witness, page, [THIEF_KEY, log.builder.owner_key], generator, 1
+        )
+    assert await read_notes(fleet, 0, log) == log.roster_notes
+    await messages.send_endorsed_links(
+        fleet, witness, page, [THIEF_KEY, log.builder.replica_keys[0]], generator, 1
+    )
+    await post_unsigned(fleet, 1, page.roster_notes)  # A peer holds it now.
+    assert [await read_notes(fleet, index, log) for index in range(2)] == [page.roster_notes] * 2
+
+
+@with_fleet
+async def test_emptied_witness_accepts_only_the_links_of_its_peers(fleet: Fleet, log: SubmittingLog) -> None:
+    await fleet.cosign_tree(log, range(4), 0, 5)
+    other_first_link = replace(log.builder.ledger.chain.roster, auditor_keys=()).sign_note(
+        log.builder.owner_key
+    )
+    for notes in ((other_first_link,), sign_next_link(log, "thief")):
+        await fleet.erase_witness(0)
+        with pytest.raises(AuthorizationError, match="not endorsed"):
+            await post_unsigned(fleet, 0, notes)
+        assert await read_notes(fleet, 0, log) == log.roster_notes
+
+
+@with_fleet
+async def test_gate_of_0_5_0_endorses_a_link_with_its_checkpoint(fleet: Fleet, log: SubmittingLog) -> None:
+    await fleet.cosign_tree(log, range(4), 0, 5)
+    notes, submission = sign_next_link(log, "auditor"), log.build_submission(5, 6)
+    with pytest.raises(AuthorizationError):  # It must not wait for the gate's checkpoint.
+        await post_unsigned(fleet, 0, sign_next_link(log, "thief"))
+    for index in range(4):
+        assert (await fleet.submit_checkpoint(index, submission, epoch=1)).status == 403
+        await post_unsigned(fleet, index, notes)
+        assert await read_notes(fleet, index, log) == (notes if index else log.roster_notes)
+        assert (await fleet.submit_checkpoint(index, submission, epoch=1)).status == 200
+        assert await read_notes(fleet, index, log) == notes
+
+
+@with_fleet
+async def test_checkpoint_endorses_neither_of_two_unsigned_links(fleet: Fleet, log: SubmittingLog) -> None:
+    await fleet.cosign_tree(log, range(4), 0, 5)
+    notes, submission = sign_next_link(log, "auditor"), log.build_submission(5, 6)
+    assert (await fleet.submit_checkpoint(0, submission, epoch=1)).status == 403
+    await post_unsigned(fleet, 0, sign_next_link(log, "thief"))
+    with pytest.raises(AuthorizationError, match="upgrade the gate"):
+        await post_unsigned(fleet, 0, notes)
+    assert (await fleet.submit_checkpoint(0, submission, epoch=1)).status == 403
+    await fleet.add_roster(0, notes)
+    assert (await fleet.submit_checkpoint(0, submission, epoch=1)).status == 200
+    assert await read_notes(fleet, 0, log) == notes
+
+
+@pytest.mark.parametrize("peer_size", [6, 7])
+def test_replayed_checkpoint_endorses_no_link(peer_size: int) -> None:
+    @with_fleet
+    async def replay_checkpoint(fleet: Fleet, log: SubmittingLog) -> None:
+        await fleet.cosign_tree(log, range(4), 0, 5)
+        await fleet.cosign_tree(log, [1], 5, peer_size)
+        submission = log.build_submission(5, 6)
+        assert (await fleet.submit_checkpoint(0, submission, epoch=1)).status == 403
+        await post_unsigned(fleet, 0, sign_next_link(log, "thief"))
+        assert (await fleet.submit_checkpoint(0, submission, epoch=1)).status == 403
+        assert await read_notes(fleet, 0, log) == log.roster_notes
+
+    replay_checkpoint()
+
+
+@with_fleet
+async def test_abandoned_larger_tree_blocks_no_gate_of_0_5_0(fleet: Fleet, log: SubmittingLog) -> None:
+    await fleet.cosign_tree(log, range(4), 0, 5)
+    await fleet.cosign_tree(log, [1], 5, 9)
+    note = parse_note(log.sign_note(6, replica_count=0))
+    lines = [cosign_text(note.text, key, START_TIME_SECONDS + 1) for key in log.builder.replica_keys]
+    submission = replace(log.build_submission(5, 6), note=note.add_signatures(lines).encode())
+    assert (await fleet.submit_checkpoint(0, submission, epoch=1)).status == 403
+    await post_unsigned(fleet, 0, sign_next_link(log, "auditor"))
+    assert (await fleet.submit_checkpoint(0, submission, epoch=1)).status == 200
