@@ -117,7 +117,8 @@ def _read_witness(file: FileView | None) -> NodeContents:
 
 
 def _replay_shard(log: LogSnapshot, confirmed: ConfirmedCopy) -> NodeContents:
-    disk = SimpleNamespace(open_directory=lambda _name: None)  # `_IndexedFiles` reads no directory.
+    # `_IndexedFiles` reads and writes no directory.
+    disk = SimpleNamespace(open_directory=lambda _name: None, get_free_bytes=None)
     environment = cast(Environment, SimpleNamespace(disk=disk, run_in_worker=None))
     store = ShardStore(environment, log.read_record, CorruptStateError)
     store.files = files = _IndexedFiles(environment, store.get_snapshot, CorruptStateError)
