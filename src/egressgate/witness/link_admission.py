@@ -11,6 +11,7 @@ import math
 from collections.abc import Collection
 from dataclasses import dataclass
 
+from egressgate.api.link_confirmation import LinkConfirmer
 from egressgate.api.rosters import CONFIRMATION_ADVICE, MAX_SUFFIX_LINK_COUNT
 from egressgate.api.witness import KnownCheckpoints
 from egressgate.errors import AuthorizationError, UnavailableError, VerificationError
@@ -18,6 +19,7 @@ from egressgate.ledger.abandoned_branches import count_shared_links
 from egressgate.ledger.chain import RosterChain
 from egressgate.ledger.endorsement import list_gate_signers
 from egressgate.ledger.roster import Roster
+from egressgate.node.environment import Environment
 from egressgate.tlog.checkpoint import Checkpoint, parse_checkpoint
 from egressgate.tlog.keys import VerifierKey
 from egressgate.tlog.note import Note, parse_note, verify_signatures
@@ -38,22 +40,26 @@ class _Challenge:
 
 
 class LinkAdmission:
-    def __init__(self, logs: LogRegistry) -> None:
+    def __init__(self, logs: LogRegistry, own_key: VerifierKey, environment: Environment) -> None:
         self._logs = logs
+        self._own_key = own_key
+        self._confirmer = LinkConfirmer(environment)
         self._challenges: dict[str, _Challenge] = {}  # By `Enrolment.origin`.
 
     async def add_chain(self, chain: RosterChain, signer: VerifierKey | None) -> None:
         """Store `chain`, or keep it for `answer_challenge`, or raise `AuthorizationError`."""
         signers = [signer] if signer else []
-        if not self._is_endorsed(chain, signers):
-            held_count = await self._count_held_links(chain)
-            if held_count < len(chain.notes):
+        held_count = 0
+        for count_links in (self._count_held_links, self._count_confirmed_links):
+            if self._is_endorsed(chain, signers) or held_count == len(chain.notes):
+                break
+            if (held_count := max(held_count, await count_links(chain))) < len(chain.notes):
                 with contextlib.suppress(VerificationError):  # The prefix is empty, or of another branch.
                     self._logs.add_chain(chain.notes[:held_count])
-                if not self._is_endorsed(chain, signers):
-                    self._keep_unsigned_chain(chain, signer, held_count)
-                    return
-        await self._store_chain(chain)
+        if self._is_endorsed(chain, signers) or held_count == len(chain.notes):
+            await self._store_chain(chain)
+        else:
+            self._keep_unsigned_chain(chain, signer, held_count)
 
     def open_challenge(self, note: Note, checkpoint: Checkpoint) -> None:
         """Expect the links of the refused `note`. A replay of an earlier checkpoint ends no challenge."""
@@ -87,8 +93,8 @@ class LinkAdmission:
         subject = f"roster {held_count} of {chain.enrolment.site} is not endorsed"
         if signer is not None or (challenge := self._find_challenge(chain.enrolment.origin)) is None:
             raise AuthorizationError(
-                f"{subject}: no replica key of the witness's last roster signed the request, and no peer or "
-                f"shard holds it; {CONFIRMATION_ADVICE}"
+                f"{subject}: no replica key of the witness's last roster signed the request, and no witness "
+                f"or shard that has answered holds it; {CONFIRMATION_ADVICE}"
             )
         challenge.chain = challenge.chain or chain
         challenge.is_contested |= challenge.chain.notes != chain.notes
@@ -118,6 +124,17 @@ class LinkAdmission:
         if any(copies):
             return max(count_shared_links(chain.notes, notes) for notes in copies)
         return len(chain.notes) if 2 * sum(url in replies for url in shard_urls) >= len(shard_urls) else 1
+
+    async def _count_confirmed_links(self, chain: RosterChain) -> int:
+        """A witness that is about to join the log asks those of its stored roster, as a shard does."""
+        stored = self._find_stored_chain(chain.enrolment.origin)
+        if (
+            stored is None
+            or stored.notes[-1] not in chain.notes
+            or self._own_key in stored.roster.signer_keys
+        ):
+            return 0
+        return (await self._confirmer.confirm_links(chain, len(stored.notes))).link_count
 
     def _is_endorsed(self, chain: RosterChain, signers: Collection[VerifierKey]) -> bool:
         if (stored := self._find_stored_chain(chain.enrolment.origin)) is None:

@@ -52,7 +52,7 @@ class WitnessService:
         if key.verifier.key_type is not KeyType.COSIGNATURE:
             raise InputError(f"key_file holds {key.verifier.name}, which is not a cosignature key")
         self._logs = LogRegistry(config, key, environment)
-        self._links = LinkAdmission(self._logs)
+        self._links = LinkAdmission(self._logs, key.verifier, environment)
         self._key_name = key.verifier.name
         self._share = FairShare(environment.get_cpu_seconds)
         self._loaded = asyncio.Event()

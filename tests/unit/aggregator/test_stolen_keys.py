@@ -363,3 +363,29 @@ def test_failed_background_task_stops_its_node(
 
     with pytest.raises(ZeroDivisionError):
         run_scenario(restart_host)
+
+
+@simulate_vendor()
+async def test_new_witness_takes_only_the_links_of_the_present_ones_while_the_shard_is_down(
+    vendor: SimulatedVendor,
+) -> None:
+    (site := vendor.sites[0]).append_roster(auditor_keys=())
+    site.append_handover()
+    await vendor.witness_log(site, 4)
+    for host in vendor.shards[0]:
+        host.kill_process()
+    key = derive_key("next-witness", KeyType.COSIGNATURE)
+    await vendor.start_hosts(
+        [host := Host(vendor.world, "next.example", functools.partial(create_witness, key))]
+    )
+
+    async def post_unsigned(log: SiteLogBuilder) -> None:
+        message = ChainRequest(roster_notes=log.ledger.roster_notes)
+        await call_endpoint(
+            vendor.world.create_client("site"), host.url, ADD_ROSTER, message, TIMEOUT_SECONDS
+        )
+
+    await post_unsigned(site)
+    forge_override(forged := copy_log(site))
+    with pytest.raises(AuthorizationError, match="roster 2 of site-0000 is not endorsed"):
+        await post_unsigned(forged)
