@@ -35,6 +35,14 @@ RENAMED_PLAN_TOML = PLAN_TOML.replace('"adapter"', '"lora"')
 GRADIENT = np.array([0.1, -0.2, 0.3, -0.4])
 # Adam's second step, on the opposite gradient, is (0.09 - 0.1) / (1 - 0.9^2). Without its state it is -1.
 STEPS_AFTER_REVERSAL = 1 - 1 / 19
+SECOND_QUERY_TOML = """
+[[query]]
+name = "second"
+kind = "vector_sum"
+column = "second"
+tensors = { "head" = [2] }
+clip_norm = 1.0
+"""
 
 
 def test_adapter_is_initialized_stepped_by_adam_and_pulled_by_name(create_cluster, tmp_path: Path) -> None:
@@ -234,6 +242,27 @@ def test_publish_refuses_a_name_of_an_approved_definition_without_a_tensor(creat
     assert cluster.run_as(*publish, "--parent", 1, "--label", "first")["duplicate"]
     result = cluster.run_as(*publish, "--parent", 2, "--label", "second", expected_exit_code=2)
     assert "select one with --plan" in result["error"]["message"]
+
+
+@pytest.mark.parametrize(
+    ("old_text", "new_text", "message"),
+    [("contract_id", "customer_id", "select one with --plan"), ("", SECOND_QUERY_TOML, "pass --plan")],
+    ids=["pending-unit", "second-adapter"],
+)
+def test_publish_refuses_names_of_a_later_plan(create_cluster, old_text, new_text, message) -> None:
+    cluster = create_cluster(plan=parse_plan_toml(PLAN_TOML.encode()))
+    (plan_file := cluster.directory / "plan.toml").write_text(PLAN_TOML)
+    cluster.run_as("operator", "model", "init", "--plan", plan_file)
+    cluster.run_as("releaser", "release", write_one_gradient(cluster), "--window", TODAY)
+    plan_file.write_text(PLAN_TOML.replace(old_text, new_text) if old_text else PLAN_TOML + new_text)
+    cluster.run_as("owner", "policy", "approve-plan", plan_file, "--yes")
+    cluster.run_as("auditor", "audit")  # It waits until the shard has the approval.
+    tensors = safetensors.numpy.load_file(model_file := save_adapter(cluster, 7))
+    safetensors.numpy.save_file(tensors | {"head": np.ones(2, np.float32)}, model_file)
+    result = cluster.run_as(
+        "operator", "model", "publish", model_file, "--parent", 1, "--label", "a", expected_exit_code=2
+    )
+    assert message in result["error"]["message"]
 
 
 def write_one_gradient(cluster: RunningCluster) -> Path:

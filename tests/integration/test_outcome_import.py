@@ -3,6 +3,7 @@
 import datetime
 import gzip
 import json
+import math
 import os
 import shutil
 import signal
@@ -10,10 +11,12 @@ import socket
 import ssl
 import subprocess
 import sys
+import threading
 import uuid
 from concurrent.futures import ThreadPoolExecutor
 from decimal import Decimal
 from pathlib import Path
+from unittest import mock
 from urllib.parse import quote
 
 import pyarrow as pa
@@ -24,6 +27,7 @@ from deltalake import DeltaTable, write_deltalake
 from pyiceberg.catalog import load_catalog
 from pyiceberg.conversions import to_bytes
 from pyiceberg.manifest import DataFileContent
+from pyiceberg.table import DataScan
 from pyiceberg.typedef import Record
 from pyiceberg.types import DateType, LongType
 
@@ -354,6 +358,42 @@ def test_iceberg_file_may_lack_a_required_partition_column(iceberg, import_day, 
     )
     import_day(iceberg.create_source())
     assert pq.read_table(day_directory / "import.parquet").to_pylist() == rows.to_pylist()
+
+
+def test_iceberg_directory_with_a_newer_commit_of_a_catalog_is_refused(iceberg, import_day):
+    iceberg.append_rows(build_rows([1]))
+    path = Path(iceberg.table.metadata_location.removeprefix("file://"))
+    shutil.copy(path, path.with_name("v1.metadata.json"))
+    path.with_name("version-hint.text").write_text("1")
+    iceberg.append_rows(build_rows([2]))
+    with pytest.raises(InputError, match=r"a catalog wrote .* after the version"):
+        import_day(extras.create_iceberg_source(str(path.parents[1])))
+
+
+def test_iceberg_deletes_in_a_nan_partition_are_refused(iceberg, import_day):
+    rows = build_rows([1, 2]).append_column("score", [[math.nan] * 2])
+    iceberg.append_rows(rows[:0], "score")
+    commit_data_file(iceberg.table, rows, Record(math.nan))
+    (task,) = iceberg.table.scan().plan_files()
+    Path(task.file.file_path).with_name("data").mkdir()
+    deletes = pa.table({"file_path": [task.file.file_path], "pos": [0]})
+    commit_delete_file(iceberg.table, deletes, DataFileContent.POSITION_DELETES, partition=Record(math.nan))
+    with pytest.raises(InputError, match="whose value is NaN"):
+        import_day(iceberg.create_source())
+
+
+def test_silent_scan_planning_times_out(iceberg, import_day, monkeypatch):
+    iceberg.append_rows(build_rows([1]))
+    catalog, has_ended = iceberg.table.catalog, threading.Event()
+    monkeypatch.setattr(catalog, "supports_server_side_planning", lambda: True)
+    monkeypatch.setattr(DataScan, "plan_files", lambda _: has_ended.wait(20) and [])
+    monkeypatch.setattr(
+        iceberg_source, "load_catalog", lambda _: mock.Mock(load_table=lambda _: iceberg.table)
+    )
+    monkeypatch.setattr(iceberg_source, "_CATALOG_TIMEOUT_SECONDS", 2)
+    with pytest.raises(UnavailableError, match="a timeout expired"):
+        import_day(extras.create_iceberg_source("legal.tasks"))
+    has_ended.set()
 
 
 def test_only_selected_columns_are_copied(table, import_day, day_directory):

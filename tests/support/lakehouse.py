@@ -60,19 +60,18 @@ def commit_data_file(table: Table, rows: pa.Table, partition: Record) -> None:
         append.append_data_file(data_file)
 
 
-def commit_delete_file(table: Table, rows: pa.Table, content: DataFileContent, **statistics: object) -> None:
-    """Add a delete file to an unpartitioned Iceberg table."""
+def commit_delete_file(table: Table, rows: pa.Table, content: DataFileContent, **fields: object) -> None:
+    """Add a delete file to an Iceberg table. `fields` may have its statistics and its partition."""
     path = Path(table.location().removeprefix("file://"), f"data/{uuid.uuid4()}-deletes.parquet")
     pq.write_table(rows, path)
     delete_file = DataFile.from_args(
         content=content,
         file_path=str(path),
         file_format=FileFormat.PARQUET,
-        partition=Record(),
         record_count=len(rows),
         file_size_in_bytes=path.stat().st_size,
         equality_ids=[1] if content == DataFileContent.EQUALITY_DELETES else None,
-        **statistics,
+        **{"partition": Record(), **fields},
     )
     with (
         mock.patch.object(ManifestWriterV2, "content", return_value=ManifestContent.DELETES),

@@ -2,6 +2,7 @@
 
 import datetime
 from collections.abc import Iterable
+from dataclasses import replace
 
 from egressgate.aggregator.session import Session
 from egressgate.api import vendor
@@ -13,16 +14,20 @@ from egressgate.transport.group_client import ShardClient
 
 
 async def fetch_shard_plans(
-    session: Session, mirror: Mirror, origin_batches: Iterable[list[str]]
+    session: Session, mirror: Mirror, origin_batches: Iterable[list[str]], *, includes_pending: bool = False
 ) -> list[Plan]:
-    """Return each distinct plan once."""
+    """Return each distinct plan once. A pending one awaits its site's next period."""
     today, timeout_seconds = datetime.datetime.now(datetime.UTC).date(), session.shard_timeout_seconds
     group, plans = ShardClient(session.http, session.get_shard_urls(mirror)), dict[str, Plan]()
+    endpoint = replace(
+        vendor.READ_WINDOW_STATUS, headers=((vendor.NEXT_PLANS_HEADER, "1"),) * includes_pending
+    )
     for origins in origin_batches:
         request = vendor.StatusRequest(origins=origins, window=today)
-        for status in (await group.call(vendor.READ_WINDOW_STATUS, request, timeout_seconds)).sites:
-            if (digest := status.plan_sha256) is not None and digest not in plans:
-                plans[digest] = await fetch_plan(session, mirror, digest)
+        for status in (await group.call(endpoint, request, timeout_seconds)).sites:
+            for digest in (status.plan_sha256, status.next_plan_sha256):
+                if digest and digest not in plans:
+                    plans[digest] = await fetch_plan(session, mirror, digest)
     return list(plans.values())
 
 

@@ -43,7 +43,7 @@ async def fetch_plans_for_names(session: Session, model: bytes, parent_model: by
     if names.isdisjoint(decode_model(model)):
         return []
     try:
-        return await _fetch_approved_plans(session, omits_removed_sites=True)
+        return await _fetch_approved_plans(session, is_for_publishing=True)
     except UnavailableError as error:
         raise UnavailableError(f"the sites' plans are unknown, so retry or pass --plan: {error}") from error
 
@@ -67,15 +67,21 @@ async def _resolve_layout(session: Session, model: bytes, query_name: str, plan:
     return next(iter(candidates.values()), None) or find_layout(model, query_name, None)
 
 
-async def _fetch_approved_plans(session: Session, *, omits_removed_sites: bool = False) -> list[Plan]:
+async def _fetch_approved_plans(session: Session, *, is_for_publishing: bool = False) -> list[Plan]:
+    """A published model serves later releases, of pending plans too, but of no removed site."""
     enrolments, errors, *_ = await locate_sites(session)
     for error in errors.values():
         raise error
-    if omits_removed_sites:
+    if is_for_publishing:
         removed_sites = select_removed_sites(session.model_log_client.history_chain, enrolments.values())
         enrolments = {slot: each for slot, each in enrolments.items() if each.site not in removed_sites}
     calls = (
-        fetch_shard_plans(session, mirror, [[enrolments[slot].origin for slot in slots] for slots in batches])
+        fetch_shard_plans(
+            session,
+            mirror,
+            [[enrolments[slot].origin for slot in slots] for slots in batches],
+            includes_pending=is_for_publishing,
+        )
         for mirror, batches in batch_by_shard(enrolments).items()
     )
     lists = await asyncio.gather(*calls)

@@ -164,7 +164,8 @@ def build_published_model(
     if not (given := decode_model(model)):
         raise InputError("the model has no tensor")
     layouts = list_layouts(plan) if plan else read_model_metadata(parent_model).queries
-    site_layouts = [layout for each in site_plans for layout in list_layouts(each).values()]
+    site_queries = [query for each in site_plans for query in list_layouts(each).items()]
+    site_layouts = [layout for _, layout in site_queries]
     names = {name for layout in layouts.values() for name in layout.tensors}
     definitions: dict[str, str] = {}  # By tensor name.
     for layout in (*layouts.values(), *site_layouts):
@@ -175,7 +176,23 @@ def build_published_model(
                     f"tensor {name!r} belongs to the definitions {definitions[name][:16]} and {digest[:16]}; "
                     "select one with --plan and a plan that has no other query with that tensor"
                 )
+    for query_name, layout in site_queries if plan is None else ():
+        if layout.definition_sha256 not in given:
+            _require_unchanged(
+                given, (given.keys() & (layout.tensors or {query_name})) - names, parent_model, query_name
+            )
     return _complete_model(plan, given, parent_model)
+
+
+def _require_unchanged(given: Tensors, names: set[str], parent_model: bytes, query_name: str) -> None:
+    """Raise if `given` has new weights under `names`, which only a site's plan gives a meaning."""
+    parent = decode_model(parent_model) if names else {}
+    for name in sorted(names):
+        if name not in parent or not np.array_equal(given[name], parent[name]):
+            raise InputError(
+                f"tensor {name[:80]!r} has the weights of the sites' query {query_name!r}, whose names the "
+                "parent does not record; pass --plan"
+            )
 
 
 def _require_one_source(given: Tensors, layouts: Mapping[str, QueryLayout], parent: Tensors) -> None:

@@ -88,7 +88,7 @@ def seal_outcomes(
         )
         manifest = build_manifest(lookup.path, dict(zip(entries, digests, strict=True)), manifest)
         if add_writer_records(lookup.store, lookup.path, manifest, lookup.entries) != previous:
-            _publish_manifest(lookup, manifest)
+            _publish_manifest(lookup, manifest, previous)
     return SealReport(
         directory=lookup.path,
         file_count=len(entries),
@@ -180,11 +180,16 @@ def _check_single_day(lookup: Lookup, listing: FileListing, has_named_files: boo
     return [message]
 
 
-def _publish_manifest(lookup: Lookup, manifest: Marker) -> None:
+def _publish_manifest(lookup: Lookup, manifest: Marker, previous: Marker) -> None:
     def check_files() -> list[FileEntry]:
         entries = store.list_files(path)
         outcome_entries = [entry for entry in entries if not is_ignored_path(entry.path)]
-        if outcome_entries != list(lookup.outcome_entries.values()):
+        marker = read_marker(store, posixpath.join(path, MARKER_FILE_NAME)) or previous
+        declarations = {"base_version", "tables"}  # A concurrent `mark_complete` may have stated others.
+        if outcome_entries != list(lookup.outcome_entries.values()) or any(
+            getattr(marker, name) not in (getattr(previous, name), getattr(manifest, name))
+            for name in declarations
+        ):
             raise FileChangedError(
                 f"{lookup.name} changed while it was read; seal it once its export has finished"
             )

@@ -238,7 +238,45 @@ def test_declared_tensor_without_a_gradient_is_zero(
     assert read_scheduled_day(TENSOR_PLAN if table else MAIN_TENSOR_PLAN, day) == ([1] * 80 + [2] * 3, [])
 
 
-@pytest.mark.parametrize("cell", [TENSORS | {"a": TENSORS["a"].T}, np.ones(84)])
+@pytest.mark.parametrize("is_arrow", [False, True])
+def test_writer_refuses_declared_tensors_in_another_column(day: Path, is_arrow: bool) -> None:
+    writer, convert = (
+        OutcomeWriter(day.parent, WINDOW, tables={"g": {"x": SHAPES}}),
+        pa.table if is_arrow else dict,
+    )
+    cell = FLAT_TENSORS if is_arrow else TENSORS
+    with pytest.raises(InputError, match=r"column 'y' has the tensors .* absent column 'x'"):
+        writer.write_table(convert({"unit": ["u"], "y": [cell]}), table_name="g")
+    writer.write_table(convert({"unit": ["u"], "X": [cell], "y": [cell]}), table_name="g")
+    writer.write_table(convert({"unit": ["v"], "y": [[1.0, 2.0]]}), table_name="g")
+
+
+@pytest.mark.parametrize(
+    "units",
+    [
+        pa.array(
+            [[datetime.datetime(2027, 1, 1, hour)] for hour in (0, 5)], pa.list_(pa.timestamp("us", "UTC"))
+        ),
+        pa.array([[1] * 65, [2] * 1000]),
+    ],
+    ids=["timestamps", "long"],
+)
+def test_list_is_the_same_unit_in_arrow_and_pandas(day: Path, units: pa.Array) -> None:
+    pytest.importorskip("pandas")
+    writer, table = OutcomeWriter(day.parent, WINDOW), pa.table({"unit": units})
+    for each in (table, table.to_pandas()):
+        writer.write_table(each, table_name="g")
+    plan = build_plan(Query(name="q", kind="count", table="g", clip_norm=1))
+    assert read_scheduled_day(plan, day) == ([2], [])
+
+
+@pytest.mark.parametrize(
+    "cell",
+    [
+        *(TENSORS | {"a": each} for each in (TENSORS["a"].T, TENSORS["a"].T.tolist(), [1.0] * 80)),
+        *(np.ones(84), [1.0] * 84),
+    ],
+)
 def test_writer_refuses_a_part_in_which_no_cell_has_the_declared_shapes(day: Path, cell: Any) -> None:
     writer = OutcomeWriter(day.parent, WINDOW, tables={"g": {"x": SHAPES}})
     with pytest.raises(InputError, match=r"in every row, column 'x' has a .* than tables declares"):

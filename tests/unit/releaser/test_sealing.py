@@ -19,7 +19,7 @@ from egressgate.errors import ConflictError, FileChangedError, InputError
 from egressgate.releaser import OutcomeWriter, compute_totals, seal_outcomes, sealing
 from egressgate.releaser.parts import local_day, store_day
 from egressgate.releaser.sources.local_store import LocalStore
-from egressgate.releaser.sources.marker import encode_marker
+from egressgate.releaser.sources.marker import Marker, encode_marker
 from egressgate.releaser.sources.object_store import ObjectStore
 from egressgate.releaser.sources.store import FileEntry
 from tests.support.object_store import StoreRequest, StoreResponse, serve_object_store
@@ -279,6 +279,67 @@ def test_writer_does_not_finish_a_seal_that_failed(tmp_path: Path, day: Path, ne
             seal_outcomes(url, ["new.csv" if next_call == "seal" else "old.csv"])
         assert count_rows(url) == {"seal": 2, "seal another list": 1, "mark_complete": 3}[next_call]
     assert not list(day.glob(".*"))
+
+
+@pytest.mark.parametrize("is_repeat", [True, False])
+def test_write_after_a_failed_seal_changes_no_part(tmp_path: Path, day: Path, is_repeat: bool) -> None:
+    def overlap_seal(request: StoreRequest) -> StoreResponse | None:
+        if request.method == "PUT" and request.path.endswith(".pending") and not paths:
+            paths.append(writer.write_rows([{"unit": "a"}], "a"))
+        is_deletion = request.method == "DELETE" and request.path.endswith("b.egrows")
+        return StoreResponse(403) if is_deletion else None
+
+    paths: list[object] = []
+    with serve_object_store(tmp_path, overlap_seal) as template:
+        url = template.format(f"bucket/{day.name}")
+        (writer := OutcomeWriter(template.format("bucket"), datetime.date(2027, 2, 10))).write_rows(
+            [{"unit": "c"}]
+        )
+        with pytest.raises(InputError, match="changed while it was read"):
+            seal_outcomes(url)
+        with pytest.raises(ConflictError):
+            writer.write_rows([{"unit": "a"}], "a" if is_repeat else "b")
+        seal_outcomes(url)
+        assert count_rows(url) == 2
+
+
+@pytest.mark.parametrize("deletion", ["prompt", "refused", "late"])
+def test_write_that_overlaps_a_failed_seal_is_refused_only_if_it_is_undone(
+    tmp_path: Path, day: Path, monkeypatch: pytest.MonkeyPatch, deletion: str
+) -> None:
+    def disturb_request(request: StoreRequest) -> StoreResponse | None:
+        if request.path.endswith("/b.egrows") and request.method == "PUT" and not list(day.glob(".*pending")):
+            if not (day / "_SUCCESS").exists():  # The command created this marker, and then failed.
+                (day / "._SUCCESS.pending").write_bytes(encode_marker(Marker(parts=("a.egrows",))))
+        elif request.path.endswith("/b.egrows") and request.method == "DELETE":
+            if deletion == "late":
+                seal_outcomes(url)
+            return StoreResponse(403) if deletion == "refused" else None
+        return None
+
+    with serve_object_store(tmp_path, disturb_request) as template:
+        url = template.format(f"bucket/{day.name}")
+        (writer := OutcomeWriter(template.format("bucket"), datetime.date(2027, 2, 10))).write_rows(
+            [{"unit": "a"}], "a"
+        )
+        try:
+            writer.write_rows([{"unit": "b"}], "b")
+            outcome = "returned"
+        except InputError as error:
+            outcome = "conflict" if isinstance(error, ConflictError) else "unknown"
+        seal_outcomes(url)
+        expected = {"prompt": ("conflict", 1), "refused": ("unknown", 2), "late": ("returned", 2)}
+        assert (outcome, count_rows(url)) == expected[deletion]
+
+
+def test_seal_keeps_the_base_version_of_a_concurrent_completion(
+    day: Path, location: str, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    (writer := OutcomeWriter(day.parent, datetime.date(2027, 2, 10))).write_rows([{"unit": "a"}])
+    with monkeypatch.context() as patch, pytest.raises(FileChangedError):
+        patch.setattr(sealing, "verify_checksums", lambda _: writer.mark_complete(base_version=3))
+        seal_outcomes(location)
+    assert seal_outcomes(location).base_version == 3
 
 
 @pytest.mark.parametrize("step_index", range(3))

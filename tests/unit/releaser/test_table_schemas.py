@@ -67,7 +67,7 @@ def test_wrong_declaration_holds_back_the_day_whatever_its_rows(
         compute_totals(PLAN, day_directory, is_unattended=True)
 
 
-@pytest.mark.parametrize("cells", [[], [{"a": [1.0] * 3}], [{}], [{"a": TENSOR * np.nan}]])
+@pytest.mark.parametrize("cells", [[], [{"a": [[1.0, 1.0], [1.0]]}], [{}], [{"a": TENSOR * np.nan}]])
 def test_right_declaration_releases_the_day_whatever_its_rows(tmp_path: Path, cells: list[Any]) -> None:
     day_directory = write_day(tmp_path, "Gradients", {"a": [2, 2]}, cells)
     assert (

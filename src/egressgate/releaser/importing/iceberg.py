@@ -9,6 +9,7 @@ from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import Future
 from contextlib import contextmanager
 from pathlib import Path
+from typing import TypeVar
 
 import numpy as np
 import pyarrow as pa
@@ -33,12 +34,15 @@ from egressgate.errors import InputError
 from egressgate.releaser.importing.iceberg_io import build_io_properties
 from egressgate.releaser.importing.iceberg_metadata import (
     METADATA_SUFFIXES,
-    find_current_metadata,
     has_equality_deletes,
+    load_hadoop_table,
     load_static_table,
+    refuse_nan_deletes,
 )
 from egressgate.releaser.importing.source import Comparison, TableSnapshot, choose_batch_row_count
 from egressgate.releaser.importing.store_options import open_store_options
+
+Result = TypeVar("Result")
 
 _READ_BUFFER_SIZE_BYTES = 2**20  # For each column.
 _PREDICATES: dict[str, Callable[..., expressions.BooleanExpression]] = {
@@ -55,7 +59,7 @@ logging.getLogger("pyiceberg").addHandler(logging.NullHandler())  # Its warnings
 @contextmanager
 def open_snapshot(name: str, catalog_name: str | None) -> Iterator[TableSnapshot]:
     if catalog_name is not None or not ("/" in name or Path(name).exists()):
-        yield _build_snapshot(_load_catalog_table(name, catalog_name))
+        yield _build_snapshot(_call_catalog(lambda: load_catalog(catalog_name).load_table(name)))
         return
     with open_store_options(name) as (location, options):
         yield _build_snapshot(_load_static_table(location, options))
@@ -78,8 +82,11 @@ def _build_snapshot(table: Table) -> TableSnapshot:
                 comparisons = ()
         for operator, day in comparisons:
             scan = scan.filter(_PREDICATES[operator](window_column, day + time_suffix))
-        if has_equality_deletes(table, tasks := list(scan.plan_files())):
+        is_remote = table.catalog.supports_server_side_planning()
+        tasks = _call_catalog(lambda: list(scan.plan_files())) if is_remote else list(scan.plan_files())
+        if has_equality_deletes(table, tasks):
             raise NotImplementedError("equality deletes")
+        refuse_nan_deletes(table, tasks)
         for task in tasks:
             for batch in _read_file(table, scan.projection(), task):
                 yield batch.cast(schema)
@@ -90,17 +97,17 @@ def _build_snapshot(table: Table) -> TableSnapshot:
     )
 
 
-def _load_catalog_table(name: str, catalog_name: str | None) -> Table:
+def _call_catalog(call: Callable[[], Result]) -> Result:
     """A catalog's requests have no timeout, so they run in a thread that cannot delay the process's exit."""
-    result: Future[Table] = Future()
+    result: Future[Result] = Future()
 
-    def load_table() -> None:
+    def run_call() -> None:
         try:
-            result.set_result(load_catalog(catalog_name).load_table(name))
+            result.set_result(call())
         except Exception as error:
             result.set_exception(error)
 
-    threading.Thread(target=load_table, daemon=True).start()
+    threading.Thread(target=run_call, daemon=True).start()
     return result.result(_CATALOG_TIMEOUT_SECONDS)
 
 
@@ -110,9 +117,9 @@ def _load_static_table(location: str, options: dict[str, str]) -> Table:
             "--iceberg accepts no URL but s3://; name a table of another store through its catalog"
         )
     properties = build_io_properties(options)
-    if not location.endswith(METADATA_SUFFIXES):
-        location = find_current_metadata(location, properties)
-    return load_static_table(location, properties)
+    if location.endswith(METADATA_SUFFIXES):
+        return load_static_table(location, properties)
+    return load_hadoop_table(location, properties)
 
 
 def _read_file(table: Table, schema: Schema, task: FileScanTask) -> Iterator[pa.RecordBatch]:

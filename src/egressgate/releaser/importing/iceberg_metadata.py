@@ -2,20 +2,44 @@
 
 import itertools
 import posixpath
-from collections.abc import Sequence
+import re
+from collections.abc import Iterator, Sequence
+from typing import cast
 
+from pyarrow.fs import FileSelector
 from pyiceberg.catalog.noop import NoopCatalog
 from pyiceberg.io import load_file_io
-from pyiceberg.manifest import DataFileContent, ManifestContent
+from pyiceberg.io.pyarrow import PyArrowFileIO
+from pyiceberg.manifest import DataFile, DataFileContent, ManifestContent
 from pyiceberg.serializers import FromByteStream, GzipCompressor
 from pyiceberg.table import FileScanTask, StaticTable, Table
 
 from egressgate.errors import InputError
 
 METADATA_SUFFIXES = (".metadata.json", ".gz.metadata.json", ".metadata.json.gz")
+_CATALOG_NAME = re.compile(r"(\d+)-.+\.metadata\.json(\.gz)?")
 
 
-def find_current_metadata(directory: str, properties: dict[str, str]) -> str:
+def load_hadoop_table(directory: str, properties: dict[str, str]) -> Table:
+    """Another catalog that has registered the table commits under other names, and leaves the hint."""
+    table = load_static_table(_find_current_metadata(directory, properties), properties)
+    directory = posixpath.dirname(table.metadata_location)
+    scheme, netloc, path = PyArrowFileIO.parse_location(directory, properties)
+    files = cast(PyArrowFileIO, table.io).fs_by_scheme(scheme, netloc).get_file_info(FileSelector(path))
+    versions = [
+        (int(match[1]), match[0]) for file in files if (match := _CATALOG_NAME.fullmatch(file.base_name))
+    ]
+    for _, name in sorted(versions)[-1:]:
+        other = load_static_table(f"{directory}/{name}", properties)
+        if other.metadata.last_updated_ms > table.metadata.last_updated_ms:
+            raise InputError(
+                f"a catalog wrote {name} after the version in version-hint.text; "
+                "name the table in that catalog, or its current *.metadata.json"
+            )
+    return table
+
+
+def _find_current_metadata(directory: str, properties: dict[str, str]) -> str:
     """A Hadoop catalog commits by creating the next version's file, and may fail to update the hint."""
     file_io, directory = load_file_io(properties, directory), posixpath.join(directory, "metadata")
     with file_io.new_input(f"{directory}/version-hint.text").open() as stream:
@@ -45,16 +69,31 @@ def load_static_table(location: str, properties: dict[str, str]) -> Table:
 
 def has_equality_deletes(table: Table, tasks: Sequence[FileScanTask]) -> bool:
     """pyiceberg's plan omits a delete file by the bounds of columns that are not in its `equality_ids`."""
-    if not tasks or (snapshot := table.current_snapshot()) is None:
-        return False
     partitions = {(task.file.spec_id, task.file.partition) for task in tasks}
-    return any(
-        entry.data_file.content == DataFileContent.EQUALITY_DELETES
-        and (
-            table.specs()[manifest.partition_spec_id].is_unpartitioned()
-            or (manifest.partition_spec_id, entry.data_file.partition) in partitions
-        )
-        for manifest in snapshot.manifests(table.io)
-        if manifest.content == ManifestContent.DELETES
-        for entry in manifest.fetch_manifest_entry(table.io)
+    return bool(tasks) and any(
+        file.content == DataFileContent.EQUALITY_DELETES
+        and (table.specs()[spec_id].is_unpartitioned() or (spec_id, file.partition) in partitions)
+        for spec_id, file in _list_delete_files(table)
     )
+
+
+def refuse_nan_deletes(table: Table, tasks: Sequence[FileScanTask]) -> None:
+    """pyiceberg finds a partition's delete files by equality, and NaN differs from itself."""
+
+    def has_nan(file: DataFile) -> bool:
+        return any(file.partition[index] != file.partition[index] for index in range(len(file.partition)))
+
+    if any(has_nan(task.file) for task in tasks) and any(
+        has_nan(file) for _, file in _list_delete_files(table)
+    ):
+        raise InputError(
+            "pyiceberg cannot apply the deletes of a partition whose value is NaN; compact the table"
+        )
+
+
+def _list_delete_files(table: Table) -> Iterator[tuple[int, DataFile]]:
+    """Yield each with the ID of its partition spec."""
+    for manifest in snapshot.manifests(table.io) if (snapshot := table.current_snapshot()) else ():
+        if manifest.content == ManifestContent.DELETES:
+            for entry in manifest.fetch_manifest_entry(table.io):
+                yield manifest.partition_spec_id, entry.data_file

@@ -10,8 +10,9 @@ Completing a day takes four steps, which any writer may finish:
 A writer uploads its part, and then looks for the pending marker and the marker, in that order. If it finds
 neither, step 2 has not started, and will list the part. Otherwise it looks its part up in the marker.
 
-The pending marker of `outcomes seal` holds its manifest instead, which only that command may publish. Until
-then, writers look their parts up there.
+The pending marker of `outcomes seal` holds its manifest instead, which only that command may publish.
+A writer that finds it uploads nothing. One that has already uploaded looks its part up there. The command may
+fail and be repeated, so that writer is refused only once it has undone its upload, and no newer list has it.
 
 Every upload names the version that it replaces, so a delayed copy of a request undoes no later write. A
 replacement can still arrive after step 2. Its writer therefore first flags the part, and step 2 also records
@@ -61,6 +62,7 @@ class _Upload(NamedTuple):
     entry: FileEntry
     data: PartData
     replaced_data: PartData | None
+    is_written: bool = True  # False if the object already had this content.
 
 
 class StoreDay:
@@ -86,16 +88,41 @@ class StoreDay:
     ) -> None:
         data = spool_part(write_content)
         check_conflicts()
-        with convert_file_errors(path := f"{self.directory}/{name}"):
-            entry, data, replaced_data = self._upload_part(name, data)
-            if (marker := self._finish_completion()) is None or _includes_part(marker, name, data):
+        with convert_file_errors(f"{self.directory}/{name}"):
+            if (pending_marker := self._read_pending_marker()) and pending_marker.parts is not None:
+                raise build_completion_error(self.directory)
+            upload = self._upload_part(name, data)
+            if (marker := self._finish_completion()) is None or _includes_part(marker, name, upload.data):
                 return
-        with suppress(OSError):  # Without this, the releaser leaves the part out, or refuses the day.
-            if name not in marker.sha256_digests:
-                self._store.delete_file(path)
-            elif replaced_data is not None and _includes_part(marker, name, replaced_data):
-                self._store.write_file(path, build_restored_part(name, replaced_data), entry)
+            if marker == read_marker(self._store, self._marker_path):
+                with suppress(OSError):  # Without this, the releaser leaves the part out, or refuses the day.
+                    self._undo_upload(name, upload, marker)
+            elif not self._withdraw_from_pending_seal(name, upload, marker):
+                return
         raise build_completion_error(self.directory)
+
+    def _undo_upload(self, name: str, upload: _Upload, marker: Marker) -> FileEntry | None:
+        """Return the entry of the restored part, if the upload had replaced one."""
+        path, replaced_data = f"{self.directory}/{name}", upload.replaced_data
+        if replaced_data is None and name not in marker.sha256_digests:
+            self._store.delete_file(path)
+        elif replaced_data is not None and (
+            name not in marker.sha256_digests or _includes_part(marker, name, replaced_data)
+        ):
+            return self._store.write_file(path, build_restored_part(name, replaced_data), upload.entry)
+        return None
+
+    def _withdraw_from_pending_seal(self, name: str, upload: _Upload, manifest: Marker) -> bool:
+        """Return False if a later seal has taken the part. Any error leaves the outcome unknown."""
+        if not upload.is_written and upload.replaced_data is None:  # An earlier call may have returned.
+            raise OSError(
+                "`outcomes seal` is running or has failed, and may take this part; seal the day again"
+            )
+        restored_entry = self._undo_upload(name, upload, manifest)
+        if (marker := self._finish_completion()) is None or not _includes_part(marker, name, upload.data):
+            return True
+        self._store.write_file(f"{self.directory}/{name}", upload.data, restored_entry)
+        return False
 
     def _upload_part(self, name: str, data: PartData) -> _Upload:
         path, flag_path = f"{self.directory}/{name}", get_replacement_flag_path(str(self.directory), name)
@@ -110,7 +137,7 @@ class StoreDay:
                     )
                     # With a flag, the upload of an earlier call that failed may still replace equal content.
                     if stored_data == data and (replaced_data is not None or not has_flag):
-                        return _Upload(entry, data, replaced_data)
+                        return _Upload(entry, data, replaced_data, is_written=False)
                     if not has_flag:
                         self._store.write_file(flag_path, b"")
                     if self._finish_completion() is not None:

@@ -2,12 +2,13 @@
 
 import itertools
 import math
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Collection, Iterable, Iterator, Mapping
 from typing import Any
 
 import msgspec
 
 from egressgate.errors import InputError
+from egressgate.privacy.plan import normalize_label
 from egressgate.releaser.sources.marker import MAIN_TABLE_KEY, TableSchema
 from egressgate.releaser.sources.table_paths import normalize_table_name
 
@@ -54,7 +55,7 @@ def refuse_unreadable_columns(
         errors = {
             column: error
             for column in errors or row.keys()
-            if (error := _find_cell_error(row.get(column), schema.get(column)))
+            if (error := _find_column_error(column, row.get(column), schema, row.keys()))
         }
         yield row
         if not errors:
@@ -64,11 +65,13 @@ def refuse_unreadable_columns(
         raise _build_column_error(column, error)
 
 
-def refuse_unreadable_cells(column: str, cells: Iterable[Any], schema: TableSchema) -> None:
-    """Like `refuse_unreadable_columns`, for one column. It stops at the first readable cell."""
+def refuse_unreadable_cells(
+    column: str, cells: Iterable[Any], schema: TableSchema, columns: Collection[str]
+) -> None:
+    """Like `refuse_unreadable_columns`, for one of `columns`. It stops at the first readable cell."""
     error = None
     for cell in cells:
-        if not (error := _find_cell_error(cell, schema.get(column))):
+        if not (error := _find_column_error(column, cell, schema, columns)):
             return
     if error:
         raise _build_column_error(column, error)
@@ -76,6 +79,18 @@ def refuse_unreadable_cells(column: str, cells: Iterable[Any], schema: TableSche
 
 def _build_column_error(column: str, error: str) -> InputError:
     return InputError(f"in every row, column {column!r} has {error}")
+
+
+def _find_column_error(column: str, cell: Any, schema: TableSchema, columns: Collection[str]) -> str | None:
+    """A part may omit a declared column, but not have that column's tensors under another name."""
+    if (error := _find_cell_error(cell, schema.get(column))) or column in schema or not schema:
+        return error
+    if cell if isinstance(cell, Mapping) else math.prod(_measure_shape(cell) or ()) > 1:
+        names = {normalize_label(str(each)) for each in columns}
+        for name, shapes in schema.items():
+            if normalize_label(name) not in names and _find_cell_error(cell, shapes) is None:
+                return f"the tensors that tables declares for the absent column {name!r}"
+    return None
 
 
 def _find_cell_error(cell: Any, shapes: Mapping[str, tuple[int, ...]] | None) -> str | None:
@@ -98,12 +113,23 @@ def _find_cell_error(cell: Any, shapes: Mapping[str, tuple[int, ...]] | None) ->
 
 
 def _has_other_shape(tensor: Any, expected_shape: tuple[int, ...], is_flat: bool = False) -> bool:
-    """A flat Arrow list has a length as its shape. An empty array is a null, and one of objects has rows."""
-    if (shape := getattr(tensor, "shape", None)) is None or str(getattr(tensor, "dtype", "")) == "object":
+    """A flat Arrow list has a length as its shape. An empty array is a null."""
+    if (shape := _measure_shape(tensor)) is None:
         return False
-    size = shape if isinstance(shape, int) else math.prod(shape)
-    is_equal = size == math.prod(expected_shape) if is_flat or size == shape else shape == expected_shape
-    return size > 0 and not is_equal
+    size = math.prod(shape)
+    is_flat = is_flat or isinstance(getattr(tensor, "shape", None), int)
+    return size > 0 and not (size == math.prod(expected_shape) if is_flat else shape == expected_shape)
+
+
+def _measure_shape(value: Any) -> tuple[int, ...] | None:
+    """Judge nested lists by their first element. A named tuple is a tensor that has its `shape`."""
+    lengths: list[int] = []
+    while _is_list(value) and not hasattr(value, "_fields") and len(lengths) < _MAX_DIMENSION_COUNT:
+        lengths.append(len(value))
+        value = next(iter(value), None)
+    if (shape := getattr(value, "shape", () if lengths else None)) is None:
+        return None
+    return *lengths, *([shape] if isinstance(shape, int) else shape)
 
 
 def _is_matrix(cell: Any) -> bool:

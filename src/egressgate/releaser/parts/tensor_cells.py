@@ -39,6 +39,10 @@ class TensorValues(NamedTuple):
     def value_count(self) -> int:
         return self.values.size
 
+    @property
+    def has_integers(self) -> bool:
+        return self.dtype == "float64" and self.values.dtype.kind in "iu"
+
 
 def write_tensor_rows(rows: Iterable[Mapping[str, Any]], schema: TableSchema, file: BinaryIO) -> None:
     write_tensor_part(

@@ -42,6 +42,10 @@ class _ArrowTensor(NamedTuple):
     def value_count(self) -> int:
         return len(self.values)
 
+    @property
+    def has_integers(self) -> bool:
+        return bool(pa.types.is_integer(self.values.type))
+
 
 def refuse_unreadable_tensors(table: pa.Table, schema: TableSchema) -> None:
     """Raise InputError for a column that `write_rows` would refuse."""
@@ -57,7 +61,10 @@ def refuse_unreadable_tensors(table: pa.Table, schema: TableSchema) -> None:
     for field, column in zip(table.schema, table.columns, strict=True):
         if has_tensor_type(field.type) and _has_vectors(field.type):
             refuse_unreadable_cells(
-                field.name, (describe_cell(cell) for cell in column if cell.is_valid), schema
+                field.name,
+                (describe_cell(cell) for cell in column if cell.is_valid),
+                schema,
+                table.column_names,
             )
 
 

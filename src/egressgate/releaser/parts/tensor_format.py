@@ -26,12 +26,14 @@ from egressgate.releaser.parts.part_format import (
     write_frames,
 )
 from egressgate.releaser.sources.concurrency import submit_call
+from egressgate.releaser.sums.cell_text import MAX_UNIT_SIZE_BYTES
 
 CellType = Literal["float16", "bfloat16", "float32", "float64"]
 ITEM_SIZES_BYTES: dict[CellType, int] = {"float16": 2, "bfloat16": 2, "float32": 4, "float64": 8}
 CELL_ALIGNMENT_BYTES = 64
 # A cell of up to this many values also stays in the column part, because it may be a nested unit or a label.
 _MAX_INLINE_VALUE_COUNT = 64
+_MAX_INLINE_INTEGER_COUNT = MAX_UNIT_SIZE_BYTES // len('"0",')  # Any longer list is an oversized unit.
 
 # The index of a row of the column part, its cell's offset, the index of its layout, and its CRC-32.
 _RECORD = struct.Struct("<QQII")
@@ -85,6 +87,9 @@ class Tensor(Protocol):
     @property
     def value_count(self) -> int: ...
 
+    @property
+    def has_integers(self) -> bool: ...
+
 
 AnyTensor = TypeVar("AnyTensor", bound=Tensor)
 
@@ -111,7 +116,8 @@ def encode_tensors(
     if not tensors:
         return None
     value_count = sum(tensor.value_count for tensor in tensors.values())
-    is_inline = value_count <= _MAX_INLINE_VALUE_COUNT
+    has_integers = all(tensor.has_integers for tensor in tensors.values())
+    is_inline = value_count <= (_MAX_INLINE_INTEGER_COUNT if has_integers else _MAX_INLINE_VALUE_COUNT)
     if not is_valid or value_count > MAX_QUERY_VALUE_COUNT:
         return EncodedCell(CellLayout(str(column), "float64", 0, ()), memoryview(b""), is_inline)
     names = sorted(tensors)

@@ -16,6 +16,8 @@ ROUNDED_NUMBER_SUFFIX = ".0E+0"
 MAX_UNIT_SIZE_BYTES = 2**16  # As in native/unit_text.h.
 _MAX_UNIT_DEPTH = 32
 _SURROGATE_PATTERN = re.compile("[\ud800-\udfff]")
+# As in a whole unit, neither UTC's offset nor midnight distinguishes two members of a nested one.
+_TIMESTAMP_PATTERN = re.compile(rb"(\d{4}-\d\d-\d\d \d\d:\d\d:\d\d(?:\.\d+)?)(?:\+00:00)?")
 
 # native/unit_text.c reports each of these as its UnitFault.
 OVERSIZED_LABEL, VARYING_TEXT_LABEL, _ROUNDED_LABEL = b"\xffoversized", b"\xffvarying", b"1e+99"
@@ -78,6 +80,8 @@ def _format_json(value: object, depth: int, max_size_bytes: int) -> bytes:
         return b"{%s}" % b",".join(sorted(members)) if is_object else b"[%s]" % b",".join(members)
     if (text := format_unit(value)) in (VARYING_TEXT_LABEL, _ROUNDED_LABEL):
         raise _UnusableUnitError(text)
+    if text and (match := _TIMESTAMP_PATTERN.fullmatch(text)):
+        text = match[1].removesuffix(b" 00:00:00")
     return json.dumps(None if text is None else spell_bytes(text), ensure_ascii=False).encode()
 
 
