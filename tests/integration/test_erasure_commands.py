@@ -44,7 +44,9 @@ def test_closed_site_erases_with_an_offline_key(cluster: RunningCluster, tmp_pat
     cluster.run_as("auditor", "audit", "--export", bundle_file := tmp_path / "bundle.jsonl")
     after = run_cli("verify", bundle_file, "--trust", cluster.get_config("trust"), "--json").json
     assert [row.pop("vendor_copy") for row in after["releases"]] == ["erased"] * 2 + ["stored"] * 2
-    assert [row | {"vendor_copy": "stored"} for row in after["releases"]] == before["releases"]
+    assert [row | {"vendor_copy": "stored", "is_erasure_due": False} for row in after["releases"]] == before[
+        "releases"
+    ]
     assert after["periods"] == before["periods"]
 
     for arguments in (("model", "verify", 1), ("stats", "export")):

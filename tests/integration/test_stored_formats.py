@@ -69,8 +69,19 @@ def verify_stored_bundle(cluster: RunningCluster, expected: dict[str, Any]) -> d
     bundle_report = run_cli(
         "verify", cluster.directory / "bundle", "--trust", cluster.get_config("trust"), "--json"
     )
-    assert select_keys(bundle_report.json, fields) == fields
+    assert select_keys(bundle_report.json, fields) == clear_file_times(fields)
     return fields
+
+
+def clear_file_times(fields: dict[str, Any], generation: int | None = None) -> dict[str, Any]:
+    """Only a send journal dates a file, and no stored bundle has one. `generation` defaults to all."""
+    rows = [
+        row | {"delivered_at": None}
+        if row.get("is_payload_verified") is False and generation in (None, row["generation"])
+        else row
+        for row in fields["releases"]
+    ]
+    return fields | {"releases": rows}
 
 
 def check_format_2_state(cluster: RunningCluster, expected: dict[str, Any]) -> None:
@@ -161,7 +172,8 @@ def test_stored_successor_with_wide_releases_continues_on_its_new_shard(stored_c
     cluster.set_clock(NEXT_PERIOD_TIME + datetime.timedelta(hours=1))
     fields = verify_stored_bundle(cluster, expected)
     cluster.restart_nodes()
-    assert select_keys(cluster.run_as("auditor", "audit"), fields) == fields
+    # The restore that ended generation 0 has removed its journals.
+    assert select_keys(cluster.run_as("auditor", "audit"), fields) == clear_file_times(fields, generation=0)
     for name in ("roster", "policy"):
         assert select_keys(cluster.run_as("owner", name, "show"), expected[name]) == expected[name]
 

@@ -108,7 +108,8 @@ async def test_statement_waits_for_a_reachable_replica_whose_disk_is_too_full_to
     schedule.append_erasure(2, 0)
     await schedule.site.complete_mirror()
     await asyncio.sleep(10)
-    assert await schedule.site.read_statement() is None
+    # It retracts any statement from before a restore.
+    assert (await schedule.site.read_statement()).is_empty
     assert host.program.collect_metrics()["shard_pending_erasures"] == 1
     page = await schedule.site.call_shard(2, shard.READ_MIRROR, start=0)
     assert not any(page.leaves[index].payload for index in schedule.erased_indexes)

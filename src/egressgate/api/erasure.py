@@ -108,9 +108,15 @@ class ErasureReply(Message, frozen=True, kw_only=True):
     statement: str | None
 
 
+class MirrorSizes(Message, frozen=True, kw_only=True):
+    sizes: dict[Count, Count]  # By generation: the entries that a majority holds.
+
+
 # Replica keys only. Idempotent, and outside any quota. A majority has stored the policy by the reply.
 ADD_ERASURE_PROOF = Endpoint("/v1/add-erasure-proof", ErasureProof, Empty, MAX_ROSTER_CHAIN_BYTES)
 # It always fails with `UpgradeNeededError`.
 ADD_ERASURE = Endpoint("/v1/add-erasure", ErasureNotice, Empty, MAX_ROSTER_CHAIN_BYTES)
 # Replica and auditor keys. It states what has been removed so far, and waits for no removal.
 READ_ERASURE = Endpoint("/v1/erasure", MirrorRequest, ErasureReply, MAX_ROSTER_CHAIN_BYTES)
+# Authorised like `READ_ERASURE`. A former shard serves no head to auditors.
+READ_MIRROR_SIZES = Endpoint("/v1/mirror-sizes", MirrorRequest, MirrorSizes, MAX_ROSTER_CHAIN_BYTES)

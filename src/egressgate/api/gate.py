@@ -134,6 +134,9 @@ class Receipts(Message, frozen=True, kw_only=True):
     receipts: list[str]  # One page, by increasing size.
 
 
+MAX_RECORD_AGE_SECONDS = 3600  # A request is sent within this time of the record that covers it.
+
+
 class SendRecord(msgspec.Struct, frozen=True, array_like=True):
     """A request that a replica was about to send across the boundary."""
 

@@ -8,7 +8,6 @@ moments cannot produce a false violation.
 """
 
 import asyncio
-import collections
 import os
 import random
 from collections.abc import AsyncIterator, Callable, Iterator, Sequence
@@ -27,9 +26,10 @@ from egressgate.audit.checks.receipts import ReceiptIndex
 from egressgate.audit.checks.usage import assess_usage, find_merged_position, list_versions
 from egressgate.audit.config import AuditorConfig
 from egressgate.audit.findings import Assessment, AuditState, Coverage, Finding, PendingProposal
-from egressgate.audit.reports.builder import VerifiedRecords, build_report, build_summary
+from egressgate.audit.reports.builder import build_report, build_summary
 from egressgate.audit.reports.release_detail import ReleaseDetail, describe_release
-from egressgate.audit.reports.report import AuditReport, Delivery, Traffic
+from egressgate.audit.reports.release_states import VerifiedRecords, count_undelivered_releases
+from egressgate.audit.reports.report import AuditReport, Delivery
 from egressgate.audit.reports.warnings import assess_conditions
 from egressgate.audit.sources.erasure_reader import ErasureReader
 from egressgate.audit.sources.journal_reader import JournalReader
@@ -78,6 +78,7 @@ class AuditStatus(msgspec.Struct, frozen=True, kw_only=True):
     unread_entry_count: int
     proposals: list[PendingProposal] | None = None
     undelivered_release_counts: dict[Delivery, int] = {}  # By what the journals show of them.
+    examined_sizes: dict[int, int] = {}  # By generation: the receipts whose `delivery` events are due.
 
 
 class Auditor:
@@ -114,7 +115,7 @@ class Auditor:
         self._proposals = ProposalReader(
             site, self._peers, self._model.client, lambda: self._model.history.chain
         )
-        self._erasures = ErasureReader(site, self._store, self._peers, config.gate_urls)
+        self._erasures = ErasureReader(site, receipts, self._store, self._peers, config.gate_urls)
         self._records = VerifiedRecords(site, receipts, self._model.history, self._erasures.statements)
         self._verified_versions: set[int] = set()
         self._compared_position = (0, 0)  # The merged position for which the site log was last read again.
@@ -164,8 +165,13 @@ class Auditor:
             self._cross_check_time = now + self._interval_seconds * self._peers.random.random()
         if await self._site.poll_head(timeout_seconds):
             self._status = None
-        if now >= self._cross_check_time and self._cross_check_task is None:
-            self._cross_check_task = asyncio.create_task(self._run_periodic_check(timeout_seconds))
+        is_due, receipts = now >= self._cross_check_time, self._records.receipts
+        has_new_receipt = (
+            bool(receipts.examined_sizes) and receipts.examined_sizes != receipts.get_delivered_sizes()
+        )
+        if (is_due or has_new_receipt) and self._cross_check_task is None:
+            run_check = self._run_periodic_check if is_due else self._examine_deliveries
+            self._cross_check_task = asyncio.create_task(run_check(timeout_seconds))
             await asyncio.wait(  # A slower cross-check continues beside later polls.
                 (self._cross_check_task,),
                 timeout=now + MIN_OVERDUE_SECONDS - asyncio.get_running_loop().time(),
@@ -347,6 +353,13 @@ class Auditor:
         async with self._lock:
             await self._cross_check(timeout_seconds, is_periodic=True)
 
+    async def _examine_deliveries(self, timeout_seconds: float) -> None:
+        """The send journals show whether and when the payloads of a new receipt left."""
+        async with self._lock:
+            sizes = self._records.receipts.get_delivered_sizes()
+            await self._journals.read_sends(timeout_seconds)
+            self._records.receipts.examined_sizes = sizes
+
     async def _cross_check(self, timeout_seconds: float, *, is_periodic: bool = False) -> None:
         start_time = asyncio.get_running_loop().time()
         site, model = self._records.site, self._records.model
@@ -375,7 +388,9 @@ class Auditor:
         findings.merge(assess_usage(site, model, is_gate_confirmed, self._verified_versions))
         await self._site.read_stop(timeout_seconds)
         # 4. The journals come last, so that they cover every receipt.
+        delivered_sizes = self._records.receipts.get_delivered_sizes()
         findings.merge(await self._assess_journals(timeout_seconds))
+        self._records.receipts.examined_sizes = delivered_sizes
         findings.merge(self._model.assess_view())
         self._cross_check_findings, self._status = findings, None
         self._compared_position = merged_position
@@ -467,13 +482,7 @@ class Auditor:
     def _build_status(self) -> AuditStatus:
         assessment = self._collect_findings()
         generation, size = self._records.site.position
-        traffic = self._journals.traffic or Traffic()
-        undelivered_counts = collections.Counter(
-            traffic.classify_entry(number, index)
-            for number, log in self._records.site.copies.items()
-            for index in range(self._records.receipts.get_delivered_size(number), log.size)
-            if index not in log.control_entries
-        )
+        undelivered_counts = count_undelivered_releases(self._records)
         return AuditStatus(
             state=assessment.state,
             violations=assessment.violations,
@@ -483,6 +492,7 @@ class Auditor:
             delivered_size=self._records.receipts.get_delivered_size(generation),
             undelivered_release_count=undelivered_counts.total(),
             undelivered_release_counts=dict(undelivered_counts),
+            examined_sizes=self._records.receipts.examined_sizes,
             model_version=len(list_versions(self._records.model)),
             unread_entry_count=self._get_coverage().unread_entry_count,
             proposals=self._proposals.list_pending(),

@@ -26,7 +26,8 @@ from egressgate.audit.checks.periods import assess_forfeits, assess_kept_entries
 from egressgate.audit.checks.receipts import ReceiptIndex
 from egressgate.audit.checks.usage import assess_usage, convert_to_leaf, create_model_history
 from egressgate.audit.findings import Assessment, Coverage, Finding
-from egressgate.audit.reports.builder import VerifiedRecords, build_report, summarize_findings
+from egressgate.audit.reports.builder import build_report, summarize_findings
+from egressgate.audit.reports.release_states import VerifiedRecords
 from egressgate.audit.reports.report import AuditReport, convert_to_datetime
 from egressgate.audit.reports.warnings import assess_conditions
 from egressgate.errors import FormatError, InputError, UpgradeNeededError, VerificationError
@@ -76,7 +77,9 @@ def _verify_stream(file: BinaryIO, trust: Trust, handle_payload: PayloadHandler 
         header = msgspec.json.decode(first_line, type=_FirstLine)
     except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
         raise FormatError("the file is neither an evidence bundle nor fork evidence") from error
-    if header.format > (EVIDENCE_FORMAT if header.type == EVIDENCE_TYPE else records.FILES_BUNDLE_FORMAT):
+    if header.format > (
+        EVIDENCE_FORMAT if header.type == EVIDENCE_TYPE else records.OBSERVATIONS_BUNDLE_FORMAT
+    ):
         raise UpgradeNeededError(f"upgrade needed: the file has format {header.format}")
     if header.type == EVIDENCE_TYPE and not file.read(1):
         evidence = decode_canonical(first_line.rstrip(), ForkEvidence)
@@ -145,6 +148,10 @@ class _BundleVerifier:
         if has_files and site.chain is not None:
             for record in self._take_group(records.ErasureRecord):
                 add_statement(self._records.erasure_statements, verify_statement(site.chain, record.note))
+        if bundle_format >= records.OBSERVATIONS_BUNDLE_FORMAT:
+            receipts = self._records.receipts
+            for record in self._take_group(records.ObservationsRecord):
+                receipts.observations = receipts.observations.merge_newer(record.observations)
         checked_positions = verify_files(site, self._take_group(records.ChunkRecord) if has_files else ())
         forks = [verify_evidence(evidence, self._trust) for evidence in self._take_group(ForkEvidence)]
         verdicts = list(itertools.islice(self._take_group(records.VerdictRecord), 2))

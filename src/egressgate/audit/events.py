@@ -21,9 +21,9 @@ from typing import Any
 import msgspec
 
 from egressgate.audit.checks.log_copy import SiteHistory
-from egressgate.audit.checks.payload_losses import find_payload_file, list_lost_positions
+from egressgate.audit.checks.payload_losses import find_payload_file
 from egressgate.audit.checks.usage import list_versions
-from egressgate.audit.reports.builder import VerifiedRecords
+from egressgate.audit.reports.release_states import ReleaseStates, VerifiedRecords
 from egressgate.audit.reports.report import AuditReport, convert_to_datetime
 from egressgate.errors import CorruptStateError, InputError, UpgradeNeededError
 from egressgate.ledger.canonical import compute_digest
@@ -244,6 +244,8 @@ def _list_entry_events(
                 name: getattr(change, name) for name in ("description", "differences", "weakenings", "signer")
             }
             details["change"] = change.type
+            if change.logged_between is not None:
+                details |= {"time": None, "logged_between": change.logged_between}
         else:
             continue
         yield {
@@ -256,21 +258,32 @@ def _list_entry_events(
 
 
 def _list_delivery_events(generation: int, records: VerifiedRecords, cursor: _Cursor) -> Iterator[Event]:
+    """A receipt's event waits until the audit has asked for the send journals that cover it."""
     log, start = records.site.copies[generation], cursor.delivered_sizes.get(generation, 0)
-    lost_indexes = [index for number, index in list_lost_positions(records.site) if number == generation]
+    if start >= (end := records.receipts.examined_sizes.get(generation, 0)):
+        return
+    states = ReleaseStates(records, generation)
+    all_rows = states.iterate_rows(start, end)
     for receipt in records.receipts.read_receipts(generation, start):
-        passed_indexes = [index for index in lost_indexes if start <= index < receipt.size]
+        if receipt.size > end:
+            return
+        rows = list(itertools.islice(all_rows, log.count_releases(start, receipt.size)))
+        times = [row.delivered_at for row in rows if row.delivery == "delivered"]
+        stored_count = sum(row.delivery == "delivered" and not states.is_declined(row.index) for row in rows)
         cursor.delivered_sizes[generation] = receipt.size
         yield {
             "type": "delivery",
             "id": f"{log.state.chain.roster.origin}/delivery/{start}-{receipt.size}",
-            "time": convert_to_datetime(receipt.time),
+            "time": max(filter(None, times), default=convert_to_datetime(receipt.time))
+            if all(times)
+            else None,
             "generation": generation,
             "start": start,
             "end": receipt.size,
-            "release_count": log.count_releases(start, receipt.size) - len(passed_indexes),
-            "vendor_copy": "stored",
-            "lost_indexes": passed_indexes,
+            "release_count": stored_count,
+            "vendor_copy": "stored" if stored_count else None,
+            "lost_indexes": [row.index for row in rows if row.delivery == "lost"],
+            "unconfirmed_indexes": [row.index for row in rows if row.delivery == "unconfirmed"],
         }
         start = receipt.size
 
@@ -310,7 +323,7 @@ def _list_erasure_events(summary: AuditReport, cursor: _Cursor) -> Iterator[Even
                 "type": "erasure",
                 "id": f"{summary.origin}/erasure/{digest}",
                 "time": row.signed_at,
-                "vendor_copy": "erased",
+                "vendor_copy": "erased" if row.windows or row.expired_sizes or row.declined_starts else None,
             } | {
                 name: getattr(row, name)
                 for name in ("shard", "windows", "expired_sizes", "declined_starts", "note")

@@ -13,7 +13,7 @@ import zlib
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import closing, contextmanager, suppress
 from pathlib import Path
-from typing import Any, Literal
+from typing import Any, Literal, TypeVar
 
 import msgspec
 
@@ -38,7 +38,10 @@ RecordKind = Literal[
     "model-checkpoint",
     "erasure",
     "gate-findings",
+    "journal-sends",
+    "observations",
 ]
+Record = TypeVar("Record", bound=msgspec.Struct)
 
 _SCHEMA = f"""
 BEGIN;
@@ -233,10 +236,24 @@ class AuditStore:
             self._connection.executemany(_ADD_RECORD, [(kind, *record) for record in records])
 
     def replace_record(self, kind: RecordKind, generation: int, number: int, data: bytes) -> None:
+        self.update_record(kind, generation, number, lambda _: data)
+
+    def update_record(
+        self, kind: RecordKind, generation: int, number: int, update: Callable[[bytes | None], bytes]
+    ) -> None:
+        """Durably replace a record, or its absence, by the result of `update`, in one transaction."""
         with self._open_transaction("IMMEDIATE"):
+            data = update(dict(self._read_records(kind, generation, number - 1, number)).get(number))
             self._connection.execute(
                 "REPLACE INTO records VALUES (?, ?, ?, ?)", (kind, generation, number, data)
             )
+
+    def decode_record(self, data: bytes | None, record_type: type[Record]) -> Record:
+        """Return the default of `record_type` for an absent record."""
+        try:
+            return record_type() if data is None else msgspec.msgpack.decode(data, type=record_type)
+        except msgspec.DecodeError as error:
+            raise self.create_corruption_error(error) from error
 
     def restore_payloads(self, generation: int, payloads: dict[int, bytes]) -> None:
         """Durably add verified `payloads`, by index, to leaves of the site log."""

@@ -98,9 +98,10 @@ def _derive_metrics(status: AuditStatus, report: AuditReport) -> dict[str, float
 
 
 def _find_weakening_time(report: AuditReport) -> float:
-    """A successor's first entry has no time, so it takes that of the next change."""
+    """An entry without a time takes its latest possible one, so that an alert is never missed."""
     time, times = report.witnessed_at, [0.0]
     for change in reversed(report.policy_changes):
-        if (time := change.logged_at or time) and change.weakenings:
+        time = change.logged_between[1] if change.logged_between else change.logged_at or time
+        if time and change.weakenings:
             times.append(time.timestamp())
     return max(times)

@@ -1,6 +1,7 @@
 """`egressgate audit`: verify a site's log against everyone who holds a view of it."""
 
 import asyncio
+import re
 from pathlib import Path
 from typing import Annotated
 
@@ -132,9 +133,20 @@ def audit_site(
     raise typer.Exit(report.exit_code)
 
 
+def _parse_position(position: str, generation: int | None) -> tuple[int | None, int]:
+    """Return the generation and the index. Reports show both once the log has a successor."""
+    if (match := re.fullmatch(r"(?:([0-9]{1,18})/)?([0-9]{1,18})", position)) is None:
+        raise InputError(f"INDEX must be a number, or GENERATION/INDEX such as 0/12, not {position!r}")
+    if match[1] is not None and generation not in (None, int(match[1])):
+        raise InputError(f"INDEX {position} contradicts --generation {generation}")
+    return generation if match[1] is None else int(match[1]), int(match[2])
+
+
 @app.command("show", epilog=format_example(f"egressgate audit show 7 --proof release.tlog-proof {_CONFIG}"))
 def show_release(
-    index: Annotated[int, typer.Argument(metavar="INDEX", min=0, help="The release's index in the log.")],
+    position: Annotated[
+        str, typer.Argument(metavar="INDEX", help="The release's index in the log, or GENERATION/INDEX.")
+    ],
     config: ConfigOption,
     generation: Annotated[
         int | None, typer.Option(metavar="N", min=0, help="The log's generation; the newest by default.")
@@ -156,6 +168,7 @@ def show_release(
     is_json: JsonOption = False,
 ) -> None:
     """Show one release in full. That is its bytes, values, charge, plan, proof, receipt and versions."""
+    generation, index = _parse_position(position, generation)
 
     async def find_release() -> tuple[AuditReport, ReleaseDetail | None]:
         async with open_limited_auditor(config, timeout_seconds) as auditor:

@@ -69,14 +69,12 @@ def format_report(report: AuditReport, selection: ReleaseFilter, has_all_rows: b
             ("INDEX", "WINDOW", "QUERY", "BYTES", "LOGGED (UTC)", "DELIVERY", "MODEL"),
             (
                 (
-                    row.index
-                    if row.generation == report.generation
-                    else f"{row.index} (generation {row.generation})",
+                    formatting.format_index(report, row),
                     formatting.format_windows(row),
                     row.query,
                     row.size_bytes,
                     format_time(row.logged_at),
-                    formatting.describe_delivery(row),
+                    _describe_delivery_and_copy(row),
                     formatting.describe_usage(row),
                 )
                 for row in rows
@@ -85,6 +83,12 @@ def format_report(report: AuditReport, selection: ReleaseFilter, has_all_rows: b
         hint = f"\nThese are the latest {len(rows)}; --all lists all {len(releases):,}."
         sections.append(table + (hint if len(rows) < len(releases) else ""))
     return "\n\n".join(sections)
+
+
+def _describe_delivery_and_copy(row: ReleaseRow) -> str:
+    """The usual state, a held payload, is omitted."""
+    copy = "" if row.vendor_copy == "stored" else formatting.describe_copy(row)
+    return ", ".join(filter(None, (formatting.describe_delivery(row), copy)))
 
 
 def format_budget(report: AuditReport) -> str:
@@ -129,12 +133,13 @@ def format_release(detail: ReleaseDetail, has_all_values: bool) -> str:
     if detail.possibly_inherited_by:
         heirs = formatting.format_versions(detail.possibly_inherited_by)
         usage += f"; possibly inherited by {heirs}, through supplied weights of unknown origin"
-    delivery = formatting.DELIVERY_DESCRIPTIONS[row.delivery]
+    delivery = formatting.describe_delivery(row)
+    index = f"{row.generation}/{row.index}" if row.generation else row.index
     source = f" of column {query.column}" if query.column else ""
     source += f" in table {query.table}" if query.table else ""
     condition = "".join(f", {column} in {list(accepted)}" for column, accepted in query.where.items())
     fields = [
-        ("Release", f"index {row.index}, query {row.query}, window {formatting.format_windows(row)}"),
+        ("Release", f"index {index}, query {row.query}, window {formatting.format_windows(row)}"),
         (
             "Query",
             f"{query.kind}{source}{condition}; each {detail.privacy_unit} clipped to {query.clip_norm:g}",
@@ -149,7 +154,7 @@ def format_release(detail: ReleaseDetail, has_all_values: bool) -> str:
         ("Bytes", payload),
         ("Logged", f"{format_time(row.logged_at)} UTC"),
         ("Delivery", delivery + (f" at {format_time(row.delivered_at)} UTC" if row.delivered_at else "")),
-        ("At vendor", row.vendor_copy or "unknown"),
+        ("At vendor", row.vendor_copy or formatting.describe_copy(row) or "unknown"),
         ("Model", usage),
         ("Entry", detail.entry),
     ]
@@ -245,7 +250,8 @@ def _list_policy_answers(report: AuditReport, has_all_rows: bool) -> list[tuple[
         if not has_all_rows and len(sentences) > SUMMARY_DIFFERENCE_COUNT:
             omitted_count = len(sentences) - SUMMARY_DIFFERENCE_COUNT
             sentences[SUMMARY_DIFFERENCE_COUNT:] = [f"--all lists {omitted_count:,} more."]
-        date = f"{change.logged_at.date()}, " if change.logged_at else ""
+        time = change.logged_at.date() if change.logged_at else formatting.format_change_time(change)
+        date = f"{time}, " if time else ""
         lines.append(
             f"{date}index {change.index}{', WEAKER' * bool(change.weakenings)}: {' '.join(sentences)}"
         )

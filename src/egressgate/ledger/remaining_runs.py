@@ -5,7 +5,7 @@ from typing import Literal
 
 from egressgate.ledger.cadence import RunCounts, count_period_runs
 from egressgate.ledger.period import SECONDS_PER_DAY, compute_period_bounds, convert_to_date, convert_to_days
-from egressgate.ledger.run_sequence import RunSequence
+from egressgate.ledger.run_sequence import Resource, RunSequence
 from egressgate.ledger.schedule import Schedule, compute_schedule
 from egressgate.ledger.site_ledger import SiteLedger
 from egressgate.privacy.accounting import compute_rho_cap
@@ -34,17 +34,59 @@ def count_remaining_runs(ledger: SiteLedger, time_seconds: int | None = None) ->
     The lifetime cap is first, so that it wins a tie: it is the only cap that never renews. The runs start at
     `time_seconds`, by default the ledger's time.
     """
-    if (schedule := ledger.get_schedule()) is None or (period := ledger.period) is None:
+    if (schedule := ledger.get_schedule()) is None:
         return {}
-    run_counts: dict[Cap, int] = {}
     runs = predict_runs(ledger, schedule, time_seconds or ledger.time)
+    return {cap: runs.count_admitted_runs(*limit) for cap, limit in _list_limits(ledger, schedule).items()}
+
+
+def _list_limits(ledger: SiteLedger, schedule: Schedule) -> dict[Cap, tuple[Resource, int]]:
+    """Return what remains of each cap that is set."""
+    if (period := ledger.period) is None:
+        return {}
+    limits: dict[Cap, tuple[Resource, int]] = {}
     has_charge = any(charge.rho for charge in schedule.charges.values())
     if has_charge and (lifetime_rho := ledger.compute_remaining_lifetime_rho()) is not None:
-        run_counts["lifetime"] = runs.count_admitted_runs("rho", lifetime_rho)
-    run_counts["period"] = runs.count_admitted_runs("rho", period.rho_cap - period.rho_spent)
-    remaining_bytes = max(0, schedule.payload_cap_bytes - period.payload_size_bytes)
-    run_counts["bytes"] = runs.count_admitted_runs("payload_size_bytes", remaining_bytes)
-    return run_counts
+        limits["lifetime"] = ("rho", lifetime_rho)
+    limits["period"] = ("rho", period.rho_cap - period.rho_spent)
+    limits["bytes"] = ("payload_size_bytes", max(0, schedule.payload_cap_bytes - period.payload_size_bytes))
+    return limits
+
+
+def count_later_daily_runs(ledger: SiteLedger, time_seconds: int, cap: Cap, full_run_count: int) -> int:
+    """Return the runs without weekly queries that `cap` admits after the next `full_run_count` runs."""
+    if (schedule := ledger.get_schedule()) is None or cap not in (limits := _list_limits(ledger, schedule)):
+        return 0
+    runs, (resource, limit) = predict_runs(ledger, schedule, time_seconds), limits[cap]
+    return runs.count_daily_runs(resource, max(0, limit - runs.compute_cost(resource, full_run_count)))
+
+
+def find_weekly_cap(ledger: SiteLedger, time_seconds: int) -> Cap | None:
+    """Return a cap that refuses the next Sunday's run, if every cap still admits the daily queries."""
+    if (schedule := ledger.get_schedule()) is None:
+        return None
+    runs, run_counts = (
+        predict_runs(ledger, schedule, time_seconds),
+        count_remaining_runs(ledger, time_seconds),
+    )
+    if (lifetime_run_count := count_lifetime_runs(ledger, time_seconds)) is not None:
+        run_counts["lifetime"] = lifetime_run_count
+
+    def list_caps(run_index: int) -> list[Cap]:
+        is_renewed = ledger.needs_period(runs.compute_run_day(run_index) * SECONDS_PER_DAY)
+        return [cap for cap in run_counts if cap == "lifetime" or not is_renewed]
+
+    if not all(count_later_daily_runs(ledger, time_seconds, cap, 0) for cap in list_caps(0)):
+        return None
+    return next(
+        (
+            cap
+            for cap in list_caps(runs.first_sunday_index)
+            if run_counts[cap] == runs.first_sunday_index
+            and count_later_daily_runs(ledger, time_seconds, cap, run_counts[cap])
+        ),
+        None,
+    )
 
 
 def count_lifetime_runs(ledger: SiteLedger, time_seconds: int) -> int | None:

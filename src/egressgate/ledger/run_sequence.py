@@ -28,7 +28,7 @@ class RunSequence:
         self._first_day = first_day if has_daily_query else sunday + 1
         self._interval_days = 1 if has_daily_query else WEEK_DAY_COUNT
         self._runs_per_week = WEEK_DAY_COUNT // self._interval_days
-        self._first_sunday_index = (sunday - first_window_day) // self._interval_days
+        self.first_sunday_index = (sunday - first_window_day) // self._interval_days
 
     def compute_run_day(self, run_index: int) -> int:
         return self._first_day + run_index * self._interval_days
@@ -38,8 +38,12 @@ class RunSequence:
 
     def compute_cost(self, resource: Resource, run_count: int) -> int:
         """Return the total of the first `run_count` runs."""
-        sunday_count = -((self._first_sunday_index - run_count) // self._runs_per_week)
+        sunday_count = -((self.first_sunday_index - run_count) // self._runs_per_week)
         return run_count * self._costs[resource, "day"] + sunday_count * self._costs[resource, "week"]
+
+    def count_daily_runs(self, resource: Resource, limit: int) -> int:
+        """Like `count_admitted_runs`, without the weekly queries."""
+        return limit // cost if (cost := self._costs[resource, "day"]) else 0
 
     def count_admitted_runs(self, resource: Resource, limit: int) -> int:
         """Return the most runs that cost at most `limit`, or 0 if no query has a share of the budget."""

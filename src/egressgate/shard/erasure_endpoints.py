@@ -10,9 +10,11 @@ from egressgate.api.erasure import (
     ADD_ERASURE,
     ADD_ERASURE_PROOF,
     READ_ERASURE,
+    READ_MIRROR_SIZES,
     ErasureNotice,
     ErasureProof,
     ErasureReply,
+    MirrorSizes,
 )
 from egressgate.api.expiry import ADD_MERGED_HEADS, ExpirySettings, MergedHeads
 from egressgate.api.log import Empty
@@ -51,6 +53,7 @@ class ErasureEndpoints:
         router.add_signed(ADD_ERASURE, _refuse_notice, *options)
         router.add_signed(ADD_ERASURE_PROOF, self._add_proof, *options)
         router.add_signed(READ_ERASURE, self._read_statement, *options)
+        router.add_signed(READ_MIRROR_SIZES, self._read_sizes, *options)
         router.add_endpoint(ADD_MERGED_HEADS, self._add_merged_heads, OPERATOR_ROLES)
 
     async def _add_proof(self, proof: ErasureProof, signer: VerifierKey) -> Empty:
@@ -87,6 +90,11 @@ class ErasureEndpoints:
             declined_starts=tuple(starts) or msgspec.UNSET,
         )
         return ErasureReply(statement=statement.sign_note(self._replica.settings.key))
+
+    async def _read_sizes(self, request: MirrorRequest, signer: VerifierKey) -> MirrorSizes:
+        chain = await self._confirm_chain(request, signer)
+        ledgers = self._store.get_snapshot(chain.enrolment.origin).get_site_ledgers()
+        return MirrorSizes(sizes={generation: ledger.size for generation, ledger in ledgers.items()})
 
     async def _find_common_removals(self, key: str) -> Selections:
         if key not in self._store.erasures.selections:

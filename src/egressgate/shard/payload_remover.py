@@ -78,8 +78,18 @@ class PayloadRemover:
                 if isinstance(error, NoSpaceError) and not self._lacks_space:
                     self._lacks_space = True
                     logger.warning("erased payloads remain on the disk: %s", error)
+                if isinstance(error, NoSpaceError):
+                    self.removed = {key: self._get_compacted_selections(key) for key in keys} | self.removed
                 erasures.changed_keys |= dict.fromkeys(keys)
                 await asyncio.sleep(REPAIR_INTERVAL_SECONDS)
+
+    def _get_compacted_selections(self, key: str) -> Selections:
+        """Return what earlier processes removed. After a restore, it is less than the shard has stated."""
+        erasures = self._store.erasures
+        return erasures.selections.get(key, {}) | {
+            mirror.generation: erasures.stored.compacted.get(mirror.origin, ErasedPayloads())
+            for mirror in self._store.get_snapshot(key).mirrors
+        }
 
     def _is_pending(self, key: str) -> bool:
         selections = self._store.erasures.selections.get(key)

@@ -20,7 +20,7 @@ from dataclasses import dataclass
 
 import msgspec
 
-from egressgate.api.gate import JournalReply, SendRecord
+from egressgate.api.gate import MAX_RECORD_AGE_SECONDS, JournalReply, SendRecord
 from egressgate.api.log import PAGE_SIZE_BYTES
 from egressgate.errors import UnavailableError, UpgradeNeededError
 from egressgate.storage.interfaces import Disk
@@ -29,7 +29,6 @@ JOURNAL_FILE_NAME = "send-journal"
 _HEADER_PATTERN = re.compile(rb"(egressgate-send-journal/v([0-9]+) ([0-9a-f]{32})) ([0-9a-f]{8})\n")
 _EDGE_SIZE_BYTES = 64 * 1024  # More than the longest line, so that opening reads a bounded amount.
 _ZEROED_BLOCK = bytes(4096)  # `dd bs=4096 conv=noerror,sync` writes it for an unreadable block.
-MAX_RECORD_AGE_SECONDS = 3600  # A request is sent within this time of the record that covers it.
 MAX_SEND_COUNT = 1024
 _MAX_OPEN_RECORD_COUNT = 64
 
@@ -81,6 +80,9 @@ class SendJournal:
 
     def record_request(self, record: SendRecord) -> None:
         """Append `record`, unless an earlier record still covers the request that it describes."""
+        if record.chunk_digests:  # An audit dates a file's delivery by its last request.
+            self._append_record(record)
+            return
         key, max_send_count = (record.url, record.sha256, record.wire_size_bytes), 1
         if (previous := self._open_records.get(key)) is not None:
             is_recent = 0 <= record.time - previous.time_seconds < MAX_RECORD_AGE_SECONDS

@@ -266,6 +266,12 @@ def _check_deliveries(simulation: Simulation, expected_digests: set[str]) -> Non
             and (each["delivery"], each["vendor_copy"]) == ("lost", "erased")
             and (simulation.oracle.has_removal_command or simulation.oracle.may_erase(each["window"]))
         }
+        lost_digests |= {  # A receipt passes a payload that is erased, or that the shard declines.
+            each["payload_sha256"]
+            for each in releases
+            if each["delivery"] == "unconfirmed"
+            and (simulation.oracle.has_removal_command or simulation.oracle.may_erase(each["window"]))
+        }
         if all(deliveries.get(digest) == "delivered" for digest in expected_digests - lost_digests):
             return
         simulation.runner.advance_time(RECHECK_INTERVAL_SECONDS)

@@ -132,7 +132,12 @@ def test_unchanged_poll_is_one_request_and_no_write(site):
 
             site.run_nights().requests.clear()
             status = await auditor.poll()
-            assert [path for _, path in site.requests] == ["/v1/head", "/v1/leaves", "/v1/receipts"]
+            assert [path for _, path in site.requests] == [
+                "/v1/head",
+                "/v1/leaves",
+                "/v1/receipts",
+                *["/v1/journal"] * 6,
+            ]
             assert (status.state, status.tree_size, status.delivered_size) == ("ok", 10, 10)
 
     asyncio.run(poll_site())
@@ -237,7 +242,9 @@ def test_concurrent_audits_share_one_state_directory(site):
     site.stopped_urls = {*GATE_URLS, SHARD_URL, MODEL_URL}
     stored = site.run_audit()
     assert all((report.state, report.releases) == ("ok", stored.releases) for report in reports)
-    assert stored.journalled_request_count == 22
+    assert stored.journalled_request_count is None
+    site.stopped_urls.clear()
+    assert site.run_audit().journalled_request_count == 22
 
 
 def test_audit_that_loses_the_race_to_store_adopts_the_other_copy(site):

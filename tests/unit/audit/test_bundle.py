@@ -214,7 +214,7 @@ def test_bundle_of_another_site_fails(site, lines):
 
 def test_newer_bundle_needs_an_upgrade(site, lines):
     with pytest.raises(UpgradeNeededError):
-        verify_lines(site, alter(0, b"2", b"4")(lines))
+        verify_lines(site, alter(0, b"2", b"5")(lines))
 
 
 def test_missing_file_is_bad_input(site, tmp_path):

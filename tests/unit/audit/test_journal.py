@@ -268,7 +268,7 @@ def test_true_violation_survives_an_upgrade_while_a_replica_is_down(site, member
         report = site.run_audit()
         assert ([each.check for each in report.violations], report.journalled_request_count) == (
             ["unjustified-send"],
-            3,
+            None if site.stopped_urls else 3,
         )
 
 

@@ -228,8 +228,10 @@ def test_status_finds_exactly_its_releases_as_a_filter_and_as_a_search(page: Pag
         ("delivery", "no receipt", [9, 10, 11, 12]),
         ("usage", "merged", [4]),
         ("usage", "not merged", [5, 6, 7, 9, 10, 11, 12]),
-        ("usage", "not merged yet", [6, 7, 9, 10, 11, 12]),
-        ("usage", "withdrawn, not merged yet", [6]),
+        ("usage", "not merged yet", [7, 9, 10, 11, 12]),
+        ("usage", "never to be merged", [6]),
+        ("usage", "withdrawn, never to be merged", [6]),
+        ("delivery", "payload held", [4, 5, 6, 7]),
         ("delivery", "sent, no receipt yet", [9, 10]),
         ("usage", "excluded", [5]),
         ("usage", "withdrawn", [6]),
@@ -250,7 +252,8 @@ def test_status_finds_exactly_its_releases_as_a_filter_and_as_a_search(page: Pag
     for text, expected in (
         ("not merged", "1-1 of 1"),
         ("not merged yet", "No releases"),
-        ("withdrawn, not merged yet", "No releases"),
+        ("withdrawn, never to be merged", "No releases"),
+        ("withdrawn", "No releases"),
     ):
         assert page.search_releases(text) == expected
         assert "6 whose use is unknown are not listed" in page.read_text("totals"), text
@@ -340,7 +343,7 @@ def test_filtered_report_has_the_totals_of_its_selection(
     page.open_report(site, report, model_version=2)
     assert page.read_text("range").endswith("of 10")
     assert "only merged by version 2. That is 10 of the log's 113 releases" in page.read_text("selection")
-    for text in ("10 releases with a receipt, 200 bytes", "When 2027-02-20", "1 version 10 releases merged;"):
+    for text in ("10 releases delivered, 200 bytes", "When 2027-02-20", "1 version 10 releases merged;"):
         assert text in page.read_text("summary")
 
 

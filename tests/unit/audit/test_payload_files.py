@@ -5,11 +5,13 @@ import csv
 import json
 import tracemalloc
 
+import msgspec
 import pytest
 
 from egressgate.api.erasure import READ_ERASURE, ErasureReply
 from egressgate.api.gate_files import READ_RELEASE_CHUNKS
 from egressgate.api.payloads import Chunks
+from egressgate.api.shard import DELIVER_CHUNKS, ChunkDelivery
 from egressgate.audit.bundle_verifier import verify_file
 from egressgate.audit.reports.csv_report import render_csv
 from egressgate.audit.reports.html_report import render_html
@@ -18,6 +20,7 @@ from egressgate.audit.reports.report import ReleaseFilter
 from egressgate.cli.audit_text import format_report
 from egressgate.errors import NotFoundError
 from egressgate.ledger.period import SECONDS_PER_DAY
+from egressgate.limits import MAX_RANGE_CHUNK_COUNT
 from tests.support.audit_site import GATE_URLS, SHARD_URL, FakeSite, list_checks
 from tests.support.site_log import PLAN_TOML, SHARD_KEY
 from tests.unit.audit.test_events import read_events, write_events
@@ -50,6 +53,34 @@ class FileSite(FakeSite):
 
     def get_file(self, index):
         return self.log.ledger.list_files(self.log.leaves[index])[0]
+
+    def journal_chunks(self, index, chunks=None, **fields):
+        """Journal the upload of `chunks` of one file, by default all."""
+        file, notes = self.get_file(index), self.log.ledger.roster_notes
+        chunks = range(file.chunk_count) if chunks is None else chunks
+        for start in chunks[::MAX_RANGE_CHUNK_COUNT]:
+            part = range(start, min(start + MAX_RANGE_CHUNK_COUNT, chunks.stop))
+            data = self.log.files[file.sha256][file.locate_chunks(part)]
+            request = ChunkDelivery(
+                roster_notes=notes, generation=0, index=index, file_index=0, start=start, data=data
+            )
+            self.journal_request(
+                SHARD_URL + DELIVER_CHUNKS.path,
+                msgspec.msgpack.encode(request),
+                epoch=len(notes) - 1,
+                leaf_index=index,
+                file_index=0,
+                chunk_start=start,
+                chunk_end=part.stop,
+                chunk_digests=file.get_chunk_digests(part),
+                **fields,
+            )
+
+    def run_nights(self, count=1):
+        for _ in range(count):
+            super().run_nights()
+            self.journal_chunks(self.file_indexes[-1])
+        return self
 
     def deliver_loss(self, index):
         self.log.append_loss(index)

@@ -7,6 +7,7 @@ import pytest
 
 from egressgate.audit.bundle_verifier import verify_file
 from egressgate.audit.store import AuditStore
+from egressgate.ledger.commands import Pause
 from tests.support.audit_site import GATE_URLS, TIMEOUT_SECONDS, LogView
 
 
@@ -31,7 +32,8 @@ def test_audits_use_the_receipt_that_the_gate_committed(
         if is_shard_read_first:
             assert asyncio.run(watcher.run_audit(TIMEOUT_SECONDS)).releases[4].delivery == "delivered"
         if not has_same_size:
-            site.log_night()
+            site.log.append_command(Pause())
+            site.publish_checkpoint()
         site.gate[0].receipts.append(sign_receipt(site, 50))
         reports = [site.run_audit(), asyncio.run(watcher.run_audit(TIMEOUT_SECONDS))]
         watcher.export_bundle(tmp_path / "bundle.jsonl")

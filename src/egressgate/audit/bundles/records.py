@@ -5,6 +5,7 @@ from typing import Self
 import msgspec
 
 from egressgate.audit.checks.fork_evidence import ForkEvidence
+from egressgate.audit.checks.observations import Observations
 from egressgate.audit.findings import Assessment, Coverage, Finding
 from egressgate.ledger.canonical import Count, Digest
 from egressgate.ledger.statement import Statement
@@ -12,6 +13,7 @@ from egressgate.ledger.statement import Statement
 BUNDLE_TYPE = "egressgate/bundle"
 BUNDLE_FORMAT = 2  # Format 1 has no `VerdictRecord`.
 FILES_BUNDLE_FORMAT = 3  # It adds `ChunkRecord` and `ErasureRecord`, and is used only for them.
+OBSERVATIONS_BUNDLE_FORMAT = 4  # It adds `ObservationsRecord`, and is used only for that.
 MAX_LINE_BYTES = 16 * 2**20
 
 
@@ -66,6 +68,12 @@ class ErasureRecord(_Record, frozen=True, tag="erasure"):
     note: str  # The newest `ErasureStatement` of one shard.
 
 
+class ObservationsRecord(_Record, frozen=True, tag="observations"):
+    """The exporter's own claim, because neither a send journal nor a shard's head has a signature to keep."""
+
+    observations: Observations
+
+
 class VerdictRecord(_Record, frozen=True, tag="verdict"):
     """What the exporting audit found. A verifier adds these findings to its own, so they cannot hide one."""
 
@@ -112,6 +120,7 @@ Record = (
     | ModelEntryRecord
     | ModelCheckpointRecord
     | ErasureRecord
+    | ObservationsRecord
     | ChunkRecord
     | ForkEvidence
     | VerdictRecord

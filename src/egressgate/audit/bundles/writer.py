@@ -1,17 +1,23 @@
 """Exports the auditor's verified records as an evidence bundle."""
 
+import copy
+import dataclasses
 import hashlib
+import itertools
+import operator
 from collections.abc import Callable, Collection, Iterator
 from typing import BinaryIO
 
 import msgspec
 
 from egressgate.audit.bundles import records
+from egressgate.audit.checks.erasures import list_erasures
 from egressgate.audit.checks.fork_evidence import ForkEvidence
 from egressgate.audit.checks.log_copy import SiteCopy
+from egressgate.audit.checks.observations import Observations
 from egressgate.audit.checks.usage import convert_to_item
 from egressgate.audit.findings import LogName
-from egressgate.audit.reports.builder import VerifiedRecords
+from egressgate.audit.reports.release_states import VerifiedRecords, iterate_releases
 from egressgate.errors import InputError, UnavailableError
 from egressgate.ledger.log_state import Leaf
 from egressgate.limits import CHUNK_SIZE_BYTES
@@ -43,12 +49,16 @@ class BundleWriter:
         self._digest = hashlib.sha256()
         if source.erasure_statements:
             bundle_format = records.FILES_BUNDLE_FORMAT
+        if needs_observations := _needs_observations(source):
+            bundle_format = records.OBSERVATIONS_BUNDLE_FORMAT
         self._write_record(records.HeaderRecord(bundle_format))
         # Receipts are counted as written, because another audit may store an older one meanwhile.
         receipt_count = 0
         for record in _list_records(source, read_leaves):
             receipt_count += isinstance(record, records.ReceiptRecord)
             self._write_record(record)
+        if needs_observations:
+            self._write_record(records.ObservationsRecord(source.receipts.observations))
         self._seal = build_seal(source, log, receipt_count, 0, self._digest.hexdigest())
 
     def write_file(self, generation: int, index: int, payload: bytes) -> None:
@@ -80,6 +90,20 @@ def build_seal(
         fork_count=fork_count,
         sha256=sha256,
     )
+
+
+def _needs_observations(source: VerifiedRecords) -> bool:
+    """Return whether the report depends on them. If not, the bundle keeps an earlier format."""
+    bare = dataclasses.replace(source, receipts=copy.copy(source.receipts))
+    bare.receipts.observations = Observations()
+    facts = (
+        itertools.chain(
+            list_erasures(each.site, each.receipts, each.erasure_statements),
+            iterate_releases(each, is_model_log_current=False),
+        )
+        for each in (source, bare)
+    )
+    return any(map(operator.ne, *facts))
 
 
 def _list_records(source: VerifiedRecords, read_leaves: LeafReader) -> Iterator[msgspec.Struct]:

@@ -160,13 +160,15 @@ def list_erasures(site: SiteHistory, receipts: ReceiptIndex, statements: Stateme
         else:
             rules = {each: _limit_rule(rule, each.last_window) for each in holders}
             for holder in holders[:-1]:
-                # A former shard signs up to the date of the command, or of its own last entry.
+                # A former shard signs up to the date of the command, or of the last entry that it holds.
                 sizes = [
                     each.size
                     for each in receipts.read_receipts(*position)
                     if each.mirror_key == holder.mirror.key
                 ]
-                last_seconds = log.entries.read_entry(min(sizes[-1], log.size) - 1).time if sizes else 0
+                final_size = receipts.observations.get_final_size(holder.mirror.key, position[0])
+                size = min(max(sizes, default=0), log.size if final_size is None else final_size, log.size)
+                last_seconds = log.entries.read_entry(size - 1).time if size else 0
                 rules[holder] = _limit_rule(rules[holder], convert_to_date(max(time_seconds, last_seconds)))
             pending = [
                 each for each in holders if not is_confirmed(each, _find_ended(rules[each], now_seconds))

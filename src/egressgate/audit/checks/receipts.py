@@ -7,7 +7,10 @@ one receipt for each delivery, and all audits use that one. One from the shard i
 from collections.abc import Iterator
 from dataclasses import dataclass
 
+import msgspec
+
 from egressgate.audit.checks.log_copy import SiteHistory
+from egressgate.audit.checks.observations import MirrorSize, Observations
 from egressgate.audit.store import AuditStore
 from egressgate.errors import VerificationError
 from egressgate.ledger.commands import Receipt
@@ -21,6 +24,7 @@ class VerifiedReceipt:
     time: int
     note: str
     mirror_key: str  # Of the shard that signed it.
+    declined_start: int | None
 
 
 def _read_receipt_time(note: bytes) -> int:
@@ -33,12 +37,16 @@ class ReceiptIndex:
     def __init__(
         self, history: SiteHistory, store: AuditStore | None = None, max_cached_count: int = 0
     ) -> None:
+        self.observations = Observations()
+        # By generation: the send journals were requested after the receipts up to this size.
+        self.examined_sizes: dict[int, int] = {}
         self._history = history
         self._store = store
         self._max_cached_count = max_cached_count
         self._receipts: dict[int, dict[int, VerifiedReceipt]] = {}  # By generation, then by size.
         self._evicted_sizes: dict[int, int] = {}  # By generation. Receipts up to it are in the store only.
         self._mirror_keys: dict[tuple[str, bytes], str] = {}
+        self._signed_sizes: dict[tuple[int, str], int] = {}  # By generation and `Mirror.key`.
 
     def read_receipts(self, generation: int, after_size: int = -1) -> Iterator[VerifiedReceipt]:
         """Yield the receipts for sizes above `after_size`, by increasing size."""
@@ -70,6 +78,32 @@ class ReceiptIndex:
 
     def get_delivered_size(self, generation: int) -> int:
         return max(self._receipts.get(generation, ()), default=0)
+
+    def get_delivered_sizes(self) -> dict[int, int]:
+        return {generation: self.get_delivered_size(generation) for generation in self._history.copies}
+
+    def get_signed_size(self, generation: int, mirror_key: str) -> int:
+        """Return the size of one shard's largest receipt."""
+        return self._signed_sizes.get((generation, mirror_key), 0)
+
+    def load_observations(self, store: AuditStore) -> None:
+        for _, _, data in store.list_records("observations"):
+            self.observations = store.decode_record(data, Observations)
+
+    def store_observations(self, store: AuditStore, newer: Observations) -> None:
+        """Durably add `newer` to what any audit has stored."""
+
+        def merge_stored(data: bytes | None) -> bytes:
+            return msgspec.msgpack.encode(store.decode_record(data, Observations).merge_newer(newer))
+
+        if self.observations.merge_newer(newer) != self.observations:
+            store.update_record("observations", 0, 0, merge_stored)
+            self.load_observations(store)
+
+    def store_mirror_size(
+        self, store: AuditStore, mirror_key: str, generation: int, size: MirrorSize
+    ) -> None:
+        self.store_observations(store, Observations(mirror_sizes={mirror_key: {generation: size}}))
 
     def store_gate_receipts(
         self, store: AuditStore, generation: int, after_size: int, notes: list[str]
@@ -132,9 +166,12 @@ class ReceiptIndex:
         is_prefix = log.has_prefix(receipt.size, bytes.fromhex(receipt.root))
         if receipt.origin != log.state.chain.roster.origin or not is_prefix:
             raise VerificationError("receipt-root", f"the receipt for size {receipt.size} is of another tree")
-        return VerifiedReceipt(receipt.size, receipt.time, note, key)
+        declined_start = receipt.declined_start if isinstance(receipt.declined_start, int) else None
+        return VerifiedReceipt(receipt.size, receipt.time, note, key, declined_start)
 
     def add_receipt(self, generation: int, receipt: VerifiedReceipt) -> None:
+        signed_size = self.get_signed_size(generation, receipt.mirror_key)
+        self._signed_sizes[generation, receipt.mirror_key] = max(signed_size, receipt.size)
         if receipt.size <= self._evicted_sizes.get(generation, -1):
             return
         receipts = self._receipts.setdefault(generation, {})

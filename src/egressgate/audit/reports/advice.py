@@ -27,6 +27,10 @@ _UNREAD_ACTION = (
 )
 _REVIEW_ACTION = "Confirm that the site's owner intended this recovery. Every later audit shows it."
 _FORK = Advice("A log signed two different histories, so its keys have misled someone.", _INCIDENT_ACTION)
+_WEEKLY_CAP = Advice(
+    "A cap has no room for the next Sunday's whole run. The daily queries still leave.",
+    "No action is needed for privacy. Only the owner can raise the cap, with `egressgate policy set-budget`.",
+)
 
 # A key is a check, or a check and the subject of its detail: the party that failed it, or the cap.
 _ADVICE = {
@@ -141,7 +145,7 @@ _ADVICE = {
     ),
     "mirror-behind": Advice(
         "The vendor's aggregator has lost entries that it signed for.",
-        "The gate sends them again by itself. Ask the vendor if this persists.",
+        "The gate sends them again by itself, unless it has lost them too. Ask the vendor if this persists.",
     ),
     "undelivered": Advice(
         "Releases have waited over an hour for the vendor's receipt.",
@@ -152,6 +156,8 @@ _ADVICE = {
         "No action is needed for privacy. To release again, the owner raises the cap with "
         "`egressgate policy set-budget --lifetime-epsilon`.",
     ),
+    "budget-exhausted weekly": _WEEKLY_CAP,
+    "payload-cap-exhausted weekly": _WEEKLY_CAP,
     "budget-exhausted charges": Advice(
         "The lifetime cap has no room for a run until a later period lowers the charges.",
         "No action is needed for privacy. Releases resume by themselves then.",

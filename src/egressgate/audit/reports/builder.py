@@ -1,45 +1,38 @@
 """Derives an `AuditReport` from verified records. The auditor and the offline verifier share it."""
 
 import collections
-import functools
 from collections.abc import Collection
-from dataclasses import dataclass, field
 
 import msgspec
 
-from egressgate.audit.checks.erasures import Statements, list_erasures
+from egressgate.audit.checks.erasures import list_erasures
 from egressgate.audit.checks.log_copy import SiteCopy, SiteHistory
-from egressgate.audit.checks.payload_losses import list_lost_positions
 from egressgate.audit.checks.periods import PeriodRow, list_lost_generations, list_periods
-from egressgate.audit.checks.receipts import ReceiptIndex
 from egressgate.audit.checks.usage import (
-    ModelHistory,
-    find_pending_releases,
-    is_range_verified,
     list_versions,
 )
 from egressgate.audit.findings import Assessment, AuditState, Coverage, Verdict
-from egressgate.audit.reports.erasure_rows import build_erasure_row, list_statement_rows, mark_erased_releases
+from egressgate.audit.reports.erasure_rows import build_erasure_row, list_statement_rows
 from egressgate.audit.reports.policy_changes import list_plans, list_policy_changes
+from egressgate.audit.reports.release_states import VerifiedRecords, iterate_releases
 from egressgate.audit.reports.report import (
     AuditReport,
     Budget,
     Lifetime,
-    ReleaseRow,
     Traffic,
     VersionRow,
     WitnessRow,
     convert_to_datetime,
 )
 from egressgate.errors import UnavailableError, UpgradeNeededError, VerificationError
-from egressgate.ledger.commands import Receipt
-from egressgate.ledger.entries import ReleaseEntry
-from egressgate.ledger.log_state import GenesisEntry, RosterEntry
 from egressgate.ledger.period import SECONDS_PER_DAY, convert_to_date
-from egressgate.ledger.remaining_runs import count_lifetime_runs, count_remaining_runs, predict_runs
+from egressgate.ledger.remaining_runs import (
+    count_later_daily_runs,
+    count_lifetime_runs,
+    count_remaining_runs,
+    predict_runs,
+)
 from egressgate.ledger.site_ledger import SiteLedger
-from egressgate.ledger.site_removal import SiteRemoval, find_removal
-from egressgate.ledger.statement import parse_statement
 from egressgate.lineage.manifest import list_inheriting_versions
 from egressgate.privacy.accounting import compute_epsilon
 from egressgate.tlog.keys import parse_verifier_key
@@ -50,19 +43,6 @@ _OUTCOMES: dict[AuditState, tuple[Verdict, int]] = {
     "upgrade-needed": ("incomplete", UpgradeNeededError.exit_code),
     "violation": ("violated", VerificationError.exit_code),
 }
-
-
-@dataclass(frozen=True, slots=True)
-class VerifiedRecords:
-    site: SiteHistory
-    receipts: ReceiptIndex
-    model: ModelHistory
-    erasure_statements: Statements = field(default_factory=dict)
-
-    def find_removal(self) -> SiteRemoval | None:
-        """Return the vendor's removal of this site, if the verified model log has one."""
-        chain, model_log = self.site.chain, self.model.newest_copy
-        return find_removal(model_log.state.chain, chain.enrolment.origin) if chain and model_log else None
 
 
 def summarize_findings(assessment: Assessment) -> AuditReport:
@@ -91,47 +71,16 @@ def build_report(
 
     `checked_positions` has the generation and index of each release whose file was verified.
     """
-    merged_counts: collections.Counter[int] = collections.Counter()
-    releases = [
-        row
-        for generation in records.site.copies
-        for row in _list_releases(records, generation, traffic, merged_counts)
-    ]
-    if coverage.is_model_log_current:
-        pending = find_pending_releases(records.site, records.model)
-        for row in releases:
-            if row.usage == "unknown" and (position := (row.generation, row.index)) in pending:
-                row.usage = "withdrawn" if pending[position] else "not-merged"
-    lost_positions = set(list_lost_positions(records.site))
-    is_mirror_behind = any(finding.check == "mirror-behind" for finding in assessment.warnings)
-    declined_starts = _find_declined_starts(records)
-    for row in releases:
-        row.is_payload_verified |= (position := (row.generation, row.index)) in checked_positions
-        if position in lost_positions:
-            row.vendor_copy = "lost"
-            if row.usage != "merged":
-                row.delivery, row.delivered_at = "lost", None
-        elif row.delivery == "delivered" and not is_mirror_behind:
-            row.vendor_copy = "stored" if row.index < declined_starts[row.generation] else None
-    mark_erased_releases(records.site, records.erasure_statements, releases)
+    releases = list(iterate_releases(records, is_model_log_current=coverage.is_model_log_current))
+    for row in releases if checked_positions else ():
+        row.is_payload_verified |= (row.generation, row.index) in checked_positions
     return msgspec.structs.replace(
         build_summary(records, assessment, coverage, traffic),
         checked_file_count=len(checked_positions),
         releases=releases,
-        versions=_list_version_rows(records, merged_counts),
+        versions=_list_version_rows(records, collections.Counter(row.model_version for row in releases)),
+        erasure_statements=list_statement_rows(records.erasure_statements, releases),
     )
-
-
-def _find_declined_starts(records: VerifiedRecords) -> dict[int, int]:
-    """Return, by generation, the index from which the site's removal leaves the vendor no payload."""
-    removal, starts = records.find_removal(), {}
-    for generation, log in records.site.copies.items():
-        starts[generation] = 0 if removal and removal.erases_payloads else log.size
-        delivered_size = records.receipts.get_delivered_size(generation)
-        for receipt in records.receipts.read_receipts(generation, delivered_size - 1):
-            if isinstance(start := parse_statement(receipt.note, Receipt).body.declined_start, int):
-                starts[generation] = min(start, starts[generation])
-    return starts
 
 
 def build_summary(
@@ -163,7 +112,7 @@ def build_summary(
         payload_size_bytes=sum(period.payload_size_bytes for period in periods),
         journalled_request_count=traffic.request_count if traffic else None,
         journalled_size_bytes=traffic.size_bytes if traffic else None,
-        policy_changes=list_policy_changes(site),
+        policy_changes=list_policy_changes(site, records.receipts),
         erasures=list(
             map(build_erasure_row, list_erasures(site, records.receipts, records.erasure_statements))
         ),
@@ -183,85 +132,9 @@ def build_summary(
     )
 
 
-def _list_releases(
-    records: VerifiedRecords,
-    generation: int,
-    traffic: Traffic | None,
-    merged_counts: collections.Counter[int],
-) -> list[ReleaseRow]:
-    log = records.site.copies[generation]
-    rows = _create_rows(log, generation)  # By log index.
-    delivered_size, moves = 0, _list_moves(log)
-    for receipt in records.receipts.list_earliest(generation):
-        # A former shard may have received the entries before `move_index` earlier than this receipt's time.
-        move_index, mirror_key = max((move for move in moves if move[0] < receipt.size), default=(0, None))
-        # The gate completes a former shard's copy after the move, when the next shard has the entries.
-        is_after_move = any(
-            index >= receipt.size and log.control_entries[index].time < receipt.time for index, _ in moves
-        )
-        is_dated = receipt.mirror_key == mirror_key and not is_after_move
-        delivered_at = convert_to_datetime(receipt.time) if is_dated else None
-        for row in filter(None, rows[delivered_size : receipt.size]):
-            row.delivery, row.delivered_at = "delivered", delivered_at if row.index > move_index else None
-        delivered_size = receipt.size
-    if traffic is not None:
-        for row in filter(None, rows[delivered_size:]):
-            row.delivery = traffic.classify_entry(generation, row.index)
-
-    for usage in list_versions(records.model):
-        if generation >= len(usage.ranges) or not is_range_verified(
-            records.site, generation, span := usage.ranges[generation]
-        ):
-            continue
-        version = usage.manifest.version
-        reasons = {exclusion.index: exclusion.reason for exclusion in span.exclusions}
-        merged_count, read_at = 0, convert_to_datetime(usage.time)
-        for row in filter(None, rows[span.start : span.end]):
-            row.discard_late_delivery_time(read_at)
-            if row.index in reasons:
-                row.excluded_from_version, row.exclusion_reason = version, reasons[row.index]
-                row.usage = "excluded"
-            else:
-                row.model_version, row.usage = version, "merged"
-                merged_count += 1
-        merged_counts[version] += merged_count
-    return list(filter(None, rows))
-
-
-def _list_moves(log: SiteCopy) -> list[tuple[int, str]]:
-    """Return the index and the shard's key of each entry that names another shard, starting with genesis."""
-    moves: list[tuple[int, str]] = []
-    for index, ledger in log.snapshots.items():
-        if isinstance(log.control_entries[index], GenesisEntry | RosterEntry):
-            mirror = ledger.chain.roster.mirror
-            if mirror is not None and (not moves or moves[-1][1] != mirror.key):
-                moves.append((index, mirror.key))
-    return moves
-
-
-def _create_rows(log: SiteCopy, generation: int) -> list[ReleaseRow | None]:
-    convert_time, absent_indexes = functools.cache(convert_to_datetime), set(log.absent_indexes)
-    return [
-        ReleaseRow(
-            generation,
-            index,
-            entry.window,
-            entry.query,
-            entry.payload_sha256,
-            size or log.find_payload_size(index, entry),
-            entry.rho,
-            convert_time(entry.time),
-            entry.plan_sha256,
-            first_window=entry.get_first_window(),
-            is_payload_verified=not entry.file and index not in absent_indexes,
-        )
-        if isinstance(entry, ReleaseEntry)
-        else None
-        for index, entry, size in log.entries.read_entries(0, log.size)
-    ]
-
-
-def _list_version_rows(records: VerifiedRecords, merged_counts: collections.Counter[int]) -> list[VersionRow]:
+def _list_version_rows(
+    records: VerifiedRecords, merged_counts: collections.Counter[int | None]
+) -> list[VersionRow]:
     model = records.model
     manifests = {usage.manifest.version: usage.manifest for usage in list_versions(model)}
     supplied_versions: dict[int, int | None] = {0: None}
@@ -316,6 +189,9 @@ def describe_budget(log: SiteCopy) -> Budget | None:
         exhausted_cap=None if is_covered else cap,
         lifetime_run_count=lifetime_run_count,
         run_cadence=runs.cadence,
+        later_daily_run_count=0
+        if is_covered
+        else count_later_daily_runs(ledger, next_run_seconds, cap, run_counts[cap]),
     )
 
 

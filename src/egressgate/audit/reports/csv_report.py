@@ -9,7 +9,16 @@ from egressgate.audit.reports.report import AuditReport, ReleaseRow
 
 _FORMULA_PREFIXES = ("=", "+", "-", "@")
 # Scripts may read columns by position, so a new column goes last.
-_LAST_COLUMNS = ("model_label", "usage", "plan_sha256", "first_window", "vendor_copy", "is_payload_verified")
+_LAST_COLUMNS = (
+    "model_label",
+    "usage",
+    "plan_sha256",
+    "first_window",
+    "vendor_copy",
+    "is_payload_verified",
+    "is_send_recorded",
+    "is_erasure_due",
+)
 _COLUMNS = (*(name for name in ReleaseRow.__struct_fields__ if name not in _LAST_COLUMNS), *_LAST_COLUMNS)
 
 

@@ -1,13 +1,8 @@
-"""What a report shows of erasures: their rows, each release's `vendor_copy`, and their text."""
+"""What a report shows of erasures: their rows and their text."""
 
-from collections.abc import Iterable
-
-from egressgate.audit.checks.erasures import LoggedErasure, Statements, list_payload_holders
-from egressgate.audit.checks.log_copy import SiteHistory
+from egressgate.audit.checks.erasures import LoggedErasure, Statements
 from egressgate.audit.reports.formatting import format_count, format_time
 from egressgate.audit.reports.report import ErasureRow, ErasureStatementRow, ReleaseRow, convert_to_datetime
-from egressgate.ledger.erasure import combine_erasure_policies
-from egressgate.ledger.period import convert_to_date
 
 
 def build_erasure_row(erasure: LoggedErasure) -> ErasureRow:
@@ -24,7 +19,9 @@ def build_erasure_row(erasure: LoggedErasure) -> ErasureRow:
     )
 
 
-def list_statement_rows(statements: Statements) -> list[ErasureStatementRow]:
+def list_statement_rows(
+    statements: Statements, releases: list[ReleaseRow] | None = None
+) -> list[ErasureStatementRow]:
     return [
         ErasureStatementRow(
             shard=mirror.shard,
@@ -33,40 +30,15 @@ def list_statement_rows(statements: Statements) -> list[ErasureStatementRow]:
             expired_sizes=body.expired_sizes,
             declined_starts=body.declined_starts or (),
             note=note,
+            release_count=None
+            if releases is None
+            else sum(
+                body.covers_release((row.generation, row.index), row.first_window, row.window)
+                for row in releases
+            ),
         )
         for _, (mirror, body, note, _) in sorted(statements.items())
     ]
-
-
-def mark_erased_releases(site: SiteHistory, statements: Statements, releases: Iterable[ReleaseRow]) -> None:
-    """A copy is erased once each shard that may have held it says so. While it is only due, it is unknown."""
-    policies = {generation: log.state.erasure_policy for generation, log in site.copies.items()}
-    if site.newest_copy is None or not (statements or any(policies.values())):
-        return
-    holders, today = list_payload_holders(site), convert_to_date(site.newest_copy.read_witness_time())
-    due_windows = {
-        first: combine_erasure_policies(policies[each] for each in policies if each >= first).select_windows(
-            today
-        )
-        for first in policies
-    }
-    retracted = [each.body for statement in statements.values() for each in statement.retracted]
-    for row in releases:
-        position = (row.generation, row.index)
-        confirmations = [
-            statement is not None and statement.body.covers_release(position, row.first_window, row.window)
-            for holder in holders
-            if holder.may_hold(position)
-            for statement in [statements.get(holder.mirror.key)]
-        ]
-        if confirmations and all(confirmations):
-            row.vendor_copy = "erased"
-        elif row.vendor_copy == "stored" and (
-            any(confirmations)
-            or due_windows[row.generation].matches_release(row.first_window, row.window)
-            or any(each.covers_release(position, row.first_window, row.window) for each in retracted)
-        ):
-            row.vendor_copy = None
 
 
 def describe_erasure(row: ErasureRow) -> str:
@@ -93,7 +65,9 @@ def describe_statement(row: ErasureStatementRow) -> str:
         f"the entries from {start} of generation {generation}, because the vendor removed the site"
         for generation, start in row.declined_starts
     ]
-    subjects = "; ".join(parts) or "no release"
-    return (
-        f"{row.shard} signed at {format_time(row.signed_at)} UTC that it removed the payloads of {subjects}"
-    )
+    signer = f"{row.shard} signed at {format_time(row.signed_at)} UTC"
+    if not parts:
+        return f"{signer} that it has removed nothing, which retracts its earlier statement"
+    if row.release_count == 0:
+        return f"{signer} for {'; '.join(parts)}; no release is among those, so nothing was removed"
+    return f"{signer} that it removed the payloads of {'; '.join(parts)}"

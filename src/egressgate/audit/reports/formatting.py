@@ -5,7 +5,14 @@ import datetime
 
 from egressgate.audit.checks.periods import PeriodRow
 from egressgate.audit.findings import AuditState
-from egressgate.audit.reports.report import AuditReport, Delivery, ReleaseFilter, ReleaseRow, Usage
+from egressgate.audit.reports.report import (
+    AuditReport,
+    Delivery,
+    PolicyChange,
+    ReleaseFilter,
+    ReleaseRow,
+    Usage,
+)
 from egressgate.ledger.remaining_runs import CAP_NAMES
 
 _VERDICTS: dict[AuditState, tuple[str, str]] = {
@@ -20,11 +27,13 @@ DELIVERY_DESCRIPTIONS: dict[Delivery, str] = {
     "sent": "sent, no receipt yet",
     "no-receipt": "no receipt",
     "lost": "payload lost, possibly sent",
+    "unconfirmed": "delivery unconfirmed",
 }
 
 USAGE_DESCRIPTIONS: dict[Usage, str] = {
     "excluded": "excluded",
-    "withdrawn": "withdrawn, not merged yet",
+    "withdrawn": "withdrawn, never to be merged",
+    "unmergeable": "never to be merged",
     "not-merged": "not merged yet",
     "unknown": "use unknown",
 }
@@ -47,21 +56,29 @@ def describe_verdict(report: AuditReport, warning_count: int | None = None) -> t
 
 
 def describe_delivery(row: ReleaseRow) -> str:
-    return DELIVERY_DESCRIPTIONS[row.delivery] + format_copy_suffix(row)
+    if row.delivery == "unconfirmed":
+        sending = "possibly sent" if row.is_send_recorded else "no record of sending"
+        return f"{DELIVERY_DESCRIPTIONS[row.delivery]}, {sending}"
+    return DELIVERY_DESCRIPTIONS[row.delivery]
 
 
-def format_copy_suffix(row: ReleaseRow) -> str:
+def describe_copy(row: ReleaseRow) -> str:
+    """Return what the vendor holds, or "" if `describe_delivery` says all that is known."""
     if row.vendor_copy == "erased":
-        return ", payload erased"
-    return ", payload lost later" * (row.delivery == "delivered" and row.vendor_copy == "lost")
+        return "payload erased"
+    if row.is_erasure_due:
+        return "erasure unconfirmed"
+    if row.delivery != "delivered":
+        return ""
+    return {"stored": "payload held", "lost": "payload lost later", None: "copy unconfirmed"}[row.vendor_copy]
 
 
 def describe_usage(row: ReleaseRow) -> str:
     if row.model_version is not None:
         return f"version {row.model_version}"
-    if row.exclusion_reason is not None:
+    if row.excluded_from_version is not None:
         return f"excluded from {row.excluded_from_version}: {row.exclusion_reason}"
-    return USAGE_DESCRIPTIONS[row.usage]
+    return USAGE_DESCRIPTIONS[row.usage] + (f": {row.exclusion_reason}" if row.exclusion_reason else "")
 
 
 def list_unmerged_counts(releases: list[ReleaseRow]) -> list[str]:
@@ -81,7 +98,11 @@ def list_undelivered_counts(releases: list[ReleaseRow]) -> list[str]:
         "lost": "with a lost payload, and possibly sent before the loss",
     }
     texts = [f"{counts[name]:,} more {text}" for name, text in descriptions.items() if counts[name]]
-    lost_count = sum(row.vendor_copy == "lost" for row in releases) - counts["lost"]
+    if counts["unconfirmed"]:
+        sent_count = sum(row.delivery == "unconfirmed" and row.is_send_recorded for row in releases)
+        sends = f"{sent_count:,} of them possibly sent" if sent_count else "with no record of their sending"
+        texts.append(f"{counts['unconfirmed']:,} more erased without a confirmed delivery, {sends}")
+    lost_count = sum(row.delivery == "delivered" and row.vendor_copy == "lost" for row in releases)
     return [f"{lost_count:,} of them lost later", *texts] if lost_count else texts
 
 
@@ -116,6 +137,17 @@ def describe_cap(period: PeriodRow) -> str:
     return f"{text} (lowered from {format_epsilon(period.epsilon)})" if is_lowered else text
 
 
+def format_index(report: AuditReport, row: ReleaseRow) -> str:
+    """Return the argument of `audit show`, which has the generation once the log has a successor."""
+    return f"{row.generation}/{row.index}" if report.generation else str(row.index)
+
+
+def format_change_time(change: PolicyChange) -> str:
+    if change.logged_between is not None:
+        return "between {} and {}".format(*map(format_time, change.logged_between))
+    return format_time(change.logged_at) if change.logged_at else ""
+
+
 def format_windows(row: ReleaseRow) -> str:
     return f"{row.first_window} to {row.window}" if row.first_window else str(row.window)
 
@@ -136,6 +168,12 @@ def describe_forecast(report: AuditReport) -> str | None:
         text = "that period has ended, and the next release opens a new one"
     elif cap is None:
         text = f"{runs}, which {'may cover' if at_most else 'covers'} every remaining day"
+    elif budget.later_daily_run_count and budget.exhausted_on is not None:
+        daily_runs = format_count(budget.later_daily_run_count, "further run")
+        text = f"{runs} of every query; " * bool(budget.remaining_run_count) + (
+            f"from {budget.exhausted_on}, {CAP_NAMES[cap]} has no room for the weekly queries, "
+            f"and the daily ones continue for up to {daily_runs} at this period's charges"
+        )
     elif cap == "lifetime" and not is_lifetime_final:
         text = f"{runs} at this period's charges"
     elif budget.exhausted_on is None:

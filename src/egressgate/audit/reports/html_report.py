@@ -30,6 +30,7 @@ def render_html(report: AuditReport, selection: ReleaseFilter, payloads: Payload
     environment.policies["json.dumps_kwargs"] = {"separators": (",", ":")}
     environment.filters |= {
         "time": formatting.format_time,
+        "change_time": formatting.format_change_time,
         "size": formatting.format_size,
         "epsilon": formatting.format_epsilon,
         "rho": formatting.format_rho,

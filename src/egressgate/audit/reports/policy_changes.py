@@ -1,10 +1,13 @@
 """The owner's signed changes, in plain words."""
 
+import datetime
 from itertools import zip_longest
 
 from msgspec.structs import replace
 
-from egressgate.audit.checks.log_copy import SiteHistory
+from egressgate.audit.checks.log_copy import SiteCopy, SiteHistory
+from egressgate.audit.checks.payload_sends import MAX_CLOCK_SKEW_SECONDS
+from egressgate.audit.checks.receipts import ReceiptIndex
 from egressgate.audit.reports.report import PlanRow, PolicyChange, convert_to_datetime
 from egressgate.ledger import commands
 from egressgate.ledger.canonical import compute_digest
@@ -39,7 +42,7 @@ _BUDGET_FIELD_NAMES = {
 }
 
 
-def list_policy_changes(history: SiteHistory) -> list[PolicyChange]:
+def list_policy_changes(history: SiteHistory, receipts: ReceiptIndex) -> list[PolicyChange]:
     changes, limits = [], SiteLedger()
     for generation, log in history.copies.items():
         for (index, state), following in zip_longest(log.snapshots.items(), list(log.snapshots.values())[1:]):
@@ -64,11 +67,13 @@ def list_policy_changes(history: SiteHistory) -> list[PolicyChange]:
                 )
             else:
                 continue
+            bounds = _find_time_bounds(log, receipts, generation, index)
             changes.append(
                 PolicyChange(
                     generation=generation,
                     index=index,
-                    logged_at=convert_to_datetime(entry.time) if entry.time else None,
+                    logged_at=convert_to_datetime(entry.time) if entry.time and not bounds else None,
+                    logged_between=bounds,
                     type=change_type,
                     description=description,
                     signer=signer,
@@ -77,6 +82,24 @@ def list_policy_changes(history: SiteHistory) -> list[PolicyChange]:
                 )
             )
     return changes
+
+
+def _find_time_bounds(
+    log: SiteCopy, receipts: ReceiptIndex, generation: int, index: int
+) -> tuple[datetime.datetime, datetime.datetime] | None:
+    """A roster or a stop without an agreed time repeats its predecessor's. Return None if that is right."""
+    time = (entry := log.control_entries[index]).time
+    if isinstance(entry, CommandEntry) or not time or log.entries.read_entry(index - 1).time != time:
+        return None
+    later_times = (each.time for _, each, _ in log.entries.read_entries(index, log.size) if each.time > time)
+    max_time = next(later_times, None) or log.read_witness_time()
+    if max_time - time > MAX_CLOCK_SKEW_SECONDS and (
+        receipt := next(receipts.read_receipts(generation, index), None)
+    ):
+        max_time = min(max_time, receipt.time)
+    if max_time - time <= MAX_CLOCK_SKEW_SECONDS:
+        return None
+    return convert_to_datetime(time), convert_to_datetime(max_time)
 
 
 def list_plans(history: SiteHistory) -> list[PlanRow]:

@@ -2,7 +2,7 @@
 
 import msgspec
 
-from egressgate.audit.reports.builder import VerifiedRecords
+from egressgate.audit.reports.release_states import VerifiedRecords
 from egressgate.audit.reports.report import AuditReport, ReleaseRow
 from egressgate.audit.store import AuditStore
 from egressgate.errors import NotFoundError, VerificationError

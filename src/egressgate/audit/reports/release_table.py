@@ -18,16 +18,21 @@ STATUS_FILTERS: dict[str, dict[str, Callable[[ReleaseRow], bool]]] = {
         "not delivered": lambda row: row.delivery != "delivered",
         "no receipt": lambda row: row.delivery in ("sent", "no-receipt"),
         "sent, no receipt yet": lambda row: row.delivery == "sent",
+        "delivery unconfirmed": lambda row: row.delivery == "unconfirmed",
+        "payload held": lambda row: row.vendor_copy == "stored",
+        "copy unconfirmed": lambda row: formatting.describe_copy(row) == "copy unconfirmed",
+        "erasure unconfirmed": lambda row: formatting.describe_copy(row) == "erasure unconfirmed",
         "payload lost": lambda row: row.vendor_copy == "lost",
         "payload erased": lambda row: row.vendor_copy == "erased",
     },
     "usage": {
         "merged": lambda row: row.usage == "merged",
         "not merged": lambda row: row.usage not in ("merged", "unknown"),
-        "not merged yet": lambda row: row.usage in ("not-merged", "withdrawn"),
+        "not merged yet": lambda row: row.usage == "not-merged",
+        "never to be merged": lambda row: row.usage in ("withdrawn", "unmergeable"),
         "excluded": lambda row: row.usage == "excluded",
         "withdrawn": lambda row: "withdrawn" in (row.usage, row.exclusion_reason),
-        "withdrawn, not merged yet": lambda row: row.usage == "withdrawn",
+        "withdrawn, never to be merged": lambda row: row.usage == "withdrawn",
         "use unknown": lambda row: row.usage == "unknown",
     },
 }
@@ -50,13 +55,12 @@ def build_release_table(
         heir_index = bisect.bisect_left(supplied, True, key=lambda version: version.may_derive_from(row))
         rows.append(
             (
-                f"{row.generation}/{row.index}" if report.generation else str(row.index),
+                formatting.format_index(report, row),
                 formatting.format_windows(row),
                 charges.setdefault((row.plan_sha256, row.query, row.rho), len(charges)),
                 format_time(row.logged_at),
-                format_time(row.delivered_at) + formatting.format_copy_suffix(row)
-                if row.delivered_at
-                else formatting.describe_delivery(row),
+                format_time(row.delivered_at) if row.delivered_at else formatting.describe_delivery(row),
+                formatting.describe_copy(row),
                 row.model_version or formatting.describe_usage(row),
                 supplied[heir_index].version if heir_index < len(supplied) else None,
                 statuses.setdefault(_list_statuses(row), len(statuses)),

@@ -1,32 +1,31 @@
 """The audit report: what left, when, under what budget, and which model versions used it."""
 
 import datetime
-from dataclasses import dataclass, field
+from dataclasses import dataclass
 from typing import Literal
 
 import msgspec
 
 from egressgate.audit.checks.erasures import ErasureStatus
+from egressgate.audit.checks.payload_sends import MAX_CLOCK_SKEW_SECONDS
 from egressgate.audit.checks.periods import PeriodRow
 from egressgate.audit.findings import AuditState, Finding, PendingProposal, Verdict, View
 from egressgate.ledger.erasure import ErasedWindows
 from egressgate.ledger.remaining_runs import Cap
-from egressgate.ledger.roster import CLOCK_TOLERANCE_SECONDS
 from egressgate.lineage.usage import ExclusionReason
 from egressgate.privacy.plan import Cadence, Plan
 
 _MAX_TIME_SECONDS = 253_402_300_799  # The end of the year 9999.
-# The gate's clock may be ahead of the witnesses' by the tolerance, and the model log's as far behind.
-_MAX_CLOCK_SKEW = datetime.timedelta(seconds=2 * CLOCK_TOLERANCE_SECONDS)
+_MAX_CLOCK_SKEW = datetime.timedelta(seconds=MAX_CLOCK_SKEW_SECONDS)
 
 # "sent" has a journal record and no receipt yet. "no-receipt" has neither. It may have been sent too, because
-# a restored snapshot of a replica erases records without a trace. A receipt passes a lost payload, so
-# unless a version has merged that, it is "lost": none, part or all of it may have arrived before.
-Delivery = Literal["delivered", "sent", "no-receipt", "lost"]
+# a restored snapshot of a replica erases records without a trace. A receipt passes a payload that is lost or
+# erased. Without other evidence of its arrival, that is "lost" or "unconfirmed": any part may have left.
+Delivery = Literal["delivered", "sent", "no-receipt", "lost", "unconfirmed"]
 VendorCopy = Literal["stored", "erased", "lost"]
-# "not-merged" and "withdrawn" hold as of `AuditReport.model_witnessed_at`. The next version may merge the
-# first, and must exclude the second. "unknown" means that a version which was not verified may have used it.
-Usage = Literal["merged", "excluded", "not-merged", "withdrawn", "unknown"]
+# "not-merged", "withdrawn" and "unmergeable" hold as of `AuditReport.model_witnessed_at`. The next version
+# may merge only the first. "unknown" means that a version which was not verified may have used it.
+Usage = Literal["merged", "excluded", "not-merged", "withdrawn", "unmergeable", "unknown"]
 
 
 class ReleaseRow(msgspec.Struct, gc=False):
@@ -40,19 +39,16 @@ class ReleaseRow(msgspec.Struct, gc=False):
     logged_at: datetime.datetime
     plan_sha256: str
     delivery: Delivery = "no-receipt"
-    delivered_at: datetime.datetime | None = None  # By the shard's clock.
+    delivered_at: datetime.datetime | None = None  # By the shard's clock, or for a file the gate's.
     model_version: int | None = None  # The version that merged it.
     excluded_from_version: int | None = None
-    exclusion_reason: ExclusionReason | None = None
+    exclusion_reason: ExclusionReason | None = None  # For "unmergeable", the one that it will get.
     usage: Usage = "unknown"
     first_window: datetime.date | None = None  # The Monday of a weekly release.
     vendor_copy: VendorCopy | None = None  # None if it is unknown or not delivered.
     is_payload_verified: bool = False  # False if the payload was not downloaded, or a bundle omits it.
-
-    def discard_late_delivery_time(self, read_at: datetime.datetime) -> None:
-        """A version read the release at `read_at`, so a later receipt is that of a repeated delivery."""
-        if self.delivered_at is not None and self.delivered_at - read_at > _MAX_CLOCK_SKEW:
-            self.delivered_at = None
+    is_send_recorded: bool = False  # It is delivered, or a send journal has recorded bytes of its payload.
+    is_erasure_due: bool = False  # By a command, the end of its retention, or the site's removal.
 
 
 class VersionRow(msgspec.Struct, frozen=True, kw_only=True):
@@ -81,12 +77,14 @@ class VersionRow(msgspec.Struct, frozen=True, kw_only=True):
 class PolicyChange(msgspec.Struct, frozen=True, kw_only=True):
     generation: int
     index: int
-    logged_at: datetime.datetime | None  # The first entry of a log has no time.
+    logged_at: datetime.datetime | None  # None for a log's first entries, and with `logged_between`.
     type: str
     description: str
     signer: str  # The owner's verifier key.
     differences: list[str] = []  # One sentence for each value that changed, with its old and new value.
     weakenings: list[str] = []  # One sentence for each way in which the site is now less protected.
+    # The bounds of an entry that may have been logged without an agreed time, as an override always is.
+    logged_between: tuple[datetime.datetime, datetime.datetime] | None = None
 
 
 class ErasureRow(msgspec.Struct, frozen=True, kw_only=True):
@@ -111,6 +109,7 @@ class ErasureStatementRow(msgspec.Struct, frozen=True, kw_only=True):
     expired_sizes: tuple[int, ...]
     declined_starts: tuple[tuple[int, int], ...] = ()
     note: str
+    release_count: int | None = None  # Of those that it covers. None in a summary.
 
 
 class PlanRow(msgspec.Struct, frozen=True, kw_only=True):
@@ -145,6 +144,8 @@ class Budget(msgspec.Struct, frozen=True, kw_only=True):
     exhausted_cap: Cap | None = None
     lifetime_run_count: int | None = None  # The runs that the lifetime cap admits, in all periods.
     run_cadence: Cadence = "day"  # "week" if the plan has no daily query.
+    # If `exhausted_cap` refuses a Sunday's run first: the further runs that it admits of the daily queries.
+    later_daily_run_count: int = 0
 
 
 class Lifetime(msgspec.Struct, frozen=True, kw_only=True):
@@ -191,7 +192,7 @@ class AuditReport(msgspec.Struct, frozen=True, kw_only=True):
     # The payloads that are files, and how many of them have `is_payload_verified`.
     payload_file_count: int = 0
     checked_file_count: int = 0
-    journalled_request_count: int | None = None
+    journalled_request_count: int | None = None  # None unless every replica's journal was read.
     journalled_size_bytes: int | None = None
     releases: list[ReleaseRow] = []
     versions: list[VersionRow] = []
@@ -212,18 +213,12 @@ class AuditReport(msgspec.Struct, frozen=True, kw_only=True):
         return row and self.get_version(row.supplied_in_version)
 
 
-@dataclass(slots=True)
+@dataclass(frozen=True, slots=True)
 class Traffic:
-    """What the send journals of all replicas show."""
+    """Upper bounds from the send journals of all replicas."""
 
-    request_count: int = 0
-    size_bytes: int = 0
-    sent_ranges: list[tuple[int, int, int]] = field(default_factory=list)  # Generation, start and end.
-
-    def classify_entry(self, generation: int, index: int) -> Delivery:
-        if any(sent[0] == generation and sent[1] <= index < sent[2] for sent in self.sent_ranges):
-            return "sent"
-        return "no-receipt"
+    request_count: int
+    size_bytes: int
 
 
 @dataclass(frozen=True, slots=True, kw_only=True)

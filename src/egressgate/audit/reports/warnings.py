@@ -3,15 +3,19 @@
 from egressgate.audit.checks.erasures import find_unlogged_windows, list_erasures
 from egressgate.audit.checks.log_copy import SiteCopy
 from egressgate.audit.checks.payload_losses import list_lost_positions
-from egressgate.audit.checks.usage import find_pending_releases
 from egressgate.audit.findings import Assessment, Finding
-from egressgate.audit.reports.builder import VerifiedRecords
 from egressgate.audit.reports.erasure_rows import build_erasure_row, describe_erasure
 from egressgate.audit.reports.formatting import format_count, format_size, format_time
+from egressgate.audit.reports.release_states import VerifiedRecords, iterate_releases
 from egressgate.audit.reports.report import convert_to_datetime
 from egressgate.ledger.entries import ReleaseEntry
 from egressgate.ledger.period import SECONDS_PER_DAY, convert_to_date
-from egressgate.ledger.remaining_runs import count_lifetime_runs, find_exhausted_cap
+from egressgate.ledger.remaining_runs import (
+    CAP_NAMES,
+    count_lifetime_runs,
+    find_exhausted_cap,
+    find_weekly_cap,
+)
 
 DELIVERY_TIMEOUT_SECONDS = 3600
 MAX_LISTED_RANGE_COUNT = 8
@@ -83,6 +87,9 @@ def _find_exhausted_cap(log: SiteCopy) -> Finding | None:
     ledger = log.state
     # A site that releases daily spends its last run on the period's last day, so tomorrow's run decides.
     time_seconds = log.read_witness_time() + SECONDS_PER_DAY
+    if (cap := find_weekly_cap(ledger, time_seconds)) is not None and not ledger.is_closed:
+        detail = f"the weekly queries no longer fit {CAP_NAMES[cap]}, and the daily ones continue"
+        return Finding("payload-cap-exhausted" if cap == "bytes" else "budget-exhausted", detail)
     cap = find_exhausted_cap(ledger, time_seconds)
     schedule, period = ledger.get_schedule(), ledger.period
     if cap is None or schedule is None or period is None or ledger.is_closed:
@@ -118,8 +125,8 @@ def _find_removal(records: VerifiedRecords) -> Finding | None:
 
 
 def _find_mergeable_releases(records: VerifiedRecords) -> Finding | None:
-    pending = find_pending_releases(records.site, records.model)
-    if not (release_count := sum(not is_withdrawn for is_withdrawn in pending.values())):
+    rows = iterate_releases(records, is_model_log_current=True)
+    if not (release_count := sum(row.usage == "not-merged" for row in rows)):
         return None
     detail = (
         f"the site is closed, but the vendor may still merge {format_count(release_count, 'release')}; run "

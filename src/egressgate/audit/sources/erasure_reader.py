@@ -5,12 +5,20 @@ from collections.abc import Sequence
 
 from msgspec.structs import replace
 
-from egressgate.api.erasure import READ_ERASURE
+from egressgate.api.erasure import READ_ERASURE, READ_MIRROR_SIZES
 from egressgate.api.gate import READ_LEAVES
 from egressgate.api.log import LeavesRequest
 from egressgate.api.shard import MirrorRequest
-from egressgate.audit.checks.erasures import Statements, add_statement, list_payload_holders, verify_statement
+from egressgate.audit.checks.erasures import (
+    PayloadHolder,
+    Statements,
+    add_statement,
+    list_payload_holders,
+    verify_statement,
+)
 from egressgate.audit.checks.log_copy import SiteHistory
+from egressgate.audit.checks.observations import MirrorSize
+from egressgate.audit.checks.receipts import ReceiptIndex
 from egressgate.audit.findings import Assessment
 from egressgate.audit.sources.peers import Peers, await_reply, record_failure
 from egressgate.audit.sources.site_calls import call_as_site
@@ -25,9 +33,17 @@ from egressgate.transport.timing import LIVE_SERVER_OVERDUE_SECONDS
 
 
 class ErasureReader:
-    def __init__(self, history: SiteHistory, store: AuditStore, peers: Peers, urls: Sequence[str]) -> None:
+    def __init__(
+        self,
+        history: SiteHistory,
+        receipts: ReceiptIndex,
+        store: AuditStore,
+        peers: Peers,
+        urls: Sequence[str],
+    ) -> None:
         self.statements: Statements = {}
         self._history = history
+        self._receipts = receipts
         self._store = store
         self._peers = peers
         self._gate_client = GroupClient(peers.gate_http, urls)
@@ -62,8 +78,36 @@ class ErasureReader:
             for holder in list_payload_holders(self._history)
             if holder.end_position is None or log.state.erasure_policy or self.statements or is_removed
         ]
+        reads += [
+            self._read_former_sizes(
+                log.state.chain, holder, min(timeout_seconds, LIVE_SERVER_OVERDUE_SECONDS)
+            )
+            for holder in list_payload_holders(self._history)
+            if holder.end_position is not None and log.state.erasure_policy
+        ]
         await asyncio.gather(*reads)
         return assessment
+
+    async def _read_former_sizes(
+        self, chain: RosterChain, holder: PayloadHolder, timeout_seconds: float
+    ) -> None:
+        """No gate refills a former shard, and after a restore its statement ends at its last entry."""
+        key, client = holder.mirror.key, self._peers.get_shard_client(holder.mirror)
+        signed_sizes = {each: self._receipts.get_signed_size(each, key) for each in self._history.copies}
+        request = MirrorRequest(roster_notes=chain.notes, generation=chain.roster.generation)
+        try:
+            reply = await call_as_site(self._history, client, READ_MIRROR_SIZES, request, timeout_seconds)
+        except EgressGateError:
+            return
+        for generation, signed_size in signed_sizes.items():
+            size = reply.sizes.get(generation, 0)
+            # The reply says nothing of files, so any that the shard lacked before the move stay absent.
+            earlier = self._receipts.observations.get_mirror_size(key, generation)
+            is_behind = earlier is not None and earlier.held_size < earlier.signed_size
+            held_size = min(size, earlier.held_size if earlier and is_behind else signed_size)
+            self._receipts.store_mirror_size(
+                self._store, key, generation, MirrorSize(held_size, signed_size, size)
+            )
 
     async def _read_statement(
         self, chain: RosterChain, mirror: Mirror, assessment: Assessment, timeout_seconds: float

@@ -9,6 +9,7 @@ from egressgate.api.log import Empty, LeavesRequest
 from egressgate.api.stop import GET_STOP
 from egressgate.audit.checks.fork_evidence import ForkError, read_checkpoint
 from egressgate.audit.checks.log_copy import Position, SiteCopy, SiteHistory
+from egressgate.audit.checks.observations import MirrorSize
 from egressgate.audit.checks.receipts import ReceiptIndex
 from egressgate.audit.findings import Assessment, Finding, View
 from egressgate.audit.reports.report import convert_to_datetime
@@ -62,6 +63,7 @@ class SiteReader(LogReader[SiteCopy, gate.HeadReply]):
 
     def load_stored(self) -> None:
         self.follower.load_stored()
+        self.receipts.load_observations(self._store)
         for generation, log in self.history.copies.items():
             after_size = self.receipts.get_delivered_size(generation) or -1
             for receipt in self.receipts.read_stored(self._store, generation, after_size, log.size):
@@ -146,16 +148,20 @@ class SiteReader(LogReader[SiteCopy, gate.HeadReply]):
         size = None
         with record_failure(assessment, mirror.shard, self._store):
             for generation in range(chain.roster.generation + 1):
-                receipted_size = self.receipts.get_delivered_size(generation)
+                signed_size = self.receipts.get_signed_size(generation, mirror.key)
                 size, head = await self._follow_mirror(client, chain, generation, timeout_seconds)
-                if head.receipted_size is not None and head.receipted_size < receipted_size <= size:
-                    detail = (
-                        f"{mirror.shard} holds the payload files of {head.receipted_size} entries, "
-                        f"after a receipt for {receipted_size}"
+                held_size = size if head.receipted_size is None else min(size, head.receipted_size)
+                self.receipts.store_mirror_size(
+                    self._store, mirror.key, generation, MirrorSize(held_size, signed_size)
+                )
+                if held_size < signed_size:
+                    held = (
+                        f"{size} entries"
+                        if size < signed_size
+                        else f"the payload files of {held_size} entries"
                     )
-                    assessment.warnings.append(Finding("mirror-behind", detail))
-                elif size < receipted_size and generation == chain.roster.generation:
-                    detail = f"{mirror.shard} holds {size} entries, after a receipt for {receipted_size}"
+                    held += f" of the ended generation {generation}" * (generation < chain.roster.generation)
+                    detail = f"{mirror.shard} holds {held}, after a receipt for {signed_size}"
                     assessment.warnings.append(Finding("mirror-behind", detail))
         detail_text = None if assessment.state == "ok" else "see the findings"
         assessment.views.append(

@@ -8,14 +8,14 @@ const COLLAPSED_ROW_COUNT = 12;
 const getElement = (id) => document.getElementById(id);
 const formatCount = (count) => count.toLocaleString("en");
 const table = JSON.parse(getElement("release-data").textContent);
-// `days` is one date, or "FIRST to LAST" for a weekly release.
-function coversDate(days, prefix) {
-  const first = days.slice(0, 10), last = days.slice(-10);
-  return first.startsWith(prefix) || last.startsWith(prefix) || (first < prefix && prefix < last);
+// Each argument is one date, or "FIRST to LAST". Those of `prefixes` may be months or years.
+function overlapsDays(days, prefixes) {
+  const [first, last = first] = days.split(" to "), [firstPrefix, lastPrefix = firstPrefix] = prefixes.split(" to ");
+  return firstPrefix <= last && first.slice(0, lastPrefix.length) <= lastPrefix;
 }
 
-const releases = table.rows.map(([index, day, charge, logged, delivered, usage, firstSupplied, statuses, digest, values]) => ({
-  index, day, charge: table.charges[charge], logged, delivered, usage, firstSupplied, statuses: table.statuses[statuses], digest, values,
+const releases = table.rows.map(([index, day, charge, logged, delivered, copy, usage, firstSupplied, statuses, digest, values]) => ({
+  index, day, charge: table.charges[charge], logged, delivered, copy, usage, firstSupplied, statuses: table.statuses[statuses], digest, values,
 }));
 let matches = releases;
 let start = 0;
@@ -26,12 +26,12 @@ const createTerm = (description, test) => ({ describe: () => description, test }
 const countStatus = (rows, status) => rows.filter((each) => each.statuses.includes(status)).length;
 
 function createStatusTerm(status) {
-  // A negative status says how many releases may have the positive one.
+  // The description counts the releases for which the status is uncertain.
   const describe = () => {
-    const [count, caveat] = {
-      "not delivered": [countStatus(matches, "not delivered"), "may have arrived without a receipt"],
-      "not merged": [countStatus(releases, "use unknown"), "whose use is unknown are not listed"],
-    }[status.match(/not \w+/)?.[0]] ?? [0];
+    const [count, caveat] =
+      status === "not delivered" ? [countStatus(matches, status), "may have arrived without a receipt"]
+      : USAGE_STATUSES.includes(status) ? [countStatus(releases, "use unknown"), "whose use is unknown are not listed"]
+      : [0];
     return `status ${status}` + (count ? ` (${formatCount(count)} ${caveat})` : "");
   };
   return { describe, test: (each) => each.statuses.includes(status) };
@@ -46,12 +46,14 @@ const FILTERS = {
   "plan-filter": (digest) => createTerm(`plan ${digest.slice(0, 8)}`, (each) => each.charge.plan === digest),
   "version-filter": (version) => createTerm(`merged by version ${version}`, (each) => each.usage === Number(version)),
 };
-const STATUSES = Array.from(document.querySelectorAll("#delivery-filter option, #usage-filter option"), (each) => each.value).filter(Boolean);
+const listOptions = (id) => Array.from(getElement(id).options, (each) => each.value).filter(Boolean);
+const USAGE_STATUSES = listOptions("usage-filter").filter((each) => each !== "use unknown");
+const STATUSES = [...listOptions("delivery-filter"), ...listOptions("usage-filter")];
 STATUSES.sort((first, second) => second.length - first.length); // One may start with another.
 // A status is matched whole, and `not` stays with its word, so that no term finds its own opposite.
 const TERM_PATTERN = new RegExp(
   String.raw`(?:((?:index|window|logged|delivered|version|merged by|excluded from)(?=(?: version)? ?:? ?\d)|plan(?= [0-9a-f]{4})|(?:query|status)(?= \S))(?: version(?= \d))? ?:? ?)?` +
-    String.raw`((?:${STATUSES.join("|")})(?!\S)|(?:not )?\S+)(?: yet\b)?`,
+    String.raw`((?:${STATUSES.join("|")})(?!\S)|\d{4}-[\d-]+ to \d{4}-[\d-]+|(?:not )?\S+)(?: yet\b)?`,
   "g",
 );
 
@@ -83,8 +85,10 @@ function parseTerm([, field, text]) {
   if (STATUSES.includes(text)) return createStatusTerm(text);
   const isNumber = /^\d{1,7}$/.test(text);
   if (field === "version" && isNumber) return parseVersionTerm(Number(text));
-  if (field === "logged" || field === "delivered") return createTerm(`${field} ${text}`, (each) => each[field].startsWith(text));
-  if (field === "window" || /^\d{4}-[\d-]*$/.test(text)) return createTerm(`window ${text}`, (each) => coversDate(each.day, text));
+  if (field === "logged" || field === "delivered") {
+    return createTerm(`${field} ${text}`, (each) => /^\d/.test(each[field]) && overlapsDays(each[field], text));
+  }
+  if (field === "window" || /^\d{4}-[\d-]*( to |$)/.test(text)) return createTerm(`window ${text}`, (each) => overlapsDays(each.day, text));
   if (!field && table.charges.some((charge) => charge.query === text)) return createQueryTerm(text);
   if (field === "index" || isNumber || /^\d+\/\d+$/.test(text)) {
     return createTerm(`index ${text}`, (each) => each.index === text || each.index.endsWith(`/${text}`));
@@ -127,7 +131,8 @@ function createElement(tag, className, ...children) {
 
 function formatValues({ charge, values }) {
   if (!values.length) return ["in a file, which egressgate audit show reads"];
-  const texts = values.map((value, index) => (charge.labels ? `${charge.labels[index]}: ${value}` : String(value)));
+  // The isolation marks keep a right-to-left label from reordering the value after it.
+  const texts = values.map((value, index) => (charge.labels ? `\u2068${charge.labels[index]}\u2069: ${value}` : String(value)));
   return charge.valueCount > values.length ? [...texts, `and ${formatCount(charge.valueCount - values.length)} more`] : texts;
 }
 
@@ -150,10 +155,10 @@ function renderRelease(release, isPrinted) {
     "tr",
     "",
     createElement("td", "number", release.index),
-    createElement("td", "", release.day),
+    createElement("td", "", ...release.day.split(/(?<= to )/).map((line) => createElement("div", "", line))),
     createElement("td", "text", charge.query, createElement("small", "", `plan ${charge.plan.slice(0, 8)}`)),
     createElement("td", "text values", values, createElement("small", "", `noise σ ${formatNumber(charge.sigma)}`)),
-    createElement("td", "", release.logged, createElement("div", "", release.delivered)),
+    createElement("td", "", release.logged, createElement("div", "state", release.delivered), createElement("small", "", release.copy)),
     createElement("td", "number", formatNumber(charge.rho), createElement("small", "", `${formatCount(charge.sizeBytes)} bytes`)),
     createElement("td", "text", isMerged(release) ? `version ${release.usage}` : release.usage),
     createElement("td", "digest", release.digest),

@@ -1,0 +1,43 @@
+# A release's state, from separate facts
+
+Ten bugs had one cause: reports took a receipt for three facts, that the payload arrived, when it did, and that the vendor holds it. Each output then patched that in its own way.
+
+## What a receipt does not show
+
+- It passes a payload that is erased, past retention, lost or declined. The code calls such an event a *waiver*.
+- Its time is that of its last entries. A file can follow days later, and a refilled shard signs again with a later time.
+- The shard may have lost the payload since.
+
+## Options
+
+| Option | Result |
+| --- | --- |
+| The shard signs the time at which a file arrived | Rejected unbuilt. It needs a new shard record, a repaired replica has another time, and no auditor can tell such a receipt from an old one, because readers of 0.5.0 refuse a new field |
+| The gate stores the time and the log's size with each receipt | Rejected unbuilt. It is exact and replicated, but changes a Raft record and an endpoint, and says nothing of existing receipts, or after a refill |
+| The auditor reads the send journals | Chosen. They exist for all of a site's history, and on gates of every release. They are not replicated, so a time can be unknown |
+
+## Rules
+
+`checks/arrivals.py` decides arrival and time. `reports/release_states.py` adds the vendor's copy and the usage, and is the only source of rows.
+
+| Question | Evidence |
+| --- | --- |
+| Did it arrive? | A version merged it, or a receipt covers it and precedes each of its waivers |
+| Does a small payload precede a waiver? | The receipt is older and ends before the waiver's entry, or it is over 600 s older, or the journals have the payload and the receipt's own delivery, and no omission |
+| Does a file? | The journals have every chunk, and one of these holds: the next file's upload began earlier; the receipt ends before the waiver's entry, and no needed file explains that; or the upload ended over 600 s before the retention did |
+| When did a small payload arrive? | At the receipt's time, if that is within 600 s of the entry, or answers the first journalled delivery |
+| When did a file? | At its last request, once all journals are read. A second complete upload makes that unknown |
+
+No report says that a payload stayed, because a restore removes journal records without a trace. `is_send_recorded` says what the journals have.
+
+## Nothing is taken back
+
+Deriving everything again at each audit failed in two ways: a journal can be lost, and a refilled gate serves a receipt for each delivery, which looks as if it preceded a waiver.
+So the state directory keeps the conclusions (`Observations`). Once every journal has been read after a receipt, its releases are decided, and their requests are discarded, which bounds the state.
+The requests have their own offset in each journal, so an upgraded auditor reads them from the start without repeating any check.
+
+## What remains
+
+- If a gate and its shard are restored together to before a delivery, its repeat looks like a late first one to a new auditor.
+- A file counts as delivered if all its chunks were journalled but failed, and the gate then made no attempt before its retention ended.
+- A file's time is the start of its last request, so a slow link adds that request's duration.
