@@ -34,7 +34,7 @@ A releaser with a stale file gets the same replies in both cases of each pair. A
 | Nothing has changed since its backup | An override has replaced the witnesses, and the replicas were then replaced. A quorum of the former witnesses still runs, and has learned of neither. |
 | Two quorums share only standard witnesses, the rest of one is down, and no replica was replaced | That quorum has cosigned a replacement. A standard witness holds no roster, and signs nothing but checkpoints. |
 
-The README states both under "Limits".
+The shard has since [decided the second pair](bugs/standard_witnesses_prove_no_roster.md). docs/security.md states the first.
 
 ## Independent check
 
