@@ -12,9 +12,10 @@ import random
 from collections import Counter
 from collections.abc import Awaitable, Callable, Coroutine, Sequence
 from dataclasses import dataclass
+from http import HTTPStatus
 from typing import Any
 
-from egressgate.api.log import RosterView
+from egressgate.api.log import LEADER_HEADER, RosterView
 from egressgate.api.replica_serials import (
     ReplicaSerials,
     SerialCheckingClient,
@@ -29,7 +30,7 @@ from egressgate.transport.call_history import CallHistory, Candidate
 from egressgate.transport.calls import Answers, Attempt, run_call
 from egressgate.transport.group_client import GroupClient
 from egressgate.transport.interfaces import HttpClient, PeerIdentity, Request, Response
-from egressgate.transport.rpc import Endpoint, Message, Reply
+from egressgate.transport.rpc import Endpoint, Message, Reply, is_chunk_path
 from egressgate.transport.timing import CALL_TIMEOUT_SECONDS, MIN_OVERDUE_SECONDS
 
 # A voucher covers the requests that start within this time after it was asked for. `roster replace-replica`
@@ -67,6 +68,7 @@ class VouchedGroupClient:
         self._history = CallHistory(random.Random(0))
         self._group = GroupClient(self, urls, history=self._history)
         self._urls = urls
+        self._serving_id: int | None = None  # The member that served the last request, forwarded or not.
         self._vouchers: dict[str, _Voucher] = {}  # By URL.
         self._poll_times: dict[str, float] = {}  # By URL, of the newest poll if it is running.
         self._poll_ends = ChangeSignal()
@@ -83,6 +85,8 @@ class VouchedGroupClient:
         if timeout_seconds > 0 and not self._has_majority(start_time):
             await self._wait_for_majority(start_time, timeout_seconds)
             self._group.leader_id = self._select_leader(start_time)
+        elif is_chunk_path(endpoint.path) and self._serving_id is not None:
+            self._group.leader_id = self._serving_id  # A former leader would forward them over its slow link.
         return await self._group.call(endpoint, message, start_time + timeout_seconds - loop.time())
 
     async def call_and_report_serials(
@@ -112,7 +116,13 @@ class VouchedGroupClient:
             # The connection of a poll that is about to end saves a second handshake.
             wait_seconds = poll_time + MIN_OVERDUE_SECONDS - loop.time()
             await self._poll_ends.wait_until(lambda: base_url not in self._poll_times, wait_seconds)
-        return await self._checked_http.send_request(base_url, request, timeout_seconds)
+        response = await self._checked_http.send_request(base_url, request, timeout_seconds)
+        if response.status in (HTTPStatus.OK, HTTPStatus.NOT_FOUND):  # The second asks for an upload.
+            member_ids = {str(member_id): member_id for member_id in range(len(self._urls))}
+            self._serving_id = member_ids.get(
+                response.headers.get(LEADER_HEADER, ""), self._urls.index(base_url)
+            )
+        return response
 
     def add_chain(self, roster_notes: RosterNotes) -> RosterChain:
         """Verify the chain, and from now on refuse the replicas that it has replaced."""

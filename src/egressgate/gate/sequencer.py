@@ -78,7 +78,7 @@ class Sequencer:
 
     @property
     def delay_reason(self) -> str | None:
-        return self._backoff.delay_reason
+        return self._log.file_delay_reason or self._backoff.delay_reason
 
     @property
     def queue_length(self) -> int:

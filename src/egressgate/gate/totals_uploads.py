@@ -62,6 +62,7 @@ class TotalsUploads:
             self._uploads[key] = _ReceivedTotals(size_bytes)
         upload = self._renew_upload(key)
         upload.write_chunks(message.start, message.data)
+        self._log.record_upload(key, size_bytes, is_complete=not upload.missing_chunks)
         return MissingChunks(indexes=sorted(upload.missing_chunks))
 
     async def find_totals(self, reference: TotalsUpload) -> dict[str, memoryview] | None:

@@ -22,6 +22,7 @@ from egressgate.modellog.withdrawals import WithdrawalRegistry
 from egressgate.node.payload_store import NoSpaceError
 from egressgate.signedlog.log import SignedLog, refuse_invalid_entry
 from egressgate.transport.interfaces import Request
+from egressgate.transport.timing import CALL_TIMEOUT_SECONDS
 
 VERSION_FORMAT_FEATURE = "version-payload/3"  # Every replica reads the formats up to this one.
 
@@ -51,6 +52,7 @@ class VersionWriter:
             raise
         except OSError as error:
             raise UnavailableError(f"the leader cannot store a file of the version: {error}") from error
+        self._log.record_upload(request.file, request.file.size_bytes, is_complete=not indexes)
         return MissingChunks(indexes=indexes)
 
     async def read_progress(self, _message: Empty, _: Request) -> vendor.CopyProgress:
@@ -77,7 +79,7 @@ class VersionWriter:
             if usage is not None and files:
                 await log.require_space(sum(file.size_bytes for file in files), is_on_leader=True)
                 await self._mirror.stage_files(files)
-                await log.replicate_files(files)
+                await log.replicate_files(files, CALL_TIMEOUT_SECONDS)
             # 2. Its leaf is committed. After a crash, the next leader continues with step 3.
             index = await self._commit_version(request.payload, manifest, usage)
         # 3. The mirror stores the leaf, and the witnesses cosign.

@@ -27,8 +27,10 @@ from egressgate.errors import (
 from egressgate.ledger.payload_file import PayloadFile, compute_chunk_digests, count_chunks
 from egressgate.limits import CHUNK_SIZE_BYTES, MAX_CHUNK_REQUEST_BYTES, MAX_RANGE_CHUNK_COUNT
 from egressgate.node.environment import Environment
+from egressgate.storage.interfaces import Directory
 from egressgate.transport.interfaces import Result
 
+DEFAULT_DIRECTORY_NAME = "payloads"
 PARTIAL_SUFFIX = ".partial"
 # A transfer names a file for this long after its last request. That outlasts the requests' own timeouts.
 TRANSFER_IDLE_SECONDS = 600.0
@@ -86,8 +88,9 @@ class PayloadStore:
     def __init__(
         self,
         environment: Environment,
-        directory_name: str = "payloads",
+        directory_name: str = DEFAULT_DIRECTORY_NAME,
         write_failure: WriteFailure | None = None,
+        directory: Directory | None = None,
     ) -> None:
         self.directory_name = directory_name
         self.write_failure = write_failure or WriteFailure()
@@ -96,7 +99,7 @@ class PayloadStore:
         self.erased_names: set[str] = (
             set()
         )  # A write to one of these files is dropped, as if it were complete.
-        self._directory = environment.disk.open_directory(directory_name)
+        self._directory = directory or environment.disk.open_directory(directory_name)
         self._get_free_bytes = environment.disk.get_free_bytes
         self._run_in_worker = environment.run_in_worker
         # The keys of all five are file names.

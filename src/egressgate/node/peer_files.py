@@ -1,8 +1,10 @@
 """Copies payload files between the members of a replica group, for replication and repair."""
 
 import asyncio
+import collections
 import contextlib
 import functools
+import math
 import weakref
 from collections.abc import Awaitable, Callable, Sequence
 
@@ -11,14 +13,22 @@ import msgspec
 from egressgate.errors import FormatError, NotFoundError, UnavailableError, VerificationError
 from egressgate.ledger.payload_file import PayloadFile
 from egressgate.node.payload_store import PayloadStore, UnreadableFileError
+from egressgate.node.waiting import ChangeSignal
 from egressgate.transport.call_history import ChunkLatency
 from egressgate.transport.chunk_transfer import download_chunks, require_chunk_count
 from egressgate.transport.interfaces import PeerNetwork
-from egressgate.transport.timing import MAX_CALL_SECONDS
-from egressgate.transport.transfer_window import TransferWindow
+from egressgate.transport.timing import MAX_CALL_SECONDS, MIN_CHUNK_OVERDUE_SECONDS, PEER_TIMEOUT_SECONDS
+from egressgate.transport.transfer_window import (
+    INITIAL_REQUEST_COUNT,
+    MAX_REQUEST_COUNT,
+    WINDOW_SECONDS,
+    TransferWindow,
+)
 
 # Four followers, with two chunks in flight each, share a leader's link of 0.5 Mbit/s.
 REQUEST_TIMEOUT_SECONDS = 20.0
+# After this many consecutive failures of bulk calls to a member, `PeerFiles.call_on_link` is tried too.
+MAX_BULK_FAILURE_COUNT = 3
 
 
 class PeerChunksRequest(msgspec.Struct, frozen=True, array_like=True, tag="chunks/1"):
@@ -48,16 +58,58 @@ async def download_missing_chunks(
             raise UnavailableError(f"payload {file.sha256} was damaged while it was copied")
 
 
+class _RequestLimit:
+    """Bounds the requests of all files to one member. A file's own window sees only its share."""
+
+    def __init__(self) -> None:
+        self.failure_count = 0  # Since the last reply.
+        self._changes = ChangeSignal()
+        self._count, self._max_count = 0, INITIAL_REQUEST_COUNT
+        self._end_time = -math.inf  # Of the last request.
+        self._timeout_count = 0  # The failures that were not prompt refusals.
+
+    async def call_member(self, peers: PeerNetwork, member_id: int, request: bytes) -> bytes:
+        loop = asyncio.get_running_loop()
+        if not self._count and loop.time() > self._end_time + WINDOW_SECONDS:  # The link may have changed.
+            self._max_count = INITIAL_REQUEST_COUNT
+        timeout_count = self._timeout_count
+        await self._changes.wait_until(
+            lambda: self._count < self._max_count or self._timeout_count > timeout_count
+        )
+        if self._timeout_count > timeout_count:  # Each waiting request would take as long again.
+            raise UnavailableError(f"member {member_id} has not answered an earlier request")
+        self._count, start_time = self._count + 1, loop.time()
+        try:
+            reply = await peers.call_bulk(member_id, request, REQUEST_TIMEOUT_SECONDS)
+            self.failure_count = 0
+            if (seconds := loop.time() - start_time) > WINDOW_SECONDS:
+                self._max_count = max(self._max_count // 2, INITIAL_REQUEST_COUNT)
+            elif reply and seconds < WINDOW_SECONDS / 2:
+                self._max_count = min(self._max_count + 1, MAX_REQUEST_COUNT)
+            return reply
+        except UnavailableError:
+            self.failure_count, self._max_count = self.failure_count + 1, INITIAL_REQUEST_COUNT
+            self._timeout_count += loop.time() - start_time >= PEER_TIMEOUT_SECONDS
+            raise
+        finally:
+            self._count, self._end_time = self._count - 1, loop.time()
+            self._changes.notify_waiters()
+
+
 class PeerFiles:
     """`find_store` returns the store of a `directory_name`, or None if no member can have that directory."""
 
     def __init__(self, peers: PeerNetwork, find_store: Callable[[str], PayloadStore | None]) -> None:
         self.served_range_count = 0
+        # Calls a member on its established link, or returns None. A firewall may refuse only new connections.
+        self.call_on_link: Callable[[int, bytes, float], Awaitable[bytes] | None] = lambda *_: None
         self._peers = peers
+        self._limits: dict[int, _RequestLimit] = collections.defaultdict(_RequestLimit)
         self._find_store = find_store
         self._latency = ChunkLatency()
-        # By directory name and file, so that concurrent callers cause one transfer.
-        self._locks: weakref.WeakValueDictionary[tuple[str, PayloadFile], asyncio.Lock] = (
+        self._overtaken_ids: set[int] = set()  # Another member replied first. They are asked last.
+        # By directory name, file and sources, so that concurrent callers cause one transfer.
+        self._locks: weakref.WeakValueDictionary[tuple[str, PayloadFile, frozenset[int]], asyncio.Lock] = (
             weakref.WeakValueDictionary()
         )
         peers.set_bulk_handler(self._handle_call)
@@ -70,7 +122,9 @@ class PeerFiles:
         `UnreadableFileError` if a disk, which may be that of `store`, cannot read its copy.
         """
         copy_range = functools.partial(self._copy_range, store, file, list(member_ids))
-        async with self._locks.setdefault((store.directory_name, file), asyncio.Lock()):
+        async with self._locks.setdefault(
+            (store.directory_name, file, frozenset(member_ids)), asyncio.Lock()
+        ):
             try:
                 await download_missing_chunks(store, file, copy_range, TransferWindow())
             except NotFoundError:
@@ -88,6 +142,10 @@ class PeerFiles:
         for index in await store.list_missing_chunks(file):
             if index in chunks:
                 await self._copy_range(store, file, list(member_ids), range(index, index + 1))
+
+    def is_member_silent(self, member_id: int) -> bool:
+        """Return whether no bytes of chunks are arriving from the member."""
+        return self._peers.read_link_state(member_id).bulk_silence_seconds >= MIN_CHUNK_OVERDUE_SECONDS
 
     async def _handle_call(self, sender_id: int, data: bytes) -> bytes:
         try:
@@ -134,21 +192,30 @@ class PeerFiles:
     async def _fetch_first_copy(self, request: bytes, member_ids: list[int]) -> bytes:
         """Ask the next member when one lacks the chunks, fails or is overdue. The supplier becomes first."""
         loop = asyncio.get_running_loop()
-        unasked_ids, failures = member_ids.copy(), []
+        unasked_ids, failures = sorted(member_ids, key=self._overtaken_ids.__contains__), []
         calls: dict[asyncio.Task[bytes | UnavailableError], tuple[int, float]] = {}
         try:
             while unasked_ids or calls:
                 if unasked_ids:
                     member_id = unasked_ids.pop(0)
                     calls[loop.create_task(self._call_member(member_id, request))] = member_id, loop.time()
-                hedge_seconds = self._latency.get_overdue_seconds(loop.time()) if unasked_ids else None
-                await asyncio.wait(calls, timeout=hedge_seconds, return_when=asyncio.FIRST_COMPLETED)
+                hedge_time = loop.time() + self._latency.get_overdue_seconds(loop.time())
+                timeout_seconds = MIN_CHUNK_OVERDUE_SECONDS if unasked_ids else None
+                while not (
+                    await asyncio.wait(calls, timeout=timeout_seconds, return_when=asyncio.FIRST_COMPLETED)
+                )[0]:
+                    if loop.time() >= hedge_time or all(
+                        self.is_member_silent(each) for each, _ in calls.values()
+                    ):
+                        break
                 for call in [call for call in calls if call.done()]:
                     member_id, start_time = calls.pop(call)
                     if isinstance(outcome := call.result(), UnavailableError):
                         failures.append(outcome)
                     elif outcome:
                         self._latency.record_reply(loop.time() - start_time, loop.time())
+                        self._overtaken_ids.discard(member_id)
+                        self._overtaken_ids.update(each for each, time in calls.values() if time < start_time)
                         member_ids.insert(0, member_ids.pop(member_ids.index(member_id)))
                         return outcome
         finally:
@@ -159,7 +226,15 @@ class PeerFiles:
         return b""
 
     async def _call_member(self, member_id: int, request: bytes) -> bytes | UnavailableError:
+        limit = self._limits[member_id]
         try:
-            return await self._peers.call_bulk(member_id, request, REQUEST_TIMEOUT_SECONDS)
+            try:
+                return await limit.call_member(self._peers, member_id, request)
+            except UnavailableError:
+                if limit.failure_count < MAX_BULK_FAILURE_COUNT or not (
+                    call := self.call_on_link(member_id, request, REQUEST_TIMEOUT_SECONDS)
+                ):
+                    raise
+                return await call
         except UnavailableError as error:
             return UnreadableFileError(str(error)) if UnreadableFileError.TEXT in str(error) else error

@@ -69,6 +69,8 @@ class RaftCore:
         self.read_round_trip_seconds: Callable[[int], float] = lambda _: 0.0
         # By member ID: the time since bytes of a bulk transfer arrived from it.
         self.read_bulk_silence_seconds: Callable[[int], float] = lambda _: math.inf
+        # The same for its bytes in either direction. Those that this member sent count once acknowledged.
+        self.read_bulk_idle_seconds: Callable[[int], float] = lambda _: math.inf
         self.election_count = 0
         self._leaderless_term_count = 0  # The terms that this member has entered since it last knew a leader.
         self._deferral_count = 0  # The elections that it has left to others since then.
@@ -76,6 +78,7 @@ class RaftCore:
         # The leader whose request or partial frame arrived last in this term, and the time of that.
         self._trusted_leader_id: int | None = None
         self._trust_seconds = now_seconds
+        self._distrust = (NO_MEMBER, 0, now_seconds)  # The ID and term of an ignored leader, and until when.
         self._pre_vote_grantee_ids: set[int] = set()  # For the next term.
         self._next_grant_seconds = now_seconds  # No further member gets its pre-vote before this time.
         self._outbox: deque[tuple[int, Message]] = deque(maxlen=MAX_HELD_MESSAGE_COUNT)
@@ -143,12 +146,15 @@ class RaftCore:
     def handle_message(self, sender_id: int, message: Message, now_seconds: float) -> None:
         if isinstance(message, _REPLY_TYPES) and not self._is_own_reply(message):
             return
+        if self._is_distrusted(sender_id, now_seconds):
+            return
         if message.term > self.replica.vote.term and not _has_prospective_term(message):
             self.replica.vote = Vote(message.term)
             self._leaderless_term_count += 1
             self._wait_for_leader(now_seconds)
         if isinstance(self.role, Followership) and sender_id == self.role.leader_id:
             self.role.silence_start_seconds = now_seconds
+            self.role.partial_frame_start_seconds = None
         is_current_term = message.term == self.replica.vote.term
         match message:
             case AppendRequest():
@@ -198,9 +204,13 @@ class RaftCore:
     def handle_partial_frame(self, sender_id: int, now_seconds: float) -> None:
         """A large frame blocks heartbeats or their replies, so its progress counts in their place."""
         role = self.role
+        if self._is_distrusted(sender_id, now_seconds):
+            return
         if isinstance(role, Leadership):
             role.allow_blocked_link()
         elif isinstance(role, Followership) and role.leader_id == sender_id:
+            if role.partial_frame_start_seconds is None:
+                role.partial_frame_start_seconds = now_seconds
             self._trust_leader(role, now_seconds, self._timing.partial_frame_timeout_seconds)
             if now_seconds >= role.next_partial_reply_seconds:
                 role.next_partial_reply_seconds = now_seconds + self._timing.heartbeat_seconds
@@ -209,6 +219,12 @@ class RaftCore:
     def handle_disconnect(self, member_id: int, now_seconds: float) -> None:
         if isinstance(self.role, Followership) and self.role.leader_id == member_id:
             self._suspect_leader(self.role, now_seconds)
+
+    def distrust_leader(self, leader_id: int, now_seconds: float) -> None:
+        """Act for a while as if cut off from the leader. If a majority does, it elects another."""
+        self._distrust = leader_id, self.replica.vote.term, now_seconds + self._timing.hold_down_seconds
+        self._trusted_leader_id = None
+        self.handle_disconnect(leader_id, now_seconds)
 
     def probe_leader(self) -> None:
         """Ask the leader for a pre-vote. A leader of any version refuses it at once, and changes nothing."""
@@ -237,15 +253,22 @@ class RaftCore:
             self._timing.max_round_trip_seconds,
         )
 
+    def _is_distrusted(self, member_id: int, now_seconds: float) -> bool:
+        leader_id, term, end_seconds = self._distrust
+        return member_id == leader_id and term == self.replica.vote.term and now_seconds < end_seconds
+
     def _is_leader_sending(self, now_seconds: float) -> bool:
         """One queue can serve the followers in turn, so bytes may arrive after a suspicion."""
         return self.get_bulk_silence_seconds(now_seconds) < self._timing.probe_silence_seconds
 
     def _get_reply_delay_seconds(self) -> float:
         """Return how long the links may delay a follower's reply: its round trip and one retransmission."""
-        peer_ids, max_seconds = self.replica.list_peer_ids(), self._timing.max_congestion_seconds
-        if any(self.read_bulk_silence_seconds(peer_id) < max_seconds for peer_id in peer_ids):
-            return max_seconds
+        peer_ids, timing = self.replica.list_peer_ids(), self._timing
+        if (
+            min(map(self.read_bulk_idle_seconds, peer_ids), default=math.inf)
+            < timing.partial_frame_timeout_seconds
+        ):
+            return timing.max_congestion_seconds
         return 2 * self._get_round_trip_seconds(peer_ids)
 
     def _get_stagger_seconds(self, candidate_ids: list[int]) -> float:

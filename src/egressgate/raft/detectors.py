@@ -1,6 +1,6 @@
 """Replaces a leader that hangs or waits for a slow disk, sooner than the election timeout would.
 
-The core replaces a leader that is dead or cut off from its peers.
+The core replaces a leader that is dead or cut off from its peers, and `slow_link` one with slow links.
 Requests are routed around any other broken path. The detector only starts a pre-vote or a transfer, so safety
 does not depend on it, and it costs nothing while the group is idle. See journal/leader-handover.md.
 """
@@ -46,10 +46,8 @@ class LeaderFaultDetector:
         finally:
             self._waiting_request_count -= 1
 
-    async def detect_forever(self, driver: RaftDriver) -> None:
+    async def detect_hung_leader_forever(self, driver: RaftDriver) -> None:
         def is_check_due() -> bool:
-            if isinstance(driver.core.role, Leadership):
-                return driver.core.role.is_own_sync_behind()
             return isinstance(driver.core.role, Followership) and (
                 self._is_probe_requested or self._waiting_request_count > 0
             )
@@ -59,14 +57,20 @@ class LeaderFaultDetector:
             if isinstance(role, Followership) and await self._is_leader_hung(driver, role):
                 logger.warning("leader %d does not answer while a client waits for it", role.leader_id)
                 driver.suspect_leader(role.leader_id)
-            elif isinstance(role, Leadership) and await self._is_own_sync_slow(driver, role):
+                await asyncio.sleep(self._timing.hold_down_seconds)
+
+    async def detect_slow_sync_forever(self, driver: RaftDriver) -> None:
+        """Its hold-down is separate, because a member that has replaced a hung leader may be slow itself."""
+        core = driver.core
+        while await self._changes.wait_until(
+            lambda: isinstance(core.role, Leadership) and core.role.is_own_sync_behind()
+        ):
+            if isinstance(role := core.role, Leadership) and await self._is_own_sync_slow(driver, role):
                 logger.warning(
                     "transferring leadership: this member or its quorum syncs far slower than others"
                 )
                 await self._transfer_leadership()
-            else:
-                continue
-            await asyncio.sleep(self._timing.hold_down_seconds)
+                await asyncio.sleep(self._timing.hold_down_seconds)
 
     async def _is_leader_hung(self, driver: RaftDriver, role: Followership) -> bool:
         start_seconds = role.silence_start_seconds

@@ -85,6 +85,7 @@ class RaftDriver:
         self.core.read_bulk_silence_seconds = lambda peer_id: (
             peers.read_link_state(peer_id).bulk_silence_seconds
         )
+        self.core.read_bulk_idle_seconds = lambda peer_id: peers.read_link_state(peer_id).bulk_idle_seconds
         self._is_branch_checked = False
         self._is_branch_check_due = asyncio.Event()
         self._branch_conflict: BranchConflictError | None = None
@@ -119,7 +120,7 @@ class RaftDriver:
     def is_loaded(self) -> bool:
         return self._derived.is_open and self._derived.applied_index >= self._replay_index
 
-    async def run_tasks(self, detect_faults: Callable[[], Coroutine[Any, Any, None]]) -> None:
+    async def run_tasks(self, *detectors: Callable[[], Coroutine[Any, Any, None]]) -> None:
         """Run until cancelled, or raise the first error of any task or callback."""
         tasks = [
             asyncio.create_task(run())
@@ -129,7 +130,7 @@ class RaftDriver:
                 self._repair_files,
                 self._check_branch,
                 self._scrub_storage,
-                detect_faults,
+                *detectors,
             )
         ]
         try:
@@ -162,6 +163,9 @@ class RaftDriver:
 
     def suspect_leader(self, member_id: int) -> None:
         self._run_step(self.core.handle_disconnect, member_id, self._loop.time())
+
+    def distrust_leader(self, member_id: int) -> None:
+        self._run_step(self.core.distrust_leader, member_id, self._loop.time())
 
     def schedule_flush(self) -> None:
         """Flush once the callbacks that are ready have run, so that their changes share one write."""

@@ -21,6 +21,7 @@ class Followership:
         self.leader_incarnation = leader_incarnation
         self.is_leader_suspected = False
         self.silence_start_seconds = 0.0  # The time of its last message or partial frame.
+        self.partial_frame_start_seconds: float | None = None  # Of the first since its last message.
         # After a `TransferRequest`: whether each member that has replied to this one is verified, by ID.
         self.reachable_members: dict[int, bool] = {}
         self.transfer_end_seconds = -math.inf  # Later replies start no election.

@@ -17,6 +17,7 @@ from egressgate.raft.leader import Leadership, count_named_incarnations
 from egressgate.raft.messages import MAX_NUMBER, CallKind, CommitNotice, encode_frame
 from egressgate.raft.record_files import RecordFiles
 from egressgate.raft.requests import PendingRequests
+from egressgate.raft.slow_link import SlowLinkDetector
 from egressgate.raft.storage import RaftStorage
 from egressgate.raft.timing import RaftTiming
 from egressgate.storage.derived_state import DerivedState, StateMachine
@@ -58,6 +59,7 @@ class RaftNode:
         transfer_leadership = functools.partial(self.transfer_leadership, is_for_slow_sync=True)
         self._detector = LeaderFaultDetector(self._requests.changes, timing, peers, transfer_leadership)
         self.monitor_leader = self._detector.monitor_leader
+        self.link_detector = SlowLinkDetector(self._requests.changes, timing, peers)
         self._driver: RaftDriver | None = None  # Set once the storage is open.
 
     async def run(self) -> None:
@@ -81,7 +83,13 @@ class RaftNode:
                 self._calls,
                 self._files,
             )
-            await self._driver.run_tasks(functools.partial(self._detector.detect_forever, self._driver))
+            detectors = (
+                self._detector.detect_hung_leader_forever,
+                self._detector.detect_slow_sync_forever,
+                self.link_detector.track_frames_forever,
+                self.link_detector.detect_forever,
+            )
+            await self._driver.run_tasks(*(functools.partial(each, self._driver) for each in detectors))
 
     @property
     def is_loaded(self) -> bool:

@@ -31,7 +31,8 @@ class RaftTiming:
     max_sync_lag_ratio: float = 3.0
     # A leader steps down if its sync is still running this long after a follower's has ended.
     max_sync_seconds: float = 10.0
-    # A member replaces a hung or slow leader at most once in this time, so leadership cannot cycle.
+    # A member replaces a hung leader, or itself as a slow one, at most once in this time,
+    # so leadership cannot cycle.
     hold_down_seconds: float = 3.0
 
     @cached_property

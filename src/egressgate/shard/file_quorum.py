@@ -21,6 +21,7 @@ from egressgate.shard.quorum import CONFIRM_TIMEOUT_SECONDS, Quorum
 from egressgate.shard.quota import SiteQuota
 from egressgate.shard.repair import MAX_CONCURRENT_EXCHANGE_COUNT
 from egressgate.shard.snapshot import ERASURE_KEY_PREFIX, Heads, Snapshot
+from egressgate.transport.timing import MIN_OVERDUE_SECONDS
 
 # A peer delays its answer this long for a copy, so that a receipt usually needs one exchange.
 COPY_WAIT_SECONDS = CONFIRM_TIMEOUT_SECONDS / 2
@@ -30,7 +31,8 @@ Sizes = tuple[int, ...]  # One for each mirror of a snapshot.
 
 class CompleteSizes(NamedTuple):
     majority: int  # A receipt may cover this many leaves.
-    largest: int  # Of any member that answered. No file below it needs an upload.
+    largest: int  # Of any member that answered. A file below it needs no upload, unless it is stalled.
+    is_stalled: bool = False  # The leaf at `majority` has waited for a copy for `COPY_WAIT_SECONDS`.
 
 
 class _Report(NamedTuple):
@@ -51,7 +53,7 @@ class FileQuorum:
         spawn: Spawn,
     ) -> None:
         self.changes = ChangeSignal()  # Signals each stored file, each answer and the end of each copy.
-        self.copy_sources: dict[str, list[Peer]] = {}  # By key, while copies run.
+        self.copy_sources: dict[str, dict[Peer, float]] = {}  # By key: the start time of each running copy.
         self.started_copy_count = 0
         self.refused_copy_count = (
             0  # Of those, the ones that ended at a file for which this replica has no space.
@@ -66,6 +68,8 @@ class FileQuorum:
         self._spawn = spawn
         self._copy_slots = asyncio.Semaphore(MAX_CONCURRENT_EXCHANGE_COUNT)
         self._change_count = 0
+        # By key and generation: the first leaf whose files only a minority has, and when that was first seen.
+        self._uncopied_leaves: dict[tuple[str, int], tuple[int, float]] = {}
 
     async def confirm_sizes(self, snapshot: Snapshot) -> dict[str, CompleteSizes]:
         """Return the sizes of each mirror of the confirmed `snapshot`, by origin."""
@@ -90,20 +94,39 @@ class FileQuorum:
             for peer in quorum.group.peers.values():
                 spawn(collect_report(peer))
             while True:
-                has_changed = await self._wait_for_change(deadline)
+                await self._wait_for_change(deadline)
                 if (rebuild_count, incarnation) != (
                     quorum.log.derived.rebuild_count,
                     quorum.get_incarnation(),
                 ):
                     raise UnavailableError("this replica has rebuilt its state during the request")
                 sizes, is_final = self._evaluate_reports(snapshot.key, heads, reports)
-                if is_final or not has_changed or loop.time() >= deadline:
+                if is_final or loop.time() >= deadline:
                     break
                 if not self._is_synced(snapshot.key):
                     spawn(signal_own_sync())
         if sizes is None:
             raise UnavailableError("no majority of the shard's verified replicas has reported its files")
+        for mirror in mirrors:
+            (majority, largest, _), log = sizes[mirror.origin], (snapshot.key, mirror.generation)
+            if majority >= largest:
+                self._uncopied_leaves.pop(log, None)
+            elif self._uncopied_leaves.setdefault(log, (majority, loop.time()))[0] != majority:
+                self._uncopied_leaves[log] = majority, loop.time()
+            sizes[mirror.origin] = CompleteSizes(majority, largest, self.is_copy_stalled(*log, majority))
         return sizes
+
+    def is_copy_stalled(self, key: str, generation: int, leaf_index: int) -> bool:
+        """Return whether the gate must upload the leaf's files again, because the peers do not copy them."""
+        index, start_time = self._uncopied_leaves.get((key, generation), (None, 0.0))
+        return index == leaf_index and asyncio.get_running_loop().time() >= start_time + COPY_WAIT_SECONDS
+
+    def list_needed_indexes(self, key: str, generation: int, sizes: CompleteSizes) -> list[int]:
+        """Return the leaves whose files the gate should upload, in log order."""
+        indexes = [row.leaf_index for row in self._store.files.list_missing_rows(key, generation)]
+        if sizes.is_stalled:
+            return [sizes.majority, *(index for index in indexes if index > sizes.majority)]
+        return [index for index in indexes if index >= sizes.largest]
 
     async def exchange_sizes(self, peer: Peer, snapshot: Snapshot) -> FilesAnswer | None:
         """Start the copies in both directions. The caller has a timeout."""
@@ -169,7 +192,7 @@ class FileQuorum:
         majority_sizes, largest_sizes = select_sizes(votes, group.majority), select_sizes(reported, 1)
         pending_count = len(pending_peers - self._quorum.silent_peers)
         best_votes = [
-            largest_sizes if key in self.copy_sources else own_sizes,
+            largest_sizes if self._has_advancing_copy(key) else own_sizes,
             *peer_votes,
             *[tuple(head.size for head in heads)] * pending_count,
         ]
@@ -193,7 +216,7 @@ class FileQuorum:
         self, peer: Peer, call_id: int, offer: FilesOffer, is_copying: bool
     ) -> None:
         if is_copying:
-            await self.changes.wait_until(lambda: offer.key not in self.copy_sources, COPY_WAIT_SECONDS)
+            await self.changes.wait_until(lambda: not self._has_advancing_copy(offer.key), COPY_WAIT_SECONDS)
         try:
             answer = self._build_answer(offer)
             if not self._is_synced(offer.key):
@@ -211,12 +234,22 @@ class FileQuorum:
                 self._store.files.recheck_leaf(key, mirror, peer_size)
         sizes = zip(heads, self.compute_own_sizes(key, heads), peer_sizes, strict=False)
         ends = {head.origin: peer_size for head, own_size, peer_size in sizes if 0 < own_size < peer_size}
-        sources = self.copy_sources.get(key, [])
-        if ends and peer not in sources and self._quorum.silent_peers.issuperset(sources):
-            self.copy_sources[key] = [*sources, peer]
+        if ends and peer not in self.copy_sources.get(key, ()) and not self._has_advancing_copy(key):
+            self.copy_sources.setdefault(key, {})[peer] = asyncio.get_running_loop().time()
             self.started_copy_count += 1
             self._spawn(self._copy_files(peer, key, ends))
         return bool(ends)
+
+    def _has_advancing_copy(self, key: str) -> bool:
+        """Neither a receipt nor another source waits for a copy whose source sends nothing."""
+        return any(
+            peer not in self._quorum.silent_peers
+            and (
+                asyncio.get_running_loop().time() < start_time + COPY_WAIT_SECONDS
+                or not self._peer_files.is_member_silent(peer.member_id)
+            )
+            for peer, start_time in self.copy_sources.get(key, {}).items()
+        )
 
     async def _copy_files(self, peer: Peer, key: str, ends: dict[str, int]) -> None:
         """Copy the missing files below `ends`, which is by origin. The next exchange retries."""
@@ -230,7 +263,7 @@ class FileQuorum:
                             self._reserve_copy(key, (mirror.generation, row.leaf_index))
                             await self._peer_files.fetch_file(files.open_store(key), file, [peer.member_id])
                         self.record_arrival(key, mirror.generation, row.leaf_index)
-        self.copy_sources[key].remove(peer)
+        del self.copy_sources[key][peer]
         if not self.copy_sources[key]:
             del self.copy_sources[key]
         self._record_change()
@@ -246,9 +279,12 @@ class FileQuorum:
         self._change_count += 1
         self.changes.notify_waiters()
 
-    async def _wait_for_change(self, deadline: float) -> bool:
+    async def _wait_for_change(self, deadline: float) -> None:
         count, timeout_seconds = self._change_count, deadline - asyncio.get_running_loop().time()
-        return await self.changes.wait_until(lambda: self._change_count != count, timeout_seconds)
+        # A copy's stall is no change, so the reports are also evaluated at intervals.
+        await self.changes.wait_until(
+            lambda: self._change_count != count, min(timeout_seconds, MIN_OVERDUE_SECONDS)
+        )
 
 
 def select_sizes(votes: list[Sizes], member_count: int) -> Sizes:

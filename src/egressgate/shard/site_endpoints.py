@@ -511,8 +511,8 @@ class SiteEndpoints:
         if prefix.size:
             checkpoint = parse_checkpoint(parse_note(prefix.checkpoint).text)
             head = replace(head, receipt=self._sign_receipt(snapshot, checkpoint, prefix.time))
-        rows = self._store.files.list_missing_rows(snapshot.key, mirror.generation)
-        indexes = tuple(row.leaf_index for row in rows if sizes.largest <= row.leaf_index < head.size)
+        needed_indexes = self._replica.file_quorum.list_needed_indexes(snapshot.key, mirror.generation, sizes)
+        indexes = tuple(index for index in needed_indexes if index < head.size)
         return replace(
             head, receipted_size=prefix.size, missing_indexes=indexes[: shard.MAX_MISSING_INDEX_COUNT]
         )

@@ -82,6 +82,7 @@ class SignedLog(Generic[State]):
         self.payloads = replica.payloads
         self.peer_files = replica.peer_files
         self.replicate_files = replica.prefetcher.replicate_files
+        self.record_upload = replica.slow_leader.record_upload
         self.require_space = SpaceCheck(replica.node, replica.payloads, replica.calls).require_space
         self.is_payload_lost = replica.store.is_payload_lost
         self.file_repairer = FileRepairer(replica)
@@ -116,6 +117,8 @@ class SignedLog(Generic[State]):
                 repairer.copy_from_peers_forever,
                 repairer.scrub_forever,
                 self._orphan_collector.collect_forever,
+                self._replica.slow_leader.report_slow_uploads_forever,
+                self._replica.slow_leader.detect_slow_disk_forever,
             )
             for replica_task in (*file_tasks, *replica_tasks):
                 tasks.create_task(replica_task())
@@ -207,6 +210,10 @@ class SignedLog(Generic[State]):
     @property
     def delay_reason(self) -> str | None:
         return self._publisher.delay_reason if self._publisher else None
+
+    @property
+    def file_delay_reason(self) -> str | None:
+        return self._replica.prefetcher.delay_reason
 
     def estimate_time(self) -> int | None:
         """Return the agreed time, if this replica leads and has a recent agreement."""

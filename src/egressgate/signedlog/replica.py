@@ -1,6 +1,6 @@
 """The parts of one replica that outlive a term: its Raft node, store, keys and outbound module."""
 
-from collections.abc import Callable, Sequence
+from collections.abc import Awaitable, Callable, Sequence
 from dataclasses import dataclass, field
 from typing import Generic
 
@@ -11,12 +11,13 @@ from egressgate.errors import CorruptStateError, InputError, NotLeaderError, Upg
 from egressgate.ledger.formats import LogFeature
 from egressgate.ledger.site_ledger import SiteLedger
 from egressgate.node.environment import Environment
-from egressgate.node.payload_store import PayloadStore
+from egressgate.node.payload_store import DEFAULT_DIRECTORY_NAME, PayloadStore
 from egressgate.node.peer_files import PeerChunksRequest, PeerFiles
 from egressgate.node.waiting import ChangeSignal
 from egressgate.raft.node import RaftNode, RaftTiming
 from egressgate.raft.proposals import propose_record, schedule_rebuild
 from egressgate.raft.record_files import RecordFiles
+from egressgate.raft.work_monitor import WorkMonitor
 from egressgate.signedlog.config import DEFAULT_RECHECK_INTERVAL_SECONDS, SignedLogConfig
 from egressgate.signedlog.draft import Draft, State
 from egressgate.signedlog.file_prefetch import FilePrefetcher
@@ -28,6 +29,7 @@ from egressgate.signedlog.records import AppendLeaves, Record, RefillLeaves
 from egressgate.signedlog.relay import RelayClient, RelayServer
 from egressgate.signedlog.replica_signing import CosignRequest, ReplicaSigner
 from egressgate.signedlog.roster_check import ConnectionCheck
+from egressgate.signedlog.slow_leader import MonitoredDirectory, SlowLeaderDetector
 from egressgate.signedlog.store import LogStore
 from egressgate.storage.files import MAX_SETTINGS_FILE_SIZE_BYTES, read_bounded_file
 from egressgate.tlog.keys import SigningKey
@@ -77,7 +79,9 @@ class LogReplica(Generic[State]):
         self.environment = environment
         self.recheck_interval_seconds = settings.recheck_interval_seconds
         self.changes = ChangeSignal()
-        self.payloads = PayloadStore(environment)
+        disk_monitor = WorkMonitor(2 * settings.timing.heartbeat_seconds)
+        directory = environment.disk.open_directory(DEFAULT_DIRECTORY_NAME)
+        self.payloads = PayloadStore(environment, directory=MonitoredDirectory(directory, disk_monitor))
         self.store = LogStore(
             state_type, lambda index: self.node.read_record(index), self._handle_change, self.schedule_rebuild
         )
@@ -94,7 +98,11 @@ class LogReplica(Generic[State]):
         self.calls = CallDispatcher()
         self.calls.add_handler(CosignRequest, self.signer.handle_cosign_request)
         self.calls.add_handler(PeerChunksRequest, self.peer_files.serve_chunks)
-        self.prefetcher = FilePrefetcher(self.node, record_files, self.calls)
+        self.peer_files.call_on_link = self._call_leader_on_link
+        self.slow_leader = SlowLeaderDetector(
+            self.node, settings.timing, self.calls, environment.disk, directory, disk_monitor
+        )
+        self.prefetcher = FilePrefetcher(self.node, record_files, self.calls, self.slow_leader)
         self.key_check = KeyCheck(self.node, peers, self.store, keyring, self.calls)
         self.connection_check = ConnectionCheck(self.node, self.store, environment, self.outbound, self.calls)
         self.outbound.count_omitted_links = lambda: self.count_witnessed_links() * self.has_roster_digests()
@@ -170,6 +178,13 @@ class LogReplica(Generic[State]):
         return draw_recheck_seconds(
             idle_seconds, self.recheck_interval_seconds, self.environment.random, has_suspects=has_suspects
         )
+
+    def _call_leader_on_link(
+        self, member_id: int, request: bytes, timeout_seconds: float
+    ) -> Awaitable[bytes] | None:
+        """Only the leader's heartbeats show that its link works."""
+        is_leader = member_id == self.node.leader_id
+        return self.node.call_member(member_id, request, timeout_seconds) if is_leader else None
 
     def _handle_change(self) -> None:
         state, witnessed_size = self.store.state, self.store.head.witnessed_size

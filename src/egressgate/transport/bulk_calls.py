@@ -6,14 +6,13 @@ A connection carries one call at a time. It is opened on demand, and closed when
 import asyncio
 import collections
 import logging
-import math
 from collections.abc import Awaitable, Callable
 
 from egressgate.errors import EgressGateError, UnavailableError
 from egressgate.transport.frame_parser import encode_frame_header
 from egressgate.transport.interfaces import BulkHandler
 from egressgate.transport.sliced_write import write_message
-from egressgate.transport.sockets import read_transfer_state
+from egressgate.transport.sockets import TransferState, read_transfer_state
 
 MAX_CONNECTION_COUNT = 32  # To each member. Further calls wait.
 IDLE_TIMEOUT_SECONDS = 30.0
@@ -49,8 +48,21 @@ class BulkConnection:
             raise ConnectionError("the connection closed")
         return frame
 
-    def read_silence_seconds(self) -> float:
-        return read_transfer_state(self._socket).data_silence_seconds
+    async def read_reply(self, timeout_seconds: float) -> tuple[bytes, bytes]:
+        """Raise `TimeoutError` once no byte has arrived for `timeout_seconds`."""
+        frames: list[bytes] = []
+        wait_seconds = timeout_seconds
+        while len(frames) < _REPLY_FRAME_COUNT:
+            try:
+                async with asyncio.timeout(wait_seconds):
+                    frames.append(await self.read_frame())
+            except TimeoutError:
+                if (wait_seconds := timeout_seconds - self.read_state().data_silence_seconds) <= 0:
+                    raise
+        return frames[0], frames[1]
+
+    def read_state(self) -> TransferState:
+        return read_transfer_state(self._socket)
 
     def close(self) -> None:
         if self.is_open:
@@ -85,24 +97,25 @@ class BulkCalls:
         if (timer := self._idle_timers.pop(connection, None)) is not None:
             timer.cancel()
 
-    def read_silence_seconds(self, member_id: int) -> float:
-        """Return the time since the kernel last received data from `member_id`, on any connection."""
-        connections = (each for each in self.connections if each.member_id == member_id)
-        return min((each.read_silence_seconds() for each in connections), default=math.inf)
+    def read_states(self, member_id: int) -> list[TransferState]:
+        return [
+            each.read_state() for each in self.connections if each.member_id == member_id and each.is_open
+        ]
 
     async def call_member(
         self, member_id: int, request: bytes, timeout_seconds: float, minimum_serial: int
     ) -> bytes:
         connection = None
         try:
-            async with asyncio.timeout(timeout_seconds), self._semaphores[member_id]:
+            async with asyncio.timeout(timeout_seconds) as timeout, self._semaphores[member_id]:
                 connection = self._take_idle_connection(member_id) or await self._dial_member(member_id)
                 if connection.serial < minimum_serial:
                     raise ConnectionError(
                         f"it has serial {connection.serial}; the minimum is {minimum_serial}"
                     )
                 connection.send_frame(request)
-                error_text, body = await connection.read_frame(), await connection.read_frame()
+                timeout.reschedule(None)
+                error_text, body = await connection.read_reply(timeout_seconds)
         except BaseException as error:
             if connection is not None:
                 connection.close()

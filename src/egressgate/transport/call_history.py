@@ -12,6 +12,7 @@ from egressgate.transport.throttling import Throttle
 from egressgate.transport.timing import (
     CHUNK_LATENCY_FACTOR,
     MAX_CHUNK_OVERDUE_SECONDS,
+    MIN_CHUNK_BYTES_PER_SECOND,
     MIN_CHUNK_OVERDUE_SECONDS,
 )
 
@@ -38,10 +39,11 @@ class ChunkLatency:
     def record_reply(self, latency_seconds: float, now: float) -> None:
         self._latency_seconds, self._reply_time = latency_seconds, now
 
-    def get_overdue_seconds(self, now: float) -> float:
+    def get_overdue_seconds(self, now: float, size_bytes: float = math.inf) -> float:
         """Only a running transfer's latency counts, because the link may have changed since another."""
         if now > self._reply_time + MIN_CHUNK_OVERDUE_SECONDS:
-            return MAX_CHUNK_OVERDUE_SECONDS
+            seconds = MIN_CHUNK_OVERDUE_SECONDS + size_bytes / MIN_CHUNK_BYTES_PER_SECOND
+            return min(seconds, MAX_CHUNK_OVERDUE_SECONDS)
         seconds = min(CHUNK_LATENCY_FACTOR * self._latency_seconds, MAX_CHUNK_OVERDUE_SECONDS)
         return max(MIN_CHUNK_OVERDUE_SECONDS, seconds, 2 * self._latency_seconds)
 

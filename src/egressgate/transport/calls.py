@@ -97,6 +97,7 @@ async def run_call(
     first_index: int = 0,
     operation: Hashable = None,
     has_chunks: bool = False,
+    size_bytes: float = math.inf,
     fails_fast: bool = False,
     max_timeout_seconds: float = 0.0,
     max_transfer_seconds: float = 0.0,
@@ -108,7 +109,8 @@ async def run_call(
     `send` makes one attempt, and fails by raising an `EgressGateError`.
     `needed_count` replies are enough, or are usually enough if `is_enough` decides.
     `operation` names the calls that have this one's usual latency.
-    `has_chunks` marks a request of `chunk_transfer`, whose copies are costly.
+    `has_chunks` marks a request of `chunk_transfer`, whose copies are costly. `size_bytes` counts the
+    bytes of such a request and of its reply.
     `fails_fast` ends the call once every candidate has answered or failed, for a caller that has a backoff.
     `max_timeout_seconds` replaces the timeout once a server has shown that it is alive, but slow or busy.
     `max_transfer_seconds` is how far a transfer that makes progress may extend the timeout.
@@ -135,7 +137,9 @@ async def run_call(
         fan_out=fan_out,
         first_index=first_index,
         operation=operation,
-        chunk_seconds=min(history.chunk_latency.get_overdue_seconds(now), (max_deadline - now) / 2)
+        chunk_seconds=min(
+            history.chunk_latency.get_overdue_seconds(now, size_bytes), (max_deadline - now) / 2
+        )
         if has_chunks
         else 0.0,
     )

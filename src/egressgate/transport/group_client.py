@@ -207,6 +207,7 @@ async def _call_group(
         timeout_seconds,
         is_enough=is_enough,
         has_chunks=is_chunk_path(path),
+        size_bytes=len(call.request.body) + call.requested_chunk_bytes,
         **options,
     )
     for url in answers.replies:

@@ -31,6 +31,8 @@ class LinkState(NamedTuple):
     received_bytes: int = 0  # It includes the bytes of an incomplete TLS record.
     round_trip_seconds: float = 0.0  # The smoothed value, which includes queueing delays.
     bulk_silence_seconds: float = math.inf  # Since data last arrived on a connection of `call_bulk`.
+    bulk_idle_seconds: float = math.inf  # Since data last arrived or was acknowledged on one.
+    min_round_trip_seconds: float = 0.0  # It excludes queueing delays.
 
 
 class PeerNetwork(Protocol):
@@ -48,6 +50,7 @@ class PeerNetwork(Protocol):
     ) -> bytes:
         """Call a member's bulk handler on a separate connection, or raise `UnavailableError`.
 
+        The timeout restarts whenever bytes of the reply arrive.
         Nothing is sent to a certificate whose serial is below `minimum_serial`.
         """
 

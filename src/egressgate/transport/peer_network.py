@@ -298,10 +298,13 @@ class TlsPeerNetwork:
 
     def read_link_state(self, member_id: int) -> LinkState:
         states = [link.read_state() for link in self._peers[member_id].links]
+        bulk_states = self.bulk_calls.read_states(member_id)
         return LinkState(
             sum(state.received_bytes for state in states),
             max((state.round_trip_seconds for state in states), default=0.0),
-            self.bulk_calls.read_silence_seconds(member_id),
+            min((state.data_silence_seconds for state in bulk_states), default=math.inf),
+            min((state.idle_seconds for state in bulk_states), default=math.inf),
+            min((state.min_round_trip_seconds for state in states), default=0.0),
         )
 
     def get_link_serial(self, member_id: int) -> int | None:

@@ -16,6 +16,7 @@ from egressgate.errors import (
     FormatError,
     InputError,
 )
+from egressgate.limits import CHUNK_SIZE_BYTES
 from egressgate.transport.content_coding import deflate_request
 from egressgate.transport.error_body import decode_error
 from egressgate.transport.interfaces import HttpClient, Request, Response
@@ -74,6 +75,10 @@ class Call(Generic[Reply]):
         check_request_size(len(body), endpoint.max_request_bytes)
         headers = dict((("content-type", MSGPACK_CONTENT_TYPE), *endpoint.headers))
         self.request = Request("POST", endpoint.path, body, headers)
+        # A download of chunks names their range in these two fields.
+        is_download = is_chunk_path(endpoint.path) and hasattr(message, "end")
+        chunk_count = getattr(message, "end", 0) - getattr(message, "start", 0) if is_download else 0
+        self.requested_chunk_bytes: int = chunk_count * CHUNK_SIZE_BYTES
         self._reply_type = endpoint.reply_type
         self._credentials = credentials
         self._digest = b""

@@ -15,6 +15,8 @@ CHUNK_LATENCY_FACTOR = 10
 # The first also postpones the loss of a silent connection, so that TCP's own retransmission comes first.
 MIN_CHUNK_OVERDUE_SECONDS = 1.0
 MAX_CHUNK_OVERDUE_SECONDS = 6.0
+# Without a previous request, its bytes add their time at this rate: two requests that share 1 Mbit/s.
+MIN_CHUNK_BYTES_PER_SECOND = 62.5e3
 # A transfer counts as progress at this rate. A slower one earns only its share of the time.
 MIN_BYTES_PER_SECOND = 100e3
 # While a transfer and its copy together have this rate, a further copy would only take a share of their link.

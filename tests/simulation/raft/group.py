@@ -6,6 +6,8 @@ from typing import TypeVar
 
 from egressgate.node.environment import Environment
 from egressgate.raft.node import RaftNode, RaftTiming
+from egressgate.raft.slow_link import PaddingRequest, serve_padding
+from egressgate.signedlog.member_calls import CallDispatcher
 from egressgate.storage.sealed import seal, unseal
 from egressgate.transport.interfaces import PeerNetwork
 from tests.simulation.runtime.host import Host, World
@@ -96,6 +98,9 @@ class RaftGroup:
             machine = RecordList(self.history)
             node = RecordNode(member_id, len(self.names), environment, peers, machine, self._timing)
             node.machine = machine
+            calls = CallDispatcher()
+            calls.add_handler(PaddingRequest, serve_padding)
+            peers.set_bulk_handler(calls.handle_call)
             return node
 
         return Host(self.world, self.names[member_id], create_node, self.names)

@@ -87,7 +87,10 @@ class Network:
         busy_time = min(get_loop_seconds(), self._last_arrival_seconds.get((source, destination), 0.0))
         received_bytes = int(busy_time * faults.bytes_per_second) if faults.bytes_per_second < math.inf else 0
         bulk_time = self.bulk_arrival_times.get((source, destination), -math.inf)
-        return LinkState(received_bytes, 2 * faults.base_latency_seconds, get_loop_seconds() - bulk_time)
+        round_trip_seconds, silence_seconds = 2 * faults.base_latency_seconds, get_loop_seconds() - bulk_time
+        return LinkState(
+            received_bytes, round_trip_seconds, silence_seconds, silence_seconds, round_trip_seconds
+        )
 
     def heal_links(self) -> None:
         for links in (self.blocked_links, self.refused_links, self.slow_links, self.lost_connect_counts):
@@ -149,8 +152,8 @@ class FakePeerNetwork:
                 await asyncio.wait([task])
                 if task.cancelled() or not endpoint._process.is_alive or (reply := task.result()) is None:
                     raise UnavailableError(f"a call to member {member_id} failed")
-                await self._transmit_bulk(name, own_name, len(reply))
-                return reply
+            await self._transmit_bulk(name, own_name, len(reply))  # Its bytes restart the timeout.
+            return reply
         except TimeoutError as error:
             raise UnavailableError(f"member {member_id} did not reply") from error
 

@@ -8,7 +8,7 @@ import pytest
 from egressgate.api import shard
 from egressgate.errors import UnavailableError
 from egressgate.ledger.commands import Withdraw
-from egressgate.limits import CHUNK_SIZE_BYTES, MAX_CHUNK_REQUEST_BYTES
+from egressgate.limits import CHUNK_SIZE_BYTES, MAX_CHUNK_REQUEST_BYTES, MAX_RANGE_CHUNK_COUNT
 from egressgate.node.peer_files import PeerFiles
 from egressgate.signedlog.outbound import Outbound
 from tests.simulation.runtime.disk import EMPTY_BACKUP
@@ -23,13 +23,13 @@ from tests.unit.gate.test_payload_replication import (
 
 
 def record_uploads(site, inject_fault=lambda _: None):
-    """Return the list of the requests' sizes. `inject_fault` gets the destination of the range at 90%."""
+    """Return the requests' sizes. `inject_fault` gets the destination at 88%, before the last range."""
     sizes = []
 
     def observe_request(source, destination, request):
         if request.path == shard.DELIVER_CHUNKS.path:
             sizes.append(len(request.body))
-            if sum(sizes[:-1]) < 0.9 * PAYLOAD_SIZE_BYTES <= sum(sizes):
+            if sum(sizes[:-1]) < PAYLOAD_SIZE_BYTES - MAX_RANGE_CHUNK_COUNT * CHUNK_SIZE_BYTES <= sum(sizes):
                 inject_fault(destination)
 
     site.world.network.request_observers.append(observe_request)

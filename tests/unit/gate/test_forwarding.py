@@ -357,7 +357,7 @@ async def test_large_release_that_waits_does_not_block_the_forwarding_of_others(
 
 
 @pytest.mark.parametrize("role", ["owner", "releaser"])
-def test_only_an_owners_stop_replaces_a_leader_whose_large_frame_is_slow(role):
+def test_only_an_owners_stop_replaces_a_leader_whose_large_frame_is_slow_on_equal_links(role):
     async def send_slow_frame(site):
         while True:
             for host in site.gates[1:]:
@@ -369,6 +369,7 @@ def test_only_an_owners_stop_replaces_a_leader_whose_large_frame_is_slow(role):
             lambda: all(host.program.collect_metrics()["is_stop_enabled"] for host in site.gates)
         )
         names = [host.name for host in site.gates]
+        site.world.network.faults.bytes_per_second = 187_500
         site.world.network.block_links(names[:1], names[1:], one_way=True)
         with open_task_scope() as spawn:
             spawn(send_slow_frame(site))

@@ -347,9 +347,58 @@ async def send_slow_frame(group: RaftGroup, duration_seconds: int) -> None:
 
 
 @pytest.mark.parametrize("member_count", [3, 5])
+async def test_leader_is_replaced_while_a_client_waits_if_only_its_links_are_slow(member_count: int) -> None:
+    group = RaftGroup(member_count)
+    await group.start_members()
+    with group.nodes[1].monitor_leader(), group.nodes[2].monitor_leader():
+        await send_slow_frame(group, 3)
+    assert [node.term for node in group.nodes[1:] if node.is_leader] == [2]
+
+
+@pytest.mark.parametrize(("bytes_per_second", "expected_term"), [(1e9, 2), (2 * SLOW_BYTES_PER_SECOND, 1)])
+async def test_link_probe_allows_for_the_round_trip_time(bytes_per_second: float, expected_term: int) -> None:
+    group = RaftGroup()
+    await group.start_members()
+    group.network.faults.base_latency_seconds, group.network.faults.bytes_per_second = 0.11, bytes_per_second
+    await send_slow_frame(group, 6)
+    assert [node.term for node in group.nodes[1:]] == [expected_term] * 2
+
+
+async def test_probes_that_always_overestimate_the_links_let_a_transfer_end() -> None:
+    group = RaftGroup()
+    await group.start_members()
+    for _ in range(10):
+        term = group.find_leader().term
+        await send_slow_frame(group, 10)
+        group.network.heal_links()
+        await asyncio.sleep(1)
+        if group.find_leader().term == term:
+            return
+    pytest.fail("each of 10 attempts at one transfer caused an election")
+
+
+async def test_member_that_has_just_replaced_a_hung_leader_hands_over_if_its_own_disk_stalls() -> None:
+    group = RaftGroup()
+    await group.start_members()
+    await asyncio.sleep(1)
+    with group.nodes[1].monitor_leader(), group.nodes[2].monitor_leader():
+        group.network.block_links(group.names[:1], group.names[1:])
+        await wait_until(lambda: group.find_leader().term == 2)
+    group.network.heal_links()
+    await asyncio.sleep(0.5)
+    leader = group.find_leader()
+    group.hosts[leader.member_id].drive.wait_for_sync = functools.partial(asyncio.sleep, 60)
+    with contextlib.suppress(NotLeaderError):
+        async with asyncio.timeout(1):
+            await group.call_on(leader, leader.propose(b"record"))
+    assert not leader.is_leader
+
+
+@pytest.mark.parametrize("member_count", [3, 5])
 async def test_leader_is_replaced_once_its_slow_frame_stops(member_count: int) -> None:
     group = RaftGroup(member_count)
     leader = await group.start_members()
+    group.network.faults.bytes_per_second = SLOW_BYTES_PER_SECOND
     with group.nodes[1].monitor_leader(), group.nodes[2].monitor_leader():
         await send_slow_frame(group, 3)
         assert leader.is_leader and leader.term == 1

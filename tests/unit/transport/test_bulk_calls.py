@@ -11,6 +11,7 @@ import uvloop
 from egressgate.errors import UnavailableError
 from egressgate.limits import CHUNK_SIZE_BYTES
 from egressgate.node.peer_files import PeerFiles
+from egressgate.transport.frame_parser import encode_frame
 from egressgate.transport.peer_network import MAX_UNSENT_KERNEL_BYTES, TCP_NOTSENT_LOWAT
 from tests.simulation.runtime.disk import Drive
 from tests.unit.node.test_payload_store import FILE, PAYLOAD, create_store
@@ -67,6 +68,23 @@ def test_link_state_shows_the_bulk_bytes_of_their_sender_only(configs):
             [connection] = second.network.bulk_calls.connections
             max_unsent_bytes = connection._socket.getsockopt(socket.IPPROTO_TCP, TCP_NOTSENT_LOWAT)
             assert max_unsent_bytes == MAX_UNSENT_KERNEL_BYTES
+
+    uvloop.run(run())
+
+
+def test_timeout_of_a_bulk_call_restarts_while_its_reply_arrives(configs):
+    async def run():
+        async def trickle_reply(_sender_id, _request):
+            [connection] = second.network.bulk_calls.connections
+            for value in encode_frame(b"") + encode_frame(bytes(32)):
+                connection._transport.write(bytes([value]))
+                await asyncio.sleep(0.1)
+            await asyncio.Future()
+
+        async with Member(configs[0]) as first, Member(configs[1]) as second:
+            await wait_until(lambda: first.count_peers() == second.count_peers() == 1)
+            second.network.set_bulk_handler(trickle_reply)
+            assert await first.network.call_bulk(1, b"request", 3) == bytes(32)
 
     uvloop.run(run())
 

@@ -604,6 +604,17 @@ def test_chunks_are_repeated_early_only_after_a_lasting_silence(
     assert "".join(candidate.target for candidate, _ in network.requests) == expected_targets
 
 
+@pytest.mark.parametrize(
+    ("size_bytes", "max_seconds"), [(200, 1.2), (128 << 10, 3.3)], ids=["probe", "chunk"]
+)
+def test_first_request_of_a_transfer_leaves_a_hung_server_after_its_time_on_a_slow_link(
+    size_bytes: int, max_seconds: float
+) -> None:
+    hang = Behaviour(NEVER, is_acknowledged=True)
+    network = Network(lambda candidate, _: hang if candidate.target == "a" else HEALTHY)
+    assert max_seconds - 0.3 < network.run_call(has_chunks=True, size_bytes=size_bytes) < max_seconds
+
+
 def test_concurrent_calls_to_one_silent_target_do_not_suspect_the_direct_path() -> None:
     async def send(attempt: Attempt[str]) -> Response:
         http = attempt.bind_client(Path(network, attempt.via))

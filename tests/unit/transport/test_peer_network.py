@@ -322,7 +322,7 @@ def test_link_state_counts_the_bytes_of_an_incomplete_tls_record(configs):
 
     async def run():
         async with Member(configs[0]) as member:
-            assert member.network.read_link_state(1) == (0, 0, math.inf)
+            assert member.network.read_link_state(1) == (0, 0, math.inf, math.inf, 0)
             _, writer = await open_link(configs[0], configs[1].tls, encode_frame(HELLO_FRAME))
             await wait_until(member.count_peers)
             state = member.network.read_link_state(1)
