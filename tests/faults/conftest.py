@@ -9,17 +9,23 @@ pytest.register_assert_rewrite("tests.faults.scenario", "tests.faults.cluster")
 
 from egressgate.cluster.local import ClusterOptions  # noqa: E402
 from tests.faults.scenario import Scenario  # noqa: E402
-from tests.load.workload import LOAD_PLAN  # noqa: E402
+from tests.load.workload import FILE_PLAN, LOAD_PLAN  # noqa: E402
 from tests.support.cluster import START_TIME  # noqa: E402
 
 
 @pytest.fixture
-def create_scenario(tmp_path: Path) -> Iterator[Callable[..., Scenario]]:
+def has_files() -> bool:
+    """Whether a scenario's releases and versions have payload files. A module may override it."""
+    return False
+
+
+@pytest.fixture
+def create_scenario(tmp_path: Path, has_files: bool) -> Iterator[Callable[..., Scenario]]:
     with contextlib.ExitStack() as stack:
 
         def create(has_forwarders: bool = False, **options: Any) -> Scenario:
             """Take the fields of `ClusterOptions`. The default is two sites, with the default budget."""
-            defaults = {"site_count": 2, "plan": LOAD_PLAN, "clock": START_TIME}
+            defaults = {"site_count": 2, "plan": FILE_PLAN if has_files else LOAD_PLAN, "clock": START_TIME}
             return Scenario(tmp_path, ClusterOptions(**(defaults | options)), has_forwarders, stack)
 
         yield create

@@ -1,18 +1,21 @@
-"""TCP forwarders between the members of each replica group, which can block either direction of a link."""
+"""TCP forwarders between the members of each replica group, which block, refuse or slow connections."""
 
 import asyncio
 import contextlib
 import functools
 import itertools
+import time
 from collections.abc import Iterable
 
 from egressgate.cluster.control import Cluster
 from egressgate.cluster.ports import LOOPBACK_HOST, allocate_ports
+from egressgate.limits import MAX_INLINE_PAYLOAD_BYTES
 from egressgate.transport.config import parse_address
 from tests.history.background_loop import BackgroundLoop
 from tests.load.proxy_setup import read_node_config, update_node_config
 
 POLL_INTERVAL_SECONDS = 0.02
+PACKET_SIZE_BYTES = 1400
 
 
 class ForwardedNetwork:
@@ -21,6 +24,10 @@ class ForwardedNetwork:
     def __init__(self, cluster: Cluster) -> None:
         """Rewrite `peer_addresses` of the cluster's replicas, which must not be running."""
         self._blocked_links: set[tuple[str, str]] = set()
+        self._refused_links: set[tuple[str, str]] = set()  # By client and server.
+        self._chunk_writers: dict[asyncio.StreamWriter, tuple[str, str]] = {}  # Each has carried a chunk.
+        self._rates: dict[str, float] = {}  # In bytes a second, by sender. Its connections share it.
+        self._idle_times: dict[str, float] = {}  # When each limited sender's queue ends.
         self._loop = BackgroundLoop()
         for node in (node for node in cluster.nodes if node.group):
             config = read_node_config(cluster.directory, node)
@@ -36,8 +43,22 @@ class ForwardedNetwork:
     def block_links(self, senders: Iterable[str], receivers: Iterable[str]) -> None:
         self._blocked_links |= set(itertools.product(senders, receivers))
 
+    def refuse_connections(self, clients: Iterable[str], servers: Iterable[str]) -> None:
+        """Refuse new connections, as a stateful firewall does. Those for chunks end, as if idle."""
+
+        async def close_connections() -> None:
+            for writer, link in list(self._chunk_writers.items()):
+                if link in self._refused_links or link[::-1] in self._refused_links:
+                    writer.close()
+
+        self._refused_links |= set(itertools.product(clients, servers))
+        self._loop.run_task(close_connections())
+
+    def limit_rate(self, sender: str, bytes_per_second: float) -> None:
+        self._rates[sender] = bytes_per_second
+
     def heal_links(self) -> None:
-        self._blocked_links = set()
+        self._blocked_links, self._refused_links, self._rates = set(), set(), {}
 
     def close(self) -> None:
         self._loop.close()
@@ -51,6 +72,8 @@ class ForwardedNetwork:
         writer: asyncio.StreamWriter,
     ) -> None:
         with contextlib.closing(writer), contextlib.suppress(OSError, asyncio.CancelledError):
+            if (client, server) in self._refused_links:
+                return
             server_reader, server_writer = await asyncio.open_connection(*parse_address(address))
             await asyncio.gather(
                 self._copy_bytes((client, server), reader, server_writer),
@@ -67,5 +90,16 @@ class ForwardedNetwork:
                     await asyncio.sleep(POLL_INTERVAL_SECONDS)
                 if not data:
                     return
+                if len(data) > MAX_INLINE_PAYLOAD_BYTES:
+                    self._chunk_writers[writer] = link
+                while data and (rate := self._rates.get(link[0])):
+                    now, packet, data = time.monotonic(), data[:PACKET_SIZE_BYTES], data[PACKET_SIZE_BYTES:]
+                    self._idle_times[link[0]] = (
+                        max(now, self._idle_times.get(link[0], 0)) + len(packet) / rate
+                    )
+                    await asyncio.sleep(self._idle_times[link[0]] - now)
+                    if writer.is_closing():
+                        return
+                    writer.write(packet)
                 writer.write(data)
                 await writer.drain()

@@ -26,6 +26,7 @@ from tests.history.log_reader import record_final_state
 from tests.history.recorder import Recorder
 from tests.load.clients import Batch, Merger, open_site_clients
 from tests.load.proxy_setup import configure_proxies, start_proxy
+from tests.load.workload import FILE_PLAN, mark_payload_files
 from tests.support.cluster import SITE, wait_until
 
 OTHER_SITE = "site-0001"
@@ -53,6 +54,8 @@ class Scenario:
         """Start everything, and register its shutdown with `stack`."""
         (directory / "history").mkdir()
         provision_local_cluster(directory, options)
+        if options.plan is FILE_PLAN:
+            mark_payload_files(directory)
         self.cluster = cluster = FaultyCluster(directory)
         self.recorder = stack.enter_context(Recorder(directory / "history" / "test.jsonl"))
         gates = [node for node in cluster.nodes if node.site]
@@ -82,14 +85,19 @@ class Scenario:
         self._load_tasks: list[asyncio.Task[None]] = []
         stack.callback(self.stop_load)
 
-    def start_load(self, sites: Sequence[str] | None = None, has_merges: bool = True) -> None:
+    def start_load(
+        self,
+        sites: Sequence[str] | None = None,
+        has_merges: bool = True,
+        timeout_seconds: float = LOAD_TIMEOUT_SECONDS,
+    ) -> None:
         """Run mergers, and a releaser and an auditor for each of `sites` (default: all)."""
 
         async def start_tasks() -> None:
-            loops = [self.merger.merge_forever(1, LOAD_TIMEOUT_SECONDS)] if has_merges else []
+            loops = [self.merger.merge_forever(1, timeout_seconds)] if has_merges else []
             for clients in map(self.clients.get, self.sites if sites is None else sites):
-                loops.append(clients.release_forever(0.1, (1, 1, 2, 4), LOAD_TIMEOUT_SECONDS))
-                loops.append(clients.audit_forever(0.5, LOAD_TIMEOUT_SECONDS))
+                loops.append(clients.release_forever(0.1, (1, 1, 2, 4), timeout_seconds))
+                loops.append(clients.audit_forever(0.5, timeout_seconds))
             self._load_tasks += map(asyncio.create_task, loops)
 
         self.loop.run_task(start_tasks())
@@ -165,7 +173,7 @@ class Scenario:
         yield
         self.recorder.write_event(QuorumLoss(SITE, started_at, time.time()))
 
-    def verify_history(self) -> Report:
+    def verify_history(self, max_stall_seconds: float | None = None) -> Report:
         """Restart what is stopped, finish the history, and require that it has no violation."""
         self.cluster.restore_service()
         self.stop_load()
@@ -174,7 +182,7 @@ class Scenario:
         for site, clients in self.clients.items():
             record_final_state(self.recorder, self.cluster.get_config("auditor", site))
             self.loop.run_task(clients.run_audit(SUCCESS_TIMEOUT_SECONDS, is_quorum_up=True))
-        report = check_history([self.recorder.path], process_count=1)
+        report = check_history([self.recorder.path], process_count=1, max_stall_seconds=max_stall_seconds)
         assert not report.violations and not report.skipped_checks, report.format_summary()
         # The checker shows what each version lists. Recomputing shows that the model used nothing else.
         for number in range(1, version.version + 1):

@@ -1,6 +1,7 @@
 """Records a cluster under load, for `python -m tests.history` to check. The steps, in order:
 
-  prepare  once, on a cluster provisioned with `LOAD_PLAN`, before it is copied to other machines and started
+  prepare  once, on a cluster provisioned with `LOAD_PLAN`, before it is copied to other machines and started.
+           With --files, the plan is `FILE_PLAN`, whose releases and model versions have payload files
   proxy    for each part, from before the cluster starts until after `finish`
   faults   on each machine of the cluster, and again after its power loss: starts its nodes and injects faults
   run      for each part, while faults are injected; part 0 also merges, and recovers the model log
@@ -33,6 +34,7 @@ from tests.load.node_faults import inject_faults
 from tests.load.proxy_setup import configure_proxies, start_proxy
 from tests.load.site_kinds import get_site_kind
 from tests.load.site_load import SiteLoad, run_until
+from tests.load.workload import mark_payload_files
 
 MERGE_INTERVAL_SECONDS = 30
 MERGE_TIMEOUT_SECONDS = 20
@@ -102,6 +104,8 @@ def finish_sites(options: argparse.Namespace, sites: list[str], recorder: Record
 def run_step(options: argparse.Namespace) -> None:
     if options.step == "prepare":
         prepare_cluster(options.dir, options.proxy_hosts, options.proxy_port)
+        if options.files:
+            mark_payload_files(options.dir)
         return
     if options.step == "faults":
         with Recorder((options.output or options.dir) / f"faults-{time.time_ns()}.jsonl") as recorder:
@@ -134,6 +138,7 @@ if __name__ == "__main__":
     )
     parser.add_argument("step", choices=["prepare", "proxy", "faults", "run", "merge", "finish"])
     parser.add_argument("--dir", type=Path, required=True, help="the cluster directory")
+    parser.add_argument("--files", action="store_true", help="of `prepare`")
     parser.add_argument("--part", type=int, default=0)
     parser.add_argument("--parts", type=int, default=1, metavar="N")
     parser.add_argument("--proxy-hosts", nargs="+", default=["127.0.0.1"], help="one for each part")

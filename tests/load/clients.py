@@ -27,7 +27,7 @@ from egressgate.transport.config import load_config
 from egressgate.transport.site_config import read_time_seconds
 from tests.history.events import VENDOR, ClientFailure
 from tests.history.recorder import Recorder
-from tests.load.workload import LOAD_PLAN, write_outcomes
+from tests.load.workload import LOAD_PLAN, has_payload_files, write_outcomes
 
 # Less than the default look-back of 35 days, so that a run may cross midnight.
 WINDOW_COUNT = 34
@@ -55,7 +55,10 @@ def record_failure(recorder: Recorder, site: str) -> Iterator[None]:
 class SiteClients:
     """One site's releaser and auditor. Created by `open_site_clients`."""
 
-    def __init__(self, releaser: ReleaseClient, auditor: Auditor, recorder: Recorder, seed: int) -> None:
+    def __init__(
+        self, releaser: ReleaseClient, auditor: Auditor, recorder: Recorder, seed: int, has_files: bool
+    ) -> None:
+        self.has_files = has_files
         self.site = releaser.config.site
         self.releaser = releaser
         self.auditor = auditor
@@ -67,7 +70,9 @@ class SiteClients:
         # New keys are released from the first input, which is Parquet at every second site.
         suffixes = ("parquet", "ndjson") if int(self.site[-1]) % 2 else ("ndjson", "parquet")
         self.inputs = [recorder.path.with_name(f"{self.site}.{suffix}") for suffix in suffixes]
-        self.secrets = [write_outcomes(path, self.site, self._random) for path in self.inputs]
+        self.secrets = [
+            write_outcomes(path, self.site, self._random, has_files=has_files) for path in self.inputs
+        ]
         for secrets in self.secrets:
             recorder.write_event(secrets)
         self.reset_windows(WINDOW_COUNT)
@@ -177,7 +182,7 @@ async def open_site_clients(
     cluster_directory: Path, site: str, recorder: Recorder, seed: int = 0
 ) -> AsyncIterator[SiteClients]:
     async with open_connections(cluster_directory, site) as (releaser, auditor):
-        yield SiteClients(releaser, auditor, recorder, seed)
+        yield SiteClients(releaser, auditor, recorder, seed, has_payload_files(cluster_directory))
 
 
 class Merger:

@@ -69,7 +69,9 @@ async def run_store_releaser(
     (root / "bucket/days").mkdir(parents=True)
     sources = [root / f"{row_count}.parquet" for row_count in STORE_ROW_COUNTS]
     for source, row_count in zip(sources, STORE_ROW_COUNTS, strict=True):
-        recorder.write_event(write_outcomes(source, clients.site, random_source, row_count))
+        recorder.write_event(
+            write_outcomes(source, clients.site, random_source, row_count, clients.has_files)
+        )
     counts = {query.name: STORE_ROW_COUNTS[1] for query in LOAD_PLAN.queries if query.kind == "count"}
     batches: list[Batch] = []
     with serve_object_store(root) as url_template:

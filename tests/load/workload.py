@@ -6,6 +6,7 @@ from pathlib import Path
 
 import pyarrow as pa
 import pyarrow.parquet as pq
+from msgspec.structs import replace
 
 from egressgate.privacy.payload import decode_grid_values
 from egressgate.privacy.plan import Plan, Query
@@ -28,9 +29,42 @@ LOAD_PLAN = Plan(
     ),
 )
 
+# By column. Both payloads are files. The second has two chunks, so its totals are uploaded in chunks too.
+FILE_DIMENSIONS = {"adapter": 2100, "large_adapter": 17_000}
+FILE_MARKER_NAME = "has-payload-files"
+
+
+def _build_file_query(query: Query, column: str) -> Query:
+    return Query(
+        name=query.name,
+        clip_norm=CLIP_NORM,
+        kind="vector_sum",
+        column=column,
+        dimension=FILE_DIMENSIONS[column],
+    )
+
+
+# It has the same names. Of any two consecutive queries, one has a payload file.
+FILE_PLAN = replace(
+    LOAD_PLAN,
+    queries=tuple(
+        _build_file_query(query, "large_adapter" if index % 8 == 7 else "adapter") if index % 2 else query
+        for index, query in enumerate(LOAD_PLAN.queries)
+    ),
+)
+
+
+def mark_payload_files(cluster_directory: Path) -> None:
+    """Tell the clients that the cluster was provisioned with `FILE_PLAN`."""
+    (cluster_directory / FILE_MARKER_NAME).touch()
+
+
+def has_payload_files(cluster_directory: Path) -> bool:
+    return (cluster_directory / FILE_MARKER_NAME).exists()
+
 
 def write_outcomes(
-    path: Path, site: str, random_source: random.Random, row_count: int | None = None
+    path: Path, site: str, random_source: random.Random, row_count: int | None = None, has_files: bool = False
 ) -> Secrets:
     """Write rows with canaries in the unit, in a label and in an unused column. Return its secrets."""
     canaries = [f"canary-{random_source.randbytes(8).hex()}" for _ in range(3)]
@@ -45,10 +79,14 @@ def write_outcomes(
         }
         for index in range(row_count or random_source.randrange(400, 600))
     ]
+    for row in rows[:2] if has_files else ():  # Equal values add only one total to the secrets.
+        row |= {
+            column: [random_source.uniform(0.001, 0.01)] * count for column, count in FILE_DIMENSIONS.items()
+        }
     if path.suffix == ".parquet":
         pq.write_table(pa.Table.from_pylist(rows), path)
     else:
         path.write_text("".join(f"{json.dumps(row)}\n" for row in rows))
-    payloads = compute_totals(LOAD_PLAN, [path]).payloads.values()
+    payloads = compute_totals(FILE_PLAN if has_files else LOAD_PLAN, [path]).payloads.values()
     totals = {int(total) for payload in payloads for total in decode_grid_values(payload)}
     return Secrets(site, canaries, sorted(total for total in totals if total >= MIN_TOTAL))
