@@ -8,6 +8,7 @@ decides whether a call continues an unfinished change.
 import asyncio
 import contextlib
 import dataclasses
+import functools
 import logging
 import time
 from collections.abc import Callable, Sequence
@@ -49,6 +50,7 @@ from egressgate.errors import (
 from egressgate.ledger.canonical import compute_digest, encode_canonical
 from egressgate.ledger.chain import RosterChain, verify_chain
 from egressgate.ledger.revocation import (
+    ROSTER_CHECK_LIFETIME_SECONDS,
     ClientRole,
     compute_minimum_serials,
     encode_revocation,
@@ -186,7 +188,11 @@ class RosterEditor:
         if role == self.organisation.client_roles[0]:
             self._restore_access(role)
         request = ChangeRequest(f"revoke-certificate {role}", is_prepare_only, is_resume)
-        return self._change_roster(request, prepare_revocation)
+        # Until then, a replica that lacks the roster may rely on an earlier check.
+        wait_for_checks = functools.partial(
+            time.sleep, ROSTER_CHECK_LIFETIME_SECONDS * (not self._is_model_log)
+        )
+        return self._change_roster(request, prepare_revocation, check_result=wait_for_checks)
 
     def rotate_key(
         self,

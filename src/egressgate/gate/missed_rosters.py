@@ -1,17 +1,25 @@
-"""Lets an isolated or restored replica learn of revocations that its log lacks. It serves valid readers."""
+"""Keeps a replica that may have missed a revocation from serving a client.
+
+A replica that is cut off, stalled or restored cannot tell from its own log. So a request waits for a check
+that began at most `ROSTER_CHECK_LIFETIME_SECONDS` before it, and a revocation outwaits that time. A check
+asks a leader whose log is complete, or else a witness quorum or the mirror.
+"""
 
 import asyncio
 import contextlib
+import functools
+import math
 
 from egressgate.errors import EgressGateError
 from egressgate.gate.periods import GateLog
 from egressgate.ledger.chain import RosterNotes, verify_chain
 from egressgate.ledger.log_state import RosterEntry
+from egressgate.ledger.revocation import ROSTER_CHECK_LIFETIME_SECONDS
 from egressgate.ledger.site_ledger import SiteLedger
 from egressgate.node.waiting import ChangeSignal
-from egressgate.transport.timing import MAX_PAUSE_SECONDS, PEER_TIMEOUT_SECONDS, STRAGGLER_SECONDS
+from egressgate.transport.timing import CALL_TIMEOUT_SECONDS, MIN_OVERDUE_SECONDS, POLL_INTERVAL_SECONDS
 
-_CHECK_TIMEOUT_SECONDS = 1.0  # A replica that reaches nobody must still serve an audit.
+_OPTIONAL_CHECK_TIMEOUT_SECONDS = 1.0
 
 
 class MissedRosters:
@@ -20,70 +28,78 @@ class MissedRosters:
         self._roster_notes: RosterNotes = ()
         self._read_sizes: dict[int, int] = {}  # Of the mirror, by generation.
         self._changes = ChangeSignal()
-        self._is_check_pending = False
-        self._has_check_succeeded: bool | None = None  # Of this process's last check.
-        self._check_start_time = 0.0  # All readers share one timeout for each check.
-        self._next_check_time = 0.0
+        self._check_time = -math.inf  # The start of the newest check that succeeded, in loop time.
+        self._request_time = -math.inf  # Of the newest request for a check.
+        self._has_optional_check_failed = False  # Since the last success.
 
     def get_roster_notes(self) -> RosterNotes:
         """Return the log's chain, or that of a witness or the mirror while it extends the log's."""
         own_notes = self._log.store.state.roster_notes
         return self._roster_notes if self._roster_notes[: len(own_notes)] == own_notes else own_notes
 
-    async def request_check(self, *, is_journal_read: bool) -> None:
-        """Call it before serving a reader. A process's first check covers a restore from a backup."""
+    async def confirm_rosters(self, timeout_seconds: float = CALL_TIMEOUT_SECONDS / 2) -> bool:
+        """Return whether `get_roster_notes` has every revocation that succeeded before this call."""
+        self._request_time = request_time = asyncio.get_running_loop().time()
+        self._changes.notify_waiters()
+        return await self._changes.wait_until(lambda: self._is_confirmed(request_time), timeout_seconds)
+
+    async def request_optional_check(self) -> None:
+        """For a request that must work without the vendor. An outage delays only the first ones."""
+        timeout_seconds = 0 if self._has_optional_check_failed else _OPTIONAL_CHECK_TIMEOUT_SECONDS
+        self._has_optional_check_failed = not await self.confirm_rosters(timeout_seconds)
+
+    async def ask_leader_forever(self) -> None:
+        while await self._changes.wait_until(self._is_check_due):
+            start_time = asyncio.get_running_loop().time()
+            try:
+                await self._log.confirm_copy()
+            except EgressGateError:
+                await asyncio.sleep(POLL_INTERVAL_SECONDS)
+            else:
+                self._record_check(start_time)
+
+    async def ask_vendor_forever(self) -> None:
+        """It sends no request while the leader answers in time."""
+        while await self._changes.wait_until(self._is_check_due):
+            request_time = self._request_time
+            if self._log.leader_id is not None and self._log.halt_reason is None:
+                is_confirmed = functools.partial(self._is_confirmed, request_time)
+                if await self._changes.wait_until(is_confirmed, MIN_OVERDUE_SECONDS):
+                    continue
+            start_time = asyncio.get_running_loop().time()
+            if await self._ask_vendor():
+                self._record_check(start_time)
+            else:
+                await asyncio.sleep(ROSTER_CHECK_LIFETIME_SECONDS)
+
+    def _is_confirmed(self, request_time: float) -> bool:
+        return self._check_time > request_time - ROSTER_CHECK_LIFETIME_SECONDS
+
+    def _is_check_due(self) -> bool:
+        is_awaited = asyncio.get_running_loop().time() < self._request_time + CALL_TIMEOUT_SECONDS / 2
+        return is_awaited and not self._is_confirmed(self._request_time)
+
+    def _record_check(self, start_time: float) -> None:
+        self._check_time, self._has_optional_check_failed = max(self._check_time, start_time), False
+        self._changes.notify_waiters()
+
+    async def _ask_vendor(self) -> bool:
+        """Return whether the present witnesses or mirror answered. Replaced ones miss later revocations."""
         log = self._log
-        is_current = log.is_checked or (self._has_check_succeeded and not self._is_isolated())
-        if is_current or not log.is_loaded or log.store.state.size == 0:
-            return
-        if (now := asyncio.get_running_loop().time()) >= self._next_check_time:
-            if not self._is_check_pending:
-                self._is_check_pending, self._check_start_time = True, now
-                self._changes.notify_waiters()
-            # An outage delays only its first readers.
-            if self._has_check_succeeded is not False:
-                # An audit skips a late journal, which no other replica can serve.
-                timeout_seconds = STRAGGLER_SECONDS / 2 if is_journal_read else _CHECK_TIMEOUT_SECONDS
-                if (remaining_seconds := self._check_start_time + timeout_seconds - now) > 0:
-                    await self._changes.wait_until(lambda: not self._is_check_pending, remaining_seconds)
-
-    async def check_forever(self) -> None:
-        while True:
-            await self._changes.wait_until(lambda: self._is_check_pending)
-            self._has_check_succeeded = await self._run_check()
-            self._next_check_time = asyncio.get_running_loop().time() + _CHECK_TIMEOUT_SECONDS
-            self._is_check_pending = False
-            self._changes.notify_waiters()
-
-    async def _run_check(self) -> bool:
-        """Return whether a witness quorum or the mirror answered. A standard witness holds no roster."""
-        try:
-            if not await self._log.fetch_witness_chains(self._add_chain):
+        with contextlib.suppress(EgressGateError):
+            if log.is_loaded and log.store.state.size > 0:
+                roster = log.store.state.chain.roster
+                has_quorum = await log.fetch_witness_chains(self._add_chain)
+                if has_quorum and verify_chain(self.get_roster_notes()).roster.witnesses == roster.witnesses:
+                    return True
                 await self._fetch_rosters()
-        except EgressGateError:
-            return False
-        return True
+                return log.is_loaded and verify_chain(self.get_roster_notes()).roster.mirror == roster.mirror
+        return False
 
     def _add_chain(self, notes: RosterNotes) -> None:
         known_notes = self.get_roster_notes()
         if 0 < len(known_notes) < len(notes) and notes[: len(known_notes)] == known_notes:
             self._roster_notes = verify_chain(notes).notes
-
-    async def fetch_forever(self) -> None:
-        while True:
-            # An election ends within the first delay, and so causes no request.
-            delay_seconds = float(PEER_TIMEOUT_SECONDS)
-            was_isolated = self._is_isolated()
-            await asyncio.sleep(delay_seconds)
-            while was_isolated and self._is_isolated():
-                with contextlib.suppress(EgressGateError):
-                    await self._fetch_rosters()
-                delay_seconds = min(2 * delay_seconds, MAX_PAUSE_SECONDS)
-                await asyncio.sleep(delay_seconds)
-
-    def _is_isolated(self) -> bool:
-        log = self._log
-        return log.is_loaded and log.leader_id is None and log.store.state.size > 0
 
     async def _fetch_rosters(self) -> None:
         """Adopt the owner-signed links, in the mirror's entries or ahead of them, that the log lacks."""

@@ -73,7 +73,8 @@ async def run_release(
     #    commit as one record. A crash before the commit loses only noise that nobody has seen.
     if not await _wait_for_ended_logs(log, request, request.totals, request.wait_seconds):
         return _build_reply(log, request, log.store.generation, {}, {}, UNREAD_SHARD_REASON)
-    positions = _find_releases(log, request, request.totals)
+    if positions := _find_releases(log, request, request.totals):
+        await log.confirm_leadership()  # Another leader may have logged the revocation of this client.
     refusals: dict[str, str] = {}
     if new_queries := [query for query in request.totals if query not in positions]:
         async with _add_uploaded_totals(uploads, request) as complete_request:

@@ -29,7 +29,7 @@ from egressgate.api.successor import GET_PREDECESSOR
 from egressgate.api.withdrawals import GET_WITHDRAWN
 from egressgate.errors import InputError, UpgradeNeededError
 from egressgate.gate import recovery, successor
-from egressgate.gate.access import check_client_certificate, get_roster_view
+from egressgate.gate.access import authorize_client, check_client_certificate, get_roster_view
 from egressgate.gate.commands import (
     FORMAT_FEATURES,
     change_roster,
@@ -54,7 +54,7 @@ from egressgate.gate.periods import GateLog, estimate_time
 from egressgate.gate.policy_version import build_reply_version
 from egressgate.gate.proposal_probe import list_outbound_authorities, probe_proposal
 from egressgate.gate.query_names import list_query_names
-from egressgate.gate.reads import READER_ROLES, ReadEndpoints, is_read_path
+from egressgate.gate.reads import ReadEndpoints
 from egressgate.gate.recovery_progress import ProgressReader
 from egressgate.gate.release import find_released_queries, run_release
 from egressgate.gate.roster_delivery import ROSTER_DELIVERY_FEATURE, deliver_rosters_forever
@@ -190,7 +190,7 @@ class GateService:
                 functools.partial(deliver_erasures_forever, self.log),
             ],
             functools.partial(recovery.prepare_witnessing, self.log),
-            replica_tasks=[self._missed_rosters.fetch_forever, self._missed_rosters.check_forever],
+            replica_tasks=[self._missed_rosters.ask_leader_forever, self._missed_rosters.ask_vendor_forever],
         )
 
     def get_max_request_bytes(self, request: Request) -> int:
@@ -201,11 +201,8 @@ class GateService:
         return await self._forwarder.serve_request(request)
 
     async def _handle_locally(self, request: Request) -> Response:
-        is_reader = request.peer is not None and request.peer.role in READER_ROLES
-        if is_reader and (is_read_path(request.path) or self.log.halt_reason is not None):
-            await self._missed_rosters.request_check(is_journal_read=request.path == gate.READ_JOURNAL.path)
         # Checked again: the body may have arrived slowly, or through a follower with a stale roster.
-        check_client_certificate(self.log, self._missed_rosters.get_roster_notes(), request)
+        await authorize_client(self.log, self._missed_rosters, request)
         response = await self._router.handle_request(request)
         version = build_reply_version(self.log, parse_policy_version(request.headers))
         headers = {**response.headers, **version.build_headers()}

@@ -17,6 +17,8 @@ from egressgate.ledger.roster import Roster
 from egressgate.tlog.keys import KeyType, VerifierKey
 
 ClientRole = Literal["releaser", "auditor", "owner", "operator"]
+# How long a gate replica relies on one check that it has missed no revocation.
+ROSTER_CHECK_LIFETIME_SECONDS = 1.0
 
 _NAME_PATTERN = re.compile(r"egressgate/revocation/v1/([a-z]+)/below-serial-([1-9][0-9]{0,17})")
 
