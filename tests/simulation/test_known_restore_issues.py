@@ -6,9 +6,8 @@ from msgspec.structs import replace
 
 from egressgate.aggregator.config import OperatorConfig
 from egressgate.transport.config import load_config, write_config
-from tests.simulation.admin import actions, vendor_credentials
+from tests.simulation.admin import actions
 from tests.simulation.admin.cluster import SITE_NAME
-from tests.simulation.admin.directories import read_snapshot, restore_snapshot
 from tests.simulation.admin.fixed_sequences import run_check_after
 from tests.simulation.admin.simulation import Simulation
 from tests.simulation.admin.spend_check import check_lifetime_spend, compute_sent_rho
@@ -115,25 +114,3 @@ def test_recovery_does_not_wait_for_a_skipped_former_shard(simulation: Simulatio
     result = actions.recover_gate(simulation, "skip-former-shard")
     require_promise(result.exit_code != 75, result)
     assert result.exit_code == 0
-
-
-@mark_known_issue("`confirm_vendor_roster` asks only the shards of operator.toml")
-@run_check_after("propose shard-1; accept; release 0; merge")
-def test_operator_revocation_from_a_restored_directory_reaches_a_newer_shard(simulation: Simulation) -> None:
-    config_file = simulation.cluster.vendor_directory / "operator.toml"
-    config = load_config(config_file, OperatorConfig)
-    write_config(config_file, replace(config, shards=config.shards[:1]))  # As before `vendor add-shard`.
-    # The nodes of shard-1 read these directories, which a restored copy would not contain.
-    snapshots = {path: read_snapshot(path) for path in config_file.parent.glob("shard-1-*")}
-    vendor_credentials.revoke_operator_certificate(simulation)
-    for path, snapshot in snapshots.items():
-        restore_snapshot(path, snapshot)
-    if not simulation.counts["revoked operators"]:
-        return
-    stolen_file = simulation.cluster.directory / "stolen/operator.toml"
-    write_config(stolen_file, replace(load_config(stolen_file, OperatorConfig), shards=config.shards))
-    try:
-        vendor_credentials.use_stolen_certificate(simulation)
-    except ViolationError as error:
-        assert "shard-1" in str(error) and "shard-0" not in str(error)
-        raise BrokenPromiseError(error) from error

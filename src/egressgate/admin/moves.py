@@ -98,7 +98,7 @@ def move_node(
         old_tls = load_config(organisation.get_config_file(old), NodeFilesConfig).tls
         direct_sites = []
         if isinstance(layout, VendorLayout):
-            direct_sites = list_direct_sites(load_config(config_file, OperatorConfig), old)
+            direct_sites = list_direct_sites(config_file, old)
         if direct_sites and address != old.address and not allows_direct_sites:
             raise RefusedError(
                 f"{len(direct_sites)} sites, including {direct_sites[0]}, have no public URL for {old.name} "

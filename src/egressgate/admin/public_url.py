@@ -1,14 +1,18 @@
 """Changes to the URLs that the vendor gives to sites."""
 
+import functools
 from pathlib import Path
 
 from msgspec.structs import replace
 
 from egressgate.admin.config_editor import ConfigEditor, add_item
 from egressgate.admin.retirement import NodeFilesConfig
+from egressgate.admin.site_services import fetch_site_services
 from egressgate.aggregator.config import OperatorConfig
 from egressgate.aggregator.registry import load_enrolments
+from egressgate.aggregator.session import run_operation
 from egressgate.errors import InputError, RefusedError
+from egressgate.ledger.roster import Mirror
 from egressgate.owner.files import hold_lock
 from egressgate.provision.layout import NodeLayout, VendorLayout
 from egressgate.provision.organisation import Organisation
@@ -16,6 +20,7 @@ from egressgate.provision.vendor import load_vendor_record, write_vendor_record
 from egressgate.transport import certificates
 from egressgate.transport.config import load_config
 from egressgate.transport.interfaces import PeerIdentity
+from egressgate.transport.timing import CALL_TIMEOUT_SECONDS
 
 
 def set_public_url(config_file: Path, public_url: str | None) -> VendorLayout:
@@ -79,12 +84,27 @@ def find_unchanged_model_log_urls(directory: Path) -> tuple[str, ...] | None:
     return urls if record.first_model_log_urls == urls else None
 
 
-def list_direct_sites(config: OperatorConfig, node: NodeLayout) -> list[str]:
-    """Return the sites that may use `node`, and that were enrolled with addresses instead of a public URL."""
-    return [
-        enrolment.site
-        for enrolment in load_enrolments(config.registry_directory, *config.vendor_keys).values()
-        if (mirror := enrolment.mirror) is not None
-        and (node.role != "shard" or mirror.shard == node.group)
-        and not (node.public_url and mirror.urls[0].startswith(f"{node.public_url}/"))
-    ]
+def list_direct_sites(config_file: Path, node: NodeLayout) -> list[str]:
+    """Return the sites that may use `node`, and that have its address instead of a public URL.
+
+    A gate sends erasures and revocations to each former shard, at the URLs of the last roster that named it.
+    """
+    config = load_config(config_file, OperatorConfig)
+    enrolments = load_enrolments(config.registry_directory, *config.vendor_keys).values()
+
+    def is_direct(mirror: Mirror | None, group: str | None) -> bool:
+        is_public = mirror and node.public_url and mirror.urls[0].startswith(f"{node.public_url}/")
+        return mirror is not None and group in (None, mirror.shard) and not is_public
+
+    group = node.group if node.role == "shard" else None
+    sites = [each.site for each in enrolments if is_direct(each.mirror, group)]
+    if node.role == "shard" and len(config.shards) > 1:
+        services = run_operation(
+            config_file, functools.partial(fetch_site_services, config_file, CALL_TIMEOUT_SECONDS)
+        )
+        for origin, enrolment in services.enrolments.items():
+            # Without its rosters, any shard may be a former one.
+            is_unknown = origin not in services.chains and bool(services.failures)
+            if any(is_direct(each, None if is_unknown else group) for each in services.list_mirrors(origin)):
+                sites.append(enrolment.site)
+    return list(dict.fromkeys(sites))

@@ -380,8 +380,7 @@ class RosterEditor:
                 write_json_file(self._pending_file, replace(pending, is_submitted=False))
                 witnessed = verify_chain(self.read_archived_chain().notes[: pending.roster.epoch + 1])
                 if request.description == "revoke-certificate operator":
-                    config = load_config(self._config_file, OperatorConfig)
-                    asyncio.run(confirm_vendor_roster(config, witnessed, deadline))
+                    asyncio.run(confirm_vendor_roster(self._config_file, witnessed, deadline))
                 elif is_revocation and not self._is_model_log:  # Its mirror precedes its witnesses.
                     asyncio.run(confirm_revocation(self._config_file, witnessed, deadline))
                 check_result()

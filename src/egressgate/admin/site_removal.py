@@ -9,9 +9,11 @@ from pathlib import Path
 import msgspec
 
 from egressgate.admin.roster_changes import RosterEditor
+from egressgate.admin.site_services import confirm_unlisted_shards, fetch_site_services
+from egressgate.aggregator.config import OperatorConfig
 from egressgate.aggregator.mirror_heads import fetch_site_logs
 from egressgate.aggregator.registry import REBUILD_ADVICE
-from egressgate.aggregator.removed_sites import send_removals
+from egressgate.aggregator.removed_sites import send_to_shard
 from egressgate.aggregator.session import Session, run_operation
 from egressgate.api.log import Empty
 from egressgate.api.site_removal import (
@@ -35,6 +37,7 @@ from egressgate.ledger.site_removal import SiteRemoval, find_removal
 from egressgate.provision.vendor import load_vendor_record
 from egressgate.tlog.checkpoint import parse_checkpoint
 from egressgate.tlog.note import parse_note
+from egressgate.transport.config import load_config
 from egressgate.transport.group_client import GroupClient, ShardClient
 from egressgate.transport.timing import CALL_TIMEOUT_SECONDS
 
@@ -89,7 +92,7 @@ def remove_site(
     if final_removal != removal:
         removal = log_removal(final_removal)
     # 3. Every shard stores it, because any may be a former one.
-    enforce = functools.partial(_enforce_removal, editor.read_archived_chain(), origin, removal)
+    enforce = functools.partial(_enforce_removal, config_file, editor.read_archived_chain(), origin, removal)
     log_formats = run_operation(config_file, enforce, timeout_seconds)
     return RemovalResult(
         site=site,
@@ -169,32 +172,42 @@ async def _fetch_mirrored_logs(session: Session, origin: str) -> list[MirroredLo
 
 
 async def _enforce_removal(
-    chain: RosterChain, origin: str, removal: SiteRemoval, session: Session
+    config_file: Path, chain: RosterChain, origin: str, removal: SiteRemoval, session: Session
 ) -> dict[str, int]:
     """Return the site's log format at each shard that has entries of it."""
     loop, request = asyncio.get_running_loop(), RemovalStatusRequest(origin=origin)
-    deadline, log_formats = loop.time() + session.timeout_seconds, {}
+    config, log_formats = load_config(config_file, OperatorConfig), dict[str, int]()
 
-    async def fetch_final_status(mirror: Mirror) -> RemovalStatus:
-        client = ShardClient(session.http, mirror.urls)
+    async def fetch_final_status(mirror: Mirror, timeout_seconds: float) -> RemovalStatus:
+        client, deadline = ShardClient(session.http, mirror.urls), loop.time() + timeout_seconds
         while True:
-            status = await client.call(READ_REMOVAL_STATUS, request, session.timeout_seconds)
+            status = await client.call(READ_REMOVAL_STATUS, request, timeout_seconds)
             if status.is_erased or not removal.erases_payloads:
                 return status
             if loop.time() >= deadline:
                 raise UnavailableError("it is still removing the payloads")
             await asyncio.sleep(_POLL_INTERVAL_SECONDS)
 
-    failures = await send_removals(session, chain, session.timeout_seconds)
-    for mirror in session.config.shards if session.config and not failures else ():
+    async def confirm_shard(mirror: Mirror, timeout_seconds: float) -> list[str]:
+        if (failure := await send_to_shard(session, chain, mirror, timeout_seconds)) is not None:
+            return [failure]
         try:
-            if (log_format := (await fetch_final_status(mirror)).log_format) is not None:
+            if (log_format := (await fetch_final_status(mirror, timeout_seconds)).log_format) is not None:
                 log_formats[mirror.shard] = log_format
         except UnavailableError as error:
-            failures.append(f"{mirror.shard} has not confirmed it: {error}")
-    if failures:
+            return [f"{mirror.shard} has not confirmed it: {error}"]
+        return []
+
+    async def confirm_logged_shards() -> list[str]:
+        services = await fetch_site_services(config_file, session.timeout_seconds, session)
+        return await confirm_unlisted_shards(session, services, [origin], [origin], confirm_shard)
+
+    calls = [confirm_shard(mirror, session.timeout_seconds) for mirror in config.shards]
+    if failures := [
+        failure for each in await asyncio.gather(*calls, confirm_logged_shards()) for failure in each
+    ]:
         raise _build_unfinished_error(failures)
-    return log_formats
+    return dict(sorted(log_formats.items()))
 
 
 def _build_unfinished_error(failures: list[str]) -> UnavailableError:

@@ -75,9 +75,11 @@ def rotate_vendor_key(
             if key == config.vendor_key or key not in list_vendor_keys(editor.get_chain()):
                 description = f"announce {compute_digest(key.encode())}"
                 editor.add_annotations(encode_value("vendor-key", key.encode()), description)
-        # 3. A replica confirms that roster only once it has the file.
+        # 3. A node confirms that roster only once it has the file.
         deadline = time.monotonic() + timeout_seconds
-        asyncio.run(confirm_vendor_roster(config, editor.read_archived_chain(), deadline))
+        asyncio.run(
+            confirm_vendor_roster(config_file, editor.read_archived_chain(), deadline, asks_witnesses=True)
+        )
     except SignatureNeededError as error:
         error.args = (f"{error} with --resume",)
         raise

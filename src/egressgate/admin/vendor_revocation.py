@@ -1,43 +1,107 @@
 """Makes a roster of the model log take effect at each replica of every shard and of the model log."""
 
 import asyncio
-import functools
+import logging
+from pathlib import Path
 
+from msgspec.structs import replace
+
+from egressgate.admin.site_services import SiteServices, confirm_unlisted_shards, fetch_site_services
 from egressgate.aggregator.config import OperatorConfig
-from egressgate.aggregator.session import open_session
-from egressgate.api.rosters import ADD_VENDOR_ROSTER, add_rosters
+from egressgate.aggregator.removed_sites import send_to_shard
+from egressgate.aggregator.session import Session, open_session
+from egressgate.api.log import Empty
+from egressgate.api.node_status import LIST_VENDOR_KEYS
 from egressgate.errors import EgressGateError, NotFoundError, UnavailableError
 from egressgate.ledger.chain import RosterChain
-from egressgate.transport.group_client import ShardClient
-from egressgate.transport.interfaces import HttpClient
+from egressgate.ledger.roster import Mirror, Witness
+from egressgate.ledger.service_proposal import get_key_name, is_vendor_witness
+from egressgate.ledger.site_removal import find_removal
+from egressgate.ledger.vendor_trust import list_vendor_keys
+from egressgate.node.revocations import REVOCATIONS_FILE_NAME
+from egressgate.provision.vendor import load_vendor_record
+from egressgate.transport.config import load_config
+from egressgate.transport.group_client import GroupClient
+from egressgate.transport.timing import CALL_TIMEOUT_SECONDS
+
+logger = logging.getLogger(__name__)
 
 
-async def confirm_vendor_roster(config: OperatorConfig, chain: RosterChain, deadline: float) -> None:
-    """Raise unless every replica enforces the witnessed `chain` by the loop time `deadline`."""
-    groups = {"model-log": config.model_log_urls} | {shard.shard: shard.urls for shard in config.shards}
-    timeout_seconds = deadline - asyncio.get_running_loop().time()
+async def confirm_vendor_roster(
+    config_file: Path, chain: RosterChain, deadline: float, *, asks_witnesses: bool = False
+) -> None:
+    """Raise unless every replica enforces the witnessed `chain` by the loop time `deadline`.
 
-    async def find_failure(http: HttpClient, name: str, url: str) -> str | None:
-        client = ShardClient(http, [url])
-        send_page = functools.partial(client.call, ADD_VENDOR_ROSTER, timeout_seconds=timeout_seconds)
-        try:
-            await add_rosters(send_page, chain.notes, chain.roster.epoch)
-        except NotFoundError:
-            return f"{name} needs an upgrade"
-        except EgressGateError as error:
-            return f"{name} has not confirmed it: {error}"
-        return None
+    With `asks_witnesses`, the witnesses must have its newest vendor key too.
+    """
+    config = load_config(config_file, OperatorConfig)
+    timeout_seconds = max(deadline - asyncio.get_running_loop().time(), CALL_TIMEOUT_SECONDS / 5)
 
-    async with open_session(config) as session:
-        results = await asyncio.gather(
-            *(
-                find_failure(session.http, f"{group}-{member_id}", url)
-                for group, urls in groups.items()
-                for member_id, url in enumerate(urls)
-            )
+    async def confirm_shard(group: Mirror, timeout_seconds: float) -> list[str]:
+        replicas = (
+            replace(group, shard=f"{group.shard}-{index}", urls=(url,))
+            for index, url in enumerate(group.urls)
         )
-    if failures := list(filter(None, results)):
+        calls = (send_to_shard(session, chain, replica, timeout_seconds) for replica in replicas)
+        return list(filter(None, await asyncio.gather(*calls)))
+
+    async def confirm_logged_groups() -> list[str]:
+        services = await fetch_site_services(config_file, timeout_seconds, session)
+        served = [origin for origin in services.enrolments if not find_removal(chain, origin)]
+        failures = await confirm_unlisted_shards(
+            session, services, services.enrolments, served, confirm_shard
+        )
+        if asks_witnesses:
+            failures += await _confirm_witnesses(session, chain, services, served)
+        return failures
+
+    model_log = Mirror(shard="model-log", key="", urls=config.model_log_urls)  # It has the same endpoint.
+    async with open_session(config, timeout_seconds) as session:
+        results = await asyncio.gather(
+            *(confirm_shard(group, timeout_seconds) for group in (model_log, *config.shards)),
+            confirm_logged_groups(),
+        )
+    if failures := [failure for each in results for failure in each]:
         raise UnavailableError(
-            f"roster {chain.roster.epoch} is in the model log, but a replica may still accept what it "
+            f"roster {chain.roster.epoch} is in the model log, but a node may still accept what it "
             f"revokes: {'; '.join(failures)}"
         )
+
+
+async def _confirm_witnesses(
+    session: Session, chain: RosterChain, services: SiteServices, served: list[str]
+) -> list[str]:
+    """Every witness that answers must have the key, and a majority of each group in use must answer."""
+    vendor_key = list_vendor_keys(chain)[-1]
+    groups = load_vendor_record(services.vendor.directory).witness_groups
+    logged = {
+        get_key_name(each): each
+        for site_chain in (chain, *filter(None, map(services.chains.get, served)))
+        for each in site_chain.roster.witnesses
+        if is_vendor_witness(each, site_chain.enrolment) and each.url.startswith("https://")
+    }
+    # A roster may have a witness's former URL, so the directory's is preferred.
+    witnesses = logged | {get_key_name(each): each for group in groups for each in group}
+    failures: list[str] = []
+    errors: dict[str, str] = {}  # By the name of each witness that did not answer.
+
+    async def ask_witness(name: str, witness: Witness) -> None:
+        client = GroupClient(session.outbound_http or session.http, [witness.url])
+        try:
+            reply = await client.call(LIST_VENDOR_KEYS, Empty(), CALL_TIMEOUT_SECONDS)
+        except NotFoundError:
+            failures.append(f"{name} needs an upgrade")
+        except EgressGateError as error:
+            errors[name] = f"{name} has not confirmed it: {error}"
+        else:
+            if vendor_key not in reply.keys:
+                failures.append(f"{name} lacks the newest vendor key; copy its tls/{REVOCATIONS_FILE_NAME}")
+
+    await asyncio.gather(*(ask_witness(*item) for item in witnesses.items() if not item[1].is_standard))
+    for names in (set(map(get_key_name, group)) for group in groups):
+        silent_errors = [errors[name] for name in names if name in errors]
+        if 2 * len(silent_errors) >= len(names) and names & logged.keys():
+            failures += silent_errors
+    for error_text in set(errors.values()).difference(failures):
+        logger.warning("%s. Copy its tls/%s before it returns", error_text, REVOCATIONS_FILE_NAME)
+    return sorted(set(failures))

@@ -20,17 +20,21 @@ def select_removed_sites(model_chain: RosterChain | None, sites: Iterable[Enrolm
 
 async def send_removals(session: Session, model_chain: RosterChain, timeout_seconds: float) -> list[str]:
     """Have a majority of every shard enforce the witnessed `model_chain`. Return each shard's failure."""
-
-    async def find_failure(mirror: Mirror) -> str | None:
-        client = ShardClient(session.http, mirror.urls)
-        send_page = functools.partial(client.call, ADD_VENDOR_ROSTER, timeout_seconds=timeout_seconds)
-        try:
-            await add_rosters(send_page, model_chain.notes, model_chain.roster.epoch)
-        except NotFoundError:
-            return f"{mirror.shard} needs an upgrade"
-        except EgressGateError as error:
-            return f"{mirror.shard} has not confirmed it: {error}"
-        return None
-
     shards = session.config.shards if session.config else ()
-    return list(filter(None, await asyncio.gather(*map(find_failure, shards))))
+    calls = (send_to_shard(session, model_chain, shard, timeout_seconds) for shard in shards)
+    return list(filter(None, await asyncio.gather(*calls)))
+
+
+async def send_to_shard(
+    session: Session, model_chain: RosterChain, mirror: Mirror, timeout_seconds: float
+) -> str | None:
+    """Have a majority of `mirror` store the witnessed `model_chain`. Return its failure, if any."""
+    client = ShardClient(session.http, mirror.urls)
+    send_page = functools.partial(client.call, ADD_VENDOR_ROSTER, timeout_seconds=timeout_seconds)
+    try:
+        await add_rosters(send_page, model_chain.notes, model_chain.roster.epoch)
+    except NotFoundError:
+        return f"{mirror.shard} needs an upgrade"
+    except EgressGateError as error:
+        return f"{mirror.shard} has not confirmed it: {error}"
+    return None

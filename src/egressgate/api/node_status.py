@@ -48,3 +48,11 @@ READ_BUILD_INFO = Endpoint("/v1/build-info", Empty, BuildInfo)
 CHECK_STOP = Endpoint("/v1/check-stop", Empty, StopVerdict)
 # A replica's own role only. It replies once it is verified, and holds all that its group had confirmed.
 CONFIRM_COPY = Endpoint("/v1/confirm-copy", Empty, ConfirmedCopy)
+
+
+class VendorKeys(Message, frozen=True, kw_only=True):
+    keys: tuple[str, ...]  # Those in the node's `revocations.json`, which has none before a rotation.
+
+
+# Open, because the operator may reach a witness only through a load balancer. The keys are public.
+LIST_VENDOR_KEYS = Endpoint("/v1/vendor-keys", Empty, VendorKeys)
