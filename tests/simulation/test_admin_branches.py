@@ -19,7 +19,6 @@ from tests.simulation.admin.simulation import Simulation
 from tests.simulation.admin.spend_check import check_lifetime_spend
 from tests.simulation.admin.stale_reader import StaleReader
 from tests.simulation.admin.steps import parse_steps
-from tests.simulation.outcome import ViolationError
 from tests.simulation.test_admin import format_fork_steps
 from tests.simulation.test_lost_branches import compute_sent_rho
 
@@ -201,7 +200,6 @@ def test_recovery_reports_a_missing_key_file_before_its_timeout(monkeypatch, hol
     run_steps(1, parse_steps(f"{steps}; recover-without-key"))
 
 
-@pytest.mark.xfail(strict=True, raises=ViolationError, reason="that branch's shard still confirms the key")
 def test_model_log_refuses_an_auditor_key_that_only_a_lost_move_lists(monkeypatch):
     add_action(monkeypatch, "copy-key", lambda each: each.revoked_readers.append(StaleReader(each.cluster)))
     steps = format_fork_steps(

@@ -1,6 +1,7 @@
 """Makes a revocation take effect at the vendor, without waiting for the gate's deliveries."""
 
 import asyncio
+import logging
 import random
 from collections.abc import Sequence
 from pathlib import Path
@@ -8,12 +9,16 @@ from pathlib import Path
 from egressgate.admin.owner_audit import load_auditor_config
 from egressgate.api.rosters import ADD_ROSTER, add_rosters
 from egressgate.errors import EgressGateError, InputError, UnavailableError
+from egressgate.ledger.abandoned_branches import list_revoked_readers
 from egressgate.ledger.chain import RosterChain
 from egressgate.tlog.keys import KeyType, generate_signing_key, parse_verifier_key
 from egressgate.transport.group_client import GroupClient, ShardClient
 from egressgate.transport.http_client import create_outbound_client
 from egressgate.transport.interfaces import HttpClient
 from egressgate.transport.signed import Credentials
+from egressgate.transport.timing import MIN_PAUSE_SECONDS
+
+logger = logging.getLogger(__name__)
 
 
 async def confirm_revocation(owner_config_file: Path, chain: RosterChain, deadline: float) -> None:
@@ -29,6 +34,26 @@ async def confirm_revocation(owner_config_file: Path, chain: RosterChain, deadli
             f"roster {chain.roster.epoch} is in force at the gate, but the vendor may still accept what it "
             f"revokes: {'; '.join(failures)}"
         )
+    for name in list_former_shards(chain):
+        logger.warning("the former shard %s accepts a revoked key until the gate has reached it", name)
+
+
+async def confirm_recovered_revocations(owner_config_file: Path, chain: RosterChain, deadline: float) -> None:
+    """Like `confirm_revocation`, for the revocations that a recovery has logged or restored."""
+    while list_revoked_readers(chain):
+        try:
+            await confirm_revocation(owner_config_file, chain, deadline)
+            break
+        except UnavailableError:  # A service takes another branch only after the successor's first delivery.
+            if asyncio.get_running_loop().time() + 2 * MIN_PAUSE_SECONDS >= deadline:
+                raise
+        await asyncio.sleep(MIN_PAUSE_SECONDS)
+
+
+def list_former_shards(chain: RosterChain) -> list[str]:
+    """The gate tells them of revocations and erasures in the background, so a retired one blocks nothing."""
+    names = [mirror.shard for mirror in chain.list_mirrors()]
+    return sorted(set(names) - set(names[-1:]))
 
 
 async def send_to_vendor(

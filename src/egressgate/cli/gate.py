@@ -1,11 +1,14 @@
 """`egressgate gate`."""
 
+import asyncio
 import functools
 import logging
+import time
 from pathlib import Path
 from typing import Annotated
 
 import typer
+from msgspec.structs import replace
 
 from egressgate.admin.key_files import install_auditor_key, replace_key
 from egressgate.cli.common import (
@@ -79,6 +82,7 @@ def recover_gate(
     `egressgate policy resume`. A healthy gate is left unchanged.
     """
     from egressgate.admin.owner_audit import read_audited_log  # A replica needs no auditor.
+    from egressgate.admin.revocation import confirm_recovered_revocations
 
     owner = Owner(config, timeout_seconds)
     recovery = owner.recover_gate(
@@ -94,6 +98,12 @@ def recover_gate(
         site, chain = load_site(config), owner.archive.read_chain()
         install_auditor_key(site, chain)
         site.write_policy_file(chain)  # A successor has another origin.
+    if not (skips_model_log or recovery.unfinished_reason):
+        try:
+            deadline = time.monotonic() + timeout_seconds
+            asyncio.run(confirm_recovered_revocations(config, owner.archive.read_chain(), deadline))
+        except UnavailableError as error:
+            recovery = replace(recovery, unfinished_reason=str(error))
     stop_text = "\nReleases are stopped. `egressgate policy resume` ends the stop."
     unfinished_text = (
         f"\nThe recovery has not finished: {recovery.unfinished_reason}. The gate serves meanwhile. "

@@ -6,6 +6,7 @@ from typing import Annotated
 import typer
 
 from egressgate.admin.erasure import complete_erasure
+from egressgate.admin.revocation import list_former_shards
 from egressgate.cli.common import (
     ConfigOption,
     JsonOption,
@@ -17,6 +18,7 @@ from egressgate.cli.common import (
 from egressgate.cli.policy_releases import FirstWindowOption, LastWindowOption, describe_withdrawal
 from egressgate.cli.policy_text import EXAMPLE_CONFIG, confirm_change, describe_change
 from egressgate.errors import InputError
+from egressgate.ledger.chain import verify_chain
 from egressgate.ledger.commands import Erase
 from egressgate.owner.client import Owner
 from egressgate.owner.erasure import build_retention
@@ -93,6 +95,11 @@ def erase_releases(
     result, text = describe_withdrawal(owner, config, selection, acknowledgement, deadline)
     text += (
         "\nThe shard has signed that it removed their payloads. That does not cover the vendor's backups. "
-        "`egressgate audit` shows the statement, and that of each former shard."
+        "`egressgate audit` shows the statement."
     )
-    print_result(result | {"statement": statement}, text, is_json)
+    if former_shards := list_former_shards(verify_chain(acknowledgement.roster_notes)):
+        text += (
+            f"\nThe gate tells {', '.join(former_shards)}, which the site has left, in the background. Keep it "
+            "running until `egressgate audit` shows that every shard has signed."
+        )
+    print_result(result | {"statement": statement, "former_shards": former_shards}, text, is_json)

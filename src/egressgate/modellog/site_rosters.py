@@ -171,6 +171,13 @@ class SiteRosters:
         if not merged_count and self._has_other_enrolment(chain):
             raise AuthorizationError(f"the model log holds another enrolment of {chain.enrolment.site}")
         mirrored = await self._mirrored_chains.check_chain(chain)
+        # The shard of a lost move never learns of the successor, and so keeps confirming its own branch.
+        if (stored := self._find_stored_chain(chain.enrolment.origin)) and stored.supersedes_branch(
+            mirrored or chain
+        ):
+            if find_fork_epoch(stored.notes, chain.notes) is not None:
+                raise AuthorizationError(f"a successor log of {chain.enrolment.site} has ended this branch")
+            mirrored = None
         mirrored_count = min(len(chain.notes), len(mirrored.notes)) if mirrored else 0
         return max(mirrored_count, merged_count if merged_count <= len(chain.notes) else 0)
 
