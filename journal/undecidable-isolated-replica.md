@@ -15,3 +15,6 @@ because an audit skips a journal that is 0.5 s late. The reader gets only entrie
 
 An independent reviewer (a model) agrees, given that reads have no lease. The README had named only a replica that reaches nobody, and now states both timeouts: on a path with round trips of 250 ms,
 reachable witnesses answer too late for the first read of a journal.
+
+**0.6.0 decides it the other way.** The replica refuses, and so fails the first case. Serving had let a revoked certificate read after the command had succeeded, also with reachable witnesses
+([a stalled disk](bugs/stalled_follower_serves_revoked_certificate.md), [a slow link](bugs/slow_path_replica_serves_revoked_reader.md)). An audit that reaches neither a gate quorum nor the vendor could prove nothing new anyway.

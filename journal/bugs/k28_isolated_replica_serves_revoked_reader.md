@@ -17,6 +17,8 @@ A read of the send journal does not wait. When it did, an audit skipped the jour
 **[Undecidable](../undecidable-isolated-replica.md).** A replica that gets no answer in that second serves the entries from before the revocation. It cannot tell that case from
 an outage without a revocation, in which it must serve.
 
+0.6.0 [refuses instead](stalled_follower_serves_revoked_certificate.md).
+
 **Test.** `unit/gate/test_access.py`: `test_isolated_replica_refuses_a_revoked_reader_and_serves_a_valid_one`, and
 `test_replica_that_has_not_read_the_mirror_refuses_a_revoked_reader`, whose `vendor-outage` is an expected failure.
 

@@ -99,7 +99,7 @@ def erase_releases(
     )
     if former_shards := list_former_shards(verify_chain(acknowledgement.roster_notes)):
         text += (
-            f"\nThe gate tells {', '.join(former_shards)}, which the site has left, in the background. Keep it "
-            "running until `egressgate audit` shows that every shard has signed."
+            f"\nThe gate tells {', '.join(former_shards)}, which the site has left, in the background. "
+            "Keep it running until `egressgate audit` shows that every shard has signed."
         )
     print_result(result | {"statement": statement, "former_shards": former_shards}, text, is_json)
