@@ -11,4 +11,4 @@ witnesses' answers arrived.
 
 **Test.** `unit/gate/test_access.py::test_started_replica_serves_its_journal_only_after_a_check`, which fails without the fix.
 
-**Cost.** A replica without a leader serves no reader if the vendor needs more than 2.5 s to answer it.
+**Cost.** A replica without a majority serves no reader if the vendor needs more than 1 s to answer it.

@@ -66,7 +66,7 @@ def test_former_key_admits_only_the_sites_of_the_registry(tmp_path):
         cluster.run_as(*ROTATION, "--resume", expected_exit_code=2)
         assert "registry lacks: forged." in str(cluster.run_as(*ROTATION, expected_exit_code=3))
         result = cluster.run_as(*ROTATION, "--drop-unregistered", "--timeout", 10, expected_exit_code=75)
-        assert str(result).count("copy its tls/revocations.json") == 6
+        assert str(result).count("copy its tls/revocations.json") == 10  # With the four witnesses.
         key = load_config(cluster.operator_config, OperatorConfig).vendor_key
         install_files(cluster)
         assert cluster.run_as(*ROTATION, "--resume")["vendor_key"] == key

@@ -87,3 +87,19 @@ def test_move_of_a_former_shard_lists_the_sites_that_have_left_it(simulation: Si
         kill_hosts(simulation, silent_group)
         arguments = "node", "move", node.name, "other-host:1", "--disk-destroyed"
         assert f"including {SITE_NAME}" in str(simulation.run_as("operator", *arguments))
+
+
+@pytest.mark.parametrize(("stopped_ids", "exit_code"), [("0", 0), ("01", 75)])
+def test_rotation_of_the_vendor_key_needs_a_majority_of_the_witnesses(
+    stopped_ids: str, exit_code: int
+) -> None:
+    @run_check_after("release 0; propose shard-1; accept; set-witnesses 1")
+    def check_rotation(simulation: Simulation) -> None:
+        kill_hosts(simulation, "witnesses-1", stopped_ids)
+        result = simulation.run_as("operator", "vendor", "rotate-key")
+        assert (result.exit_code, "witness-5 has not confirmed" in str(result)) == (
+            exit_code,
+            exit_code == 75,
+        )
+
+    check_rotation()

@@ -78,7 +78,7 @@ def rotate_vendor_key(
         # 3. A node confirms that roster only once it has the file.
         deadline = time.monotonic() + timeout_seconds
         asyncio.run(
-            confirm_vendor_roster(config_file, editor.read_archived_chain(), deadline, asks_witnesses=False)
+            confirm_vendor_roster(config_file, editor.read_archived_chain(), deadline, asks_witnesses=True)
         )
     except SignatureNeededError as error:
         error.args = (f"{error} with --resume",)

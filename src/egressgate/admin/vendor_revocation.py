@@ -11,7 +11,7 @@ from egressgate.aggregator.config import OperatorConfig
 from egressgate.aggregator.removed_sites import send_to_shard
 from egressgate.aggregator.session import Session, open_session
 from egressgate.api.log import Empty
-from egressgate.api.node_status import LIST_VENDOR_KEYS
+from egressgate.api.node_status import LIST_VENDOR_KEYS, VendorKeys
 from egressgate.errors import EgressGateError, NotFoundError, UnavailableError
 from egressgate.ledger.chain import RosterChain
 from egressgate.ledger.roster import Mirror, Witness
@@ -87,15 +87,21 @@ async def _confirm_witnesses(
 
     async def ask_witness(name: str, witness: Witness) -> None:
         client = GroupClient(session.outbound_http or session.http, [witness.url])
-        try:
-            reply = await client.call(LIST_VENDOR_KEYS, Empty(), CALL_TIMEOUT_SECONDS)
+        replies: list[VendorKeys] = []
+
+        def lacks_key(reply: VendorKeys) -> bool:
+            replies.append(reply)
+            return vendor_key not in reply.keys
+
+        try:  # It repeats the request, because a node notices a new file only after a moment.
+            await client.call(LIST_VENDOR_KEYS, Empty(), CALL_TIMEOUT_SECONDS, is_stale=lacks_key)
         except NotFoundError:
             failures.append(f"{name} needs an upgrade")
         except EgressGateError as error:
-            errors[name] = f"{name} has not confirmed it: {error}"
-        else:
-            if vendor_key not in reply.keys:
+            if replies:
                 failures.append(f"{name} lacks the newest vendor key; copy its tls/{REVOCATIONS_FILE_NAME}")
+            else:
+                errors[name] = f"{name} has not confirmed it: {error}"
 
     await asyncio.gather(*(ask_witness(*item) for item in witnesses.items() if not item[1].is_standard))
     for names in (set(map(get_key_name, group)) for group in groups):

@@ -36,8 +36,8 @@ async def authorize_client(log: GateLog, rosters: MissedRosters, request: Reques
     check_client_certificate(log, rosters.get_roster_notes(), request)
     if not is_confirmed:
         raise UnavailableError(
-            "this replica may have missed a revocation, and serves nothing until a leader with a complete "
-            "log, a witness quorum or the shard answers it"
+            "this replica may have missed a revocation, and serves nothing until a replica majority with "
+            "complete logs, a witness quorum or the shard answers it"
             + (f": {log.delay_reason}" if log.delay_reason else "")
         )
 

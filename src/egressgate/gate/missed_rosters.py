@@ -2,7 +2,7 @@
 
 A replica that is cut off, stalled or restored cannot tell from its own log. So a request waits for a check
 that began at most `ROSTER_CHECK_LIFETIME_SECONDS` before it, and a revocation outwaits that time. A check
-asks a leader whose log is complete, or else a witness quorum or the mirror.
+asks a replica majority, or else a witness quorum or the mirror.
 """
 
 import asyncio
@@ -17,14 +17,22 @@ from egressgate.ledger.log_state import RosterEntry
 from egressgate.ledger.revocation import ROSTER_CHECK_LIFETIME_SECONDS
 from egressgate.ledger.site_ledger import SiteLedger
 from egressgate.node.waiting import ChangeSignal
-from egressgate.transport.timing import CALL_TIMEOUT_SECONDS, MIN_OVERDUE_SECONDS, POLL_INTERVAL_SECONDS
+from egressgate.signedlog.roster_quorum import RosterQuorum
+from egressgate.transport.timing import MIN_OVERDUE_SECONDS, POLL_INTERVAL_SECONDS
 
-_OPTIONAL_CHECK_TIMEOUT_SECONDS = 1.0
+_CHECK_TIMEOUT_SECONDS = 1.0  # The client then tries another replica.
+
+
+class GateReplicaLog(GateLog):
+    def create_roster_quorum(self) -> RosterQuorum:
+        return RosterQuorum(self._replica, self.confirm_copy)
 
 
 class MissedRosters:
-    def __init__(self, log: GateLog) -> None:
+    def __init__(self, log: GateReplicaLog) -> None:
         self._log = log
+        self._quorum = log.create_roster_quorum()
+        self.replica_tasks = (self._quorum.catch_up, self._ask_replicas_forever, self._ask_vendor_forever)
         self._roster_notes: RosterNotes = ()
         self._read_sizes: dict[int, int] = {}  # Of the mirror, by generation.
         self._changes = ChangeSignal()
@@ -37,7 +45,7 @@ class MissedRosters:
         own_notes = self._log.store.state.roster_notes
         return self._roster_notes if self._roster_notes[: len(own_notes)] == own_notes else own_notes
 
-    async def confirm_rosters(self, timeout_seconds: float = CALL_TIMEOUT_SECONDS / 2) -> bool:
+    async def confirm_rosters(self, timeout_seconds: float = _CHECK_TIMEOUT_SECONDS) -> bool:
         """Return whether `get_roster_notes` has every revocation that succeeded before this call."""
         self._request_time = request_time = asyncio.get_running_loop().time()
         self._changes.notify_waiters()
@@ -45,27 +53,23 @@ class MissedRosters:
 
     async def request_optional_check(self) -> None:
         """For a request that must work without the vendor. An outage delays only the first ones."""
-        timeout_seconds = 0 if self._has_optional_check_failed else _OPTIONAL_CHECK_TIMEOUT_SECONDS
+        timeout_seconds = 0 if self._has_optional_check_failed else _CHECK_TIMEOUT_SECONDS
         self._has_optional_check_failed = not await self.confirm_rosters(timeout_seconds)
 
-    async def ask_leader_forever(self) -> None:
+    async def _ask_replicas_forever(self) -> None:
         while await self._changes.wait_until(self._is_check_due):
-            start_time = asyncio.get_running_loop().time()
-            try:
-                await self._log.confirm_copy()
-            except EgressGateError:
-                await asyncio.sleep(POLL_INTERVAL_SECONDS)
-            else:
+            start_time, log = asyncio.get_running_loop().time(), self._log
+            if log.is_loaded and await self._quorum.fetch_chains(self.get_roster_notes(), self._add_chain):
                 self._record_check(start_time)
+            else:
+                await asyncio.sleep(POLL_INTERVAL_SECONDS / 2)
 
-    async def ask_vendor_forever(self) -> None:
-        """It sends no request while the leader answers in time."""
+    async def _ask_vendor_forever(self) -> None:
+        """It sends no request while the replicas answer in time."""
         while await self._changes.wait_until(self._is_check_due):
-            request_time = self._request_time
-            if self._log.leader_id is not None and self._log.halt_reason is None:
-                is_confirmed = functools.partial(self._is_confirmed, request_time)
-                if await self._changes.wait_until(is_confirmed, MIN_OVERDUE_SECONDS):
-                    continue
+            is_confirmed = functools.partial(self._is_confirmed, self._request_time)
+            if await self._changes.wait_until(is_confirmed, MIN_OVERDUE_SECONDS):
+                continue
             start_time = asyncio.get_running_loop().time()
             if await self._ask_vendor():
                 self._record_check(start_time)
@@ -76,7 +80,7 @@ class MissedRosters:
         return self._check_time > request_time - ROSTER_CHECK_LIFETIME_SECONDS
 
     def _is_check_due(self) -> bool:
-        is_awaited = asyncio.get_running_loop().time() < self._request_time + CALL_TIMEOUT_SECONDS / 2
+        is_awaited = asyncio.get_running_loop().time() < self._request_time + _CHECK_TIMEOUT_SECONDS
         return is_awaited and not self._is_confirmed(self._request_time)
 
     def _record_check(self, start_time: float) -> None:
@@ -97,7 +101,7 @@ class MissedRosters:
         return False
 
     def _add_chain(self, notes: RosterNotes) -> None:
-        known_notes = self.get_roster_notes()
+        known_notes = self.get_roster_notes() if self._log.is_loaded else ()
         if 0 < len(known_notes) < len(notes) and notes[: len(known_notes)] == known_notes:
             self._roster_notes = verify_chain(notes).notes
 

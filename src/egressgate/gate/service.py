@@ -45,12 +45,12 @@ from egressgate.gate.delivery import Deliverer
 from egressgate.gate.erasure_delivery import ERASURE_PROOF_FEATURE, deliver_erasures_forever
 from egressgate.gate.file_readers import check_requested_files, check_returned_files
 from egressgate.gate.late_entries import LateEntryCopier
-from egressgate.gate.missed_rosters import MissedRosters
+from egressgate.gate.missed_rosters import GateReplicaLog, MissedRosters
 from egressgate.gate.noise_supply import NoiseSupply
 from egressgate.gate.path_check import PathChecker
 from egressgate.gate.payload_loss import log_payload_loss
 from egressgate.gate.pending_stop import get_pending_stop
-from egressgate.gate.periods import GateLog, estimate_time
+from egressgate.gate.periods import estimate_time
 from egressgate.gate.policy_version import build_reply_version
 from egressgate.gate.proposal_probe import list_outbound_authorities, probe_proposal
 from egressgate.gate.query_names import list_query_names
@@ -100,7 +100,7 @@ class GateService:
             DISCARD_FEATURE,
             ERASURE_PROOF_FEATURE,
         ]
-        self.log = log = GateLog(settings, SiteLedger, environment, peers, feature_names)
+        self.log = log = GateReplicaLog(settings, SiteLedger, environment, peers, feature_names)
         self._bootstrap = settings.bootstrap
         self._noise_supply = noise_supply = NoiseSupply(log, draw_noise)
         self._sequencer = Sequencer(log, noise_supply)
@@ -190,7 +190,7 @@ class GateService:
                 functools.partial(deliver_erasures_forever, self.log),
             ],
             functools.partial(recovery.prepare_witnessing, self.log),
-            replica_tasks=[self._missed_rosters.ask_leader_forever, self._missed_rosters.ask_vendor_forever],
+            replica_tasks=self._missed_rosters.replica_tasks,
         )
 
     def get_max_request_bytes(self, request: Request) -> int:

@@ -11,7 +11,14 @@ from msgspec.structs import replace
 from egressgate import __version__
 from egressgate.api import witness as messages
 from egressgate.api.log import Empty
-from egressgate.api.node_status import CHECK_STOP, READ_BUILD_INFO, BuildInfo, StopVerdict
+from egressgate.api.node_status import (
+    CHECK_STOP,
+    LIST_VENDOR_KEYS,
+    READ_BUILD_INFO,
+    BuildInfo,
+    StopVerdict,
+    VendorKeys,
+)
 from egressgate.api.proposals import LIST_OUTBOUND_AUTHORITIES, OutboundAuthorities
 from egressgate.errors import AuthorizationError, FormatError, InputError, NotFoundError, VerificationError
 from egressgate.ledger.chain import RosterChain
@@ -70,6 +77,7 @@ class WitnessService:
         router.add_endpoint(messages.FIND_LONGER_LOGS, self._find_longer_logs, None)
         router.add_endpoint(messages.FIND_DIFFERING_LOGS, self._find_differing_logs, None)
         router.add_endpoint(LIST_OUTBOUND_AUTHORITIES, self._list_authorities, frozenset({"owner"}))
+        router.add_endpoint(LIST_VENDOR_KEYS, self._list_vendor_keys, None)
         router.add_endpoint(READ_BUILD_INFO, self._get_build_info, ("owner", "witness"))
         router.add_endpoint(CHECK_STOP, self._check_stop, ("witness",))
         router.add_signed(messages.REPORT_LOG, self._report_log, key.verifier.name, key)
@@ -209,6 +217,9 @@ class WitnessService:
 
     async def _get_build_info(self, _message: Empty, _: Request) -> BuildInfo:
         return BuildInfo(version=__version__)
+
+    async def _list_vendor_keys(self, _message: Empty, _: Request) -> VendorKeys:
+        return VendorKeys(keys=self._environment.get_revocations().vendor_keys)
 
     async def _check_stop(self, _message: Empty, _: Request) -> StopVerdict:
         return await self._stop_check.check_stop([site.chain.roster for site in self._logs.sites.values()])
