@@ -224,6 +224,8 @@ def _list_budget_answers(report: AuditReport) -> list[tuple[str, str]]:
     bound = "at least " if lifetime.is_lower_bound else at_least
     loss = f"{bound}epsilon {format_epsilon(lifetime.epsilon)} at delta {lifetime.delta:g}"
     loss += f", over {format_count(len(report.periods), 'period')}"
+    if units := formatting.describe_lifetime_units(report):
+        loss += f"; {units}"
     if lifetime.cap_epsilon is not None:
         loss += f"; capped at epsilon {lifetime.cap_epsilon:g}, delta {lifetime.cap_delta:g}"
     return [*answers, ("Lifetime", loss)]

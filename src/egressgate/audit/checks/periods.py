@@ -13,6 +13,7 @@ from egressgate.ledger.commands import SetBudget
 from egressgate.ledger.period import Period, compute_period_bounds, convert_to_date
 from egressgate.ledger.roster import UNKNOWN_ROOT, Roster, TreeHead
 from egressgate.privacy.accounting import compute_epsilon, compute_rho_cap
+from egressgate.privacy.plan import decode_plan
 
 
 class PeriodRow(msgspec.Struct, kw_only=True):
@@ -32,6 +33,8 @@ class PeriodRow(msgspec.Struct, kw_only=True):
     # A recovery makes the real spend unknown, so the whole cap is counted.
     is_forfeited: bool = False
     is_lower_bound: bool = False  # Lost entries may have raised its cap, and spent that.
+    # What its epsilons protect. Only a period that spans a recovery can have several.
+    privacy_units: list[str] = []
 
     @property
     def last_date(self) -> datetime.date:
@@ -48,6 +51,7 @@ class PeriodRow(msgspec.Struct, kw_only=True):
         self.rho_cap = self.rho_spent = self.highest_rho_cap
         self.cap_epsilon, self.is_forfeited = self.epsilon, True
         self.is_lower_bound |= other.is_lower_bound
+        self.privacy_units = list(dict.fromkeys(self.privacy_units + other.privacy_units))
 
 
 def list_periods(history: SiteHistory, receipts: ReceiptIndex) -> list[PeriodRow]:
@@ -101,6 +105,7 @@ def _list_logged_periods(log: SiteCopy) -> list[PeriodRow]:
         row.release_count = (
             end - index - 1 + (rows[period.start].release_count if period.start in rows else 0)
         )
+        row.privacy_units = _list_privacy_units(log.snapshots[index].plan)
         rows[period.start] = row
     return list(rows.values())
 
@@ -134,7 +139,7 @@ def _list_lost_periods(history: SiteHistory, generation: int, receipts: ReceiptI
         start, end = compute_period_bounds(time_seconds, length)
         bounds.append((max(start, time_seconds) if bounds else start, end))
         time_seconds = end
-    return [
+    rows = [
         _convert_period(
             Period(
                 start=start,
@@ -150,6 +155,16 @@ def _list_lost_periods(history: SiteHistory, generation: int, receipts: ReceiptI
         )
         for start, end in bounds
     ]
+    for row in rows:  # A pending plan can have taken effect only in a later period.
+        is_open = ledger.period is not None and row.start == convert_to_date(ledger.period.start)
+        row.privacy_units = _list_privacy_units(
+            ledger.plan, None if is_open else copy.state.next_plan or copy.state.plan
+        )
+    return rows
+
+
+def _list_privacy_units(*plans: bytes | None) -> list[str]:
+    return list(dict.fromkeys(decode_plan(plan).privacy_unit for plan in plans if plan))
 
 
 def _convert_period(period: Period, *, is_lower_bound: bool = False) -> PeriodRow:

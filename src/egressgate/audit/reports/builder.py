@@ -217,4 +217,7 @@ def _compute_lifetime(site: SiteHistory, periods: list[PeriodRow]) -> Lifetime |
         cap_epsilon=float(cap.epsilon) if cap else None,
         cap_delta=float(cap.delta) if cap else None,
         rho_remaining=ledger.compute_remaining_lifetime_rho(),
+        privacy_units=list(
+            dict.fromkeys(unit for row in periods if row.rho_spent for unit in row.privacy_units)
+        ),
     )

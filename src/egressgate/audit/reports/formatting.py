@@ -225,3 +225,15 @@ def format_versions(versions: list[int]) -> str:
     ends = [version for version in versions if version + 1 not in members]
     runs = (str(start) if start == end else f"{start}-{end}" for start, end in zip(starts, ends, strict=True))
     return ", ".join(runs) or "none"
+
+
+def describe_lifetime_units(report: AuditReport) -> str | None:
+    """Return what the lifetime loss protects, unless that is just the unit of the present plan."""
+    units = report.lifetime.privacy_units if report.lifetime else []
+    if not units or (report.budget is not None and units == [report.budget.privacy_unit]):
+        return None
+    if len(units) == 1:
+        return f"it is the loss of each {units[0]}"
+    return (
+        f"it adds the spend for each {' and for each '.join(units)}, so it is no guarantee for any one unit"
+    )

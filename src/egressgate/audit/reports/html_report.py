@@ -48,6 +48,7 @@ def render_html(report: AuditReport, selection: ReleaseFilter, payloads: Payload
         violations=group_violations(report),
         warnings=warnings,
         chart=build_budget_chart(report),
+        lifetime_units=formatting.describe_lifetime_units(report),
         forecast=formatting.describe_forecast(report),
         later_cosignatures=formatting.describe_later_cosignatures(report),
         cap_names=CAP_NAMES,

@@ -159,6 +159,8 @@ class Lifetime(msgspec.Struct, frozen=True, kw_only=True):
     cap_epsilon: float | None = None
     cap_delta: float | None = None
     rho_remaining: int | None = None
+    # Of the periods with any spend. With several, `epsilon` is no guarantee for any one of them.
+    privacy_units: list[str] = []
 
 
 class AuditReport(msgspec.Struct, frozen=True, kw_only=True):
