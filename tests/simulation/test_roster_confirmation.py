@@ -11,6 +11,8 @@ from tests.simulation.admin.steps import parse_steps
     [
         "backup a; rotate-replicas 012; restart gate; restore a gate shard-0; destroy-witnesses",
         "backup a; rotate-replicas 012; rotate-log; restart gate; restore a gate shard-0 witnesses",
+        "rotate-replicas 012; rotate-log; set-witnesses 1; destroy-witnesses; restart gate; "
+        "restore empty gate shard-0",
     ],
 )
 def test_operator_confirms_rosters_that_no_key_can_prove(steps: str) -> None:

@@ -51,7 +51,8 @@ class LinkRule:
     ) -> Confirmation:
         """It sends no request if `snapshot` has all of `chain`."""
         trusted_count = max(proven_count, _count_stored_links(chain, snapshot))
-        skips_silent_rosters = not snapshot.mirrors
+        # The model log's deliveries prove none of its earlier links.
+        skips_silent_rosters = chain.enrolment.is_model_log and not snapshot.mirrors
         return await self._confirmer.confirm_links(
             chain, trusted_count, skips_silent_rosters=skips_silent_rosters
         )

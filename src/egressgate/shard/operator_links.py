@@ -1,7 +1,7 @@
 """The endpoints through which the operator stores a site's roster links, which need no other confirmation."""
 
 from egressgate.api.log import Empty
-from egressgate.api.rosters import CONFIRM_ROSTERS, ChainRequest
+from egressgate.api.rosters import ADD_FIRST_LINK, CONFIRM_ROSTERS, ChainRequest
 from egressgate.api.vendor import OPERATOR_ROLES
 from egressgate.errors import AuthorizationError, UnavailableError
 from egressgate.ledger.chain import RosterChain, RosterNotes, verify_chain
@@ -18,6 +18,11 @@ class OperatorLinks:
 
     def add_routes(self, router: Router) -> None:
         router.add_endpoint(CONFIRM_ROSTERS, self._confirm_rosters, OPERATOR_ROLES)
+        router.add_endpoint(ADD_FIRST_LINK, self._add_first_link, OPERATOR_ROLES)
+
+    async def _add_first_link(self, message: ChainRequest, _: Request) -> Empty:
+        """Otherwise the site's first owner key, although rotated, could sign another one for this shard."""
+        return await self._store_links(message.expand_notes(self._find_chain)[:1])
 
     async def _confirm_rosters(self, message: ChainRequest, _: Request) -> Empty:
         return await self._store_links(message.expand_notes(self._find_chain))

@@ -11,8 +11,7 @@ from egressgate.api import shard
 from egressgate.api.admission import SiteAdmission
 from egressgate.api.log import PAGE_SIZE_BYTES, Empty
 from egressgate.api.payloads import Chunks, MissingChunks
-from egressgate.api.rosters import ADD_FIRST_LINK, ADD_ROSTER, ChainRequest
-from egressgate.api.vendor import OPERATOR_ROLES
+from egressgate.api.rosters import ADD_ROSTER, MAX_SUFFIX_LINK_COUNT, ChainRequest
 from egressgate.api.witness import (
     READ_KNOWN_CHECKPOINTS,
     READ_KNOWN_CHECKPOINTS_BATCH,
@@ -126,7 +125,6 @@ class SiteEndpoints:
         router.add_signed(shard.RAISE_PROPOSAL_REVISION, self._raise_revision, *options)
         router.add_signed(shard.READ_LOG_FORMAT, self._read_log_format, settings.shard, settings.key)
         router.add_signed(ADD_ROSTER, self._add_rosters, settings.shard, settings.key)
-        router.add_endpoint(ADD_FIRST_LINK, self._add_first_link, OPERATOR_ROLES)
         router.add_endpoint(READ_KNOWN_CHECKPOINTS, self._read_known_checkpoints, None)
         router.add_endpoint(READ_KNOWN_CHECKPOINTS_BATCH, self._read_known_batch, None)
 
@@ -137,19 +135,6 @@ class SiteEndpoints:
         authorize_reader(chain, signer)
         await self.links.confirm_signer(chain, snapshot, signer)
         return chain
-
-    async def _add_first_link(self, message: ChainRequest, _: Request) -> Empty:
-        """Otherwise the site's first owner key, although rotated, could sign another one for this shard."""
-        chain = self.admission.verify_site_chain(message.expand_notes(self._find_chain)[:1])
-        snapshot = await self._replica.confirm_state(key := chain.enrolment.origin)
-        if snapshot.chain is None:
-            self._replica.require_feature(ROSTERS_FEATURE)
-            record = self._replica.store_record(StoreRosters(key, 0, chain.notes))
-            snapshot = await self._replica.confirm_state(key, record)
-        if snapshot.chain is None:
-            raise UnavailableError("no majority of the shard has stored roster epoch 0")
-        chain.select_longer(snapshot.chain)
-        return Empty()
 
     async def _add_rosters(self, message: ChainRequest, signer: VerifierKey) -> Empty:
         """Put the links on a majority, whatever the site's quota, and also if it has left this shard."""
@@ -166,8 +151,17 @@ class SiteEndpoints:
         if (start := _count_links(snapshot)) < len(notes):
             if (confirmation := await self.links.confirm_links(chain, snapshot)).link_count < len(notes):
                 error = confirmation.build_error(chain)
+                if (
+                    is_page := len(message.roster_notes) >= MAX_SUFFIX_LINK_COUNT
+                    and not confirmation.is_denied
+                ):
+                    self.links.keep_unconfirmed_chain(chain)
                 # After a conflict, a gate sends the links with its entries, which can prove them.
-                raise ConflictError(str(error)) if signer in chain.roster.list_replica_keys() else error
+                raise (
+                    ConflictError(str(error))
+                    if is_page or signer in chain.roster.list_replica_keys()
+                    else error
+                )
             self._replica.require_feature(ROSTERS_FEATURE)
             record = self._replica.store_record(StoreRosters(key, start, notes[start:]))
             snapshot, _ = await self._confirm_site(notes, record, accepts_former_site=True)
@@ -387,6 +381,11 @@ class SiteEndpoints:
             raise AuthorizationError("only a replica of the model log may raise the proposal revision")
         record = None
         if request.revision > self._store.totals.proposal_revision:
+            # A revision follows the time in seconds. This limit grows, so no stolen key can use the last one.
+            if request.revision > (max_revision := 1000 * self._replica.get_time_seconds()):
+                raise UnavailableError(
+                    f"revision {request.revision} exceeds the present limit of {max_revision}"
+                )
             self._replica.require_feature(REVISION_FEATURE)
             record = self._replica.store_record(StoreProposalRevision(request.revision))
         heads = (await self._replica.confirm_state(REVISION_KEY, record)).heads
@@ -448,7 +447,7 @@ class SiteEndpoints:
 
     def _find_chain(self, key: str) -> RosterChain | None:
         self._replica.require_service(key)
-        return self._store.get_snapshot(key).chain
+        return self.links.find_named_chain(self._store.get_snapshot(key))
 
     async def _confirm_site(
         self,

@@ -196,6 +196,26 @@ def test_owner_key_alone_has_no_effect(
     run_scenario(try_each_endpoint)
 
 
+@pytest.mark.parametrize("link_count", [0, 40])
+def test_owner_key_alone_claims_no_empty_shard_while_the_witnesses_are_silent(link_count: int) -> None:
+    async def claim_shard(vendor: SimulatedVendor) -> None:
+        forged = copy_log(site := vendor.sites[0].activate_format())
+        forge_override(forged)
+        for _ in range(link_count):
+            append_override(forged)
+        forge_successor(forged)
+        await start_own_witnesses(vendor, forged)
+        for host in vendor.witnesses:
+            host.kill_process()
+        with pytest.raises(EgressGateError, match=REFUSAL_PATTERN):
+            await vendor.call_shard(forged, ADD_ROSTER, ChainRequest(roster_notes=forged.ledger.roster_notes))
+        with pytest.raises(EgressGateError, match=REFUSAL_PATTERN):
+            await vendor.deliver_log(forged)
+        assert (await vendor.deliver_log(site)).size == site.tree.size
+
+    run_scenario(claim_shard)
+
+
 @pytest.mark.parametrize("credential", ["log key", "operator"])
 def test_successor_with_lost_witnesses_and_replica_keys_needs_a_second_credential(credential: str) -> None:
     async def start_successor(vendor: SimulatedVendor) -> None:
