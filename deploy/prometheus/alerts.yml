@@ -223,6 +223,15 @@ groups:
         annotations:
           summary: "The releaser has finished no attempt for three retry intervals. Its storage may hang."
           runbook_url: docs/runbooks.md#a-day-is-not-released
+      - alert: EgressgateReleaserRestarting
+        # Each restart resets the other gauges. The second condition is for intervals of up to a day.
+        expr: >-
+          changes(process_start_time_seconds[4h]) >= 3 and last_over_time(egressgate_releaser_attempts_total[5m]) == 0
+          or changes(process_start_time_seconds[3d]) >= 2 and max_over_time(egressgate_releaser_attempts_total[3d]) == 0
+        labels: {severity: critical}
+        annotations:
+          summary: "The releaser keeps restarting before an attempt ends, so it sends no day. It may exceed its memory."
+          runbook_url: docs/runbooks.md#a-day-is-not-released
       - alert: EgressgateDayHeldBack
         expr: egressgate_releaser_days_held_back > 0
         labels: {severity: critical}

@@ -96,6 +96,18 @@ tests:
         eval_time: 200m
         exp_samples:
           - {labels: '{alertname="EgressgateReleaserSilent",instance="hung"}', value: 1}
+  - name: a releaser that is killed in each attempt alerts, and one that restarts between attempts does not
+    interval: 5m
+    input_series:
+      - {series: 'process_start_time_seconds{instance="killed"}', values: "0x11 1x11 2x11 3x11"}
+      - {series: 'egressgate_releaser_attempts_total{instance="killed"}', values: "9x11 0x35"}
+      - {series: 'process_start_time_seconds{instance="upgraded"}', values: "0x11 1x11 2x23"}
+      - {series: 'egressgate_releaser_attempts_total{instance="upgraded"}', values: "9x11 0x5 1x5 0x23"}
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 200m
+        exp_samples:
+          - {labels: '{alertname="EgressgateReleaserRestarting",instance="killed"}', value: 1}
   - name: a held-back day alerts at once, until it is repaired
     interval: 1m
     input_series:

@@ -238,3 +238,15 @@ def test_errors_and_log_lines_omit_credentials() -> None:
     record = logging.makeLogRecord({"msg": url, "exc_info": (InputError, InputError(url), None)})
     for text in (result.stdout, result.stderr, JsonFormatter("node").format(record)):
         assert "http://***@proxy.example:3128" in text and PASSWORD not in text
+
+
+def test_allow_list_has_the_owner_and_a_former_shard(create_cluster) -> None:
+    cluster = create_cluster(shard_count=2)
+    proposal = cluster.run_as("operator", "vendor", "propose", "--site", SITE, "--shard", "shard-1")
+    cluster.run_as("owner", "roster", "accept-proposal", proposal["pending_sites"][SITE])
+    cluster.kill_nodes(*cluster.list_members("shard-0"))
+    diagnosis = cluster.run_as("owner", "site", "doctor")  # A retired shard is no failure.
+    sources = {rule["destination"]: rule["source"].split(", ") for rule in diagnosis["allow_list"]}
+    assert all("owner" in each for each in sources.values())
+    for name in cluster.list_members("shard-0"):
+        assert sources[urlsplit(cluster.get_node(name).url).netloc] == ["replicas", "auditor", "owner"]

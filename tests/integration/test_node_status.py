@@ -94,3 +94,15 @@ def test_checked_replica_does_not_count_in_the_majority(
         index: "unverified" if index < unavailable_count else None for index in range(member_count - 1)
     }
     assert build_replica_verdict(reasons).is_safe == expected
+
+
+def test_witness_ignores_a_closed_site(create_cluster: Callable[..., RunningCluster], tmp_path: Path) -> None:
+    cluster = create_cluster()
+    witnesses = run_cli("roster", "show", "--witnesses", "--config", cluster.get_config("owner")).stdout
+    (witness_file := tmp_path / "witnesses.toml").write_text(
+        witnesses.replace("threshold = 3", "threshold = 4")
+    )
+    cluster.run_as("owner", "roster", "set-witnesses", witness_file)
+    wait_until(lambda: check_stop(cluster, "witness-0").exit_code == 3)
+    cluster.run_as("owner", "site", "close", "--confirm", SITE, "--export", tmp_path / "final.jsonl")
+    wait_until_safe(cluster, "witness-0")

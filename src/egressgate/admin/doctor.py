@@ -36,6 +36,7 @@ from egressgate.witness.config import WitnessConfig
 from egressgate.witness.store import ChainRecord, read_stored_records
 
 SITE_WITNESS_SOURCE = "site witness"
+_FORMER_SHARD_PURPOSE = "former shard"
 
 
 class FirewallRule(msgspec.Struct, frozen=True):
@@ -91,6 +92,8 @@ class _Findings:
         for witness in chain.roster.witnesses:
             self.add_destinations(source, [witness.url], "witness", witness.is_standard)
         self.add_shard_destinations(source, chain)
+        for mirror in chain.list_mirrors():  # A former shard still gets erasures and revocations.
+            self.add_destinations(source, mirror.urls, _FORMER_SHARD_PURPOSE)
 
     def add_shard_destinations(self, source: str, chain: RosterChain) -> None:
         if chain.enrolment.mirror is not None:
@@ -119,6 +122,7 @@ class _Findings:
         hosts = filter(None, map(_parse_host, addresses))
         # They come first, because a slow lookup explains the failures of other checks.
         checks = asyncio.run(doctor_checks.check_host_names(hosts)) + checks
+        checks = list(map(self._excuse_former_shard, checks))
         rules = [
             FirewallRule(", ".join(target.sources), _format_destination(url), target.purpose)
             for url, target in self._destinations.items()
@@ -130,6 +134,16 @@ class _Findings:
             proxy_url=proxy_url and redact_url(proxy_url),
             not_checked=self.not_checked,
         )
+
+    def _excuse_former_shard(self, check: Check) -> Check:
+        """The vendor may have retired it."""
+        purposes = {
+            target.purpose
+            for url, target in self._destinations.items()
+            if check.subject in (url, _parse_host(url))
+        }
+        is_excused = check.status == "failed" and purposes == {_FORMER_SHARD_PURPOSE}
+        return msgspec.structs.replace(check, status="warning") if is_excused else check
 
 
 def _parse_host(address: str) -> str:
@@ -174,9 +188,9 @@ def _examine_site(owner_config_file: Path) -> _Findings:
     findings.checks.append(_check_quorum(owner))  # It also brings the archive's chain up to date.
     findings.checks += asyncio.run(_check_replicas(owner))
     chain = owner.archive.read_chain()
-    for source in ("replicas", "auditor"):
+    for source in ("replicas", "auditor", "owner"):  # The owner confirms withdrawals and revocations itself.
         findings.add_roster_destinations(source, chain)
-    asyncio.run(_examine_model_log(findings, auditor))
+    asyncio.run(_examine_model_log(findings, auditor, ("auditor", "owner")))
     nodes = list(load_site_record(directory).layout.list_nodes())
     findings.add_versions(owner.config.tls, [node.address.url for node in nodes])
     for node in nodes:
@@ -237,9 +251,13 @@ def _examine_client(config: SiteClientConfig) -> _Findings:
     return findings
 
 
-async def _examine_model_log(findings: _Findings, config: AuditorConfig) -> None:
+async def _examine_model_log(
+    findings: _Findings, config: AuditorConfig, sources: Sequence[str] = ("auditor",)
+) -> None:
     """Add the model log's replicas and its witnesses, which need not be those of the site."""
-    findings.add_destinations("auditor", urls := config.model_log_urls, "model log")
+    urls = config.model_log_urls
+    for source in sources:
+        findings.add_destinations(source, urls, "model log")
     try:
         anchor = load_config(config.trust_file, Trust).model_log
         async with create_outbound_client(config.outbound) as http:
@@ -247,7 +265,8 @@ async def _examine_model_log(findings: _Findings, config: AuditorConfig) -> None
             head = await GroupClient(http, urls).call(READ_MODEL_HEAD, request, PROBE_TIMEOUT_SECONDS)
         for witness in verify_chain(head.roster_notes).verify_anchor(anchor).roster.witnesses:
             url = get_model_witness_url(anchor, urls, witness)
-            findings.add_destinations("auditor", [url], "witness", witness.is_standard)
+            for source in sources:
+                findings.add_destinations(source, [url], "witness", witness.is_standard)
     except EgressGateError as error:
         detail = f"the allow-list may lack its witnesses; run this again once it is reachable: {error}"
         findings.checks.append(Check("outbound", "model log", "warning", detail))

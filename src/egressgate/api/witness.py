@@ -72,6 +72,10 @@ class LogReport(Message, frozen=True, kw_only=True, omit_defaults=True):
     replaced_trees: tuple[CosignedTree, ...] = ()  # Earlier ones, which it left without a consistency proof.
 
 
+class Closure(msgspec.Struct, frozen=True):
+    is_closed: bool  # The owner has closed the site, or the vendor has removed it.
+
+
 class KnownCheckpoints(Message, frozen=True, kw_only=True):
     roster_notes: RosterNotes
     checkpoints: list[bytes]  # The newest cosigned note and the newest quorum-witnessed note, where held.
@@ -141,6 +145,8 @@ REPORT_LOG = Endpoint("/v1/report", LogQuery, LogReport)
 READ_KNOWN_CHECKPOINTS = Endpoint("/v1/known-checkpoints", LogQuery, KnownCheckpoints)
 # The same for several logs.
 READ_KNOWN_CHECKPOINTS_BATCH = Endpoint("/v1/known-checkpoints-batch", LogQueryBatch, KnownCheckpointsBatch)
+# Unsigned, at a shard, for a witness's stop check. A shard of 0.5.0 lacks it.
+READ_CLOSURE = Endpoint("/v1/closure", LogQuery, Closure)
 # Unsigned, for the vendor's operator, which then gets the proof for each from `READ_KNOWN_CHECKPOINTS`.
 FIND_LONGER_LOGS = Endpoint("/v1/longer-logs", LogSizes, LongerLogs)
 # The same by digest. A witness of 0.5.0 lacks it.

@@ -19,9 +19,11 @@ from egressgate.api.stop import GET_STOP, StopReply
 from egressgate.errors import (
     ConflictError,
     EgressGateError,
+    InputError,
     NotFoundError,
     RefusedError,
     UnavailableError,
+    VerificationError,
 )
 from egressgate.ledger.chain import RosterChain, RosterNotes, Trust
 from egressgate.ledger.commands import Close, Withdraw
@@ -99,14 +101,20 @@ class LogClient:
         *,
         is_exclusive: bool = True,
         aborts_on_halt: bool = False,
+        needs_chain: bool = True,
     ) -> Result:
         end_time = min(self._deadline, time.monotonic() + self._timeout_seconds)  # It covers the lock too.
 
+        def find_chain() -> RosterChain | None:
+            with contextlib.suppress(*() if needs_chain else (EgressGateError, OSError)):
+                return self.archive.find_chain()
+            return None
+
         async def run_session() -> Result:
-            self.archive.find_chain()  # In a request, an unreadable archive would count as a failed server.
+            find_chain()  # In a request, an unreadable archive would count as a failed server.
             async with create_internal_client(self._tls, ["gate", "model-log"]) as connections:
                 # The archive has every replacement, because the owner signed each of them.
-                http = refuse_replaced_replicas(connections, self.archive.find_chain)
+                http = refuse_replaced_replicas(connections, find_chain)
                 deadline = asyncio.get_running_loop().time() + end_time - time.monotonic()
                 group = GroupClient(PolicyVersionClient(http), self._urls)
                 result = operation(LogSession(group, self.signer, self.archive, deadline))
@@ -172,12 +180,16 @@ class Owner(LogClient):
         """Stop releases with a replica majority alone, call `report_stop`, and then log a signed pause."""
         if (stop := self._stop_releases()) is not None:
             report_stop(stop)
+        prefix = "releases are stopped, but the pause is not logged" if stop else _NO_STOP_TEXT
         try:
             return self.run_operation(lambda session: submit_pause(session, stop), aborts_on_halt=True)
+        except OSError as error:
+            raise InputError(f"{prefix}: {error}") from error
         except EgressGateError as error:
-            if stop is not None and isinstance(error, UnavailableError):
+            # A restored gate stores the stop too, and halts once it reaches its witnesses.
+            is_restored = isinstance(error, VerificationError) and error.check == "rollback"
+            if stop is not None and (is_restored or isinstance(error, UnavailableError)):
                 return PauseResult(stop=stop, is_signed=False, delay_reason=str(error))
-            prefix = "releases are stopped, but the pause is not logged" if stop else _NO_STOP_TEXT
             error.args = (f"{prefix}: {error}",)
             raise
 
@@ -317,7 +329,8 @@ class Owner(LogClient):
     def _stop_releases(self) -> StopReply | None:
         self.archive.renew_stop_id()
         # Another command may hold the lock for its whole timeout, waiting for the witnesses.
-        return self.run_operation(submit_stop, is_exclusive=False)
+        # A stop discloses nothing, so a damaged archive need not keep it from a replaced replica.
+        return self.run_operation(submit_stop, is_exclusive=False, needs_chain=False)
 
 
 def _retry_after_conflict(

@@ -44,10 +44,16 @@ async def submit_stop(session: LogSession) -> StopReply | None:
     except UpgradeNeededError:
         return None
     except UnavailableError:
-        session.archive.store_stop()  # The outcome is unknown.
+        _try_store_stop(session)  # The outcome is unknown.
         raise
-    session.archive.store_stop()
+    _try_store_stop(session)
     return reply
+
+
+def _try_store_stop(session: LogSession) -> None:
+    """The gate's answer matters more than a full disk, which the caller's next write reports."""
+    with contextlib.suppress(OSError):
+        session.archive.store_stop()
 
 
 async def require_stop(session: LogSession) -> None:

@@ -3,14 +3,16 @@
 from collections.abc import Mapping
 
 from egressgate.api.node_status import CHECK_STOP, CONFIRM_COPY
+from egressgate.api.witness import READ_CLOSURE, Closure, LogQuery
 from egressgate.errors import EgressGateError
+from egressgate.ledger.site_ledger import SiteLedger
 from egressgate.node.environment import Environment
 from egressgate.node.waiting import run_with_background_tasks
 from egressgate.shard.access import ShardAccess
 from egressgate.shard.erasure_endpoints import ErasureEndpoints
 from egressgate.shard.missing_sites import MissingSiteCounter
 from egressgate.shard.operator_endpoints import OperatorEndpoints
-from egressgate.shard.removed_sites import enforce_removals_forever
+from egressgate.shard.removed_sites import enforce_removals_forever, find_site_removal
 from egressgate.shard.replica import ShardReplica, ShardSettings
 from egressgate.shard.retention import RetentionClock
 from egressgate.shard.site_endpoints import SiteEndpoints
@@ -26,6 +28,7 @@ class ShardService:
         self._router = Router()
         self._router.add_endpoint(CHECK_STOP, lambda *_: self.replica.check_stop(), ("shard",))
         self._router.add_endpoint(CONFIRM_COPY, lambda *_: self.replica.confirm_copy(), ("shard",))
+        self._router.add_endpoint(READ_CLOSURE, self._read_closure, None)
         self._sites = SiteEndpoints(self.replica)
         self._sites.add_routes(self._router)
         self._missing_sites = MissingSiteCounter(self.replica)
@@ -46,6 +49,16 @@ class ShardService:
             self._sites.admit_stored_signers(),
             self._retention.advance_forever(),
             enforce_removals_forever(self.replica),
+        )
+
+    async def _read_closure(self, query: LogQuery, _: Request) -> Closure:
+        """Answer without a majority, because a closure is final."""
+        self.replica.log.require_loaded()
+        if (mirror := self.replica.store.find_mirror(query.origin)) is None:
+            return Closure(is_closed=False)
+        is_removed = find_site_removal(self.replica, mirror.ledger.chain.enrolment.origin) is not None
+        return Closure(
+            is_closed=is_removed or (isinstance(mirror.ledger, SiteLedger) and mirror.ledger.is_closed)
         )
 
     def get_max_request_bytes(self, request: Request) -> int:
