@@ -50,7 +50,7 @@ class UnreadableFileError(UnavailableError):
 
 
 class NoSpaceError(UnavailableError):
-    """A file does not fit the disk. Nothing was written."""
+    """A payload file, or a second copy of a log, does not fit the disk. Nothing was written."""
 
 
 def fits_free_space(size_bytes: int, free_bytes: int) -> bool:

@@ -3,7 +3,7 @@
 Each entry keeps its position, so the marker and the derived state fit both copies.
 """
 
-from egressgate.errors import UnavailableError
+from egressgate.node.payload_store import NoSpaceError
 from egressgate.storage.entries import RaftEntry
 from egressgate.storage.interfaces import Disk
 from egressgate.storage.log_file import LogFile
@@ -15,10 +15,6 @@ INDEX_FILE_NAME = "mirrors.index"
 NEW_ENTRY_FILE_NAME = "mirrors.log.new"
 NEW_INDEX_FILE_NAME = "mirrors.index.new"
 MIN_FREE_BYTES = 64 << 20
-
-
-class NoSpaceError(UnavailableError):
-    """The disk cannot hold a second copy of the log."""
 
 
 class LogRewrite:

@@ -8,8 +8,8 @@ from collections.abc import Callable
 from msgspec.structs import replace
 
 from egressgate.errors import CorruptStateError, UnavailableError
+from egressgate.node.payload_store import NoSpaceError
 from egressgate.shard.erasure_rule import ErasedPayloads
-from egressgate.shard.log_rewrite import NoSpaceError
 from egressgate.shard.record_log import RecordLog
 from egressgate.shard.records import (
     CompactedMirror,
