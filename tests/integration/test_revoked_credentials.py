@@ -9,6 +9,7 @@ from collections.abc import Awaitable, Callable
 from pathlib import Path
 from typing import Any
 
+import pytest
 from msgspec.structs import replace
 
 from egressgate.aggregator.config import OperatorConfig
@@ -30,7 +31,7 @@ from egressgate.transport.error_body import decode_error
 from egressgate.transport.http_client import create_internal_client, create_outbound_client
 from egressgate.transport.rpc import Call, Endpoint, call_endpoint
 from egressgate.transport.signed import Credentials
-from tests.support.cluster import SITE, RunningCluster
+from tests.support.cluster import SITE, RunningCluster, wait_until
 
 GATE = f"{SITE}-gate"
 TIMEOUT_SECONDS = 60
@@ -89,13 +90,13 @@ class Thief:
         )
         key = load_signing_key(self._site / "owner/keys/owner-0.key")
         request = ChainRequest(roster_notes=(roster.sign_note(key),))
-        await self._call_vendor(node, ADD_ROSTER, request, key if node.role == "shard" else None)
+        await self._call_vendor(node, ADD_ROSTER, request, key if node.role == "aggregator" else None)
 
     async def _call_vendor(
         self, node: Node, endpoint: Endpoint, message: Any, key: SigningKey | None
     ) -> None:
         model_log = load_config(self._vendor / "operator.toml", OperatorConfig).model_log
-        audience = node.group if node.role == "shard" else model_log.origin
+        audience = node.group if node.role == "aggregator" else model_log.origin
         # No reply is verified, so any key serves as the reply key.
         credentials = key and Credentials(key, audience, key.verifier, random.SystemRandom())
         outbound = load_config(self._site / "auditor.toml", AuditorConfig).outbound
@@ -107,7 +108,7 @@ class Thief:
 
 
 async def call_with_certificate(tls: TlsConfig, node: Node, endpoint: Endpoint, message: Any) -> Any:
-    async with create_internal_client(tls, [node.role]) as http:
+    async with create_internal_client(tls, ["gate", "shard", "model-log"]) as http:
         return await call_endpoint(http, node.url, endpoint, message, TIMEOUT_SECONDS)
 
 
@@ -135,26 +136,26 @@ CREDENTIALS = (
     Credential(
         "auditor key",
         "owner roster rotate-key auditor",
-        ("shard", "model-log"),
+        ("aggregator", "model-log"),
         lambda thief, node: thief.use_reader_key("auditor/auditor.key", node),
     ),
     Credential(
         "replica key",
         "owner roster rotate-key replica --member 2",
-        ("shard", "model-log"),
+        ("aggregator", "model-log"),
         lambda thief, node: thief.use_reader_key("gate-2/keys/replica-0.key", node),
     ),
     Credential("owner key", "owner roster rotate-key owner", ("gate",), Thief.use_owner_key),
     Credential(
         "operator certificate",
         "operator roster revoke-certificate operator",
-        ("shard", "model-log"),
+        ("aggregator", "model-log"),
         Thief.use_operator_certificate,
     ),
     Credential(
         "vendor key",
         "operator vendor rotate-key --drop-unregistered",
-        ("witness", "shard", "model-log"),
+        ("witness", "aggregator", "model-log"),
         Thief.use_vendor_key,
     ),
 )
@@ -192,7 +193,9 @@ def test_no_node_accepts_a_revoked_credential_again(create_cluster, tmp_path: Pa
     cluster.run_as("operator", "model", "merge", "--label", "first")
     thief, gates = Thief(cluster, tmp_path / "stolen"), cluster.list_members(GATE)
     first_nodes = [node for node in cluster.nodes if node.group != "shard-1"]
-    assert all((decisions := map_decisions(thief, first_nodes)).values()), decisions
+    decisions = map_decisions(thief, first_nodes)
+    assert not [name for name, is_accepted in decisions.items() if not is_accepted]
+    assert {role for each in CREDENTIALS for role in each.node_roles} == {node.role for node in first_nodes}
     cluster.stop_nodes()
     for node in cluster.nodes:
         shutil.copytree(cluster.directory / node.data_directory, tmp_path / "backup" / node.name)
@@ -236,3 +239,10 @@ def test_no_node_accepts_a_revoked_credential_again(create_cluster, tmp_path: Pa
 
     restore_nodes(names := [*cluster.list_members("shard-1"), *cluster.list_members("model-log")])
     require_refusals("a restore of the present shard and the model log", names)
+
+    cluster.kill_nodes(*(node.name for node in cluster.nodes if node.role == "witness"))
+    restore_nodes(names := cluster.list_members("shard-0"))
+    wait_until(lambda: all(cluster.read_metrics(name)["ready"] for name in names))
+    for node in cluster.topology.select_by_name(names):
+        with pytest.raises(UnavailableError, match="may have missed a revocation"):
+            asyncio.run(thief.use_reader_key("auditor/auditor.key", node))

@@ -6,13 +6,13 @@ same rule. A witness stores only links that a gate's key has endorsed. The first
 """
 
 import functools
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 from egressgate.api.rosters import CONFIRMATION_ADVICE
 from egressgate.api.witness import READ_KNOWN_CHECKPOINTS, REPORT_LOG, LogQuery
 from egressgate.errors import AuthorizationError, UnavailableError
 from egressgate.ledger.abandoned_branches import count_shared_links, intersects_every_quorum
-from egressgate.ledger.chain import RosterChain
+from egressgate.ledger.chain import RosterChain, RosterNotes
 from egressgate.ledger.roster import Mirror, Roster, Witness
 from egressgate.ledger.service_proposal import is_vendor_witness
 from egressgate.ledger.statement import parse_statement
@@ -89,6 +89,17 @@ class LinkConfirmer:
         await self._query_sources(chain, roster, [], counts, replica_key)
         return _count_witness_links(roster, counts)
 
+    async def fetch_witness_notes(
+        self, attempt: Attempt[Any], url: str, key: str, chain: RosterChain
+    ) -> RosterNotes:
+        """Return the unverified rosters that the witness with `key` holds for the log of `chain`."""
+        http, query = attempt.bind_client(self._environment.http), LogQuery(origin=chain.enrolment.origin)
+        verifier = parse_verifier_key(key)
+        signer = Credentials(self._request_key, verifier.name, verifier, self._environment.random)
+        return (
+            await call_endpoint(http, url, REPORT_LOG, query, attempt.timeout_seconds, signer)
+        ).roster_notes
+
     async def _confirm_next_links(
         self, chain: RosterChain, link_count: int, counts: _SharedCounts, replica_key: VerifierKey | None
     ) -> Confirmation:
@@ -112,21 +123,21 @@ class LinkConfirmer:
 
         async def query_source(attempt: Attempt[_Source]) -> None:
             url, key = attempt.target
-            http, query = attempt.bind_client(self._environment.http), LogQuery(origin=chain.enrolment.origin)
             if key is None:
+                http, query = (
+                    attempt.bind_client(self._environment.http),
+                    LogQuery(origin=chain.enrolment.origin),
+                )
                 known = await call_endpoint(http, url, READ_KNOWN_CHECKPOINTS, query, attempt.timeout_seconds)
                 notes = known.roster_notes
             else:
-                verifier = parse_verifier_key(key)
-                signer = Credentials(self._request_key, verifier.name, verifier, self._environment.random)
-                report = await call_endpoint(http, url, REPORT_LOG, query, attempt.timeout_seconds, signer)
-                notes = report.roster_notes
+                notes = await self.fetch_witness_notes(attempt, url, key, chain)
             if notes and (shared_count := count_shared_links(chain.notes, notes)):
                 is_listed = replica_key in parse_statement(notes[-1], Roster).body.list_replica_keys()
                 counts[attempt.target] = len(chain.notes) if is_listed else shared_count
 
         sources: list[_Source] = [
-            (each.url, each.key) for each in roster.witnesses if _is_queried(each, chain)
+            (each.url, each.key) for each in roster.witnesses if is_queried(each, chain)
         ]
         sources += [(url, None) for mirror in mirrors for url in mirror.urls]
         sources = [each for each in dict.fromkeys(sources) if each not in counts]
@@ -151,7 +162,7 @@ class LinkConfirmer:
         return generate_signing_key("vendor", KeyType.ED25519, self._environment.random.randbytes(32))
 
 
-def _is_queried(witness: Witness, chain: RosterChain) -> bool:
+def is_queried(witness: Witness, chain: RosterChain) -> bool:
     """A standard witness holds no roster, and a site's own one is inside the site's network.
 
     The site chooses the URL. With HTTPS, only a server that `outbound.ca_file` admits gets a request.

@@ -15,6 +15,7 @@ import msgspec
 from egressgate.api.admission import SiteAdmission
 from egressgate.api.link_confirmation import LinkConfirmer
 from egressgate.api.log import Empty
+from egressgate.api.missed_revocations import MissedRevocations
 from egressgate.api.rosters import ChainRequest
 from egressgate.api.witness import KnownCheckpoints, LogQuery
 from egressgate.errors import AuthorizationError, UnavailableError
@@ -48,6 +49,7 @@ class SiteRosters:
         self._versions = versions
         self._mirrored_chains = MirroredChains(log.environment)
         self._confirmer = LinkConfirmer(log.environment)
+        self._missed_revocations = MissedRevocations(log.environment)
         self._share = FairShare()
         self._commit_lock = asyncio.Lock()
 
@@ -118,6 +120,8 @@ class SiteRosters:
                 chain.select_longer(known_chain).authorize_reader(signer)
         if signer.encode() in self._list_revoked_keys(chain):
             raise AuthorizationError(f"another branch of the roster chain has revoked {signer.name}")
+        is_shard_silent = not self._mirrored_chains.is_answering(chain.enrolment.origin)
+        await self._missed_revocations.check_reader(chain, signer, fails_closed=is_shard_silent)
         return slot
 
     async def confirm_checkpoint(self, chain: RosterChain, confirmed_count: int, note: Note) -> None:

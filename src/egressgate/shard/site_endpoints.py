@@ -10,6 +10,7 @@ from msgspec.structs import replace
 from egressgate.api import shard
 from egressgate.api.admission import SiteAdmission
 from egressgate.api.log import PAGE_SIZE_BYTES, Empty
+from egressgate.api.missed_revocations import MissedRevocations
 from egressgate.api.payloads import Chunks, MissingChunks
 from egressgate.api.rosters import ADD_ROSTER, MAX_SUFFIX_LINK_COUNT, ChainRequest
 from egressgate.api.witness import (
@@ -101,6 +102,10 @@ class SiteEndpoints:
             replica.environment,
         )
         self.links = LinkRule(replica)
+        self._missed_revocations = MissedRevocations(replica.environment)
+        self._restorable_keys: set[str] = (
+            set()
+        )  # The sites on the disk at a start after a reboot or a restore.
         self._query_share = FairShare()  # By the site that an unsigned query names.
         self._roster_share = FairShare()
 
@@ -111,6 +116,8 @@ class SiteEndpoints:
         for snapshot in self._store.list_changed_snapshots(0):
             if snapshot.chain is not None:
                 self.admission.add_signers(snapshot.chain.roster.list_replica_keys(), snapshot.key)
+                if not self._replica.verification.is_complete:
+                    self._restorable_keys.add(snapshot.key)
 
     def add_routes(self, router: Router) -> None:
         settings = self._replica.settings
@@ -441,6 +448,10 @@ class SiteEndpoints:
         authorize_reader(authority, signer)
         if confirms_signer:
             await self.links.confirm_signer(authority, snapshot, signer, is_refill=accepts_former_site)
+        if reads_payloads and snapshot.mirrors and not chain.enrolment.is_model_log:
+            # A recovery, which reads with a replica's key, may have lost the witnesses.
+            fails_closed = not is_replica and snapshot.key in self._restorable_keys
+            await self._missed_revocations.check_reader(authority, signer, fails_closed=fails_closed)
         mirror = snapshot.find_mirror(chain.enrolment.format_origin(request.generation))
         later_notes = chain.notes[len(request_chain.notes) :] if request.roster_base else ()
         return _AuthorizedRead(snapshot, mirror, request_chain, later_notes, is_replica)

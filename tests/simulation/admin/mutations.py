@@ -5,6 +5,7 @@ from unittest.mock import AsyncMock
 from msgspec.structs import replace
 
 from egressgate.admin import roster_changes
+from egressgate.api.missed_revocations import MissedRevocations
 from egressgate.gate import late_entries, successor
 from egressgate.gate import recovery as gate_recovery
 from egressgate.ledger import site_ledger
@@ -49,7 +50,11 @@ MUTATIONS.add_mutation(
 MUTATIONS.add_mutation(
     "recovery-drops-stop", (client, "restore_stop_before_refill", AsyncMock(return_value=False))
 )
-MUTATIONS.add_mutation("revocation-is-not-confirmed", (roster_changes, "confirm_revocation", AsyncMock()))
+MUTATIONS.add_mutation(
+    "revocation-is-not-confirmed",
+    (roster_changes, "confirm_revocation", AsyncMock()),
+    (MissedRevocations, "check_reader", AsyncMock()),
+)
 MUTATIONS.add_mutation(
     "late-branch-is-not-charged",
     (gate_recovery, "log_branch_spend", AsyncMock()),

@@ -1,0 +1,94 @@
+"""Lets a shard or the model log notice that a restore of all its replicas has undone a key's revocation.
+
+Nothing on their disks shows that, so each process asks the site's witnesses before a key's first read.
+"""
+
+import asyncio
+import math
+from typing import Literal
+
+from egressgate.api.link_confirmation import LinkConfirmer, is_queried
+from egressgate.errors import AuthorizationError, UnavailableError
+from egressgate.ledger.abandoned_branches import intersects_every_quorum
+from egressgate.ledger.chain import RosterChain, verify_chain
+from egressgate.ledger.roster import Witness
+from egressgate.ledger.service_proposal import is_vendor_witness
+from egressgate.node.environment import Environment
+from egressgate.tlog.keys import VerifierKey, parse_verifier_key
+from egressgate.transport.call_history import CallHistory, Candidate
+from egressgate.transport.calls import Answers, Attempt, run_call
+from egressgate.transport.timing import MAX_PAUSE_SECONDS, MIN_PAUSE_SECONDS
+
+_Status = Literal["current", "revoked", "unknown"]
+_TIMEOUT_SECONDS = 1.0  # A request can wait for this and for a confirmation of links.
+
+
+class MissedRevocations:
+    def __init__(self, environment: Environment) -> None:
+        self._confirmer = LinkConfirmer(environment)
+        self._history = CallHistory(environment.random)
+        # By origin and key, which a confirmed roster has listed: the status, and its expiry in loop time.
+        self._statuses: dict[tuple[str, VerifierKey], tuple[_Status, float]] = {}
+
+    async def check_reader(self, chain: RosterChain, signer: VerifierKey, *, fails_closed: bool) -> None:
+        """Raise if the witnesses of `chain`, which admits `signer`, hold a later roster that does not.
+
+        With `fails_closed`, also raise while they are silent, if the vendor runs enough of them to decide.
+        """
+        witnesses = [each for each in chain.roster.witnesses if is_queried(each, chain)]
+        vendor_witnesses = [each for each in witnesses if is_vendor_witness(each, chain.enrolment)]
+        fails_closed = fails_closed and _can_decide(chain, vendor_witnesses)
+        loop, key = asyncio.get_running_loop(), (chain.enrolment.origin, signer)
+        status, expiry_time = self._statuses.get(key, ("unknown", -math.inf))
+        if loop.time() >= expiry_time and _can_decide(chain, witnesses):
+            status = await self._fetch_status(chain, signer, witnesses)
+            lifetime_seconds = MIN_PAUSE_SECONDS if fails_closed or status == "revoked" else MAX_PAUSE_SECONDS
+            self._statuses[key] = status, math.inf if status == "current" else loop.time() + lifetime_seconds
+        if status == "revoked":
+            raise AuthorizationError(
+                f"{signer.name} is not a current key of {chain.enrolment.site}, as its witnesses show"
+            )
+        if status == "unknown" and fails_closed:
+            raise UnavailableError(
+                f"this replica may have missed a revocation of {chain.enrolment.site}, whose witnesses have "
+                "not answered it since its start"
+            )
+
+    async def _fetch_status(
+        self, chain: RosterChain, signer: VerifierKey, witnesses: list[Witness]
+    ) -> _Status:
+        async def ask_witness(attempt: Attempt[Witness]) -> _Status:
+            witness = attempt.target
+            notes = await self._confirmer.fetch_witness_notes(attempt, witness.url, witness.key, chain)
+            if not notes:
+                return "unknown"
+            is_extension = notes[: len(chain.notes)] == chain.notes
+            return (
+                "revoked"
+                if is_extension and not verify_chain(notes).roster.lists_reader(signer)
+                else "current"
+            )
+
+        def decide_status(answers: Answers[Witness, _Status]) -> _Status:
+            for status in ("revoked", "current"):
+                if _can_decide(chain, [each for each, reply in answers.replies.items() if reply == status]):
+                    return status
+            return "unknown"
+
+        answers = await run_call(
+            self._history,
+            [Candidate(each) for each in witnesses],
+            ask_witness,
+            _TIMEOUT_SECONDS,
+            is_enough=lambda answers: (
+                len(answers.replies) == len(witnesses) or decide_status(answers) != "unknown"
+            ),
+            fan_out="all",
+            fails_fast=True,
+        )
+        return decide_status(answers)
+
+
+def _can_decide(chain: RosterChain, witnesses: list[Witness]) -> bool:
+    keys = [parse_verifier_key(each.key) for each in witnesses]
+    return bool(keys) and intersects_every_quorum(chain.roster, keys)
