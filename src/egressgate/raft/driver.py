@@ -411,7 +411,7 @@ class RaftDriver:
     def _list_missing_files(self) -> list[PayloadFile]:
         while self._files is not None:
             try:
-                return self._files.check_log(self.replica.log, self._derived.applied_index)
+                return self._files.check_log(self.replica, self._derived.applied_index)
             except DamagedEntryError:
                 raise
             except CORRUPTION_ERRORS as error:

@@ -64,7 +64,7 @@ class FileBarrier:
             request.previous_index, request.previous_digest
         ):
             return request
-        if not (files := self._files.list_missing_files(map(decode_entry, request.entries))):
+        if not (files := self._files.list_missing_files(replica, map(decode_entry, request.entries))):
             return request
         requests = [request]
         self._delay = _Delay(

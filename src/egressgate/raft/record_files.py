@@ -4,6 +4,9 @@ A member appends an entry only once it has the entry's files, so every acknowled
 that goes missing later is damage. As with a damaged entry, the member goes on without a file only when every
 other member has answered that it has no readable copy. Waiting for an unreadable one would stop the group,
 and would not make it safer. Its copy is retried in the background, and its loss is not logged.
+
+A refilled entry commits before any member has its files, so a verified member copies those in the background.
+An unverified one may have lost a copy that a recovery counted. It therefore needs them like any other file.
 """
 
 import asyncio
@@ -13,8 +16,8 @@ from typing import Protocol
 from egressgate.ledger.payload_file import PayloadFile
 from egressgate.node.payload_store import PayloadStore, UnreadableFileError
 from egressgate.node.peer_files import PeerFiles
+from egressgate.raft.replica import MemberState
 from egressgate.storage.entries import EntryKind, RaftEntry
-from egressgate.storage.log_window import LogWindow
 
 CONCURRENT_FILE_COUNT = 4
 
@@ -22,9 +25,9 @@ CONCURRENT_FILE_COUNT = 4
 class FileIndex(Protocol):
     """Decides which files are required."""
 
-    def list_record_files(self, data: bytes) -> list[PayloadFile]: ...
+    def list_record_files(self, data: bytes, *, includes_refills: bool) -> list[PayloadFile]: ...
 
-    def list_applied_files(self) -> list[PayloadFile]: ...
+    def list_applied_files(self, *, includes_refills: bool) -> list[PayloadFile]: ...
 
 
 class RecordFiles:
@@ -34,16 +37,19 @@ class RecordFiles:
         self._peer_files = peer_files
         self._index = index
 
-    def list_missing_files(self, entries: Iterable[RaftEntry]) -> list[PayloadFile]:
+    def list_missing_files(self, member: MemberState, entries: Iterable[RaftEntry]) -> list[PayloadFile]:
         records = (entry.get_data() for entry in entries if entry.kind == EntryKind.APPLICATION)
-        return self._select_missing(file for data in records for file in self._index.list_record_files(data))
-
-    def check_log(self, log: LogWindow, applied_index: int) -> list[PayloadFile]:
-        """Return the missing files of the whole log."""
-        unapplied_entries = log.iterate_entries(applied_index + 1)
-        return self._select_missing(self._index.list_applied_files()) + self.list_missing_files(
-            unapplied_entries
+        return self._select_missing(
+            file
+            for data in records
+            for file in self._index.list_record_files(data, includes_refills=not member.is_verified)
         )
+
+    def check_log(self, member: MemberState, applied_index: int) -> list[PayloadFile]:
+        """Return the missing files of the whole log."""
+        applied_files = self._index.list_applied_files(includes_refills=not member.is_verified)
+        unapplied_entries = member.log.iterate_entries(applied_index + 1)
+        return self._select_missing(applied_files) + self.list_missing_files(member, unapplied_entries)
 
     async def fetch_files(self, files: Sequence[PayloadFile], member_ids: Sequence[int]) -> list[PayloadFile]:
         """Copy `files` from other members. Return those that none can read, or raise `UnavailableError`."""

@@ -61,13 +61,13 @@ class LogFileIndex:
         )
         return sum(row.generation == generation for row in self.leaves)
 
-    def list_applied_files(self) -> list[PayloadFile]:
-        rows = (row for row in self.leaves if not row.is_refilled)
+    def list_applied_files(self, *, includes_refills: bool) -> list[PayloadFile]:
+        rows = (row for row in self.leaves if includes_refills or not row.is_refilled)
         return [
             file for row in rows if not self._is_lost(row.generation, row.leaf_index) for file in row.files
         ]
 
-    def list_record_files(self, data: bytes, *, includes_refills: bool = False) -> list[PayloadFile]:
+    def list_record_files(self, data: bytes, *, includes_refills: bool) -> list[PayloadFile]:
         try:
             record = decode_record(data)
             if isinstance(record, AppendLeaves) and (includes_refills or type(record) is AppendLeaves):

@@ -2,10 +2,26 @@
 
 import asyncio
 
+import pytest
+
 from egressgate.gate.recovery_progress import ProgressReader
+from tests.simulation.runtime.disk import EMPTY_BACKUP
+from tests.simulation.runtime.loop import wait_until
 from tests.unit.gate.test_file_delivery import count_holders, wait_for_receipt
-from tests.unit.gate.test_owner_recovery import kill_hosts, start_hosts
-from tests.unit.gate.test_payload_replication import commit_release, delete_files, simulate_wide_site
+from tests.unit.gate.test_owner_recovery import (
+    kill_hosts,
+    open_session,
+    recover_site,
+    restore_hosts,
+    start_hosts,
+)
+from tests.unit.gate.test_payload_replication import (
+    commit_release,
+    delete_files,
+    get_node,
+    has_durable_file,
+    simulate_wide_site,
+)
 
 
 @simulate_wide_site
@@ -23,3 +39,26 @@ async def test_progress_counts_the_missing_file_of_an_entry_that_was_not_refille
     await asyncio.sleep(60)
     assert (await reader.read_progress()).delay_reason is None
     assert count_holders(site.gates, file) >= 2
+
+
+@pytest.mark.parametrize("keeps_log", [False, True])
+def test_replica_that_lost_a_refilled_file_is_verified_only_with_it(tmp_path, keeps_log):
+    @simulate_wide_site
+    async def replace_disks_in_turn(site):
+        await commit_release(site)
+        file = await wait_for_receipt(site)
+        restore_hosts(site.gates)
+        await recover_site(site, open_session(site, tmp_path))
+        await wait_until(lambda: count_holders(site.gates, file) == 3)
+        site.world.network.faults.bytes_per_second = 1e6
+        for host in site.gates:
+            await asyncio.sleep(5)
+            host.cut_power()
+            if not keeps_log:
+                host.restore_backup(EMPTY_BACKUP)
+            delete_files(host)
+            host.start_process()
+            await wait_until(lambda host=host: get_node(host).is_verified)
+            assert has_durable_file(host, file)
+
+    replace_disks_in_turn()
