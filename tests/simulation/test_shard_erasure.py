@@ -13,6 +13,7 @@ from egressgate.api import shard, vendor
 from egressgate.api.erasure import ADD_ERASURE_PROOF
 from egressgate.errors import UnavailableError
 from egressgate.ledger.commands import SetRetention
+from egressgate.ledger.period import convert_to_date
 from egressgate.shard.log_rewrite import ENTRY_FILE_NAME, INDEX_FILE_NAME
 from egressgate.shard.repair import Repairer
 from tests.simulation.outcome import ViolationError
@@ -227,6 +228,18 @@ async def test_retention_of_an_idle_site_ends_by_the_clocks_of_a_majority(schedu
     hosts[0].clock_skew_seconds = hosts[1].clock_skew_seconds = 0
     await schedule.deliver_nights(1)
     await schedule.check_disks()
+
+
+@simulate_shard
+async def test_replica_with_a_slow_clock_dates_no_statement_before_its_retention_ended(schedule) -> None:
+    site, hosts = schedule.site, schedule.shard.hosts
+    site.log.append_command(SetRetention(days=30))
+    await site.complete_mirror()
+    hosts[1].clock_skew_seconds = hosts[2].clock_skew_seconds = 400 * 86_400
+    schedule.erased_indexes = set(site.payloads)
+    await schedule.check_disks()
+    statement = await site.read_statement(member_id=0)
+    assert (convert_to_date(statement.time) - statement.windows.ended_through).days == 31
 
 
 @simulate_shard

@@ -24,7 +24,7 @@ from egressgate.errors import UpgradeNeededError, VerificationError
 from egressgate.ledger.chain import RosterChain
 from egressgate.ledger.erasure import MAX_ERASURE_RULE_COUNT, ErasureStatement
 from egressgate.ledger.roster import TreeHead
-from egressgate.shard.erasure_rule import ErasedPayloads, ErasureFacts
+from egressgate.shard.erasure_rule import ErasedPayloads, ErasureFacts, find_retention_end_time
 from egressgate.shard.link_rule import LinkRule
 from egressgate.shard.payload_remover import Selections
 from egressgate.shard.replica import ShardReplica
@@ -82,11 +82,16 @@ class ErasureEndpoints:
             (each, start) for each in sorted(common) if (start := common[each].declined_start) is not None
         ]
         ledgers = self._store.get_snapshot(key).get_site_ledgers()
+        windows, facts = common[max(common)].windows, self._store.erasures.get_facts(key)
+        # The clocks of a majority have reached that time. An earlier one would state a premature erasure.
+        end_time = find_retention_end_time(ledgers, facts, windows.ended_through)
         statement = ErasureStatement(
             origin=key,
-            windows=common[max(common)].windows,
+            windows=windows,
             expired_sizes=sizes if any(sizes) else (),
-            time=max([self._replica.get_time_seconds(), *(ledger.time for ledger in ledgers.values())]),
+            time=max(
+                [self._replica.get_time_seconds(), end_time, *(ledger.time for ledger in ledgers.values())]
+            ),
             declined_starts=tuple(starts) or msgspec.UNSET,
         )
         return ErasureReply(statement=statement.sign_note(self._replica.settings.key))

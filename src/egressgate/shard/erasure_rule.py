@@ -8,9 +8,9 @@ import msgspec
 from msgspec.structs import replace
 
 from egressgate.ledger.entries import ReleaseEntry
-from egressgate.ledger.erasure import ErasedWindows, ErasurePolicy, combine_erasure_policies
+from egressgate.ledger.erasure import ErasedWindows, ErasurePolicy, RetentionRule, combine_erasure_policies
 from egressgate.ledger.log_state import Leaf
-from egressgate.ledger.period import convert_to_date
+from egressgate.ledger.period import SECONDS_PER_DAY, convert_to_date
 from egressgate.ledger.site_ledger import SiteLedger
 
 
@@ -95,9 +95,28 @@ def find_last_ended_window(
     ledgers: Mapping[int, SiteLedger], facts: ErasureFacts, today: datetime.date
 ) -> datetime.date | None:
     """Return `ErasureFacts.ended_through` for `today`. Even a wrong date selects no future release."""
+    return ErasurePolicy(retention_rules=_list_retention_rules(ledgers, facts)).find_last_ended_window(today)
+
+
+def find_retention_end_time(
+    ledgers: Mapping[int, SiteLedger], facts: ErasureFacts, window: datetime.date | None
+) -> int:
+    """Return when the retention of `window` ends, or 0 if no rule covers it."""
+    end_ordinals = (
+        window.toordinal() + rule.days + 1
+        for rule in _list_retention_rules(ledgers, facts)
+        if window is not None and window <= rule.last_window
+    )
+    first_ordinal = convert_to_date(0).toordinal()
+    return (min(end_ordinals, default=first_ordinal) - first_ordinal) * SECONDS_PER_DAY
+
+
+def _list_retention_rules(
+    ledgers: Mapping[int, SiteLedger], facts: ErasureFacts
+) -> tuple[RetentionRule, ...]:
     rules = ledgers[max(ledgers)].erasure_policy.retention_rules if ledgers else ()
     rules = tuple(replace(each, last_window=min(each.last_window, _find_log_date(ledgers))) for each in rules)
-    return ErasurePolicy(retention_rules=rules + facts.policy.retention_rules).find_last_ended_window(today)
+    return rules + facts.policy.retention_rules
 
 
 def _find_log_date(ledgers: Mapping[int, SiteLedger]) -> datetime.date:
