@@ -277,5 +277,14 @@ async def test_confirmed_copy_has_a_file_that_follows_a_lost_one(site: Simulated
     await wait_until(lambda: all(host.program.is_ready() for host in site.shards))
     assert count_holders([shard], later_file) == 0
 
-    assert (await shard.program.replica.confirm_copy()).undelivered_starts
+    assert (await shard.program.replica.confirm_copy()).undelivered_ranges
+    assert count_holders([shard], later_file) == 1
+
+    # A copy that is lost or damaged while the replica runs is never taken for undelivered.
+    key = site.keys.ledger.chain.enrolment.origin
+    (lost_row,) = shard.program.replica.store.files.list_missing_rows(key, 0)
+    expected_ranges = {key: {0: [(lost_row.leaf_index, lost_row.leaf_index)]}}
+    assert (await shard.program.replica.confirm_copy()).undelivered_ranges == expected_ranges
+    del shard.drive.files[list_paths(shard, later_file.name)[0]]
+    await shard.program.replica.confirm_copy()
     assert count_holders([shard], later_file) == 1

@@ -24,8 +24,8 @@ class StopVerdict(Message, frozen=True, kw_only=True):
 class ConfirmedCopy(Message, frozen=True, kw_only=True):
     record_index: int  # The replica's own log has the group's confirmed state up to this record.
     repaired_indexes: tuple[int, ...] = ()  # A shard's damaged records, whose content later ones repeat.
-    # By a shard's key and generation: a leaf at or before which every member lacks a file.
-    undelivered_starts: dict[str, dict[int, int]] = msgspec.field(default_factory=dict)
+    # By a shard's key and generation: the first and last index of each run of leaves that every member lacks.
+    undelivered_ranges: dict[str, dict[int, list[tuple[int, int]]]] = msgspec.field(default_factory=dict)
 
 
 def build_replica_verdict(unavailable_reasons: dict[int, str | None]) -> StopVerdict:

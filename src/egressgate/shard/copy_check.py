@@ -28,20 +28,18 @@ async def confirm_copy(quorum: Quorum) -> ConfirmedCopy:
     if incarnation != quorum.get_incarnation():
         raise UnavailableError("this replica has found a damaged record, and is catching up")
     # A majority that lacks a file proves nothing, because one of its members may have lost that file.
-    has_all_listings = len(listings) == len(quorum.group.peers)
-    undelivered_starts = {
-        key: {
-            generation: max(index, *(each.first_indexes[key][generation] for _, each in listings))
-            for generation, index in indexes.items()
-            if all(generation in each.first_indexes.get(key, {}) for _, each in listings)
+    undelivered_ranges = {}
+    for key in store.files.find_first_missing_indexes() if len(listings) == len(quorum.group.peers) else ():
+        store.files.schedule_check(key)  # It finds the deleted files, which the caller's search then copies.
+        undelivered_ranges[key] = {
+            mirror.generation: store.files.list_missing_ranges(key, mirror)
+            for mirror in store.get_snapshot(key).mirrors
+            if all(mirror.generation in each.first_indexes.get(key, {}) for _, each in listings)
         }
-        for key, indexes in store.files.find_first_missing_indexes().items()
-        if has_all_listings
-    }
     copy = ConfirmedCopy(
         record_index=log.derived.applied_index,
         repaired_indexes=tuple(store.totals.damaged_indexes),
-        undelivered_starts=undelivered_starts,
+        undelivered_ranges={key: ranges for key, ranges in undelivered_ranges.items() if ranges},
     )
     await log.wait_until_synced()
     return copy

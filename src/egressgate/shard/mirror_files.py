@@ -8,6 +8,7 @@ import contextlib
 import datetime
 import functools
 import hashlib
+import itertools
 import re
 import sqlite3
 from collections.abc import Callable, Iterator
@@ -148,6 +149,15 @@ class MirrorFiles:
         for key in list(self._unchecked_keys):
             self._check_key(key)
         return {key: dict(sorted(rows, reverse=True)) for key, rows in self._missing.items()}
+
+    def list_missing_ranges(self, key: str, mirror: Mirror) -> list[tuple[int, int]]:
+        """Return the first and last index of each run of leaves that lack a file."""
+        missing_indexes = {row.leaf_index for row in self.list_missing_rows(key, mirror.generation)}
+        groups = itertools.groupby(
+            (row.leaf_index for row in self.iterate_rows(mirror)), missing_indexes.__contains__
+        )
+        runs = (list(indexes) for is_missing, indexes in groups if is_missing)
+        return [(run[0], run[-1]) for run in runs]
 
     def count_missing_leaves(self) -> int:
         return sum(map(len, self._missing.values()))

@@ -210,9 +210,9 @@ class ShardReplica:
         if not self.verification.is_caught_up():
             raise UnavailableError("this replica is unverified, and is catching up")
         copy = await confirm_copy(self._quorum)
-        for key in list(copy.undelivered_starts):  # A peer may have a file after its first missing one.
+        for key in list(copy.undelivered_ranges):  # A peer may have a file after its first missing one.
             if not await self.file_repairer.search_missing_files(key):
-                del copy.undelivered_starts[key]
+                del copy.undelivered_ranges[key]
         if self.remover.count_pending_sites():
             raise UnavailableError("this replica has not yet removed erased payloads from its disk")
         return copy

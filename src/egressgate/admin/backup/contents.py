@@ -1,7 +1,6 @@
 """Finds the logs that a node's state holds and the files that they need, with that role's own code."""
 
-import math
-from collections.abc import Container, Mapping
+from collections.abc import Container, Mapping, Sequence
 from types import SimpleNamespace
 from typing import cast
 
@@ -58,7 +57,10 @@ class _IndexedFiles(MirrorFiles):
         """Do nothing."""
 
     def add_logged_files(
-        self, contents: NodeContents, snapshot: Snapshot, undelivered_starts: Mapping[int, int]
+        self,
+        contents: NodeContents,
+        snapshot: Snapshot,
+        undelivered_ranges: Mapping[int, Sequence[tuple[int, int]]],
     ) -> None:
         directory_name = self.open_store(snapshot.key).directory_name
         if snapshot.key in self._erasures.selections:
@@ -71,10 +73,11 @@ class _IndexedFiles(MirrorFiles):
                 contents.unerased_digests |= digests
                 if not snapshot.is_file_needed(mirror.generation, row.leaf_index):
                     continue
-                if row.leaf_index < undelivered_starts.get(mirror.generation, math.inf):
-                    contents.needed_names.update(digests)
-                else:
+                ranges = undelivered_ranges.get(mirror.generation, ())
+                if any(first <= row.leaf_index <= last for first, last in ranges):
                     contents.undelivered_sites |= dict.fromkeys(digests, snapshot.key)
+                else:
+                    contents.needed_names.update(digests)
 
 
 def find_log_names(file_names: Container[str]) -> tuple[str, ...]:
@@ -125,7 +128,7 @@ def _replay_shard(log: LogSnapshot, confirmed: ConfirmedCopy) -> NodeContents:
     log.replay_records(store, confirmed.repaired_indexes)
     contents, uncompacted = NodeContents(log_sizes={}), {}
     for snapshot in store.list_changed_snapshots(0):
-        files.add_logged_files(contents, snapshot, confirmed.undelivered_starts.get(snapshot.key, {}))
+        files.add_logged_files(contents, snapshot, confirmed.undelivered_ranges.get(snapshot.key, {}))
         for mirror in snapshot.mirrors:
             contents.log_sizes[mirror.origin] = mirror.ledger.size
             erased = store.erasures.get_selection(snapshot.key, mirror.generation)
