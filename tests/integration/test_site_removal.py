@@ -2,6 +2,7 @@
 
 import base64
 import json
+import re
 import shutil
 from pathlib import Path
 from typing import Any
@@ -110,3 +111,24 @@ def test_closed_site_is_proven_without_its_gates(cluster: RunningCluster, tmp_pa
     assert after["tree_size"] == before["tree_size"] + 1
     assert {row["vendor_copy"] for row in after["releases"]} == {"erased"}
     run_cli("verify", bundle_file, "--trust", cluster.get_config("trust"))
+
+
+def test_offline_key_finishes_a_removal_while_the_site_releases(create_cluster, tmp_path: Path) -> None:
+    cluster = create_cluster()
+    (key_file,) = cluster.operator_config.parent.glob("owner/keys/*.key")
+    offline_key_file = shutil.move(key_file, tmp_path / "offline.key")
+    removal = ("operator", "vendor", "remove-site", SITE)
+    cluster.run_release(4)
+    for age_days in (3, 2):
+        message = cluster.run_as(*removal, expected_exit_code=2)["error"]["message"]
+        assert ("the removal is logged" in message) == (age_days == 2)
+        cluster.run_release(age_days)
+        if age_days == 3:
+            merge_releases(cluster, "first")
+        cluster.run_as(*removal, expected_exit_code=2)  # It writes another statement, which stays unsigned.
+        run_cli("policy", "sign", *re.findall(r"/\S+\.txt", message), "--key", offline_key_file)
+    assert cluster.run_as(*removal)["last_version"] == 0
+    assert "has removed this site" in cluster.run_release(1)["warnings"][0]
+    report = cluster.run_as("auditor", "audit")
+    assert list_checks(report) == ["site-removed"]
+    assert [row["vendor_copy"] for row in report["releases"][::2]] == ["stored"] * 3 + ["erased"]

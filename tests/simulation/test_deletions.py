@@ -161,3 +161,44 @@ def test_removal_keeps_a_payload_that_was_merged_while_it_ran() -> None:
         "remove-during-merge; restore empty shard-0; remove-site", **{"remove-during-merge": remove_site}
     )
     assert [row["vendor_copy"] for row in report["releases"][:6]] == ["stored"] * 6
+
+
+@pytest.mark.parametrize("backup", ["empty", "first"])
+@pytest.mark.parametrize("deployment", ["", "deploy files"])
+def test_removal_before_a_refill_keeps_the_payloads(deployment: str, backup: str) -> None:
+    report = run_sequence(f"down gate; restore {backup} shard-0; remove-site; up; release 2", deployment)
+    assert [row["vendor_copy"] for row in report["releases"][:6]] == ["stored"] * 4 + ["erased"] * 2
+
+
+@pytest.mark.parametrize("backup", ["empty", "first"])
+def test_removal_before_a_refill_declines_nothing_while_the_witnesses_are_silent(backup: str) -> None:
+    run_sequence(f"down gate; down witnesses; restore {backup} shard-0; remove-site; up")
+
+
+def test_removal_keeps_a_payload_that_was_delivered_while_it_ran() -> None:
+    add_annotations = site_removal.RosterEditor.add_annotations
+
+    def remove_site(simulation: Simulation) -> None:
+        def release_before_logging(editor, *arguments):
+            simulation.release_window(simulation.oracle.get_today() - datetime.timedelta(2))
+            return add_annotations(editor, *arguments)
+
+        with mock.patch.object(site_removal.RosterEditor, "add_annotations", release_before_logging):
+            actions.ACTIONS["remove-site"].run(simulation)
+
+    report = run_sequence(
+        "remove-during-release; restore empty shard-0", **{"remove-during-release": remove_site}
+    )
+    assert [row["vendor_copy"] for row in report["releases"][:6]] == ["stored"] * 6
+
+
+def test_killed_removal_blocks_no_other_roster_change() -> None:
+    def revoke_operator(simulation: Simulation) -> None:
+        assert simulation.run_as("operator", "roster", "revoke-certificate", "operator").exit_code == 0
+
+    run_sequence("abandon remove; revoke-operator", **{"revoke-operator": revoke_operator})
+
+
+def test_removal_keeps_a_payload_that_only_a_stopped_shard_replica_holds() -> None:
+    steps = "backup b0; down shard-0 123; release 0; restore b0 gate; up shard-0; down shard-0 0; remove-site"
+    schedule.run_steps(770053, parse_steps(steps))

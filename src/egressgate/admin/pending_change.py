@@ -13,6 +13,9 @@ from egressgate.errors import ConflictError, NotFoundError
 from egressgate.ledger.chain import RosterChain
 from egressgate.ledger.roster import Roster
 
+# These create no keys, and no later call continues them. Their file remains only if the command was killed.
+_REBUILT_CHANGES = "announce ", "remove-site ", "set-enrolment", "raise-serials"
+
 
 class ChangeRequest(msgspec.Struct, frozen=True):
     description: str  # The command, with the arguments that identify the change.
@@ -65,9 +68,10 @@ def select_change(
 
 def require_no_other_change(request: ChangeRequest, pending: PendingChange, chain: RosterChain) -> None:
     """Raise if `request` would discard another change that the log lacks."""
-    if pending.description.startswith("announce "):
-        return  # Its command builds that roster again from its own files.
+    if pending.description.startswith(_REBUILT_CHANGES):
+        return
     if pending.description != request.description and pending.has_free_epoch(chain):
+        option = "" if pending.description.startswith("accept-proposal ") else " with --resume"
         raise ConflictError(
-            f"`roster {pending.description}` is unfinished; repeat it with --resume, or run `roster cancel`"
+            f"`roster {pending.description}` is unfinished; repeat it{option}, or run `roster cancel`"
         )

@@ -12,9 +12,11 @@ from egressgate.admin.roster_changes import RosterEditor
 from egressgate.admin.site_services import confirm_unlisted_shards, fetch_site_services
 from egressgate.aggregator.config import OperatorConfig
 from egressgate.aggregator.mirror_heads import fetch_site_logs
+from egressgate.aggregator.model_log_client import History
 from egressgate.aggregator.registry import REBUILD_ADVICE
 from egressgate.aggregator.removed_sites import send_to_shard
 from egressgate.aggregator.session import Session, run_operation
+from egressgate.aggregator.witness_reader import LogPosition, MirroredSite
 from egressgate.api.log import Empty
 from egressgate.api.site_removal import (
     CHECK_REMOVAL_SUPPORT,
@@ -30,10 +32,12 @@ from egressgate.errors import (
     RefusedError,
     UnavailableError,
     UpgradeNeededError,
+    VerificationError,
 )
 from egressgate.ledger.chain import MAX_FORMAT_2_LINK_COUNT, RosterChain, verify_chain
 from egressgate.ledger.roster import Mirror
 from egressgate.ledger.site_removal import SiteRemoval, find_removal
+from egressgate.owner.signer import SignatureNeededError, Signer
 from egressgate.provision.vendor import load_vendor_record
 from egressgate.tlog.checkpoint import parse_checkpoint
 from egressgate.tlog.note import parse_note
@@ -43,6 +47,7 @@ from egressgate.transport.timing import CALL_TIMEOUT_SECONDS
 
 MAX_REMOVAL_EPOCH = MAX_FORMAT_2_LINK_COUNT - 128  # The later links are reserved for changes of keys.
 _POLL_INTERVAL_SECONDS = 0.1
+_LOGGED_TEXT = "the removal is logged, and binds merges and pulls"
 
 
 class RemovalResult(msgspec.Struct, frozen=True, kw_only=True):
@@ -65,14 +70,16 @@ def remove_site(
     load_vendor_record(config_file.parent)  # Names the cause if this is not the vendor's directory.
     prepare = functools.partial(_prepare_removal, site, erases_payloads)
     origin, removal, is_logged = run_operation(config_file, prepare, timeout_seconds)
-    if not is_logged:
-        confirm_removal(removal)
     editor = RosterEditor(config_file, timeout_seconds)
+    signer, chain = editor.organisation.signer, editor.get_chain()
+    if not is_logged:
+        confirm_removal(removal := _select_signed_removal(signer, chain, origin, removal))
 
     def add_start(removal: SiteRemoval, timeout_seconds: float) -> SiteRemoval:
-        return run_operation(
-            config_file, functools.partial(_add_declined_start, origin, removal), timeout_seconds
-        )
+        # The mirror of a log before format 3 keeps growing, so a repeated command keeps the logged start.
+        reads_log = not is_logged or removal.find_declined_start(origin) is None
+        operation = functools.partial(_add_declined_start, origin, removal, reads_log)
+        return run_operation(config_file, operation, timeout_seconds)
 
     def log_removal(removal: SiteRemoval) -> SiteRemoval:
         """Return the logged removal, which includes that of an earlier, interrupted command."""
@@ -81,16 +88,25 @@ def remove_site(
         return removal.merge_removal(find_removal(editor.read_archived_chain(), origin))
 
     # 1. Log it. From here on it binds merges and pulls, and after a crash the next merge does step 3.
-    with contextlib.suppress(UnavailableError):  # A silent shard must not delay that.
-        removal = add_start(removal, min(timeout_seconds, CALL_TIMEOUT_SECONDS))
+    #    A start would be outdated by the time that an offline key has signed it.
+    if signer.find_key(chain.roster.owner_key) is not None:
+        with contextlib.suppress(UnavailableError):  # A silent shard must not delay that.
+            removal = add_start(removal, min(timeout_seconds, CALL_TIMEOUT_SECONDS))
     removal = log_removal(removal)
-    # 2. A merge may have used further releases since the start was read, but none can from now on.
+    # 2. The site may have released and a merge may have read since the start was read. Later payloads need
+    #    not stay, so any start that was read from now on is final.
     try:
         final_removal = add_start(removal, timeout_seconds)
     except UnavailableError as error:
         raise _build_unfinished_error([str(error)]) from error
     if final_removal != removal:
-        removal = log_removal(final_removal)
+        try:
+            removal = log_removal(_select_signed_removal(signer, editor.get_chain(), origin, final_removal))
+        except SignatureNeededError as error:
+            error.args = (
+                f"{_LOGGED_TEXT}. A second roster makes the shards decline later payloads: {error}",
+            )
+            raise
     # 3. Every shard stores it, because any may be a former one.
     enforce = functools.partial(_enforce_removal, config_file, editor.read_archived_chain(), origin, removal)
     log_formats = run_operation(config_file, enforce, timeout_seconds)
@@ -132,20 +148,75 @@ def _require_free_epoch(chain: RosterChain, origin: str, removal: SiteRemoval) -
         )
 
 
-async def _add_declined_start(origin: str, removal: SiteRemoval, session: Session) -> SiteRemoval:
-    """Return `removal` with a start after each release that a shard holds or that a version has read."""
+def _select_signed_removal(
+    signer: Signer, chain: RosterChain, origin: str, removal: SiteRemoval
+) -> SiteRemoval:
+    """Return `removal`, or that of an earlier run whose roster has a detached signature and extends `chain`.
+
+    Otherwise each release or merge during the signing would call for another signature.
+    """
+
+    def describe_step(each: SiteRemoval) -> tuple[bool, bool]:
+        return each.erases_payloads, bool(each.masked_starts)
+
+    for note in signer.list_signed_rosters(chain.roster.owner_key):
+        with contextlib.suppress(VerificationError):
+            signed = find_removal(verify_chain((*chain.notes, note)), origin)
+            if (
+                signed
+                and signed != find_removal(chain, origin)
+                and describe_step(signed) == describe_step(removal)
+            ):
+                return signed
+    return removal
+
+
+async def _add_declined_start(
+    origin: str, removal: SiteRemoval, reads_log: bool, session: Session
+) -> SiteRemoval:
+    """Return `removal` with a start after each release that a version has read.
+
+    With `reads_log`, it also follows each release that a shard holds or may have held.
+    """
     if removal.erases_payloads:
         return removal
-    client, starts = session.model_log_client, [(0, 0)]
-    if removal.find_declined_start(origin) is None:  # The mirror of a log before format 3 keeps growing.
-        for log in await _fetch_mirrored_logs(session, origin):
-            size = parse_checkpoint(parse_note(log.checkpoint).text).size
-            index = size if log.declined_start is None else log.declined_start
-            starts.append((verify_chain(log.roster_notes).roster.generation, index))
-    for version in (await client.fetch_history()).versions[-1:]:
+    client = session.model_log_client
+    history = await client.fetch_history()
+    starts = await _fetch_log_ends(session, origin, history) if reads_log else [(0, 0)]
+    for version in history.versions[-1:]:
         usages = (each for each in (await client.fetch_usage(version)).sites if each.origin == origin)
         starts += [(len(each.ranges) - 1, each.ranges[-1].end) for each in usages if each.ranges]
     return removal.raise_declined_start(origin, max(starts))
+
+
+async def _fetch_log_ends(session: Session, origin: str, history: History) -> list[tuple[int, int]]:
+    """Return where the payloads of each mirror end, and where the witnessed log does if it is longer.
+
+    A restored or emptied shard lacks payloads for which it gave receipts, until the gate refills it.
+    """
+    enrolment = next(each for each in session.load_enrolments().values() if each.origin == origin)
+    ends, site = [(0, 0)], MirroredSite(enrolment, LogPosition(), None)
+    for log in await _fetch_mirrored_logs(session, origin):
+        checkpoint, roster = (
+            parse_checkpoint(parse_note(log.checkpoint).text),
+            verify_chain(log.roster_notes).roster,
+        )
+        ends.append(
+            (roster.generation, checkpoint.size if log.declined_start is None else log.declined_start)
+        )
+        if (position := LogPosition(roster.generation, checkpoint.size)) > site.position:
+            site = MirroredSite(enrolment, position, roster, checkpoint.root)
+    witnesses = session.create_witness_reader(history)
+    (verdict,) = await witnesses.fetch_verdicts([site])
+    positions = [verdict.position]
+    if (witnessed_roster := witnesses.newest_rosters.get(origin, site.roster)) != site.roster:
+        (verdict,) = await witnesses.fetch_verdicts([site := site._replace(roster=witnessed_roster)])
+        positions.append(verdict.position)
+    if verdict.is_pending or (site.roster is None and verdict.silent_count > 1):  # Its quorums are unknown.
+        raise UnavailableError(
+            f"too few witnesses of {enrolment.site} have replied to show whether its mirror is behind"
+        )
+    return ends + [each for each in positions if each > site.position]
 
 
 async def _fetch_mirrored_logs(session: Session, origin: str) -> list[MirroredLog]:
@@ -211,6 +282,4 @@ async def _enforce_removal(
 
 
 def _build_unfinished_error(failures: list[str]) -> UnavailableError:
-    return UnavailableError(
-        f"the removal is logged, and binds merges and pulls, but {'; '.join(failures)}. Repeat the command"
-    )
+    return UnavailableError(f"{_LOGGED_TEXT}, but {'; '.join(failures)}. Repeat the command")

@@ -57,6 +57,7 @@ class WitnessVerdict(NamedTuple):
     # hold one of those. They are behind, or on another branch.
     differing_urls: tuple[str, ...] = ()
     replied_urls: tuple[str, ...] = ()  # Set with `differing_urls`, and includes them.
+    silent_count: int = 0  # Of the vendor's present witnesses that were asked.
 
 
 class WitnessReader:
@@ -69,6 +70,7 @@ class WitnessReader:
         self, http: HttpClient, urls: Collection[str], timeout_seconds: float, former_urls: Iterable[str] = ()
     ) -> None:
         """`former_urls` are asked too. They may be stopped for good, so no verdict is pending on them."""
+        self.newest_rosters: dict[str, Roster] = {}  # By `Enrolment.origin`, from the proofs of longer logs.
         self._current_urls = set(urls)
         self._http = http
         self._timeout_seconds = timeout_seconds
@@ -159,7 +161,10 @@ class WitnessReader:
                 )
             is_incomplete = not verdict.is_conclusive and not current_urls <= positions.keys()
             verdicts.append(
-                verdict._replace(is_pending=is_incomplete and _meets_every_quorum(site.roster, current_urls))
+                verdict._replace(
+                    is_pending=is_incomplete and _meets_every_quorum(site.roster, current_urls),
+                    silent_count=len(current_urls - positions.keys()),
+                )
             )
         return verdicts
 
@@ -242,7 +247,10 @@ class WitnessReader:
                 return mirrored
             anchor = TrustAnchor(enrolment.origin, enrolment.owner_key)
             position = _select_proven(reply, mirrored, anchor)
-            if (roster := verify_chain(reply.roster_notes).roster).generation > mirrored.generation:
+            roster = verify_chain(reply.roster_notes).roster
+            if roster.epoch >= self.newest_rosters.get(enrolment.origin, roster).epoch:
+                self.newest_rosters[enrolment.origin] = roster
+            if roster.generation > mirrored.generation:
                 reply = await self._fetch_checkpoints(http, url, roster.origin)
                 position = _select_proven(reply, position, anchor)
             return position

@@ -5,6 +5,7 @@ import logging
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 from pathlib import Path
+from typing import TypeVar
 
 from msgspec.structs import replace
 
@@ -21,6 +22,8 @@ from egressgate.tlog.note import Note, parse_signature_lines, sign_text
 
 SIGNATURE_SUFFIX = ".sig"
 UNSIGNED_DIRECTORY_NAME = "unsigned"
+
+_Unsigned = TypeVar("_Unsigned", Command, Roster)
 
 logger = logging.getLogger(__name__)
 
@@ -61,23 +64,32 @@ class Signer:
 
         Otherwise a detached signature that arrives on a later day would not match the statement.
         """
-        for _, earlier in self._read_unsigned_commands():
+        for _, earlier in self._read_unsigned_statements(Command):
             is_valid = time_seconds < (earlier.expires_at or 0) <= (command.expires_at or 0)
             if is_valid and earlier == replace(command, expires_at=earlier.expires_at):
                 return earlier
         return command
 
+    def list_signed_rosters(self, owner_key: str) -> list[str]:
+        """Return the note of each roster that has a detached signature of `owner_key`."""
+        notes = []
+        for file, roster in self._read_unsigned_statements(Roster):
+            with contextlib.suppress(InputError):
+                notes.append(_attach_signature(roster, file.with_suffix(SIGNATURE_SUFFIX), owner_key))
+        return notes
+
     def remove_resume_signatures(self) -> None:
         """Remove each detached signature of a resume without `stop_id`, which a restore can make valid."""
-        for file, command in self._read_unsigned_commands():
+        for file, command in self._read_unsigned_statements(Command):
             if command.action == Resume():
                 file.with_suffix(SIGNATURE_SUFFIX).unlink(missing_ok=True)
 
-    def _read_unsigned_commands(self) -> Iterator[tuple[Path, Command]]:
-        for file in sorted((self.archive_directory / UNSIGNED_DIRECTORY_NAME).glob(f"{Command.kind}-*.txt")):
+    def _read_unsigned_statements(self, statement_type: type[_Unsigned]) -> Iterator[tuple[Path, _Unsigned]]:
+        directory = self.archive_directory / UNSIGNED_DIRECTORY_NAME
+        for file in sorted(directory.glob(f"{statement_type.kind}-*.txt")):
             # `sign_statements` rewrites a damaged file, and does not use one of a newer format.
             with contextlib.suppress(InputError, UpgradeNeededError):
-                if isinstance(statement := read_unsigned_statement(file), Command):
+                if isinstance(statement := read_unsigned_statement(file), statement_type):
                     yield file, statement
 
     def find_key(self, owner_key: str) -> MessageSigner | None:
