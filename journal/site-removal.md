@@ -20,7 +20,7 @@ A model-log replica that has a later version also has the link, so pulls need no
 
 A removal becomes two more [erasure facts](erasure.md): the first declined index of each generation, and `erases_all`. Replication, stripping, compaction and statements needed no new path.
 A lower index wins, so no shard may derive one from its mirror alone: after a restore, a refill or a move, that precedes merged releases.
-A second annotation therefore has the lowest position that a shard may decline. It follows all that any shard held and any version had read, and without it nothing is declined.
+A second annotation therefore has the lowest position that a shard may decline. It follows all that any shard held, the witnesses had cosigned and any version had read, and without it nothing is declined.
 
 | Option | Against |
 | --- | --- |
