@@ -10,8 +10,10 @@ from unittest import mock
 import pytest
 
 from egressgate.admin import site_removal
+from egressgate.aggregator.witness_reader import WitnessReader
 from egressgate.api.gate import SUBMIT_COMMAND
 from egressgate.api.log import CHANGE_ROSTER
+from egressgate.errors import UnavailableError
 from egressgate.owner.session import LogSession
 from tests.simulation.admin import actions, schedule
 from tests.simulation.admin.cluster import SITE_NAME
@@ -172,7 +174,15 @@ def test_removal_before_a_refill_keeps_the_payloads(deployment: str, backup: str
 
 @pytest.mark.parametrize("backup", ["empty", "first"])
 def test_removal_before_a_refill_declines_nothing_while_the_witnesses_are_silent(backup: str) -> None:
-    run_sequence(f"down gate; down witnesses; restore {backup} shard-0; remove-site; up")
+    def remove_site(simulation: Simulation) -> None:
+        with mock.patch.object(WitnessReader, "_find_differing_logs", side_effect=UnavailableError("silent")):
+            result = simulation.run_as("operator", "vendor", "remove-site", SITE_NAME, "--yes")
+        assert result.exit_code == 75 and "too few witnesses" in str(result)
+
+    run_sequence(
+        f"down gate; restore {backup} shard-0; remove-unconfirmed; up; remove-site",
+        **{"remove-unconfirmed": remove_site},
+    )
 
 
 def test_removal_keeps_a_payload_that_was_delivered_while_it_ran() -> None:

@@ -57,7 +57,8 @@ class ChainRequest(Message, frozen=True, kw_only=True, omit_defaults=True):
 SiteRequest = TypeVar("SiteRequest", bound=ChainRequest)
 
 # On witnesses, shards and the model log. A witness stores only endorsed links, and the others only confirmed
-# ones. A shard needs any key's signature, and signs its durable reply.
+# ones. A shard needs any key's signature, and signs its durable reply. It only keeps in memory the pages
+# that precede a site's move to it.
 ADD_ROSTER = Endpoint("/v1/add-roster", ChainRequest, Empty, MAX_ROSTER_CHAIN_BYTES)
 # On shards and the model log; role operator. The replica enforces these witnessed links of the model log.
 ADD_VENDOR_ROSTER = Endpoint("/v1/add-vendor-roster", ChainRequest, Empty, MAX_ROSTER_CHAIN_BYTES)

@@ -36,7 +36,9 @@ class LinkRule:
 
     def keep_unconfirmed_chain(self, chain: RosterChain) -> None:
         """Let later requests name these links, which are too many for one. That gives them no authority."""
-        self._unconfirmed_chains[chain.enrolment.origin] = chain
+        kept = self._unconfirmed_chains.get(chain.enrolment.origin)
+        if kept is None or chain.notes[-1] not in kept.notes:  # Another sender may be some pages ahead.
+            self._unconfirmed_chains[chain.enrolment.origin] = chain
 
     def find_named_chain(self, snapshot: Snapshot) -> RosterChain | None:
         """Return the longest chain in which a request's `roster_base` can name a link."""

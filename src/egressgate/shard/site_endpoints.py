@@ -147,8 +147,15 @@ class SiteEndpoints:
         """Put the links on a majority, whatever the site's quota, and also if it has left this shard."""
         self._replica.log.require_loaded()
         notes = message.expand_notes(self._find_chain)
-        key = self.admission.verify_site_chain(notes).enrolment.origin
-        self._select_chain(notes, snapshot := self._store.get_snapshot(key), accepts_former_site=True)
+        chain, shard_name = self.admission.verify_site_chain(notes), self._replica.settings.shard
+        snapshot = self._store.get_snapshot(key := chain.enrolment.origin)
+        if snapshot.chain is None and all(mirror.shard != shard_name for mirror in chain.list_mirrors()):
+            # These links may precede a move to this shard. They are stored once a later page has that move.
+            self.links.keep_unconfirmed_chain(chain)
+            if len(message.roster_notes) < MAX_SUFFIX_LINK_COUNT:
+                raise ConflictError(f"{chain.enrolment.site} is not enrolled on {shard_name}")
+            return Empty()
+        self._select_chain(notes, snapshot, accepts_former_site=True)
         # Anyone can replay stored links, so a replay does not use the share of new ones.
         size_bytes = sum(map(len, message.roster_notes))
         await self._roster_share.wait_for_turn((key, len(notes) > _count_links(snapshot)), size_bytes)
@@ -170,8 +177,11 @@ class SiteEndpoints:
                     else error
                 )
             self._replica.require_feature(ROSTERS_FEATURE)
-            record = self._replica.store_record(StoreRosters(key, start, notes[start:]))
-            snapshot, _ = await self._confirm_site(notes, record, accepts_former_site=True)
+            for index in range(start, len(notes), MAX_SUFFIX_LINK_COUNT):
+                page = StoreRosters(key, index, notes[index : index + MAX_SUFFIX_LINK_COUNT])
+                snapshot, _ = await self._confirm_site(
+                    notes, self._replica.store_record(page), accepts_former_site=True
+                )
         if _count_links(snapshot) < len(notes):
             raise UnavailableError(f"no majority of the shard has stored roster epoch {len(notes) - 1}")
         return Empty()

@@ -17,7 +17,7 @@ from egressgate.transport.content_coding import inflate_body
 from tests.simulation.runtime.loop import wait_until
 from tests.support.site_log import derive_key
 from tests.unit.gate.site import SimulatedSite, list_statuses, simulate_site
-from tests.unit.gate.test_owner_recovery import restore_hosts
+from tests.unit.gate.test_owner_recovery import restore_hosts, start_new_shard
 
 
 async def extend_chain(site: SimulatedSite, **changes: object) -> None:
@@ -74,6 +74,22 @@ def test_emptied_shard_and_witnesses_get_a_long_chain_in_pages(log_format: int) 
         await wait_until(lambda: all(host.program.is_ready() for host in site.shards))
         assert list_statuses(await site.release_window()) == ["delivered"] * 2
         assert max(len(body["roster_notes"]) for _, body in requests) == MAX_SUFFIX_LINK_COUNT
+
+    run_scenario()
+
+
+@pytest.mark.parametrize("link_count", [MAX_SUFFIX_LINK_COUNT, 2 * MAX_SUFFIX_LINK_COUNT + 4])
+def test_emptied_shard_is_refilled_if_the_move_to_it_follows_the_first_page(link_count: int) -> None:
+    @simulate_site(log_format=3)
+    async def run_scenario(site: SimulatedSite) -> None:
+        hosts, enrolment = start_new_shard(site)
+        for _ in range(link_count):
+            await extend_chain(site)
+        await extend_chain(site, enrolment=enrolment)
+        assert list_statuses(await site.release_window()) == ["delivered"] * 2
+        restore_hosts(hosts)
+        await wait_until(lambda: all(host.program.is_ready() for host in hosts))
+        assert list_statuses(await site.release_window(1)) == ["delivered"] * 2
 
     run_scenario()
 
