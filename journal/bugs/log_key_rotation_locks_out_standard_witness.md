@@ -3,12 +3,12 @@
 **Found by.** An independent tester (a model).
 
 **How it showed.** With a mandatory litewitness, `roster rotate-key log` exited with 0, and every later checkpoint got HTTP 403, so releases stopped. With optional ones, the roster tolerated fewer failures than it should.
-Registering the new key at the witness first avoids it, but neither the manual nor the command names that step.
 
-**Cause.** A standard witness knows a log by its registered key. The handover's checkpoint also has the old key's signature, so it is cosigned, and the command deletes the old key.
-`signedlog/witness_admission.py` probes only witnesses that are new in the roster.
+**Cause.** A standard witness knows a log by its registered key. The handover's checkpoint also has the old key's signature, so it was cosigned.
 
-**Still open.** No fix was tried. The proposed one: before logging a roster with another `log_key`, offer each standard witness the last checkpoint with only the new key's signature,
-and refuse with the key to register. Print that key in the text of `--prepare`.
+**Fix.** If the log key changes, each standard witness counts as new. It is offered the last witnessed checkpoint with the new key's signature in place of the old one's, and its refusal keeps the roster out of the log.
+The refusal and the text of `--prepare` name the key. A leader that lacks the new key first hands over to a member that has it.
 
-**Test.** `tests/open_bugs/scripts/log_key_rotation_locks_out_standard_witness.py` is expected to fail. It has the variant `optional`.
+**Test.** `test_log_key_rotation_waits_for_its_registration` in `tests/unit/gate/test_standard_witnesses.py` fails without the fix.
+
+**Cost.** The rotation waits for each standard witness that refuses, even an optional one, and so does a roster that adds one. One that is down delays it only if the quorum needs it.

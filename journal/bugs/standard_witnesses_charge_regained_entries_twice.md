@@ -3,12 +3,15 @@
 **Found by.** An independent tester (a model).
 
 **How it showed.** A site with four litewitnesses started a successor after a restore of its gate and shard. A newer backup of the shard then brought back three releases of the same branch.
-`lifetime_rho_remaining` fell permanently, although the forfeited period had already counted them. The audit showed only that period.
+`lifetime_rho_remaining` fell permanently, although the forfeited period had already counted them.
 
-**Cause.** A standard witness reports a size but no root, so the successor's final head has `UNKNOWN_ROOT`. `_find_counted_size` and `_list_late_charges` in `gate/branch_spend.py`
-compare that root with the copy's, and take the forfeited branch for a second one.
+**Cause.** Late entries were free only if the witnesses listed their tree before the successor's final head. A standard witness lists no trees, and reports a size without a root.
 
-**Still open.** No fix was tried. The proposed one: a copy of the final head's size is the forfeited branch if a witness quorum has cosigned its checkpoint.
-Also, `gate recover` exits with 75 and only "HTTP 403" until the witnesses' operator registers the successor's origin. Its message should name that step.
+**Fix.** A standard witness cosigns only one branch, so `is_covered_by_forfeit` counts its cosignature of the regained checkpoint as its list, unless another witness shows a fork.
+That also covers a part of the lost entries, and mixed rosters. Which entries may still leave is decided as before.
+A standard witness's HTTP 403 or 404 now names the origin and key that its operator must register, as a successor needs.
 
-**Test.** `tests/open_bugs/scripts/standard_witnesses_charge_regained_entries_twice.py` is expected to fail.
+**Test.** `test_regained_entries_are_not_charged_again` in `tests/unit/gate/test_standard_witnesses.py` fails without the fix.
+
+**Cost.** If a quorum's standard witnesses were restored and cosigned two branches, the smaller one can go uncounted. A recovery assumed the same already for entries that it copies at once.
+A charge that 0.5.0 has logged stays.

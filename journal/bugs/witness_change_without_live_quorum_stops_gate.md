@@ -3,11 +3,13 @@
 **Found by.** An independent tester (a model).
 
 **How it showed.** One witness was down, and `roster set-witnesses` dropped another by mistake, or made the stopped one mandatory. The command exited with 75, but the roster was logged and releases stopped.
-Neither `roster cancel` nor the former list ended that. Only the witness's return or an override, which flags every later audit, does.
+Only the witness's return or an override ended that.
 
-**Cause.** `list_new_witnesses` in `signedlog/witness_admission.py` selects only keys that the present roster lacks, and nothing checks that a quorum of the next roster answers.
-The log then accepts no other ordinary roster until the handover is cosigned.
+**Cause.** Only new witnesses and new URLs were checked before a roster was logged. Those that it kept were assumed to answer.
 
-**Still open.** No fix was tried. The proposed one: before logging a roster, require cosignatures of the last checkpoint from a quorum of that roster, at its URLs. That also refuses a standard witness's wrong URL.
+**Fix.** If a roster changes the possible quorums, the leader also asks the witnesses that it keeps, until both quorums have answered (`ConnectionCheck._require_live_quorums`).
+Other rosters, such as a revocation, still need no witness to be logged.
 
-**Test.** `tests/open_bugs/scripts/witness_change_without_live_quorum_stops_gate.py` is expected to fail. It has the variant `mandatory`.
+**Test.** `test_roster_is_logged_only_if_a_quorum_of_it_answers` in `tests/unit/gate/test_witness_admission.py` fails without the fix.
+
+**Cost.** One more round trip in a change of witnesses. A witness can still fail between the check and the handover.

@@ -114,7 +114,8 @@ def test_rebuild_restores_a_lost_registry_and_resolves_a_slot_that_was_assigned_
     repair = cluster.run_as("operator", "vendor", "rebuild-registry")
     assert (repair["restored_sites"], repair["rejected_sites"]) == (["site-0001"], ["late"])
     assert cluster.run_as("operator", "model", "merge", "--label", "second")["release_count"] == 2
-    run_enrolment(cluster, REQUEST)
+    run_enrolment(cluster, REQUEST, expected_exit_code=2)
+    run_enrolment(cluster, EnrolmentRequest(site="late", owner_key=derive_key("new/owner").verifier.encode()))
     assert read_slots(cluster) == {"site-0000": 0, "site-0001": 1, "late": 2}
 
 

@@ -57,13 +57,10 @@ def skip_without_requirements(script_text: str) -> None:
 
 
 @pytest.mark.parametrize("name", list(map(mark_expected_failure, SCRIPT_NAMES)))
-def test_product_keeps_its_promise(name: str, tmp_path: Path, request: pytest.FixtureRequest) -> None:
+def test_product_keeps_its_promise(name: str, tmp_path: Path) -> None:
     script = SCRIPT_DIRECTORY / f"{name}.py"
-    skip_without_requirements(script_text := script.read_text())
+    skip_without_requirements(script.read_text())
     search_paths = [Path(sys.executable).parent, os.environ["PATH"]]
-    if "run_litewitnesses" in script_text:
-        skip_without_program("ssh-agent")
-        search_paths.insert(0, request.getfixturevalue("binary_directory"))
     process = subprocess.run(
         [*NAMESPACE_COMMAND, "sh", "-c", NAMESPACE_SCRIPT, "sh", sys.executable, script],
         cwd=tmp_path,

@@ -90,27 +90,3 @@ def test_recovery_succeeds_after_a_lost_rotation_of_the_owner_key(simulation: Si
     result = actions.recover_gate(simulation)
     require_promise(result.exit_code != 1, result)
     assert result.exit_code == 0
-
-
-@mark_known_issue(
-    "only an `erase` command repeats a lost erasure, and a closed log cannot activate its format"
-)
-@run_check_after(
-    f"deploy format-1; release 4; backup a; activate-format; erase 2 1; restore a {SITE_GROUPS} owner; "
-    "empty-auditor; recover; close; withdraw 2 1; erase 2 1; activate-format; erase 2 1"
-)
-def test_closed_site_of_format_1_can_repeat_a_lost_erasure(simulation: Simulation) -> None:
-    assert simulation.oracle.list_facts("closure")[0].is_confirmed
-    result = actions.merge_releases(simulation)
-    require_promise(result.exit_code == 0 and not result.output["deferred_sites"], result.output)
-
-
-@mark_known_issue("the refill probes each former shard for 60 s before the option applies")
-@run_check_after("propose shard-1; accept; backup a; release 0")
-def test_recovery_does_not_wait_for_a_skipped_former_shard(simulation: Simulation) -> None:
-    for host in simulation.cluster.list_hosts("shard-0"):
-        host.process.pause()
-    actions.restore_backup(simulation, "a", "gate")
-    result = actions.recover_gate(simulation, "skip-former-shard")
-    require_promise(result.exit_code != 75, result)
-    assert result.exit_code == 0

@@ -12,6 +12,7 @@ from egressgate.audit.reports.report import AuditReport
 from egressgate.errors import InputError, UnavailableError, VerificationError
 from egressgate.owner.client import Owner
 from egressgate.storage.files import resolve_output_path
+from egressgate.transport.awaited_servers import limit_operation
 from egressgate.transport.timing import DEFAULT_TIMEOUT_SECONDS, MAX_BACKOFF_SECONDS
 
 
@@ -31,13 +32,14 @@ def close_site(
         raise InputError(f"cannot write {bundle_file}: {error}; nothing was closed") from error
     deadline = time.monotonic() + timeout_seconds
     owner.close_site()
-    export = _export_final_bundle(auditor_config, bundle_file)
+    message = f"{site} is closed, but its audit or a receipt is outstanding; run this again for the bundle"
+
+    async def export_before_deadline() -> AuditReport:
+        async with limit_operation(deadline - time.monotonic(), message):
+            return await _export_final_bundle(auditor_config, bundle_file)
+
     try:
-        return asyncio.run(asyncio.wait_for(export, deadline - time.monotonic()))
-    except TimeoutError:
-        raise UnavailableError(
-            f"{site} is closed, but its audit or a receipt is outstanding; run this again for the bundle"
-        ) from None
+        return asyncio.run(export_before_deadline())
     except OSError as error:
         raise UnavailableError(
             f"{site} is closed, but {bundle_file} was not written: {error}; run this again for the bundle"

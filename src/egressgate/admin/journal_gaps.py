@@ -6,6 +6,7 @@ from egressgate.audit import AuditorConfig, open_auditor
 from egressgate.errors import InputError, UnavailableError
 from egressgate.ledger.commands import MAX_REASON_LENGTH
 from egressgate.owner.signer import Signer
+from egressgate.transport.awaited_servers import limit_operation
 
 _ACKNOWLEDGED_CHECKS = ("journal-gap", "unverifiable-send")
 
@@ -17,7 +18,8 @@ def acknowledge_gaps(config: AuditorConfig, signer: Signer, reason: str, timeout
 
     async def audit_and_sign() -> list[str]:
         async with open_auditor(config) as auditor:
-            await asyncio.wait_for(auditor.cross_check(), timeout_seconds)
+            async with limit_operation(timeout_seconds, "the audit did not finish within --timeout"):
+                await auditor.cross_check()
             summary = auditor.build_summary()
             checks = {finding.check for finding in summary.warnings}
             awaits_journal = "journal-unavailable" in checks and "gates-retired" not in checks
@@ -30,7 +32,4 @@ def acknowledge_gaps(config: AuditorConfig, signer: Signer, reason: str, timeout
                 auditor.acknowledge_gaps(reason.strip(), signer.sign_statements)
             return details
 
-    try:
-        return asyncio.run(audit_and_sign())
-    except TimeoutError:
-        raise UnavailableError("the audit did not finish within --timeout") from None
+    return asyncio.run(audit_and_sign())

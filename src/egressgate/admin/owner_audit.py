@@ -26,6 +26,7 @@ from egressgate.owner.evidence import AuditedCopy, AuditedLog
 from egressgate.owner.policy import Policy
 from egressgate.privacy.accounting import compute_rho_cap
 from egressgate.provision.site import AUDITOR_CONFIG_FILE_NAME
+from egressgate.transport.awaited_servers import limit_operation
 from egressgate.transport.config import load_config
 
 
@@ -117,15 +118,12 @@ def _get_release_key(row: ReleaseRow) -> tuple[object, ...]:
 def _audit_history(config: AuditorConfig, timeout_seconds: float) -> tuple[AuditReport, SiteHistory]:
     async def run_audit() -> tuple[AuditReport, SiteHistory]:
         async with (
-            asyncio.timeout(timeout_seconds),
+            limit_operation(timeout_seconds, "the audit did not finish within --timeout"),
             open_auditor(config) as auditor,
         ):
             return await auditor.run_audit(), auditor.records.site
 
-    try:
-        return asyncio.run(run_audit())
-    except TimeoutError:
-        raise UnavailableError("the audit did not finish within --timeout") from None
+    return asyncio.run(run_audit())
 
 
 def _compute_uncounted_rho(

@@ -47,7 +47,7 @@ async def read_new_releases(
     )
     reads, plans = await read_releases(session, site_reads, store, attempt.history)
     await _fail_unconfirmed_moves(session, attempt, reads)
-    await fail_lost_withdrawals(session.model_log_client, reads, reads)
+    await fail_lost_withdrawals(session, reads, reads)
     attempt.unreachable_shards.update(_list_silent_shards(reads.values()))
     _apply_input_limit(reads.values(), excluded_sites, max_input_bytes)
     # No merge will use a removed site, so it is never deferred.
@@ -112,7 +112,7 @@ async def read_pinned_releases(
     with open_release_store() as later_store:
         later_reads, _ = await read_releases(session, later, later_store, attempt.history)
     await _fail_unconfirmed_moves(session, attempt, later_reads)
-    await fail_lost_withdrawals(session.model_log_client, reads, later_reads)
+    await fail_lost_withdrawals(session, reads, later_reads)
     _raise_first_error(later_reads.values())
     attempt.unchecked_sites.extend(
         read.enrolment.site for read in later_reads.values() if not read.witnessed.is_conclusive

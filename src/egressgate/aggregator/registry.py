@@ -21,6 +21,19 @@ def get_enrolment_path(registry_directory: Path, site: str) -> Path:
     return registry_directory / f"{site}{ENROLMENT_SUFFIX}"
 
 
+def get_rejected_path(registry_directory: Path, site: str, slot: int | str | None) -> Path:
+    """Return the file that holds an enrolment of `site` whose slot another site has kept."""
+    return registry_directory / f"{site}.slot-{slot}.rejected"
+
+
+def list_rejected_owner_keys(registry_directory: Path, site: str) -> list[str]:
+    keys = []
+    for path in registry_directory.glob(get_rejected_path(registry_directory, site, "*").name):
+        with _explain_invalid_file(path):
+            keys.append(parse_statement(read_bounded_text(path, "enrolment"), Enrolment).body.owner_key)
+    return keys
+
+
 def load_enrolments(registry_directory: Path, *vendor_keys: str) -> dict[int, Enrolment]:
     """Return every enrolment, by increasing slot."""
     if not registry_directory.is_dir():

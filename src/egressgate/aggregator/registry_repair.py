@@ -15,7 +15,7 @@ from egressgate.aggregator.inventory import (
     restore_targeted_proposals,
 )
 from egressgate.aggregator.proposal_archive import ProposalArchive
-from egressgate.aggregator.registry import get_enrolment_path, read_verified_files
+from egressgate.aggregator.registry import get_enrolment_path, get_rejected_path, read_verified_files
 from egressgate.aggregator.session import Session
 from egressgate.api import vendor
 from egressgate.errors import UnavailableError
@@ -72,7 +72,10 @@ async def rebuild_registry(
     selected = select_enrolments(candidates, notes.keys(), usages)
     for path, enrolment in files.items():
         if selected.get(enrolment.site) is not enrolment:
-            path.rename(path.with_suffix(f".slot-{enrolment.slot}.rejected"))
+            path.rename(get_rejected_path(config.registry_directory, enrolment.site, enrolment.slot))
+    for enrolment in (each for each in lost if each.site not in selected):
+        path = get_rejected_path(config.registry_directory, enrolment.site, enrolment.slot)
+        write_file(path, notes[enrolment.origin].encode())
     restored = [enrolment for enrolment in lost if selected.get(enrolment.site) is enrolment]
     moved = [
         enrolment

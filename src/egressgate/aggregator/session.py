@@ -18,6 +18,7 @@ from egressgate.api.replica_serials import ReplicaSerials, get_serials_file
 from egressgate.errors import UnavailableError
 from egressgate.ledger.chain import TrustAnchor
 from egressgate.ledger.roster import Enrolment, Mirror
+from egressgate.transport.awaited_servers import limit_operation
 from egressgate.transport.config import load_config
 from egressgate.transport.http_client import create_internal_client, create_outbound_client
 from egressgate.transport.interfaces import HttpClient
@@ -78,16 +79,12 @@ class Session:
             self.outbound_http or self.http, urls, self.witness_timeout_seconds, history.former_witness_urls
         )
 
-    @contextlib.asynccontextmanager
-    async def limit_duration(self, operation: str) -> AsyncIterator[None]:
-        try:
-            # The margin lets a first request that times out report its own, more specific, error.
-            async with asyncio.timeout(self.timeout_seconds + 0.1 if self.has_deadline else None):
-                yield
-        except TimeoutError:
-            raise UnavailableError(
-                f"{operation} did not finish within {self.timeout_seconds:g} s; running it again is safe"
-            ) from None
+    def limit_duration(self, operation: str) -> contextlib.AbstractAsyncContextManager[None]:
+        # The margin lets a first request that times out report its own, more specific, error.
+        return limit_operation(
+            self.timeout_seconds + 0.1 if self.has_deadline else None,
+            f"{operation} did not finish within {self.timeout_seconds:g} s; running it again is safe",
+        )
 
 
 @contextlib.asynccontextmanager

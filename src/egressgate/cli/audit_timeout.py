@@ -1,6 +1,5 @@
 """The `--timeout` of `audit`, `budget` and `model pull`, which make a sequence of bounded requests."""
 
-import asyncio
 import math
 from collections.abc import AsyncIterator
 from contextlib import AbstractAsyncContextManager, asynccontextmanager
@@ -13,17 +12,13 @@ from egressgate.audit.reports.report import AuditReport
 from egressgate.audit.store import BUSY_TIMEOUT_SECONDS
 from egressgate.cli.audit_options import preserve_violation
 from egressgate.cli.common import create_optional_timeout_option
-from egressgate.errors import UnavailableError
+from egressgate.transport.awaited_servers import OperationTimeoutError, limit_operation
 
 # With every outside service unresponsive, four requests time out in sequence. A fifth share does the work.
 _REQUEST_SHARE_COUNT = 5
 
 # The default has no overall limit, because the time of a first audit grows with the site's history.
 AuditTimeoutOption = Annotated[float | None, create_optional_timeout_option(QUORUM_TIMEOUT_SECONDS)]
-
-
-class _AuditTimeoutError(UnavailableError):
-    """`--timeout` expired. Unlike after a storage error, what was verified until then is usable."""
 
 
 def compute_request_timeout(timeout_seconds: float | None) -> float:
@@ -43,13 +38,11 @@ def open_limited_auditor(
 @asynccontextmanager
 async def limit_duration(timeout_seconds: float | None) -> AsyncIterator[float]:
     """Yield the timeout of one request, and raise UnavailableError after `timeout_seconds`."""
-    try:
-        async with asyncio.timeout(timeout_seconds):
-            yield compute_request_timeout(timeout_seconds)
-    except TimeoutError:
-        raise _AuditTimeoutError(
-            f"verification did not finish within {timeout_seconds:g} s; running it again is safe"
-        ) from None
+    message = (
+        f"verification did not finish within {timeout_seconds or math.inf:g} s; running it again is safe"
+    )
+    async with limit_operation(timeout_seconds, message):
+        yield compute_request_timeout(timeout_seconds)
 
 
 async def run_limited_audit(
@@ -72,7 +65,7 @@ async def run_limited_audit(
                         payload_bundle_file, request_timeout_seconds
                     )
             return await auditor.check_payloads(request_timeout_seconds) if checks_payloads else report
-    except _AuditTimeoutError:
+    except OperationTimeoutError:  # Unlike after a storage error, what was verified until then is usable.
         if (report := auditor.build_report()).tree_size and payload_bundle_file is not None:
             with preserve_violation(report):
                 auditor.export_bundle(payload_bundle_file)

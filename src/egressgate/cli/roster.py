@@ -127,17 +127,13 @@ def rotate_key(
 ) -> None:
     """Replace one key and revoke the old one. No node needs a restart."""
     editor = RosterEditor(config, timeout_seconds)
-    _print_change(
-        editor.rotate_key(
-            kind,
-            member_id,
-            parse_owner_key(new_owner_key),
-            is_prepare_only=is_prepare_only,
-            is_resume=is_resume,
-        ),
-        "",
-        is_json,
+    result = editor.rotate_key(
+        kind, member_id, parse_owner_key(new_owner_key), is_prepare_only=is_prepare_only, is_resume=is_resume
     )
+    prepared_files = "them to the replicas"
+    if kind == "log" and any(each.is_standard for each in result.roster.witnesses):
+        prepared_files += f", and have each standard witness's operator register {result.roster.log_key}"
+    _print_change(result, "", is_json, prepared_files)
 
 
 @app.command(

@@ -11,7 +11,7 @@ from typing import NamedTuple
 
 from egressgate.api.witness import CosignedTree
 from egressgate.errors import RefusedError
-from egressgate.gate.deliverable_entries import compare_witness_trees, is_extended_by_final_head
+from egressgate.gate.deliverable_entries import compare_witness_trees, is_covered_by_forfeit
 from egressgate.gate.leaf_pages import iterate_leaves
 from egressgate.gate.periods import GateLog
 from egressgate.gate.returned_branches import build_tree_charge, list_returned_branch_charges
@@ -164,9 +164,7 @@ async def _list_late_charges(log: GateLog, ledger: SiteLedger) -> list[BranchCha
             continue
         charge = await _build_own_charge(log, generation, start)
         if charge.rho:
-            if await is_extended_by_final_head(
-                log, ledger.chain, generation, final_head, requires_quorum=True
-            ):
+            if await is_covered_by_forfeit(log, ledger.chain, generation, final_head):
                 charge = BranchCharge(generation=generation, head=charge.head, rho=0)
             charges.append(charge)
     return charges

@@ -15,12 +15,12 @@ from egressgate.gate.periods import GateLog
 from egressgate.ledger.abandoned_branches import find_fork_epoch, intersects_every_quorum, map_final_heads
 from egressgate.ledger.chain import RosterChain
 from egressgate.ledger.entries import ReleaseEntry
-from egressgate.ledger.roster import TreeHead
+from egressgate.ledger.roster import UNKNOWN_ROOT, TreeHead
 from egressgate.signedlog.mirror_copy import Branch
 from egressgate.signedlog.refill import Refill
 from egressgate.signedlog.rollback_check import Rollback, find_forked_mirror
 from egressgate.tlog.checkpoint import Checkpoint
-from egressgate.tlog.keys import VerifierKey
+from egressgate.tlog.keys import VerifierKey, parse_verifier_key
 from egressgate.tlog.merkle import compute_root
 from egressgate.tlog.note import parse_note
 
@@ -59,7 +59,7 @@ async def commit_proven_sizes(
                 final_head = final_heads[generation]
                 is_proven = (
                     not has_skipped_shard and _has_final_head(log, generation, final_head)
-                ) or await is_extended_by_final_head(log, chain, generation, final_head)
+                ) or await _is_extended_by_final_head(log, chain, generation, final_head)
             else:
                 is_forked = rollback is not None and find_forked_mirror(rollback, store) is not None
                 is_proven = not is_forked and await _is_extended_by_witnesses(log, chain, has_skipped_shard)
@@ -101,24 +101,58 @@ def _has_final_head(log: GateLog, generation: int, final_head: TreeHead) -> bool
     return compute_root(final_head.size, log.store.get_subtree_reader(generation)).hex() == final_head.root
 
 
-async def is_extended_by_final_head(
-    log: GateLog, chain: RosterChain, generation: int, final_head: TreeHead, *, requires_quorum: bool = False
+async def is_covered_by_forfeit(
+    log: GateLog, chain: RosterChain, generation: int, final_head: TreeHead
+) -> bool:
+    """Return whether the witnessed tree is on the branch that ends at `final_head`.
+
+    A standard witness lists no trees, but cosigns only one branch. So its cosignature counts as its list,
+    unless another witness shows a fork.
+    """
+    head, roster = log.store.heads[generation], chain.get_last_roster(generation)
+    if head.checkpoint is None or head.witnessed_size > final_head.size:
+        return False
+    trees_by_key = await log.refiller.fetch_cosigned_trees(chain, generation)
+    if not chain.roster.has_witness_quorum(trees_by_key):
+        raise UnavailableError(f"no witness quorum listed its trees of generation {generation}")
+    keys = _list_extending_witnesses(log, generation, final_head, trees_by_key)
+    is_root_unknown = final_head.root == UNKNOWN_ROOT
+    comparison = compare_witness_trees(log, chain, generation, trees_by_key)
+    if (is_root_unknown or head.witnessed_size < final_head.size) and not comparison.contradictions:
+        if is_root_unknown and comparison.is_confirmed:
+            return True
+        cosigners = chain.rosters[head.checkpoint.epoch].read_cosignatures(parse_note(head.checkpoint.note))
+        standard_keys = (parse_verifier_key(each.key) for each in roster.witnesses if each.is_standard)
+        keys += filter(cosigners.__contains__, standard_keys)
+    return intersects_every_quorum(roster, keys)
+
+
+async def _is_extended_by_final_head(
+    log: GateLog, chain: RosterChain, generation: int, final_head: TreeHead
 ) -> bool:
     """Return whether a member of every witness quorum lists the witnessed tree, and then `final_head`."""
-    size, roster = log.store.heads[generation].witnessed_size, chain.get_last_roster(generation)
-    if size > final_head.size:
+    if log.store.heads[generation].witnessed_size > final_head.size:
         return False
+    trees_by_key = await log.refiller.fetch_cosigned_trees(chain, generation)
+    keys = _list_extending_witnesses(log, generation, final_head, trees_by_key)
+    return intersects_every_quorum(chain.get_last_roster(generation), keys)
+
+
+def _list_extending_witnesses(
+    log: GateLog,
+    generation: int,
+    final_head: TreeHead,
+    trees_by_key: Mapping[VerifierKey, Sequence[CosignedTree]],
+) -> list[VerifierKey]:
+    """Return those that list both the witnessed tree of `generation` and `final_head`."""
+    size = log.store.heads[generation].witnessed_size
+    origin = log.store.state.chain.enrolment.format_origin(generation)
     checkpoints = (
-        Checkpoint(roster.origin, size, compute_root(size, log.store.get_subtree_reader(generation))),
-        Checkpoint(roster.origin, final_head.size, bytes.fromhex(final_head.root)),
+        Checkpoint(origin, size, compute_root(size, log.store.get_subtree_reader(generation))),
+        Checkpoint(origin, final_head.size, bytes.fromhex(final_head.root)),
     )
     expected_trees = set(map(CosignedTree.from_checkpoint, checkpoints))
-    trees_by_key = await log.refiller.fetch_cosigned_trees(chain, generation)
-    if requires_quorum and not chain.roster.has_witness_quorum(trees_by_key):
-        raise UnavailableError(f"no witness quorum listed its trees of generation {generation}")
-    return intersects_every_quorum(
-        roster, [key for key, trees in trees_by_key.items() if expected_trees.issubset(trees)]
-    )
+    return [key for key, trees in trees_by_key.items() if expected_trees.issubset(trees)]
 
 
 async def _is_extended_by_witnesses(log: GateLog, chain: RosterChain, has_skipped_shard: bool) -> bool:

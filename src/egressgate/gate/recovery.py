@@ -71,6 +71,16 @@ async def recover_from_chain(log: GateLog, request: ChainRecoveryRequest) -> Cha
     refiller, archived = log.refiller, _accept_archive(log, request.roster_notes)
     refiller.skips_lost_witnesses, refiller.owner_keys = request.skips_lost_witnesses, request.owner_keys
     refiller.accepted_branches = request.accepted_branches
+    if request.skips_former_shard:
+        refiller.shard_failure_counts.clear()
+    with refiller.limit_skipped_calls():
+        return await _refill_and_check(log, request, archived)
+
+
+async def _refill_and_check(
+    log: GateLog, request: ChainRecoveryRequest, archived: RosterChain
+) -> ChainRecoveryReply:
+    refiller = log.refiller
     if request.acknowledged_checkpoint is not None:
         with refuse_invalid_entry():
             checkpoint = parse_checkpoint(parse_note(request.acknowledged_checkpoint).text)
@@ -96,6 +106,7 @@ async def recover_from_chain(log: GateLog, request: ChainRecoveryRequest) -> Cha
     if needed_shards and not request.skips_former_shard:
         if isinstance(cause := refill.shard_failures[needed_shards[0].key].error, UnprovenBranchError):
             raise ActionNeededError(cause.detail)
+        refiller.shard_failure_counts.update(each.key for each in needed_shards)
         raise UnavailableError(
             f"{needed_shards[0].shard}, a shard that the site left, may hold lost entries; retry when it "
             "answers, or pass --skip-former-shard if the vendor has removed it. A lifetime cap then omits "
@@ -173,7 +184,8 @@ async def compare_tree(log: GateLog, query: TreeQuery) -> TreeVerdict:
     await log.confirm_leadership()
     generation, head, is_contradicted = query.generation, query.head, False
     if query.asks_witnesses and generation <= (chain := log.refiller.select_chain()).roster.generation:
-        reports = await log.refiller.fetch_tree_reports(chain, generation, requires_quorum=True)
+        with log.refiller.limit_skipped_calls():
+            reports = await log.refiller.fetch_tree_reports(chain, generation, requires_quorum=True)
         tree = CosignedTree(head.size, bytes.fromhex(head.root)[:ROOT_PREFIX_BYTES])
         keys = [
             key

@@ -31,6 +31,11 @@ async def read_predecessor(log: GateLog) -> Predecessor:
     await log.confirm_leadership()
     if log.halt_reason is not None and not log.refiller.has_refilled():
         raise ConflictError("the leader has changed since the refill; run `egressgate gate recover` again")
+    with log.refiller.limit_skipped_calls():
+        return await _build_predecessor(log)
+
+
+async def _build_predecessor(log: GateLog) -> Predecessor:
     own_branch = BranchState(ledger=log.store.state, withdrawals=list(read_withdrawals(log).values()))
     branches = log.refiller.conflicting_branches
     receipted, later_actions, forks = await _read_receipted_ledger(log)
@@ -86,11 +91,14 @@ async def start_successor(log: GateLog, bootstrap: Bootstrap) -> Acknowledgement
         if (forfeit := draft.state.forfeit) is None:
             raise RefusedError("a successor log needs `egressgate gate recover` of version 0.5.0 or later")
         await log.features.require_feature(FORMAT_FEATURES[draft.state.log_format])
-        await prepare_successor(log, draft.state.chain)
+        with log.refiller.limit_skipped_calls():
+            await prepare_successor(log, draft.state.chain)
         _verify_inheritance(log, forfeit, draft.state.is_closed, _list_actions(entries))
         await log.start_generation(draft)
     # The log needs nothing more from its owner. The wait only lets the command report a delay's cause.
-    if not await log.wait_as_leader(lambda: not log.store.state.needs_period(0), CALL_TIMEOUT_SECONDS):
+    with log.refiller.limit_skipped_calls():
+        is_open = await log.wait_as_leader(lambda: not log.store.state.needs_period(0), CALL_TIMEOUT_SECONDS)
+    if not is_open:
         reason = log.delay_reason or "the witnesses have not answered yet"
         raise UnavailableError(f"the successor log has started, but its first period is not open: {reason}")
     return await log.acknowledge_leaf(0)

@@ -151,7 +151,8 @@ class ModelMirror:
             chain = verify_chain(archived_notes).verify_anchor(self._log.store.state.chain.anchor)
             self._log.refiller.add_archive("the operator's archive", chain)
         async with self._recovery_lock:
-            refill = await self._log.refiller.refill_log()
+            with self._log.refiller.limit_witness_calls():  # An override may have to follow the refill.
+                refill = await self._log.refiller.refill_log()
             rollback = await self._log.refiller.recheck_log()
             if rollback and entries and (count := await restore_roster_entries(self._log, entries, rollback)):
                 refill.refilled_count += count

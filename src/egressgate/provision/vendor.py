@@ -13,7 +13,7 @@ import msgspec
 
 from egressgate.aggregator.config import OperatorConfig
 from egressgate.aggregator.credential_checks import require_newest_credentials
-from egressgate.aggregator.registry import get_enrolment_path, load_enrolments
+from egressgate.aggregator.registry import get_enrolment_path, list_rejected_owner_keys, load_enrolments
 from egressgate.aggregator.registry_repair import RegistryRepair, rebuild_registry
 from egressgate.aggregator.session import Session, run_operation
 from egressgate.aggregator.vacated_shards import list_vacated_shards
@@ -294,6 +294,7 @@ class _Registry:
 
     def __init__(self, config: OperatorConfig, layout: VendorLayout, shard: str | None) -> None:
         enrolments = load_enrolments(config.registry_directory, *config.vendor_keys)
+        self._directory = config.registry_directory
         self._vendor_name = layout.name
         self._vendor_key = config.vendor_key
         self._enrolments = {enrolment.site: enrolment for enrolment in enrolments.values()}
@@ -319,6 +320,12 @@ class _Registry:
             if not any(enrolment.mirror and enrolment.mirror.shard == each.shard for each in self._mirrors):
                 raise ConflictError(f"site {request.site} is already enrolled on another shard")
             return enrolment
+        # A site that has joined cannot use another enrolment, which would also exclude its next request.
+        if request.owner_key in list_rejected_owner_keys(self._directory, request.site):
+            raise ConflictError(
+                f"site {request.site} lost the slot of this request; it must run `egressgate site init` in "
+                "a new directory, with a new owner key, and send that request"
+            )
         origin = _generate_origin(self._vendor_name, request.site)
         if (slot := reserve_slot(origin, self._next_slot)) >= MAX_SLOT_COUNT:
             raise InputError(f"all {MAX_SLOT_COUNT} slots are assigned")

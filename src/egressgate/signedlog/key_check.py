@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+from collections.abc import Sequence
 from contextlib import suppress
 from typing import Any
 
@@ -94,10 +95,14 @@ class KeyCheck:
 
     async def transfer_to_key_holder(self, roster: Roster) -> None:
         """Raise `UnavailableError` after trying a transfer, if only a follower has its key of `roster`."""
-        if self._keyring.find_key(vkey := roster.replicas[self._node.member_id].key) is not None:
+        await self._transfer_unless_held([each.key for each in roster.replicas])
+
+    async def _transfer_unless_held(self, vkeys: Sequence[str]) -> None:
+        """`vkeys` has, by member ID, the key that each member would need as the leader."""
+        if self._keyring.find_key(vkey := vkeys[self._node.member_id]) is not None:
             return
         for member_id in filter(self._node.has_link, self._node.list_current_followers()):
-            request, reply = msgspec.msgpack.encode(_KeysRequest((roster.replicas[member_id].key,))), b""
+            request, reply = msgspec.msgpack.encode(_KeysRequest((vkeys[member_id],))), b""
             with suppress(UnavailableError):
                 reply = await self._node.call_member(member_id, request, PEER_TIMEOUT_SECONDS)
             if any(reply):
@@ -119,6 +124,8 @@ class KeyCheck:
         """Raise if the members lack new keys that the handover from `current` to `roster` needs."""
         if roster.internal_keys == current.internal_keys:
             return
+        if any(each.is_standard for each in roster.witnesses):  # The leader offers them the new log key.
+            await self._transfer_unless_held([roster.log_key] * len(roster.replicas))
 
         async def fetch_keys(member_id: int) -> bytes:
             request = _KeysRequest((roster.log_key, roster.replicas[member_id].key))

@@ -1,8 +1,8 @@
 """Every request that a replica sends across the boundary. No other module holds the outbound HTTP client.
 
 Each method sends one closed message type, and each request is in the send journal before it is sent.
-Checkpoints leave only with a replica majority's cosignatures, and a site's leaves only under a witnessed
-checkpoint.
+A checkpoint beyond the genesis entry leaves only with a replica majority's cosignatures, and a site's leaves
+only under a witnessed checkpoint.
 """
 
 import asyncio
@@ -28,7 +28,7 @@ from egressgate.errors import (
 )
 from egressgate.ledger.canonical import MAX_COUNT
 from egressgate.ledger.chain import RosterChain, verify_chain
-from egressgate.ledger.log_state import Leaf, is_payload_omitted, verify_payload_digest
+from egressgate.ledger.log_state import Leaf, build_genesis_leaf, is_payload_omitted, verify_payload_digest
 from egressgate.ledger.payload_file import PayloadFile, compute_chunk_digests, count_chunks
 from egressgate.ledger.roster import Mirror, Roster, Witness
 from egressgate.lineage.usage_claims import UsageClaim
@@ -36,11 +36,12 @@ from egressgate.node.environment import Environment
 from egressgate.signedlog.keyring import Keyring
 from egressgate.signedlog.records import StoreCheckpoint
 from egressgate.signedlog.send_journal import SendJournal
+from egressgate.signedlog.witness_timeouts import WitnessTimeouts
 from egressgate.storage.tables import ScheduleRebuild
 from egressgate.tlog.checkpoint import Checkpoint
 from egressgate.tlog.keys import SigningKey, parse_verifier_key
 from egressgate.tlog.merkle import Frontier, hash_leaf
-from egressgate.tlog.note import Note, parse_note
+from egressgate.tlog.note import Note, NoteSignature, parse_note, select_signatures, sign_text
 from egressgate.tlog.witness_protocol import AddCheckpoint, parse_add_checkpoint
 from egressgate.transport.call_history import CallHistory, Candidate
 from egressgate.transport.calls import Answers, Attempt, Spawn, run_call
@@ -142,6 +143,8 @@ class Outbound:
         self._schedule_rebuild = schedule_rebuild
         self._history = CallHistory(environment.random)
         self._negotiator = CodingNegotiator(shard.DELIVER.path)
+        self._witness_timeouts = WitnessTimeouts(self.compute_timeout_seconds)
+        self.limit_witness_calls = self._witness_timeouts.limit_calls
         self.relays: Relays | None = None
         self.count_omitted_links: Callable[[], int] = lambda: 0  # Requests name these by their digest.
         self.can_relay_rosters: Callable[[], bool] = lambda: False  # A relay of 0.4.0 rejects `roster_note`.
@@ -217,11 +220,11 @@ class Outbound:
         # Equally fast witnesses reply in the order of the requests. Shuffling puts each in some quorums.
         urls = list(dict.fromkeys(each.url for each in witnesses))
         self._environment.random.shuffle(urls)
-        return await run_call(
+        call = functools.partial(
+            run_call,
             self._history,
             [Candidate(url, via) for via in (None, *self._list_relay_ids()) for url in urls],
-            send_request,
-            self._compute_timeout_seconds(),
+            timeout_seconds=self.compute_timeout_seconds(),
             needed_count=max(roster.witness_threshold for roster in rosters),
             is_enough=lambda _: is_enough(),
             fan_out="all",
@@ -231,6 +234,7 @@ class Outbound:
             straggler_seconds=straggler_seconds,
             spawn=spawn,
         )
+        return await self._witness_timeouts.run_call(urls, send_request, call)
 
     async def send_checkpoint(
         self,
@@ -240,13 +244,49 @@ class Outbound:
         proof: list[bytes],
         epoch: int | None = None,
         next_chain: RosterChain | None = None,
+        *,
+        log_key: str | None = None,
     ) -> Response:
         """Send a C2SP `add-checkpoint` request.
 
         If the log's own roster does not name the witness, the lost roster `epoch` or `next_chain` does.
+        The signature of `log_key` replaces that of the roster's log key.
         """
         roster = self._get_chain().roster
-        checkpoint = roster.verify_replica_signatures(note)
+        roster.verify_replica_signatures(note)
+        if log_key is not None and log_key != roster.log_key:
+            cosignatures = select_signatures(note.signatures, roster.signer_keys[1:])
+            note = Note(note.text, (self._sign_with_log_key(note.text, log_key), *cosignatures))
+        return await self._post_checkpoint(attempt, roster, note, old_size, proof, epoch, next_chain)
+
+    async def send_genesis_checkpoint(self, attempt: WitnessAttempt, chain: RosterChain) -> Response:
+        """Ask a standard witness for its size in the newest generation of `chain`, which the log may lack.
+
+        The rosters determine the checkpoint. With an old size of 1, it changes no witness's tree.
+        """
+        roster = chain.roster
+        first_epoch = next(each.epoch for each in chain.rosters if each.generation == roster.generation)
+        root = hash_leaf(build_genesis_leaf(chain.notes[: first_epoch + 1]).entry)
+        text = Checkpoint(roster.origin, 1, root).encode()
+        note = Note(text, (self._sign_with_log_key(text, roster.log_key),))
+        return await self._post_checkpoint(attempt, roster, note, 1, [], roster.epoch, chain)
+
+    def _sign_with_log_key(self, text: bytes, log_key: str) -> NoteSignature:
+        if (key := self._keyring.find_key(log_key)) is None:
+            raise UnavailableError(f"key_directory of member {self._member_id} lacks the log key {log_key}")
+        return sign_text(text, key)
+
+    async def _post_checkpoint(
+        self,
+        attempt: WitnessAttempt,
+        roster: Roster,
+        note: Note,
+        old_size: int,
+        proof: list[bytes],
+        epoch: int | None,
+        next_chain: RosterChain | None,
+    ) -> Response:
+        checkpoint = roster.parse_own_checkpoint(note)
         request = Request(
             "POST",
             witness.ADD_CHECKPOINT_PATH,
@@ -361,7 +401,7 @@ class Outbound:
             self._history,
             [Candidate(url, via) for via in (None, *self._list_relay_ids()) for url in mirror.urls],
             send_query,
-            self._compute_timeout_seconds(),
+            self.compute_timeout_seconds(),
             operation=shard.READ_MIRROR_HEAD.path,
             fails_fast=True,
             max_timeout_seconds=MAX_CALL_SECONDS,
@@ -627,7 +667,7 @@ class Outbound:
             return await group.call(
                 endpoint,
                 message,
-                self._compute_timeout_seconds(),
+                self.compute_timeout_seconds(),
                 is_probe=endpoint is shard.READ_MIRROR_HEAD,
             )
 
@@ -643,7 +683,7 @@ class Outbound:
         self._keyring.refused_keys[chain.head_sha256, mirror.shard].discard(own_key.verifier)
         return reply
 
-    def _compute_timeout_seconds(self) -> float:
+    def compute_timeout_seconds(self) -> float:
         """Each attempt starts with a sync, so a shorter timeout would end every retry too."""
         return max(CALL_TIMEOUT_SECONDS, 2 * min(self.journal.sync_seconds, MAX_SYNC_SECONDS))
 

@@ -1,10 +1,11 @@
 """Copies back from the shards what a log has lost. `gate recover` and `model recover` both start here."""
 
 import asyncio
+import collections
 import contextlib
 import dataclasses
 import itertools
-from collections.abc import Callable, Iterator, Mapping, Sequence
+from collections.abc import AsyncIterator, Callable, Iterator, Mapping, Sequence
 from typing import Any, NamedTuple
 
 from egressgate.api.witness import CosignedTree, LogReport
@@ -47,10 +48,11 @@ from egressgate.signedlog.shard_branches import fetch_shard_chain, verify_branch
 from egressgate.tlog.checkpoint import Checkpoint
 from egressgate.tlog.keys import VerifierKey, parse_verifier_key
 from egressgate.tlog.note import Note, parse_note, sign_text
-from egressgate.transport.timing import STRAGGLER_SECONDS
+from egressgate.transport.timing import LIVE_SERVER_OVERDUE_SECONDS, STRAGGLER_SECONDS
 
 # By a successor's generation: the largest size of its predecessor that witnesses reported at its start.
 SURVEYED_SIZE_SETTING = "surveyed-size/1/{}"
+_MAX_DOUBLING_COUNT = 4  # The timeout of a former shard's probe then exceeds `MAX_CALL_SECONDS`.
 
 
 class ShardFailure(NamedTuple):
@@ -102,6 +104,13 @@ class Refiller:
         self.skips_lost_witnesses = False  # Of the last recovery.
         self.owner_keys: tuple[str, ...] = ()  # Of the last recovery's request.
         self.accepted_branches: tuple[str, ...] = ()  # Of the last recovery's request.
+        self.limit_witness_calls = replica.outbound.limit_witness_calls
+        # By a former shard's key: how often a recovery has failed without it. Each doubles its timeout.
+        self.shard_failure_counts: collections.Counter[str] = collections.Counter()
+
+    def limit_skipped_calls(self) -> contextlib.AbstractContextManager[None]:
+        """Like `limit_witness_calls`, if the owner has declared the witnesses lost."""
+        return self.limit_witness_calls() if self.skips_lost_witnesses else contextlib.nullcontext()
 
     def has_refilled(self) -> bool:
         """Return whether a refill has finished in this term of leadership."""
@@ -131,7 +140,9 @@ class Refiller:
                 if describe_difference(report, replica.store) or (has_fork and report.witness_key):
                     # Under its own source, a kept report would hide the witness's later ones.
                     publisher.keep_report(dataclasses.replace(report, source=f"the {report.source}"))
-                elif report.claimed_size > replica.store.state.size:
+                elif report.claimed_size > (
+                    replica.store.state.size if report.generation == replica.store.generation else 0
+                ):
                     publisher.keep_report(report)  # Under another source, one claim would count twice.
             if self.select_chain(archived) == chain:
                 return reports, failure
@@ -153,7 +164,10 @@ class Refiller:
     async def fetch_tree_reports(
         self, chain: RosterChain, generation: int, *, requires_quorum: bool = False
     ) -> dict[VerifierKey, LogReport]:
-        """With `requires_quorum`, return at a quorum, and raise without one unless the owner skips it."""
+        """Return soon after a quorum. With `requires_quorum`, raise without one unless the owner skips it.
+
+        Otherwise the other witnesses get longer, because a proof can need their lists.
+        """
         outbound, reports = self._replica.outbound, {}
         roster = chain.get_last_roster(generation)
 
@@ -169,13 +183,10 @@ class Refiller:
         answers = await outbound.call_witnesses(
             [chain.roster],
             request_trees,
-            lambda: (
-                len(reports) == len(chain.roster.witnesses)
-                or (requires_quorum and chain.roster.has_witness_quorum(reports))
-            ),
+            lambda: chain.roster.has_witness_quorum(reports),
             None,
             operation="report",
-            straggler_seconds=STRAGGLER_SECONDS,
+            straggler_seconds=STRAGGLER_SECONDS if requires_quorum else LIVE_SERVER_OVERDUE_SECONDS,
         )
         if requires_quorum and not (self.skips_lost_witnesses or chain.roster.has_witness_quorum(reports)):
             raise UnavailableError(
@@ -229,7 +240,7 @@ class Refiller:
                 return
 
     async def _build_probe_note(self, chain: RosterChain) -> Note | None:
-        """Return the last witnessed checkpoint, or else that of the genesis entry, for standard witnesses."""
+        """Return a checkpoint for standard witnesses, unless no replica majority can sign one for `chain`."""
         replica, store = self._replica, self._replica.store
         has_standard = any(each.is_standard for each in chain.roster.witnesses)
         if not has_standard or chain.roster.generation != store.generation:
@@ -258,7 +269,7 @@ class Refiller:
         async with self._lock:
             if (chain := self.select_chain(archived)).ends_with_read_grant:
                 for mirror in list_shards(chain):  # A shard that accepts the grant reports no `roster-fork`.
-                    with _record_shard_error(chain, mirror, refill):
+                    async with self._limit_probe(chain, mirror, refill):
                         await self._discover_shard_branch(chain, mirror)
             while True:  # Each pass has added a roster, which can name other witnesses or another shard.
                 await publisher.request_round(skips_backoff=True)
@@ -289,6 +300,19 @@ class Refiller:
                     self._refill_publisher = self._get_publisher()
                     return refill
 
+    @contextlib.asynccontextmanager
+    async def _limit_probe(self, chain: RosterChain, mirror: Mirror, refill: Refill) -> AsyncIterator[None]:
+        """Like `_record_shard_error`, also for a former shard that hangs. The log may not need that one."""
+        timeout_seconds = self._replica.outbound.compute_timeout_seconds()
+        timeout_seconds *= 2 ** min(self.shard_failure_counts[mirror.key], _MAX_DOUBLING_COUNT)
+        with _record_shard_error(chain, mirror, refill):
+            try:
+                async with asyncio.timeout(None if mirror == chain.enrolment.mirror else timeout_seconds):
+                    yield
+            except TimeoutError:
+                urls = ", ".join(mirror.urls)
+                raise UnavailableError(f"{urls} did not answer within {timeout_seconds:.3g} s") from None
+
     async def _keep_lost_chain(
         self, archived: RosterChain | None, lost_chains: Sequence[RosterChain], refill: Refill
     ) -> bool:
@@ -298,7 +322,7 @@ class Refiller:
         known_keys = {mirror.key for each in known_chains for mirror in each.list_mirrors()}
         for branch in itertools.filterfalse(chain.supersedes_branch, lost_chains):
             for mirror in list_shards(branch):
-                with _record_shard_error(chain, mirror, refill):
+                async with self._limit_probe(chain, mirror, refill):
                     if mirror.key not in known_keys and await self._keep_shard_branch(chain, mirror, branch):
                         return True
         return False
@@ -418,7 +442,7 @@ class Refiller:
 
         async def probe_shard(mirror: Mirror) -> None:
             request_chain = request_chains[mirror]
-            with _record_shard_error(chain, mirror, refill):
+            async with self._limit_probe(chain, mirror, refill):
                 try:
                     page = await replica.outbound.call_with_each_key(
                         request_chain,

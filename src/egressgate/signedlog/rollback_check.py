@@ -7,7 +7,7 @@ were restored too. The check signs no checkpoint.
 
 import contextlib
 from collections.abc import Iterable, Mapping
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from typing import Any
 
 from egressgate.api.witness import LogReport
@@ -23,7 +23,7 @@ from egressgate.node.waiting import Spawn
 from egressgate.signedlog.outbound import Outbound, WitnessAttempt
 from egressgate.signedlog.store import LogStore
 from egressgate.signedlog.view import LogView
-from egressgate.signedlog.witness_signing import read_conflict_size
+from egressgate.signedlog.witness_signing import describe_status, read_conflict_size
 from egressgate.tlog.checkpoint import Checkpoint, parse_checkpoint
 from egressgate.tlog.keys import VerifierKey, parse_verifier_key
 from egressgate.tlog.note import Note, parse_note, verify_signatures
@@ -51,10 +51,13 @@ class Report:
     time_seconds: int | None = None  # The witness's clock when it replied.
     witness_key: VerifierKey | None = None  # None for other sources, and for a standard witness.
     note: Note | None = None  # Of `checkpoint`, from a witness.
+    claimed_generation: int | None = None  # Of `claimed_size`, if `chain` may lack it.
 
     @property
     def generation(self) -> int:
-        """Of `checkpoint`, or else of the newest roster."""
+        """Of `checkpoint` or `claimed_size`, or else of the newest roster."""
+        if self.claimed_generation is not None:
+            return self.claimed_generation
         origin = self.checkpoint.origin if self.checkpoint else self.chain.roster.origin
         return next(roster.generation for roster in self.chain.rosters if roster.origin == origin)
 
@@ -81,10 +84,7 @@ async def collect_reports(
     received: dict[VerifierKey, Report] = {}
 
     async def request_report(witness: Witness, attempt: WitnessAttempt) -> None:
-        if witness.is_standard:
-            report = await _probe_standard_witness(witness, attempt, store, outbound, claimed_sizes)
-        else:
-            report = await _fetch_report(witness, attempt, store, outbound)
+        report = await fetch_own_report(witness, attempt, store, outbound, claimed_sizes)
         received[parse_verifier_key(witness.key)] = report
         if report.claimed_size > store.state.size:
             raise UnavailableError(f"it claims size {report.claimed_size}, beyond this log")
@@ -111,7 +111,8 @@ async def collect_chain_reports(
 ) -> tuple[list[Report], str | None]:
     """Like `collect_reports`, for the newest generation and witnesses of `chain`, which the log may lack.
 
-    A standard witness has no query, so it is offered `probe_note`, a checkpoint of that generation.
+    A standard witness has no query, so it is offered `probe_note`, a checkpoint of that generation, or else
+    that of the genesis entry.
     """
     keys: set[VerifierKey] = set()
     reports: list[Report] = []
@@ -121,11 +122,10 @@ async def collect_chain_reports(
     async def request_report(witness: Witness, attempt: WitnessAttempt) -> None:
         if not witness.is_standard:
             reports.append(await _fetch_report(witness, attempt, store, outbound, chain))
-        elif probe_note is None:
-            raise UnavailableError("the log has no checkpoint to offer to this standard witness")
         else:
-            size = await _fetch_claimed_size(attempt, outbound, probe_note, lost_epoch)
-            reports.append(Report(f"witness {witness.url}", own_chain, None, size, witness.is_mandatory))
+            size = await _fetch_claimed_size(witness, attempt, outbound, chain, probe_note, lost_epoch)
+            report = Report(f"witness {witness.url}", own_chain, None, size, witness.is_mandatory)
+            reports.append(replace(report, claimed_generation=chain.roster.generation))
         keys.add(parse_verifier_key(witness.key))
 
     def has_quorum() -> bool:
@@ -337,32 +337,44 @@ async def _fetch_report(
     return Report(source, chain, checkpoint, time_seconds=time_seconds, witness_key=key, note=note)
 
 
-async def _probe_standard_witness(
+async def fetch_own_report(
     witness: Witness,
     attempt: WitnessAttempt,
     store: LogStore[Any],
     outbound: Outbound,
     claimed_sizes: Mapping[str, int],
 ) -> Report:
-    """Offer the last witnessed checkpoint again, because C2SP defines no authenticated query.
+    """A standard witness is offered the last witnessed checkpoint, because C2SP has no authenticated query.
 
     That reveals only a size. A witness that holds another tree will refuse to cosign, which stops releases.
     A log that is emptied, or has just changed its keys, learns the size when its next checkpoint is refused.
     """
+    if not witness.is_standard:
+        return await _fetch_report(witness, attempt, store, outbound)
     size = claimed_sizes.get(witness.key, 0)
     if (stored := store.head.checkpoint) is not None and has_current_signatures(store, stored.note):
-        size = await _fetch_claimed_size(attempt, outbound, parse_note(stored.note))
+        size = await _fetch_claimed_size(
+            witness, attempt, outbound, store.state.chain, parse_note(stored.note)
+        )
     return Report(f"witness {witness.url}", store.state.chain, None, size, witness.is_mandatory)
 
 
 async def _fetch_claimed_size(
-    attempt: WitnessAttempt, outbound: Outbound, note: Note, lost_epoch: int | None = None
+    witness: Witness,
+    attempt: WitnessAttempt,
+    outbound: Outbound,
+    chain: RosterChain,
+    note: Note | None,
+    lost_epoch: int | None = None,
 ) -> int:
     """The old size is that of `note`, so the witness cosigns no tree that it did not hold already."""
-    note_size = parse_checkpoint(note.text).size
-    response = await outbound.send_checkpoint(attempt, note, note_size, [], lost_epoch)
+    if note is None:
+        note_size, response = 1, await outbound.send_genesis_checkpoint(attempt, chain)
+    else:
+        note_size = parse_checkpoint(note.text).size
+        response = await outbound.send_checkpoint(attempt, note, note_size, [], lost_epoch)
     if (size := note_size if response.status == 200 else read_conflict_size(response)) is None:
-        raise UnavailableError("it did not report its size")
+        raise UnavailableError(describe_status(witness, response, chain.roster.log_key))
     return size
 
 

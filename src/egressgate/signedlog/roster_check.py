@@ -2,7 +2,7 @@
 
 import asyncio
 import functools
-from collections.abc import Collection
+from collections.abc import Collection, Mapping
 from typing import Any
 
 import msgspec
@@ -10,11 +10,12 @@ from msgspec.structs import replace
 
 from egressgate.errors import EgressGateError, UnavailableError
 from egressgate.ledger.chain import RosterChain, verify_chain
-from egressgate.ledger.roster import Roster
+from egressgate.ledger.roster import Roster, Witness
 from egressgate.node.environment import Environment
 from egressgate.raft.node import RaftNode
 from egressgate.signedlog.member_calls import CallDispatcher
-from egressgate.signedlog.outbound import Outbound
+from egressgate.signedlog.outbound import Outbound, WitnessAttempt
+from egressgate.signedlog.rollback_check import fetch_own_report
 from egressgate.signedlog.store import LogStore
 from egressgate.signedlog.witness_admission import (
     WitnessRefusedError,
@@ -36,6 +37,18 @@ def changes_only_witness_urls(current: Roster, roster: Roster) -> bool:
         last_witnessed=None,
         witnesses=tuple(replace(each, url=urls.get(each.key, each.url)) for each in current.witnesses),
     )
+
+
+def _get_quorum_rule(roster: Roster) -> object:
+    return roster.witness_threshold, {(each.key, each.is_mandatory) for each in roster.witnesses}
+
+
+def _has_quorums(chain: RosterChain, failed_urls: Collection[str]) -> bool:
+    """Return whether the handover to the last roster of `chain` can do without `failed_urls`."""
+    rosters = chain.rosters[-2:]
+    urls = {parse_verifier_key(each.key): each.url for roster in rosters for each in roster.witnesses}
+    keys = [key for key, url in urls.items() if url not in failed_urls]
+    return all(roster.has_witness_quorum(keys) for roster in rosters)
 
 
 class _ConnectionRequest(msgspec.Struct, frozen=True, array_like=True, tag="connection-errors/1"):
@@ -66,17 +79,12 @@ class ConnectionCheck:
 
         If this member reaches too few of them, return the ID of a follower that reaches enough, if any.
         """
-        node, rosters = self._node, chain.rosters[-2:]
-        urls = {parse_verifier_key(each.key): each.url for roster in rosters for each in roster.witnesses}
-
-        def has_quorums(failed_urls: Collection[str]) -> bool:
-            keys = [key for key, url in urls.items() if url not in failed_urls]
-            return all(roster.has_witness_quorum(keys) for roster in rosters)
-
+        node, has_quorums = self._node, functools.partial(_has_quorums, chain)
         stored, state = self._store.head.checkpoint, self._store.state
         if list_new_witnesses(chain) and (stored is None or stored.epoch < state.chain.roster.epoch):
             raise UnavailableError("the roster is not logged, because the previous one is not witnessed yet")
         if has_quorums(errors := await self._collect_errors(chain, raises_refusal=True)):
+            await self._require_live_quorums(chain, errors)
             return None
         connected_ids: list[int] = []
 
@@ -91,12 +99,43 @@ class ConnectionCheck:
             return member_errors
 
         follower_ids = [member_id for member_id in range(node.member_count) if member_id != node.member_id]
-        if not has_quorums(set(errors).intersection(*await asyncio.gather(*map(fetch_errors, follower_ids)))):
-            causes = "; ".join(errors.values())
-            raise UnavailableError(
-                f"the roster is not logged, because it would have no witness quorum: {causes}"
-            )
+        failed_urls = set(errors).intersection(*await asyncio.gather(*map(fetch_errors, follower_ids)))
+        await self._require_live_quorums(chain, {url: errors[url] for url in errors if url in failed_urls})
         return next(iter(connected_ids), None)
+
+    async def _require_live_quorums(self, chain: RosterChain, errors: Mapping[str, str]) -> None:
+        """Raise unless both quorums exist without the URLs of `errors`, and without silent witnesses.
+
+        The present witnesses are asked only if the possible quorums change, so a revocation needs none.
+        """
+        current, roster = chain.rosters[-2:]
+        silent_urls, causes = set[str](), list(errors.values())
+        new_urls = {each.url for each in list_new_witnesses(chain)}
+        if _has_quorums(chain, errors) and (
+            new_urls or _get_quorum_rule(current) != _get_quorum_rule(roster)
+        ):
+            known = {(each.key, each.url) for each in current.witnesses}
+            silent_urls = {each.url for each in roster.witnesses if (each.key, each.url) in known}
+            silent_urls -= new_urls
+
+            async def request_report(witness: Witness, attempt: WitnessAttempt) -> None:
+                if witness.url in silent_urls:
+                    await fetch_own_report(witness, attempt, self._store, self._outbound, {})
+                    silent_urls.discard(witness.url)
+
+            with self._outbound.limit_witness_calls():
+                answers = await self._outbound.call_witnesses(
+                    [current],
+                    request_report,
+                    lambda: _has_quorums(chain, {*errors, *silent_urls}),
+                    None,
+                    operation="report",
+                )
+            causes.append(answers.describe_errors())
+        if not _has_quorums(chain, {*errors, *silent_urls}):
+            raise UnavailableError(
+                f"the roster is not logged, because it would have no witness quorum: {'; '.join(causes)}"
+            )
 
     async def _report_errors(self, _leader_id: int, request: _ConnectionRequest) -> bytes:
         """A follower connects only to URLs that the owner has signed."""

@@ -31,6 +31,13 @@ def read_conflict_size(response: Response) -> int | None:
     return None
 
 
+def describe_status(witness: Witness, response: Response, log_key: str) -> str:
+    text = f"it answered HTTP {response.status}"
+    if witness.is_standard and response.status in (403, 404):
+        return f"{text}; its operator must register the origin and key {log_key}"
+    return text
+
+
 class _WitnessSubmission(NamedTuple):
     state: LogState
     note: Note
@@ -187,4 +194,4 @@ class WitnessClient:
         # The reply is unsigned, so any other may be that of a proxy on this path.
         is_own_error = response.status == 503 and not isinstance(decode_error(response), UnreachableError)
         error_type = UnavailableError if is_own_error or response.status in (409, 422) else UnreachableError
-        raise error_type(f"it answered HTTP {response.status}")
+        raise error_type(describe_status(witness, response, state.chain.roster.log_key))

@@ -7,12 +7,13 @@ Nothing is taken from the process environment, and there are no redirects or coo
 import asyncio
 import math
 import ssl
-from collections.abc import AsyncIterator, Sequence
+from collections.abc import AsyncIterator, Awaitable, Sequence
 from contextlib import AbstractAsyncContextManager, asynccontextmanager, suppress
 from functools import partial
 
 from egressgate.errors import AuthorizationError, InputError, ServerCertificateError, UnavailableError
 from egressgate.transport import heartbeats
+from egressgate.transport.awaited_servers import current_trackers
 from egressgate.transport.config import OutboundConfig, TlsConfig
 from egressgate.transport.connection_pool import ConnectionPool
 from egressgate.transport.http_connector import Connector, parse_route
@@ -40,6 +41,12 @@ class PooledHttpClient:
         self._pools: dict[str, ConnectionPool] = {}  # By base URL.
 
     async def send_request(self, base_url: str, request: Request, timeout_seconds: float) -> Response:
+        exchange: Awaitable[Response] = self._exchange_messages(base_url, request, timeout_seconds)
+        for tracker in current_trackers.get():
+            exchange = tracker.track_request(base_url, request.path, exchange)
+        return await exchange
+
+    async def _exchange_messages(self, base_url: str, request: Request, timeout_seconds: float) -> Response:
         loop = asyncio.get_running_loop()
         now, pool = loop.time(), self._get_pool(base_url)
         deadline, route = now + timeout_seconds, pool.route

@@ -55,3 +55,24 @@ def test_roster_waits_until_its_new_witnesses_cosign(is_standard: bool, fault: s
         assert list_statuses(await site.release_window(1)) == ["delivered"] * 2
 
     run_scenario()
+
+
+@pytest.mark.parametrize("change", ["removal", "mandatory", "threshold"])
+def test_roster_is_logged_only_if_a_quorum_of_it_answers(change: str) -> None:
+    @simulate_site(log_format=3)
+    async def run_scenario(site: SimulatedSite) -> None:
+        stopped, *others = site.keys.ledger.chain.roster.witnesses
+        site.witnesses[0].process.pause()
+        changes = {
+            "removal": {"witnesses": (stopped, *others[1:])},
+            "mandatory": {"witnesses": (replace(stopped, is_mandatory=True), *others)},
+            "threshold": {"witness_threshold": 4},
+        }[change]
+        request = RosterChange(roster=site.keys.sign_roster(**changes))
+        with pytest.raises(UnavailableError, match=f"not logged.*{stopped.url}"):
+            await site.call_gate("owner", CHANGE_ROSTER, request, timeout_seconds=10)
+        assert list_statuses(await site.release_window()) == ["delivered"] * 2
+        request = RosterChange(roster=site.keys.sign_roster(witnesses=tuple(others)))
+        await site.call_gate("owner", CHANGE_ROSTER, request, timeout_seconds=2)
+
+    run_scenario()
