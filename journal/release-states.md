@@ -40,4 +40,13 @@ The requests have their own offset in each journal, so an upgraded auditor reads
 
 - If a gate and its shard are restored together to before a delivery, its repeat looks like a late first one to a new auditor.
 - A file counts as delivered if all its chunks were journalled but failed, and the gate then made no attempt before its retention ended.
-- A file's time is the start of its last request, so a slow link adds that request's duration.
+- A file's time is the start of its last request, by the clock of the replica that sent it. A slow link adds that request's duration, and a clock that goes wrong between the entry and the file misdates it.
+- `release` still says `delivered` for an erased payload, because the gate cannot tell whether it arrived, and releasers of 0.5.0 know no other status. It adds a warning.
+
+## Measured
+
+Two runs of the load with faults, moves, erasures and eight restores of a gate were compared with the recorded traffic. No row was `delivered` or `stored` without its bytes, none was taken back, and each bundle equalled its audit.
+After one refill, two times became 1 s earlier, from another receipt. Three times differed from the traffic by a simulated day, because the clock jumped: once during a file's last request, and for two releases between a failed attempt and its repeat.
+New auditors after those runs had no time for 195 of 639 delivered releases.
+
+On a busy machine, `benchmarks.verify_bundle --days 600` took 4.3 times its floor in both of two runs, against 3.3 and 3.4 before.

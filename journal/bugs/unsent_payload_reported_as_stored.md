@@ -6,7 +6,7 @@
 
 **Cause.** A receipt also passes an erased or declined payload, and reports excepted only lost ones.
 
-**Fix.** Such a release is `unconfirmed`, unless a version, the order of the times or a journal shows its arrival. Events use the report's rows.
+**Fix.** Such a release is `unconfirmed`, unless a version, the order of the times or a journal shows its arrival. Events use the report's rows, and a repeated `release` warns that its receipt proves no delivery.
 
 **Test.** `test_file_that_is_erased_during_its_upload_is_not_delivered` and `test_inline_payload_that_the_gate_omitted_is_not_delivered`. They fail without the fix.
 

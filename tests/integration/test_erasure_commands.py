@@ -4,6 +4,7 @@ import datetime
 import shutil
 from pathlib import Path
 
+from egressgate.ledger.erasure import ERASED_REASON
 from tests.support.cluster import SITE, START_TIME, TODAY, RunningCluster, run_cli, wait_until
 
 
@@ -44,9 +45,8 @@ def test_closed_site_erases_with_an_offline_key(cluster: RunningCluster, tmp_pat
     cluster.run_as("auditor", "audit", "--export", bundle_file := tmp_path / "bundle.jsonl")
     after = run_cli("verify", bundle_file, "--trust", cluster.get_config("trust"), "--json").json
     assert [row.pop("vendor_copy") for row in after["releases"]] == ["erased"] * 2 + ["stored"] * 2
-    assert [row | {"vendor_copy": "stored", "is_erasure_due": False} for row in after["releases"]] == before[
-        "releases"
-    ]
+    unerased_fields = {"vendor_copy": "stored", "is_erasure_due": False}
+    assert [row | unerased_fields for row in after["releases"]] == before["releases"]
     assert after["periods"] == before["periods"]
 
     for arguments in (("model", "verify", 1), ("stats", "export")):
@@ -62,6 +62,19 @@ def test_closed_site_erases_with_an_offline_key(cluster: RunningCluster, tmp_pat
 
     cluster.set_clock(START_TIME + datetime.timedelta(30))
     wait_until(lambda: list_vendor_copies(cluster) == ["erased"] * 2, 120)
+
+
+def test_release_that_is_erased_before_its_delivery_is_not_reported_as_sent(cluster: RunningCluster) -> None:
+    assert cluster.run_release(2)["warnings"] == []
+    cluster.kill_nodes(*(shards := cluster.list_members("shard-0")))
+    cluster.run_release(1, "--timeout", 3, expected_exit_code=75)
+    arguments = ("policy", "erase", "--from", TODAY - datetime.timedelta(1), "--yes")
+    cluster.run_as("owner", *arguments, "--timeout", 3, expected_exit_code=75)
+    cluster.start_nodes(shards)
+    cluster.run_as("owner", *arguments)
+    assert [cluster.run_release(age_days)["warnings"] for age_days in (2, 1)] == [[], [ERASED_REASON]]
+    deliveries = [row["delivery"] for row in cluster.run_as("auditor", "audit")["releases"]]
+    assert deliveries == ["delivered"] * 2 + ["unconfirmed"] * 2
 
 
 def test_emptied_gate_is_refilled_without_its_erased_payloads(cluster: RunningCluster) -> None:

@@ -19,7 +19,9 @@ from egressgate.gate.sequencer import Sequencer
 from egressgate.gate.totals_uploads import TotalsUploads
 from egressgate.ledger.chain import verify_chain
 from egressgate.ledger.entries import ReleaseEntry, format_plan_key, format_release_key
+from egressgate.ledger.erasure import ERASED_REASON
 from egressgate.ledger.log_state import is_payload_omitted
+from egressgate.ledger.period import convert_to_date
 from egressgate.node.waiting import open_task_scope
 from egressgate.tlog.merkle import build_inclusion_proofs
 from egressgate.transport.timing import CALL_TIMEOUT_SECONDS, MIN_OVERDUE_SECONDS
@@ -206,6 +208,7 @@ def _build_reply(
         if position.generation == generation and position.index < witnessed_size
     }
     proofs = build_inclusion_proofs(indexes.values(), witnessed_size, store.get_subtree_reader(generation))
+    erased_windows = store.state.erasure_policy.select_windows(convert_to_date(store.state.time))
     outcomes = []
     for query in _sort_in_plan_order(log, request.totals):
         if (index := indexes.get(query)) is not None:
@@ -222,6 +225,10 @@ def _build_reply(
             )
             if not leaf.payload and (is_payload_omitted(leaf) or log.is_payload_lost(generation, index)):
                 outcome = msgspec.structs.replace(outcome, status="lost", reason=_LOSS_REASON)
+            elif erased_windows and index < receipted_size:
+                entry = _RELEASE_DECODER.decode(leaf.entry)
+                if erased_windows.matches_release(entry.get_first_window(), entry.window):
+                    outcome = msgspec.structs.replace(outcome, reason=ERASED_REASON)
         elif query in refusals and query not in positions:
             outcome = ReleaseOutcome(query=query, status="refused", reason=refusals[query])
         else:

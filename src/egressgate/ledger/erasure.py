@@ -16,6 +16,10 @@ from egressgate.ledger.period import convert_to_date
 from egressgate.ledger.statement import Statement
 
 MAX_ERASURE_RULE_COUNT = 4096  # Disjoint ranges and retention rules together, in one generation.
+ERASED_REASON = (
+    "the payload is erased or past its retention, so its receipt does not show that it was sent; "
+    "`egressgate audit` reports whether it was"
+)
 
 
 class RetentionRule(msgspec.Struct, frozen=True, forbid_unknown_fields=True):

@@ -40,6 +40,7 @@ from egressgate.errors import (
 from egressgate.ledger.cadence import is_due, list_due_names
 from egressgate.ledger.canonical import compute_digest
 from egressgate.ledger.chain import Trust
+from egressgate.ledger.erasure import ERASED_REASON
 from egressgate.ledger.period import convert_to_date
 from egressgate.ledger.site_ledger import SiteLedger
 from egressgate.privacy.plan import decode_plan
@@ -572,12 +573,12 @@ class ReleaseClient:
                 releases[name] = await add_file_values(
                     self._get_gate().call, release, replies[name], encoded_plan, timeout_seconds
                 )
-        is_declined = any(release.reason == DECLINED_REASON for release in releases.values())
+        reasons = {release.reason for release in releases.values()}
         return ReleaseReport(
             site=self.config.site,
             window=request.window,
             releases=list(releases.values()),
-            warnings=[DECLINED_REASON] if is_declined else [],
+            warnings=[each for each in (DECLINED_REASON, ERASED_REASON) if each in reasons],
         )
 
 

@@ -97,6 +97,12 @@ def test_late_file_has_the_time_of_its_last_request_or_none(
     assert read_last_delivery(site)["time"] == msgspec.to_builtins(expected)
 
 
+def test_impossible_time_in_a_journal_dates_no_file(file_site: FileSite) -> None:
+    file_site.journal_chunks(file_site.file_indexes[-1], time=2**62)
+    add_receipt(file_site, file_site.log.sign_receipt())
+    assert find_last_release(file_site).delivered_at is None
+
+
 def test_file_is_dated_once_every_journal_is_read_and_keeps_that_time(file_site: FileSite) -> None:
     site = file_site
     site.journal_chunks(site.file_indexes[-1])

@@ -18,6 +18,7 @@ from egressgate.audit.checks.observations import Observations, contains_position
 from egressgate.audit.checks.payload_sends import MAX_CLOCK_SKEW_SECONDS, JournalSends, PayloadSend
 from egressgate.audit.checks.receipts import ReceiptIndex, VerifiedReceipt
 from egressgate.audit.checks.send_journal import Range, merge_ranges
+from egressgate.ledger.canonical import MAX_TIMESTAMP
 from egressgate.ledger.entries import PayloadLostEntry, ReleaseEntry
 from egressgate.ledger.erasure import ErasurePolicy, combine_erasure_policies
 from egressgate.ledger.log_state import GenesisEntry, RosterEntry
@@ -182,7 +183,11 @@ class ArrivalRules:
             chunk_ranges, last_time = chunk_ranges + send.chunk_ranges, max(last_time, send.last_time)
         if not uploads or any(send.may_repeat and send.last_time == last_time for send in uploads):
             return None
-        return max(receipt.time, last_time) if last_time + MAX_CLOCK_SKEW_SECONDS >= receipt.time else None
+        return (
+            max(receipt.time, last_time)
+            if receipt.time - MAX_CLOCK_SKEW_SECONDS <= last_time <= MAX_TIMESTAMP
+            else None
+        )
 
     def _compute_repeated_size(self, start: int, time: int) -> int:
         """Return the index below which a delivery from `start` at `time` repeats what a shard had stored."""
