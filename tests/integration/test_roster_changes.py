@@ -111,6 +111,31 @@ def test_replacement_restores_a_quorum_and_the_command_resumes(cluster):
     assert cluster.run_release(1)["releases"][0]["status"] == "delivered"
 
 
+@pytest.mark.parametrize("member_ids", [(3, 4), (4, 3)])
+def test_two_replacements_restore_a_quorum_of_five_replicas(create_cluster, member_ids):
+    cluster = create_cluster(replica_count=5)
+    cluster.run_release()
+    cluster.erase_disks(*(names := [f"{GATE}-3", f"{GATE}-4"]))
+    rebooted = cluster.get_node(f"{GATE}-2")
+    cluster.kill_nodes(rebooted.name)
+    shutil.rmtree(rebooted.runtime_dir)
+    cluster.start_nodes([rebooted.name])
+
+    for member_id in (3, 4):
+        cluster.run_as("owner", "roster", "replace-replica", member_id, "--timeout", 3, expected_exit_code=75)
+    cluster.start_nodes(names)
+    for member_id in member_ids:
+        error = cluster.run_as("owner", "roster", "rotate-key", "log", expected_exit_code=2)["error"]
+        assert "is unfinished" in error["message"]
+        result = cluster.run_as("owner", "roster", "replace-replica", member_id, "--resume")
+    assert [each["serial"] > 0 for each in result["roster"]["replicas"]] == [False] * 3 + [True] * 2
+    # From here on, no quorum exists without the votes and cosignatures of both replacements.
+    for name in cluster.list_members(GATE):
+        wait_until_ready(cluster, name)
+    cluster.kill_nodes(f"{GATE}-0", f"{GATE}-1")
+    assert cluster.run_release(1)["releases"][0]["status"] == "delivered"
+
+
 def test_replacement_keeps_edited_settings_and_uses_the_new_keys(cluster, tmp_path):
     config_file = cluster.get_node(name := f"{GATE}-1").config_file
     cluster.kill_nodes(name)

@@ -5,13 +5,18 @@ the file alone never does (journal/directory-is-no-authority.md).
 """
 
 import itertools
+from collections.abc import Sequence
 from typing import Literal
 
 import msgspec
+from msgspec.structs import replace
 
 from egressgate.errors import ConflictError, NotFoundError
 from egressgate.ledger.chain import RosterChain
 from egressgate.ledger.roster import Roster
+from egressgate.owner.recovery import build_next_roster
+
+REPLACEMENT_PREFIX = "replace-replica "  # Of a description. The member ID follows.
 
 # These create no keys, and no later call continues them. Their file remains only if the command was killed.
 _REBUILT_CHANGES = "announce ", "remove-site ", "set-enrolment", "raise-serials"
@@ -32,6 +37,8 @@ class PendingChange(msgspec.Struct, frozen=True, kw_only=True):
     # Whether a submission may be in progress. It is False after `--prepare`, while an offline signature is
     # awaited, and after the log's acknowledgement.
     is_submitted: bool = True
+    # Other unfinished replacements. A group without a quorum may need all of their replicas to log any.
+    queued_changes: tuple["PendingChange", ...] = ()
 
     def has_free_epoch(self, chain: RosterChain) -> bool:
         return self.roster.epoch >= len(chain.notes)
@@ -43,6 +50,42 @@ class PendingChange(msgspec.Struct, frozen=True, kw_only=True):
 
     def may_await_handover(self, chain: RosterChain) -> bool:
         return self.has_free_epoch(chain) or (self.is_submitted and self.is_newest_change(chain))
+
+
+def list_unfinished_changes(pending: PendingChange, chain: RosterChain) -> list[PendingChange]:
+    """Return `pending`, and then its queued changes. One that `chain` lacks gets the next epoch."""
+    changes = [replace(pending, queued_changes=())]
+    for change in pending.queued_changes:
+        member_id = int(change.description.removeprefix(REPLACEMENT_PREFIX))
+        replicas, replica = list(chain.roster.replicas), change.roster.replicas[member_id]
+        if change.roster in chain.rosters:
+            changes.append(change)
+        elif replica.serial > replicas[member_id].serial:
+            replicas[member_id] = replica
+            changes.append(replace(change, roster=build_next_roster(chain, replicas=tuple(replicas))))
+    return changes
+
+
+def split_changes(
+    request: ChangeRequest, changes: Sequence[PendingChange], chain: RosterChain
+) -> tuple[PendingChange | None, tuple[PendingChange, ...]]:
+    """Return the change that `request` repeats, and the replacements that wait behind it.
+
+    Raise if `request` would discard another change that the log lacks.
+    """
+    others = [
+        each
+        for each in changes
+        if each.description != request.description
+        and each.has_free_epoch(chain)
+        and not each.description.startswith("announce ")  # Its command builds that roster again.
+    ]
+    for other in others:
+        if not all(each.description.startswith(REPLACEMENT_PREFIX) for each in (request, other)):
+            raise ConflictError(
+                f"`roster {other.description}` is unfinished; repeat it with --resume, or run `roster cancel`"
+            )
+    return next((each for each in changes if each.description == request.description), None), tuple(others)
 
 
 def select_change(
@@ -64,14 +107,3 @@ def select_change(
             f"no `roster {request.description}` is unfinished; omit --resume to make a new change"
         )
     return None
-
-
-def require_no_other_change(request: ChangeRequest, pending: PendingChange, chain: RosterChain) -> None:
-    """Raise if `request` would discard another change that the log lacks."""
-    if pending.description.startswith(_REBUILT_CHANGES):
-        return
-    if pending.description != request.description and pending.has_free_epoch(chain):
-        option = "" if pending.description.startswith("accept-proposal ") else " with --resume"
-        raise ConflictError(
-            f"`roster {pending.description}` is unfinished; repeat it{option}, or run `roster cancel`"
-        )

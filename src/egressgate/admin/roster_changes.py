@@ -20,10 +20,12 @@ from msgspec.structs import replace
 from egressgate.admin.key_files import install_auditor_key, replace_key
 from egressgate.admin.owner_audit import load_auditor_config
 from egressgate.admin.pending_change import (
+    REPLACEMENT_PREFIX,
     ChangeRequest,
     PendingChange,
-    require_no_other_change,
+    list_unfinished_changes,
     select_change,
+    split_changes,
 )
 from egressgate.admin.replacement import (
     check_reported_serials,
@@ -166,7 +168,7 @@ class RosterEditor:
         ):  # That needs the former keys.
             former_roster = self.read_archived_chain().rosters[: pending.roster.epoch][-1]
             require_signing_majority(self.organisation, node, former_roster)
-        request = ChangeRequest(f"replace-replica {member_id}", is_prepare_only, is_resume)
+        request = ChangeRequest(f"{REPLACEMENT_PREFIX}{member_id}", is_prepare_only, is_resume)
         result = self._change_roster(request, prepare_replacement, check_result=check_reports)
         return replace(result, needs_certificate=needs_certificate)
 
@@ -308,7 +310,11 @@ class RosterEditor:
         with self.organisation.hold_lock(self._timeout_seconds):
             pending = self._read_pending_change()
             self._remove_pending_change()
-        return pending.description if pending else None
+        return (
+            None
+            if pending is None
+            else ", ".join(each.description for each in (pending, *pending.queued_changes))
+        )
 
     def _change_once(self, description: str, prepare: _Prepare) -> RosterResult:
         """Make a change that no later call continues, because its arguments may give another roster."""
@@ -390,7 +396,7 @@ class RosterEditor:
                 raise
             # 4. Until the vendor has the roster, a restore can put the replaced keys in force again.
             self._delete_retired_keys(self.read_archived_chain())
-            self._remove_pending_change()
+            self._end_change(pending)
         return replace(
             result, index=index, is_check_only=pending.roster in chain.rosters and not pending.is_submitted
         )
@@ -400,21 +406,26 @@ class RosterEditor:
     ) -> tuple[RosterChain, PendingChange, bool]:
         """Return the log's chain, the change, and whether an earlier call prepared it."""
         pending = self._read_pending_change()
-        is_repeat = pending is not None and pending.description == request.description
+        stored_changes = (pending, *pending.queued_changes) if pending else ()
+        is_repeat = any(each.description == request.description for each in stored_changes)
         # A restored archive lacks the roster that another copy logged, so only the log can decide a repeat.
         needs_log = is_repeat and request.creates_keys and not (request.is_resume or request.is_prepare_only)
         chain, last_witnessed = await (self._fetch_chain if needs_log else self._refresh_chain)(session)
         if is_override and not self._is_model_log:
             await _check_no_command_is_lost(session)
             await _check_no_witness_holds_more(session, self._config_file)
+        queued_changes: tuple[PendingChange, ...] = ()
         if pending is not None and not is_override:
-            require_no_other_change(request, pending, chain)
+            pending, queued_changes = split_changes(request, list_unfinished_changes(pending, chain), chain)
         if (pending := select_change(request, pending, chain)) is not None:
-            return chain, pending, True
+            return chain, replace(pending, queued_changes=queued_changes), True
         roster = prepare(chain, last_witnessed)
         _check_structure(roster)
         pending = PendingChange(
-            description=request.description, roster=roster, is_submitted=not request.is_prepare_only
+            description=request.description,
+            roster=roster,
+            is_submitted=not request.is_prepare_only,
+            queued_changes=queued_changes,
         )
         write_json_file(self._pending_file, pending)
         return chain, pending, False
@@ -437,7 +448,7 @@ class RosterEditor:
         try:
             return (await session.submit_roster(note)).index
         except (ConflictError, RefusedError):
-            self._remove_pending_change()
+            self._end_change(pending)
             raise
 
     async def _refresh_chain(self, session: LogSession) -> tuple[RosterChain, TreeHead | None]:
@@ -520,6 +531,15 @@ class RosterEditor:
 
     def _read_pending_change(self) -> PendingChange | None:
         return read_json_file(self._pending_file, PendingChange) if self._pending_file.exists() else None
+
+    def _end_change(self, pending: PendingChange) -> None:
+        """Forget `pending`. The first of its queued changes becomes the pending one."""
+        if changes := list_unfinished_changes(pending, self.read_archived_chain())[1:]:
+            write_json_file(self._pending_file, replace(changes[0], queued_changes=tuple(changes[1:])))
+        else:
+            self._remove_pending_change()
+        for change in changes:
+            logger.warning("`roster %s` is unfinished; repeat it with --resume", change.description)
 
     def _remove_pending_change(self) -> None:
         self._pending_file.unlink(missing_ok=True)
