@@ -183,3 +183,6 @@ Each bug that was found in or after 0.3.0 has its own `bugs/NAME.md`: how it sho
 - [shard-cost](shard-cost.md): A shard's CPU time and memory for adapters
 - [arrow-data](arrow-data.md): Tables in the Python API
 - [undecidable-owner-rotation](undecidable-owner-rotation.md): A roster chain that lacks a witnessed rotation of the owner's key
+- [release-states](release-states.md): How a release's arrival, time and copy are derived
+- [second-credential](second-credential.md): A roster link needs a second credential
+- [slow-leader](slow-leader.md): Replacing a leader whose link or disk delays a large transfer
