@@ -11,6 +11,7 @@ from egressgate.api import shard
 from egressgate.errors import UnavailableError
 from egressgate.ledger.payload_file import PayloadFile
 from egressgate.shard.file_quorum import FileQuorum
+from egressgate.shard.quota import SiteQuota
 from egressgate.signedlog.mirror_link import MirrorLink
 from egressgate.signedlog.witness_signing import WitnessClient
 from tests.simulation.runtime.disk import EMPTY_BACKUP
@@ -36,6 +37,7 @@ from tests.simulation.unknown_states import (
 )
 from tests.unit.gate.site import SimulatedSite
 from tests.unit.gate.test_file_delivery import count_holders, wait_for_receipt
+from tests.unit.gate.test_owner_recovery import move_to_new_shard, open_session
 from tests.unit.gate.test_payload_replication import commit_release, simulate_wide_site
 from tests.unit.gate.test_stop import stop_releases
 
@@ -275,16 +277,57 @@ async def test_confirmed_copy_has_a_file_that_follows_a_lost_one(site: Simulated
     for host in site.shards:
         host.start_process()
     await wait_until(lambda: all(host.program.is_ready() for host in site.shards))
-    assert count_holders([shard], later_file) == 0
+    assert count_holders([shard], later_file) == 1  # The restart may have interrupted a refill.
+    del shard.drive.files[list_paths(shard, later_file.name)[0]]
 
     assert (await shard.program.replica.confirm_copy()).undelivered_ranges
     assert count_holders([shard], later_file) == 1
 
-    # A copy that is lost or damaged while the replica runs is never taken for undelivered.
+    # A copy that is damaged unnoticed is never taken for undelivered.
     key = site.keys.ledger.chain.enrolment.origin
     (lost_row,) = shard.program.replica.store.files.list_missing_rows(key, 0)
     expected_ranges = {key: {0: [(lost_row.leaf_index, lost_row.leaf_index)]}}
     assert (await shard.program.replica.confirm_copy()).undelivered_ranges == expected_ranges
-    del shard.drive.files[list_paths(shard, later_file.name)[0]]
-    await shard.program.replica.confirm_copy()
-    assert count_holders([shard], later_file) == 1
+
+
+@simulate_wide_site
+async def test_emptied_replica_copies_a_file_that_returned_after_its_logged_loss(site: SimulatedSite) -> None:
+    file, holder = await deliver_file(site), site.shards[0]
+    (path,) = list_paths(holder, file.name)
+    stored_file = holder.drive.files[path]
+    delete_copies([*site.gates, *site.shards], file.name)
+    await wait_until(lambda: is_loss_logged(site))
+    await asyncio.sleep(60)
+    holder.drive.files[path] = stored_file
+    for host in reversed(site.shards):
+        restore_hosts([host], [EMPTY_BACKUP])
+        await wait_until(lambda host=host: host.program.is_ready())
+        assert count_holders([host], file) == 1
+
+
+@simulate_wide_site
+async def test_no_replica_may_stop_while_an_emptied_one_copies_its_files(site: SimulatedSite) -> None:
+    file, (emptied, other, _) = await deliver_file(site), site.shards
+    site.world.network.faults.bytes_per_second = 1e5
+    restore_hosts([emptied], [EMPTY_BACKUP])
+    await asyncio.sleep(10)
+    assert emptied.program.replica.verification.is_caught_up() and count_holders([emptied], file) == 0
+    assert not (await other.program.replica.check_stop()).is_safe
+    await wait_until(lambda: emptied.program.is_ready())
+    assert (await other.program.replica.check_stop()).is_safe
+
+
+def test_former_shard_expects_no_file_that_the_move_preceded(tmp_path) -> None:
+    @simulate_wide_site
+    async def move_site(site: SimulatedSite) -> None:
+        with patch.object(SiteQuota, "reserve_upload", side_effect=UnavailableError("over quota")):
+            await commit_release(site)
+            replica = site.shards[0].program.replica
+            await wait_until(lambda: replica.collect_metrics()["shard_missing_files"] == 1)
+            await move_to_new_shard(site, open_session(site, tmp_path))
+            await asyncio.sleep(60)
+        assert replica.collect_metrics()["shard_missing_files"] == 0
+        site.shards[2].kill_process()
+        assert (await replica.confirm_copy()).undelivered_ranges
+
+    move_site()

@@ -11,7 +11,7 @@ from egressgate.shard.quorum import CONFIRM_TIMEOUT_SECONDS, DivergedError, Quor
 from egressgate.shard.snapshot import Heads
 
 
-async def confirm_copy(quorum: Quorum) -> ConfirmedCopy:
+async def confirm_copy(quorum: Quorum, shard_name: str) -> ConfirmedCopy:
     """The caller has checked that this replica is verified."""
     store, log, incarnation = quorum.store, quorum.log, quorum.get_incarnation()
     listings = list(filter(None, await asyncio.gather(*map(_fetch_listing, quorum.group.peers.values()))))
@@ -28,8 +28,11 @@ async def confirm_copy(quorum: Quorum) -> ConfirmedCopy:
     if incarnation != quorum.get_incarnation():
         raise UnavailableError("this replica has found a damaged record, and is catching up")
     # A majority that lacks a file proves nothing, because one of its members may have lost that file.
-    undelivered_ranges = {}
-    for key in store.files.find_first_missing_indexes() if len(listings) == len(quorum.group.peers) else ():
+    # A site that has left needs no proof: its present shard gets every file, and this one gets no more.
+    has_all_listings, undelivered_ranges = len(listings) == len(quorum.group.peers), {}
+    for key in store.files.find_first_missing_indexes():
+        if not (has_all_listings or store.get_snapshot(key).has_left(shard_name)):
+            continue
         store.files.schedule_check(key)  # It finds the deleted files, which the caller's search then copies.
         undelivered_ranges[key] = {
             mirror.generation: store.files.list_missing_ranges(key, mirror)

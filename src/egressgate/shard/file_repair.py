@@ -79,11 +79,12 @@ class ShardFileRepairer:
         while True:
             had_all_entries = has_all_entries()
             if await self.repair_files(is_refill=is_refill) and had_all_entries:
+                # A restart may have interrupted a refill, so every start searches. Only a refill must finish.
                 with contextlib.suppress(EgressGateError):
-                    if is_refill and not self._has_copied_files:
-                        for key in self._files.list_incomplete_keys():
-                            await self.search_missing_files(key)
+                    for key in () if self._has_copied_files else list(self._files.keys):
+                        await self.search_missing_files(key)
                     self._has_copied_files = True
+                self._has_copied_files |= not is_refill
             with contextlib.suppress(EgressGateError):
                 await self._files.recheck_unreadable_files()
                 self._quorum.log.require_loaded()
@@ -113,13 +114,13 @@ class ShardFileRepairer:
     async def search_missing_files(self, key: str) -> bool:
         """Return whether all had space, and raise unless every peer answers for each of those.
 
-        An exchange copies no file after a peer's first gap.
+        An exchange copies no file after a peer's first gap, and none whose loss is logged.
         """
         self._quorum.log.require_loaded()
         logged_files = [
             LoggedFile(key, mirror.generation, row.leaf_index, file)
             for mirror in self._quorum.store.get_snapshot(key).mirrors
-            for row in self._files.list_missing_rows(key, mirror.generation)
+            for row in self._files.list_absent_rows(key, mirror)
             for file in row.files
         ]
         is_complete = True
@@ -130,6 +131,10 @@ class ShardFileRepairer:
                 is_complete = False
             elif not await self._search_peers(logged):
                 raise UnavailableError(f"the search for payload {logged.file.sha256} has not ended")
+        if logged_files and self._quorum.store.get_snapshot(key).has_lost_files():
+            self._files.schedule_check(
+                key
+            )  # It charges a whole copy of a lost file, and deletes a partial one.
         return is_complete
 
     async def accept_upload(self, logged: LoggedFile, start: int, data: bytes) -> list[int]:

@@ -31,6 +31,10 @@ def create_shard_binding(shard: str, vendor_key: str, *later_keys: str) -> Group
     )
 
 
+def get_shard_name(identity: GroupIdentity) -> str:
+    return identity.name.partition(" of ")[0]
+
+
 def _build_identity(shard: str, vendor_key: str) -> GroupIdentity:
     return GroupIdentity("shard", f"{shard} of {vendor_key}")
 

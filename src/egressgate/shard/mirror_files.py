@@ -150,6 +150,18 @@ class MirrorFiles:
             self._check_key(key)
         return {key: dict(sorted(rows, reverse=True)) for key, rows in self._missing.items()}
 
+    def list_absent_rows(self, key: str, mirror: Mirror) -> list[FileRow]:
+        """Return the missing rows, and those whose loss is logged. A restore can return such a file."""
+        snapshot, store = self._get_snapshot(key), self.open_store(key)
+        lost_rows = [
+            row
+            for row in (self.iterate_rows(mirror) if snapshot.has_lost_files() else ())
+            if not snapshot.is_file_needed(mirror.generation, row.leaf_index)
+            and not self._is_erased(key, mirror.generation, row)
+            and not all(map(store.has_file, row.files))
+        ]
+        return self.list_missing_rows(key, mirror.generation) + lost_rows
+
     def list_missing_ranges(self, key: str, mirror: Mirror) -> list[tuple[int, int]]:
         """Return the first and last index of each run of leaves that lack a file."""
         missing_indexes = {row.leaf_index for row in self.list_missing_rows(key, mirror.generation)}
@@ -159,8 +171,13 @@ class MirrorFiles:
         runs = (list(indexes) for is_missing, indexes in groups if is_missing)
         return [(run[0], run[-1]) for run in runs]
 
-    def count_missing_leaves(self) -> int:
-        return sum(map(len, self._missing.values()))
+    def count_missing_leaves(self, shard_name: str) -> int:
+        """Omit the sites that have left this shard, because no gate sends their files."""
+        return sum(
+            len(rows)
+            for key, rows in self._missing.items()
+            if not self._get_snapshot(key).has_left(shard_name)
+        )
 
     def count_charged_bytes(self, key: str, position: Position) -> int:
         """Return the size of the files of `key`, once every needed one up to `position` has arrived."""

@@ -129,6 +129,9 @@ class TransferPage(_Message, frozen=True, tag=15):
 # `Answer`, because no origin contains a space.
 DISK_USAGE_REQUEST = Offer("disk usage/1", (), [])
 FEATURES_REQUEST = Offer("peer features/1", (), [])
+REFILL_STATUS_REQUEST = Offer(
+    "refill status/1", (), []
+)  # Refused while the receiver copies its peers' files.
 
 ROSTERS_FEATURE = "rosters"  # The record `StoreRosters`.
 REVISION_FEATURE = "proposal-revision"  # The record `StoreProposalRevision`.

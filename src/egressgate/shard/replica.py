@@ -29,6 +29,7 @@ from egressgate.shard.peer_messages import (
     ERASURE_FEATURE,
     FEATURES_REQUEST,
     OWN_FEATURES,
+    REFILL_STATUS_REQUEST,
     Changes,
     ChangesRequest,
     CopyRequest,
@@ -39,6 +40,7 @@ from egressgate.shard.peer_messages import (
     Offer,
     PeerReply,
     PeerRequest,
+    Refusal,
     RemovalReport,
     RemovalRequest,
     TransferPageRequest,
@@ -209,10 +211,14 @@ class ShardReplica:
         self.log.require_loaded()
         if not self.verification.is_caught_up():
             raise UnavailableError("this replica is unverified, and is catching up")
-        copy = await confirm_copy(self._quorum)
+        copy = await confirm_copy(self._quorum, self.settings.shard)
         for key in list(copy.undelivered_ranges):  # A peer may have a file after its first missing one.
-            if not await self.file_repairer.search_missing_files(key):
-                del copy.undelivered_ranges[key]
+            try:
+                if not await self.file_repairer.search_missing_files(key):
+                    del copy.undelivered_ranges[key]
+            except UnavailableError:
+                if not self.store.get_snapshot(key).has_left(self.settings.shard):
+                    raise
         if self.remover.count_pending_sites():
             raise UnavailableError("this replica has not yet removed erased payloads from its disk")
         return copy
@@ -229,7 +235,7 @@ class ShardReplica:
             "shard_reachable_peers": self._count_reachable_peers(),
             "shard_differing_sites": len({key for each in self._repairers for key in each.differing_keys}),
             "shard_refused_sites": self.quota.count_refused_sites(),
-            "shard_missing_files": self.store.files.count_missing_leaves(),
+            "shard_missing_files": self.store.files.count_missing_leaves(self.settings.shard),
             "shard_pending_erasures": self.remover.count_pending_sites(),
             "shard_compactions_total": self.remover.compaction_count,
             "shard_logs": totals.log_count,
@@ -307,6 +313,8 @@ class ShardReplica:
             return self.quota.measure_disk()
         if request == FEATURES_REQUEST:
             return OWN_FEATURES
+        if request == REFILL_STATUS_REQUEST:
+            return Done() if self.file_repairer.is_caught_up() else Refusal("it is copying payload files")
         if isinstance(request, Offer):
             return self._exchanger.answer_offer(peer, call_id, request)
         if isinstance(request, FilesOffer):

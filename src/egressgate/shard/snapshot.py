@@ -139,6 +139,19 @@ class Snapshot(msgspec.Struct, frozen=True, gc=False):
         """Return whether a receipt for that leaf needs its payload files, unless they are erased."""
         return not any((generation, index) in mirror.lost_positions for mirror in self.mirrors)
 
+    def has_lost_files(self) -> bool:
+        return any(mirror.lost_positions for mirror in self.mirrors)
+
+    def has_left(self, shard_name: str) -> bool:
+        """Return whether this site's rosters named `shard_name`, and the newest names another shard."""
+        if (
+            self.chain is None
+            or (mirror := self.chain.enrolment.mirror) is None
+            or mirror.shard == shard_name
+        ):
+            return False
+        return any(each.shard == shard_name for each in self.chain.list_mirrors())
+
     def count_stored_bytes(self) -> int:
         return sum(mirror.stored_bytes for mirror in self.list_site_mirrors())
 

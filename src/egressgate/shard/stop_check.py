@@ -4,7 +4,7 @@ import asyncio
 
 from egressgate.api.node_status import StopVerdict, build_replica_verdict
 from egressgate.errors import UnavailableError
-from egressgate.shard.peer_messages import Changes, ChangesRequest
+from egressgate.shard.peer_messages import REFILL_STATUS_REQUEST, Changes, ChangesRequest
 from egressgate.shard.peers import Peer, PeerGroup
 from egressgate.transport.timing import CALL_TIMEOUT_SECONDS
 
@@ -18,6 +18,8 @@ async def _fetch_unavailable_reason(peer: Peer) -> str | None:
     try:
         async with asyncio.timeout(CALL_TIMEOUT_SECONDS):
             page: Changes = await peer.call(ChangesRequest(incarnation=0, change_count=0))
+            if page.is_verified:  # An emptied replica is verified before it has its payload files.
+                await peer.call(REFILL_STATUS_REQUEST)
     except TimeoutError:
         return f"no reply within {CALL_TIMEOUT_SECONDS:g} s"
     except UnavailableError as error:

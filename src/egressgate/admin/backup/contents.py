@@ -16,6 +16,7 @@ from egressgate.lineage.model_ledger import ModelLedger
 from egressgate.node.environment import Environment
 from egressgate.raft import storage as raft_storage
 from egressgate.shard import log_rewrite
+from egressgate.shard.identity import get_shard_name
 from egressgate.shard.mirror_files import FileRow, MirrorFiles
 from egressgate.shard.records import MirrorLeaves, decode_record
 from egressgate.shard.snapshot import Snapshot
@@ -23,6 +24,7 @@ from egressgate.shard.store import ShardStore
 from egressgate.signedlog import send_journal
 from egressgate.signedlog.send_journal import JOURNAL_FILE_NAME
 from egressgate.signedlog.store import LogStore
+from egressgate.storage.group_identity import GroupIdentity
 from egressgate.tlog.checkpoint import parse_checkpoint
 from egressgate.tlog.note import parse_note
 from egressgate.witness.store import STATE_FILE_NAME, LogRecord, decode_records, find_damaged_line
@@ -89,14 +91,17 @@ def find_log_names(file_names: Container[str]) -> tuple[str, ...]:
 
 
 def read_contents(
-    role: str, log: LogSnapshot | None, files: Mapping[str, FileView], confirmed: ConfirmedCopy | None
+    identity: GroupIdentity,
+    log: LogSnapshot | None,
+    files: Mapping[str, FileView],
+    confirmed: ConfirmedCopy | None,
 ) -> NodeContents:
     if log is None:
         return _read_witness(files.get(STATE_FILE_NAME))
-    if role == "shard":
-        contents = _replay_shard(log, confirmed or ConfirmedCopy(record_index=0))
+    if identity.role == "shard":
+        contents = _replay_shard(log, get_shard_name(identity), confirmed)
     else:
-        contents = _replay_signed_log(log, SiteLedger if role == "gate" else ModelLedger)
+        contents = _replay_signed_log(log, SiteLedger if identity.role == "gate" else ModelLedger)
     if log.damaged_index is not None:
         contents.damaged_index = log.damaged_index
         contents.erasing_directories.clear()  # A record that the replay has omitted may name any file.
@@ -119,7 +124,8 @@ def _read_witness(file: FileView | None) -> NodeContents:
     return NodeContents(log_sizes=log_sizes, problems=problems)
 
 
-def _replay_shard(log: LogSnapshot, confirmed: ConfirmedCopy) -> NodeContents:
+def _replay_shard(log: LogSnapshot, shard_name: str, confirmed: ConfirmedCopy | None) -> NodeContents:
+    is_stopped, confirmed = confirmed is None, confirmed or ConfirmedCopy(record_index=0)
     # `_IndexedFiles` reads and writes no directory.
     disk = SimpleNamespace(open_directory=lambda _name: None, get_free_bytes=None)
     environment = cast(Environment, SimpleNamespace(disk=disk, run_in_worker=None))
@@ -128,7 +134,10 @@ def _replay_shard(log: LogSnapshot, confirmed: ConfirmedCopy) -> NodeContents:
     log.replay_records(store, confirmed.repaired_indexes)
     contents, uncompacted = NodeContents(log_sizes={}), {}
     for snapshot in store.list_changed_snapshots(0):
-        files.add_logged_files(contents, snapshot, confirmed.undelivered_ranges.get(snapshot.key, {}))
+        ranges = confirmed.undelivered_ranges.get(snapshot.key, {})
+        if is_stopped and snapshot.has_left(shard_name):  # The move may have preceded any of its files.
+            ranges = {mirror.generation: [(0, mirror.ledger.size)] for mirror in snapshot.mirrors}
+        files.add_logged_files(contents, snapshot, ranges)
         for mirror in snapshot.mirrors:
             contents.log_sizes[mirror.origin] = mirror.ledger.size
             erased = store.erasures.get_selection(snapshot.key, mirror.generation)

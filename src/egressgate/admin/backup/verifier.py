@@ -41,7 +41,7 @@ def verify_backup(path: Path, config_file: Path | None) -> BackupSummary:
                 raise VerificationError("backup-archive", f"the backup lacks {names[1]}")
             log = LogSnapshot(files[names[0]], files[names[1]], stack)
             log.damaged_index = manifest.damaged_index
-        contents = read_contents(header.identity.role, log, files, manifest.node_state.confirmed)
+        contents = read_contents(header.identity, log, files, manifest.node_state.confirmed)
         omission = describe_omission(path, manifest, contents, manifest.digests)
         return build_summary(
             path, path.stat().st_size, header, contents, manifest.digests, manifest.node_state, omission

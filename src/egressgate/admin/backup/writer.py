@@ -36,7 +36,7 @@ from egressgate.node.restore import (
 )
 from egressgate.storage.derived_state import DATABASE_NAME
 from egressgate.storage.files import open_temporary_file, resolve_output_path, sync_directory
-from egressgate.storage.group_identity import check_data_directory
+from egressgate.storage.group_identity import GroupIdentity, check_data_directory
 from egressgate.transport.config import NodeConfig
 from egressgate.witness.store import STATE_FILE_NAME
 
@@ -66,7 +66,7 @@ def write_backup(config_file: Path, output: Path, timeout_seconds: float) -> Bac
     read_earlier_manifest(target, header.identity)  # A wrong `output` is refused before the copy.
     with open_temporary_file(output, target, 0o600) as (file, temporary_path):
         archive = ArchiveWriter(file, header, directory)
-        contents, node_state = _copy_directory(archive, config, header.identity.role, timeout_seconds)
+        contents, node_state = _copy_directory(archive, config, header.identity, timeout_seconds)
         archive.finish_archive(contents.log_sizes, contents.damaged_index, node_state)
         file.flush()
         os.fsync(file.fileno())
@@ -94,12 +94,12 @@ def write_backup(config_file: Path, output: Path, timeout_seconds: float) -> Bac
 
 
 def _copy_directory(
-    archive: ArchiveWriter, config: NodeConfig, role: str, timeout_seconds: float
+    archive: ArchiveWriter, config: NodeConfig, identity: GroupIdentity, timeout_seconds: float
 ) -> tuple[NodeContents, NodeState]:
     directory, accepts_problems = config.data_directory, False
     for _ in range(MAX_ATTEMPT_COUNT):
         deadline = time.monotonic() + timeout_seconds / 2
-        state_check = StateCheck(config, role, deadline)
+        state_check = StateCheck(config, identity.role, deadline)
         with contextlib.suppress(SourceChangedError), contextlib.ExitStack() as stack:
             # 1. Fix the end of the log, and then of the other files, so the vote and send journal cover it.
             log, files, state_names = None, {}, _list_state_files(directory)
@@ -110,7 +110,7 @@ def _copy_directory(
                 files[name] = FileView.from_file(stack.enter_context((directory / name).open("rb")))
             # 2. Wait for its files. If one never arrives, a later log may erase it.
             node_state = state_check.compare_log(log)
-            contents = read_contents(role, log, files, node_state.confirmed)
+            contents = read_contents(identity, log, files, node_state.confirmed)
             names = _wait_for_files(directory, contents, deadline)
             has_problems = contents.problems or node_state.problem or not contents.needed_names <= names
             if has_problems and not accepts_problems:
