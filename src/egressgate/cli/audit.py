@@ -144,7 +144,7 @@ def _parse_position(position: str, generation: int | None) -> tuple[int | None, 
 
 @app.command("show", epilog=format_example(f"egressgate audit show 7 --proof release.tlog-proof {_CONFIG}"))
 def show_release(
-    position: Annotated[
+    index: Annotated[
         str, typer.Argument(metavar="INDEX", help="The release's index in the log, or GENERATION/INDEX.")
     ],
     config: ConfigOption,
@@ -168,19 +168,21 @@ def show_release(
     is_json: JsonOption = False,
 ) -> None:
     """Show one release in full. That is its bytes, values, charge, plan, proof, receipt and versions."""
-    generation, index = _parse_position(position, generation)
+    generation, leaf_index = _parse_position(index, generation)
 
     async def find_release() -> tuple[AuditReport, ReleaseDetail | None]:
         async with open_limited_auditor(config, timeout_seconds) as auditor:
             report = await run_limited_audit(auditor, timeout_seconds)
             try:
                 return report, await auditor.fetch_release(
-                    index, generation, compute_request_timeout(timeout_seconds)
+                    leaf_index, generation, compute_request_timeout(timeout_seconds)
                 )
             except UnavailableError:
                 if report.ok:
                     raise
-                return report, auditor.describe_release(index, generation)  # The verdict names the outage.
+                return report, auditor.describe_release(
+                    leaf_index, generation
+                )  # The verdict names the outage.
             except NotFoundError:
                 if report.ok:
                     raise

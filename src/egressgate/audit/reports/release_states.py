@@ -12,7 +12,6 @@ from egressgate.audit.checks.erasures import Statements, list_payload_holders
 from egressgate.audit.checks.log_copy import SiteHistory
 from egressgate.audit.checks.observations import contains_position
 from egressgate.audit.checks.payload_losses import list_lost_positions
-from egressgate.audit.checks.payload_sends import MAX_CLOCK_SKEW_SECONDS
 from egressgate.audit.checks.receipts import ReceiptIndex
 from egressgate.audit.checks.usage import (
     ModelHistory,
@@ -153,9 +152,10 @@ class ReleaseStates:
     def _set_delivery(self, row: ReleaseRow, arrival: Arrival, read: _VersionRead | None) -> None:
         if arrival.receipt is not None and (arrival.is_confirmed or row.usage == "merged"):
             row.delivery, row.is_send_recorded = "delivered", True
-            # A time after the version's read is that of a repeated delivery.
-            if arrival.time is not None and not (read and arrival.time - read.time > MAX_CLOCK_SKEW_SECONDS):
+            if arrival.time is not None:
                 row.delivered_at = self._convert_time(arrival.time)
+            if read is not None:
+                row.discard_late_delivery_time(self._convert_time(read.time))
             return
         row.is_send_recorded = contains_position(self._observations.sent_ranges, row.generation, row.index)
         if row.index in self._lost_indexes:

@@ -50,6 +50,11 @@ class ReleaseRow(msgspec.Struct, gc=False):
     is_send_recorded: bool = False  # It is delivered, or a send journal has recorded bytes of its payload.
     is_erasure_due: bool = False  # By a command, the end of its retention, or the site's removal.
 
+    def discard_late_delivery_time(self, read_at: datetime.datetime) -> None:
+        """A version read the release at `read_at`, so a later time is that of a repeated delivery."""
+        if self.delivered_at is not None and self.delivered_at - read_at > _MAX_CLOCK_SKEW:
+            self.delivered_at = None
+
 
 class VersionRow(msgspec.Struct, frozen=True, kw_only=True):
     version: int
