@@ -1,5 +1,7 @@
 """The operator's side of the model log's mirror: recovery from it, and its addition to an older log."""
 
+import asyncio
+import contextlib
 from pathlib import Path
 
 from msgspec.structs import replace
@@ -7,12 +9,14 @@ from msgspec.structs import replace
 from egressgate.admin.roster_changes import RosterEditor
 from egressgate.aggregator.config import OperatorConfig
 from egressgate.aggregator.copy_progress import refill_model_log
+from egressgate.aggregator.inventory import fetch_inventory
 from egressgate.aggregator.proposals import restore_service_proposals
 from egressgate.aggregator.registry import read_verified_files
 from egressgate.aggregator.session import Session, run_operation
 from egressgate.api import vendor
 from egressgate.api.model_log import READ_MODEL_HEAD, ModelHeadRequest
-from egressgate.errors import InputError
+from egressgate.api.restores import FINISH_MODEL_RECOVERY, SiteMoves
+from egressgate.errors import InputError, NotFoundError, UnavailableError
 from egressgate.ledger.chain import RosterChain, verify_chain
 from egressgate.ledger.roster import Mirror
 from egressgate.owner.archive import Archive
@@ -33,7 +37,7 @@ from egressgate.transport.timing import DEFAULT_TIMEOUT_SECONDS
 def recover_model_log(
     config_file: Path, timeout_seconds: float = DEFAULT_TIMEOUT_SECONDS
 ) -> vendor.RecoveryResult:
-    """Refill a halted model log, its proposals and its slots. A complete log that has no mirror gets one."""
+    """Refill a halted model log, its proposals, slots and moves. A complete log without a mirror gets one."""
     archive = _open_archive(config_file)
     notes, entries = (archive.read_chain().notes, read_roster_entries(archive)) if archive else ((), None)
 
@@ -43,7 +47,8 @@ def recover_model_log(
         group = GroupClient(session.http, session.model_log_urls)
         result = await refill_model_log(group, notes, timeout_seconds, entries)
         await restore_service_proposals(session)
-        await _restore_reservations(session, load_config(config_file, OperatorConfig))
+        await _restore_reservations(session, config := load_config(config_file, OperatorConfig))
+        await _restore_moves(session, config)
         return result
 
     result = run_operation(config_file, request_recovery, timeout_seconds)
@@ -81,6 +86,24 @@ async def _restore_reservations(session: Session, config: OperatorConfig) -> Non
     enrolments = read_verified_files(config.registry_directory, *config.vendor_keys).values()
     next_slot = max((enrolment.slot or 0 for enrolment in enrolments), default=-1) + 1
     await session.model_log_client.call_leader(vendor.RECORD_SLOTS, vendor.AssignedSlots(next_slot=next_slot))
+
+
+async def _restore_moves(session: Session, config: OperatorConfig) -> None:
+    """A site that was restored too may know nothing of the shard to which it had moved."""
+    try:
+        inventories = await asyncio.gather(
+            *(fetch_inventory(session, shard, session.shard_timeout_seconds) for shard in config.shards)
+        )
+    except UnavailableError as error:
+        raise UnavailableError(
+            "the model log is complete, but sites' recoveries need it to know every move; repeat the command "
+            f"when each shard in operator.toml answers, or remove a retired one there: {error}"
+        ) from error
+    notes = {note for inventory in inventories for note, epoch in inventory.enrolments.items() if epoch}
+    with contextlib.suppress(NotFoundError):  # A leader of 0.5.0 stores no moves.
+        await session.model_log_client.call_leader(
+            FINISH_MODEL_RECOVERY, SiteMoves(enrolments=tuple(sorted(notes)))
+        )
 
 
 def _open_archive(config_file: Path) -> Archive | None:

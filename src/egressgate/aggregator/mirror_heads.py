@@ -58,6 +58,7 @@ class SiteRead:
     missing_file_positions: set[tuple[int, int]] = field(default_factory=set)
     mirrored: LogPosition = field(default_factory=LogPosition)
     mirrored_root: bytes = EMPTY_ROOT
+    mirrored_time: int = 0  # Both quorums had reached it when they cosigned that checkpoint.
     roster: Roster | None = None  # The mirror's newest.
     mirrored_roster_head: RosterHead | None = None
     unavailable_reason: str | None = None  # From the shard.
@@ -265,7 +266,7 @@ def _select_heads(read: SiteRead, logs: Sequence[vendor.MirroredLog]) -> None:
         anchor = TrustAnchor(read.enrolment.origin, read.enrolment.owner_key)
         chain = verify_chain(log.roster_notes).verify_anchor(anchor)
         roster = chain.roster
-        checkpoint = roster.verify_checkpoint(parse_note(log.checkpoint))
+        checkpoint = roster.verify_checkpoint(note := parse_note(log.checkpoint))
         mirrored[roster.generation] = (checkpoint.size, checkpoint.root)
         if log.erased_windows:
             read.erased_windows[roster.generation] = log.erased_windows
@@ -279,6 +280,7 @@ def _select_heads(read: SiteRead, logs: Sequence[vendor.MirroredLog]) -> None:
         if roster.generation == max(mirrored):
             read.mirrored = LogPosition(roster.generation, checkpoint.size)
             read.mirrored_root = checkpoint.root
+            read.mirrored_time = roster.find_reached_time(roster.read_cosignatures(note))
             read.roster, read.mirrored_roster_head = roster, RosterHead(roster.epoch, chain.head_sha256)
             read.is_withdrawal_forked = read.withdrawal.is_forked_from(chain)
         if read.roster_head is None or read.roster_head.epoch < roster.epoch:

@@ -23,6 +23,15 @@ class RecoveryProgress(Message, frozen=True, kw_only=True):
     delay_reason: str | None  # None if nothing remains to be copied.
 
 
-# Role owner. Leader only. A leader of 0.5.0 lacks both.
+class PendingRestore(Message, frozen=True, kw_only=True):
+    restore_id: (
+        bytes | None
+    )  # None unless the group was restored from `node backup`, and not recovered since.
+
+
+# Role owner. Leader only. A leader of 0.5.0 lacks them.
+BEGIN_RECOVERY = Endpoint("/v1/begin-recovery", Empty, PendingRestore)
+# It takes the reply of `BEGIN_RECOVERY`. ConflictError if the group was restored since.
+FINISH_RECOVERY = Endpoint("/v1/finish-recovery", PendingRestore, Empty)
 COMPARE_TREE = Endpoint("/v1/compare-tree", TreeQuery, TreeVerdict)
 GET_RECOVERY_PROGRESS = Endpoint("/v1/recovery-progress", Empty, RecoveryProgress)

@@ -106,7 +106,7 @@ def recover_gate(
             recovery = replace(recovery, unfinished_reason=str(error))
     stop_text = "\nReleases are stopped. `egressgate policy resume` ends the stop."
     unfinished_text = (
-        f"\nThe recovery has not finished: {recovery.unfinished_reason}. The gate serves meanwhile. "
+        f"\nThe recovery has not finished: {recovery.unfinished_reason}. "
         "Restore no shard, and run this command again until it exits with 0."
     )
     print_result(

@@ -23,6 +23,7 @@ from egressgate.gate.noise_supply import NoiseSupply
 from egressgate.gate.pending_stop import get_pending_stop
 from egressgate.gate.periods import GateLog, is_period_due, update_time
 from egressgate.gate.policy_version import OutdatedRequestError, check_policy_version
+from egressgate.gate.restore_wait import describe_restore_delay, is_restore_settled
 from egressgate.gate.stop import (
     STOP_REFUSAL,
     repeat_lost_stop,
@@ -78,7 +79,7 @@ class Sequencer:
 
     @property
     def delay_reason(self) -> str | None:
-        return self._log.file_delay_reason or self._backoff.delay_reason
+        return describe_restore_delay(self._log) or self._log.file_delay_reason or self._backoff.delay_reason
 
     @property
     def queue_length(self) -> int:
@@ -102,6 +103,8 @@ class Sequencer:
             await self._log.confirm_leadership()
             if get_pending_stop(self._log) is not None:
                 return dict.fromkeys(queries, STOP_REFUSAL)
+        if not await self._log.wait_as_leader(lambda: is_restore_settled(self._log), deadline - loop.time()):
+            return {}
         # A releaser withholds its totals until the log has passed the rollback check. That needs no queue.
         if not any(request.totals.values()) and not await self._log.wait_as_leader(
             lambda: self._log.is_checked, deadline - loop.time()

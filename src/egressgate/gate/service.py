@@ -20,7 +20,7 @@ from egressgate.api.policy_version import (
     parse_policy_version,
 )
 from egressgate.api.proposals import LIST_OUTBOUND_AUTHORITIES, PROBE_PROPOSAL
-from egressgate.api.recovery import COMPARE_TREE, GET_RECOVERY_PROGRESS
+from egressgate.api.recovery import BEGIN_RECOVERY, COMPARE_TREE, FINISH_RECOVERY, GET_RECOVERY_PROGRESS
 from egressgate.api.roster_proof import PROVE_ROSTER
 from egressgate.api.serial_reports import REPORT_SERIALS
 from egressgate.api.shard import Proposal
@@ -57,6 +57,7 @@ from egressgate.gate.query_names import list_query_names
 from egressgate.gate.reads import ReadEndpoints
 from egressgate.gate.recovery_progress import ProgressReader
 from egressgate.gate.release import find_released_queries, run_release
+from egressgate.gate.restore_wait import describe_restore_delay
 from egressgate.gate.roster_delivery import ROSTER_DELIVERY_FEATURE, deliver_rosters_forever
 from egressgate.gate.sequencer import Sequencer
 from egressgate.gate.stop import STOP_FEATURE, log_stops_forever, read_stop_state, stop_releases
@@ -158,6 +159,8 @@ class GateService:
             gate.RECOVER_FROM_CHAIN, lambda message, _: recovery.recover_from_chain(log, message), owner
         )
         router.add_endpoint(COMPARE_TREE, lambda message, _: recovery.compare_tree(log, message), owner)
+        router.add_endpoint(BEGIN_RECOVERY, log.restore_check.begin_recovery, owner)
+        router.add_endpoint(FINISH_RECOVERY, log.restore_check.finish_recovery, owner)
         progress_reader = ProgressReader(log)
         router.add_endpoint(GET_RECOVERY_PROGRESS, lambda *_: progress_reader.read_progress(), owner)
         router.add_endpoint(gate.RECOVER, lambda *_: recovery.recover_log(log), owner)
@@ -227,6 +230,7 @@ class GateService:
             "log_delivered_size": self.log.store.head.delivered_size,
             "release_queue_length": self._sequencer.queue_length,
             "reserved_noise_values": self._noise_supply.reserved_value_count,
+            "is_halted": float(self.log.halt_reason is not None or self.log.restore_check.needs_recovery),
             "is_paused": float(self._is_paused()),
             "is_stop_enabled": float(self.log.features.is_enabled(STOP_FEATURE)),
             "rho_spent": ledger.period.rho_spent if ledger.period else 0,
@@ -257,7 +261,8 @@ class GateService:
         return BuildInfo(version=__version__)
 
     async def _get_delivery_state(self, message: Empty, _: Request) -> gate.DeliveryState:
-        return gate.DeliveryState(delay_reason=self.log.delay_reason or self._deliverer.delay_reason)
+        reason = self.log.delay_reason or self._deliverer.delay_reason or describe_restore_delay(self.log)
+        return gate.DeliveryState(delay_reason=reason)
 
     async def _get_plan(self, message: Empty, _: Request) -> gate.PlanReply:
         await self.log.confirm_leadership()

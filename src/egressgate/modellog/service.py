@@ -37,6 +37,7 @@ from egressgate.modellog.merge_reports import add_report_routes
 from egressgate.modellog.mirror import GENERATION, ModelMirror
 from egressgate.modellog.pages import select_page
 from egressgate.modellog.proposals import ProposalEndpoints
+from egressgate.modellog.restores import RestoreEndpoints
 from egressgate.modellog.roster_entries import read_roster_entries
 from egressgate.modellog.site_rosters import SITE_ROSTERS_FEATURE, SiteRosters
 from egressgate.modellog.slots import record_slots, reserve_slot
@@ -175,6 +176,7 @@ class ModelLogService:
             CHANGE_ROSTER, lambda message, _: self._mirror.change_roster(message.roster), roles
         )
         add_report_routes(router, self.log)
+        RestoreEndpoints(self.log).add_routes(router)
         router.add_endpoint(READ_WITHDRAWAL_POSITIONS, self._withdrawals.read_positions, roles)
         router.add_endpoint(READ_WITHDRAWAL_POSITIONS_PAGE, self._withdrawals.read_position_page, roles)
         router.add_endpoint(READ_WITHDRAWAL_RANGES, self._withdrawals.read_ranges, roles)

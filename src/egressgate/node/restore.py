@@ -1,17 +1,22 @@
 """Applies the restart rule to a data directory into which a backup was extracted."""
 
+import contextlib
 import os
 from pathlib import Path
 
 from egressgate.errors import InputError
 from egressgate.storage.derived_state import DATABASE_NAME
-from egressgate.storage.files import read_optional_file, sync_directory
+from egressgate.storage.files import read_optional_file, sync_directory, write_state_file
 from egressgate.storage.interfaces import Disk
 
 # The first and the last file of a backup.
 HEADER_FILE_NAME = "backup-header"
 MANIFEST_FILE_NAME = "backup-manifest"
 PAYLOAD_DIRECTORY_PATTERN = "payloads*"
+# The restore record: the POSIX time of the node's first start after a restore, in seconds. Empty means none.
+RESTORE_TIME_FILE_NAME = "restore-time"
+_MAX_TIME_SIZE_BYTES = 16
+_MAX_TIME_SECONDS = 2**62
 
 
 def require_complete_extraction(data_directory: Path) -> None:
@@ -23,7 +28,7 @@ def require_complete_extraction(data_directory: Path) -> None:
         )
 
 
-def finish_restore(data_directory: Path, disk: Disk) -> None:
+def finish_restore(data_directory: Path, disk: Disk, time_seconds: float) -> None:
     """Make a restored node unverified. Each step can be repeated until the header is deleted."""
     if (data_directory / HEADER_FILE_NAME).exists():
         require_complete_extraction(data_directory)
@@ -36,6 +41,24 @@ def finish_restore(data_directory: Path, disk: Disk) -> None:
                 with path.open("rb") as file:
                     os.fsync(file.fileno())
             sync_directory(directory)
+        write_state_file(data_directory / RESTORE_TIME_FILE_NAME, b"%d" % time_seconds)
         (data_directory / HEADER_FILE_NAME).unlink()
         sync_directory(data_directory)
     (data_directory / MANIFEST_FILE_NAME).unlink(missing_ok=True)
+
+
+def read_restore_time(disk: Disk) -> int | None:
+    """Return None unless the node has a restore record. A damaged one has the latest possible time."""
+    if not disk.has_file(RESTORE_TIME_FILE_NAME):
+        return None
+    with contextlib.closing(disk.open_file(RESTORE_TIME_FILE_NAME)) as file:
+        content = file.read_with_zero_fill(0, _MAX_TIME_SIZE_BYTES)
+    if not content:
+        return None
+    return int(content) if content.isdigit() else _MAX_TIME_SECONDS
+
+
+async def clear_restore_time(disk: Disk) -> None:
+    with contextlib.closing(disk.open_file(RESTORE_TIME_FILE_NAME)) as file:
+        file.truncate(0)
+        await file.sync()

@@ -141,7 +141,7 @@ async def _serve_node(
         stack.callback(workers.close_pool)
         disk = stack.enter_context(open_disk(config.data_directory, config.runtime_directory))
         bind_data_directory(config.data_directory, binding)
-        finish_restore(config.data_directory, disk)
+        finish_restore(config.data_directory, disk, get_time_seconds())
         delete_foreign_marker(config, disk)
         http = await stack.enter_async_context(create_outbound_client(config.outbound))
         network = TlsPeerNetwork(config, binding.identity) if isinstance(config, ReplicaConfig) else None

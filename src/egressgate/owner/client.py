@@ -14,6 +14,7 @@ import msgspec
 from egressgate.api.gate import GET_POLICY
 from egressgate.api.log import Acknowledgement, Empty
 from egressgate.api.policy_version import PolicyVersionClient
+from egressgate.api.recovery import FINISH_RECOVERY
 from egressgate.api.replica_serials import refuse_replaced_replicas
 from egressgate.api.stop import GET_STOP, StopReply
 from egressgate.errors import (
@@ -45,7 +46,13 @@ from egressgate.owner.merged_entries import (
 )
 from egressgate.owner.overridden_witnesses import send_site_overrides
 from egressgate.owner.policy import Policy, summarize_policy
-from egressgate.owner.recovery import Recovery, recover_log, restore_stop_before_refill, wait_for_copies
+from egressgate.owner.recovery import (
+    Recovery,
+    fetch_pending_restore,
+    recover_log,
+    restore_stop_before_refill,
+    wait_for_copies,
+)
 from egressgate.owner.repeated_commands import confirm_logged_action
 from egressgate.owner.session import (
     LogSession,
@@ -242,6 +249,7 @@ class Owner(LogClient):
         """
 
         async def recover_stop_and_log(session: LogSession) -> Recovery:
+            pending_restore = await fetch_pending_restore(session)
             is_stopped = await restore_stop_before_refill(session)  # A recovered gate admits releases.
             audited = await read_audited_log() if read_audited_log else AuditedLog()
             witness_checkpoints = (
@@ -286,6 +294,8 @@ class Owner(LogClient):
             is_paused_successor = ledger.forfeit is not None and ledger.is_paused and not recovery.successor
             is_stopped = is_stopped or ledger.stop_id is not None or is_paused_successor
             uncounted_reason = await describe_uncounted_copy(session, ledger.chain, evidence)
+            if pending_restore is not None and not (merged_reason or uncounted_reason):
+                await session.call_endpoint(FINISH_RECOVERY, pending_restore)
             progress = await wait_for_copies(session)
             return msgspec.structs.replace(
                 recovery,

@@ -8,13 +8,14 @@ from pathlib import Path
 from typing import NamedTuple
 
 from egressgate.api.proposals import READ_SERVICE_PROPOSAL, SiteProposalRequest
+from egressgate.api.restores import READ_SITE_MOVES
 from egressgate.api.witness import READ_KNOWN_CHECKPOINTS, LogQuery
-from egressgate.errors import EgressGateError, UnavailableError
+from egressgate.errors import EgressGateError, NotFoundError, UnavailableError
 from egressgate.ledger.abandoned_branches import find_fork_epoch
 from egressgate.ledger.chain import RosterChain, RosterNotes, verify_chain
-from egressgate.ledger.roster import Mirror
+from egressgate.ledger.roster import Enrolment, Mirror
 from egressgate.ledger.service_proposal import verify_service_proposal
-from egressgate.ledger.statement import select_signature
+from egressgate.ledger.statement import parse_statement, select_signature
 from egressgate.ledger.vendor_trust import list_vendor_keys
 from egressgate.owner.archive import Archive
 from egressgate.owner.config import AUDITOR_CONFIG_FILE_NAME
@@ -46,7 +47,7 @@ async def fetch_lost_chains(
 ) -> tuple[RosterNotes, ...]:
     """Return the site's chain on each shard that the gate would not read, but that another source names.
 
-    The sources are the archive's other branches, the auditor's copy, and the model log's chain and proposal.
+    The sources are the archive's other branches, the auditor's copy and the model log.
     Raise `UnavailableError` if a source that is not skipped cannot be read. `timeout_seconds` is the time
     that remains for the whole recovery.
     """
@@ -107,11 +108,18 @@ def _describe_unread_model_log(error: EgressGateError, *, has_route: bool) -> st
 async def _iterate_vendor_mirrors(
     client: GroupClient, chain: RosterChain, timeout_seconds: float
 ) -> AsyncIterator[_NamedMirror]:
-    """Yield the shards of the site's rosters at the model log, and then that of the vendor's proposal."""
+    """Yield the shards of the site's rosters at the model log, of its moves, and of the vendor's proposal."""
     origin = chain.enrolment.origin
     reply = await client.call(READ_KNOWN_CHECKPOINTS, LogQuery(origin=origin), timeout_seconds)
     for mirror in verify_chain(reply.roster_notes or chain.notes).verify_anchor(chain.anchor).list_mirrors():
         yield _NamedMirror(mirror, is_used=True)
+    with contextlib.suppress(NotFoundError):  # A model log of 0.5.0 stores no moves.
+        for move_note in (
+            await client.call(READ_SITE_MOVES, LogQuery(origin=origin), timeout_seconds)
+        ).enrolments:
+            enrolment = parse_statement(move_note, Enrolment).verify_signer(chain.enrolment.vendor_key)
+            if enrolment.origin == origin and enrolment.mirror is not None:
+                yield _NamedMirror(enrolment.mirror, is_used=True)
     request = SiteProposalRequest(slot=chain.enrolment.slot or 0, origin=origin)
     note = (await client.call(READ_SERVICE_PROPOSAL, request, timeout_seconds)).proposal
     if note and (note := select_signature(note, list_vendor_keys(chain)[-1])):

@@ -9,7 +9,7 @@ import msgspec
 
 from egressgate.api import gate
 from egressgate.api.log import Empty
-from egressgate.api.recovery import GET_RECOVERY_PROGRESS, RecoveryProgress
+from egressgate.api.recovery import BEGIN_RECOVERY, GET_RECOVERY_PROGRESS, PendingRestore, RecoveryProgress
 from egressgate.api.successor import GET_PREDECESSOR
 from egressgate.errors import ConflictError, NotFoundError, RefusedError, UnavailableError, UpgradeNeededError
 from egressgate.ledger.abandoned_branches import find_fork_epoch
@@ -84,6 +84,14 @@ class Recovery(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     abandoned_roster_count: int = 0  # The archive's last rosters, which the log has replaced by others.
     unfinished_reason: str | None = None  # The gate serves, but lacks something that a source holds.
     missing_file_count: int = 0  # Of the payload files that are neither copied nor logged as lost.
+
+
+async def fetch_pending_restore(session: LogSession) -> PendingRestore | None:
+    """Return the message for `FINISH_RECOVERY`, or None if the leader has version 0.5.0."""
+    try:
+        return await session.call_endpoint(BEGIN_RECOVERY, Empty())
+    except NotFoundError:
+        return None
 
 
 async def restore_stop_before_refill(session: LogSession) -> bool:

@@ -2,11 +2,15 @@
 
 from collections.abc import Mapping
 
+from egressgate.api.log import Empty
 from egressgate.api.node_status import CHECK_STOP, CONFIRM_COPY
+from egressgate.api.restores import READ_RESTORE_TIME, RestoreTime
+from egressgate.api.vendor import OPERATOR_ROLES
 from egressgate.api.witness import READ_CLOSURE, Closure, LogQuery
 from egressgate.errors import EgressGateError
 from egressgate.ledger.site_ledger import SiteLedger
 from egressgate.node.environment import Environment
+from egressgate.node.restore import read_restore_time
 from egressgate.node.waiting import run_with_background_tasks
 from egressgate.shard.access import ShardAccess
 from egressgate.shard.erasure_endpoints import ErasureEndpoints
@@ -25,9 +29,11 @@ from egressgate.transport.router import Router
 class ShardService:
     def __init__(self, settings: ShardSettings, environment: Environment, peers: PeerNetwork) -> None:
         self.replica = ShardReplica(settings, environment, peers)
+        self._disk = environment.disk
         self._router = Router()
         self._router.add_endpoint(CHECK_STOP, lambda *_: self.replica.check_stop(), ("shard",))
         self._router.add_endpoint(CONFIRM_COPY, lambda *_: self.replica.confirm_copy(), ("shard",))
+        self._router.add_endpoint(READ_RESTORE_TIME, self._read_restore_time, OPERATOR_ROLES)
         self._router.add_endpoint(READ_CLOSURE, self._read_closure, None)
         self._sites = SiteEndpoints(self.replica)
         self._sites.add_routes(self._router)
@@ -50,6 +56,9 @@ class ShardService:
             self._retention.advance_forever(),
             enforce_removals_forever(self.replica),
         )
+
+    async def _read_restore_time(self, _message: Empty, _: Request) -> RestoreTime:
+        return RestoreTime(time=read_restore_time(self._disk))
 
     async def _read_closure(self, query: LogQuery, _: Request) -> Closure:
         """Answer without a majority, because a closure is final."""

@@ -46,6 +46,7 @@ from egressgate.signedlog.read_index import ReadIndex
 from egressgate.signedlog.records import StoreSetting, decode_record
 from egressgate.signedlog.refill import Refiller
 from egressgate.signedlog.replica import LogReplica, ReplicaSettings
+from egressgate.signedlog.restore_check import RestoreCheck
 from egressgate.signedlog.rollback_check import describe_recovery
 from egressgate.signedlog.roster_check import changes_only_witness_urls
 from egressgate.signedlog.roster_prover import prove_roster
@@ -93,6 +94,7 @@ class SignedLog(Generic[State]):
             read_index.catch_up_with_leader,
             read_index.confirm_copy,
         )
+        self.restore_check = RestoreCheck(replica, read_index)
         self.refiller = Refiller(replica, self.features, self._get_publisher, self.get_mirror)
         self.fresh_cosignatures = FreshCosignatures(replica, self._get_publisher)
         self.prove_roster = functools.partial(prove_roster, replica, self._get_publisher)
@@ -120,7 +122,7 @@ class SignedLog(Generic[State]):
                 self._replica.slow_leader.report_slow_uploads_forever,
                 self._replica.slow_leader.detect_slow_disk_forever,
             )
-            for replica_task in (*file_tasks, *replica_tasks):
+            for replica_task in (*file_tasks, self.restore_check.clear_own_record, *replica_tasks):
                 tasks.create_task(replica_task())
             tasks.create_task(self._replica.outbound.journal.wait_for_failure())
             tasks.create_task(self.payloads.write_failure.wait_for_failure())
@@ -149,6 +151,7 @@ class SignedLog(Generic[State]):
                 own_tasks: Sequence[LeaderTask] = (
                     self._publisher.publish_forever,
                     self.features.enable_features,
+                    self.restore_check.check_members,
                 )
                 for leader_task in (*own_tasks, *leader_tasks):
                     spawn_task(leader_task())

@@ -12,9 +12,12 @@ from pathlib import Path
 from typing import NamedTuple
 
 import tomli_w
+from msgspec.structs import replace
 
+from egressgate.aggregator.config import OperatorConfig
+from egressgate.node.restore import RESTORE_TIME_FILE_NAME
 from egressgate.transport.certificates import read_identity
-from egressgate.transport.config import load_signing_key
+from egressgate.transport.config import load_config, load_signing_key, write_config
 from tests.simulation.admin.budget_check import PERIOD_LENGTHS, Budget, compute_rho_cap
 from tests.simulation.admin.cluster import SITE_NAME
 from tests.simulation.admin.command_runner import CommandKilled, CommandResult
@@ -23,7 +26,8 @@ from tests.simulation.admin.facts import HOLDERS, SHARDS, Fact, Selection
 from tests.simulation.admin.recovery_check import check_files_are_copied, is_refill_sufficient
 from tests.simulation.admin.simulation import ClusterBackup, Simulation
 from tests.simulation.admin.stale_reader import StaleReader
-from tests.simulation.runtime.disk import EMPTY_BACKUP
+from tests.simulation.runtime.disk import EMPTY_BACKUP, Backup
+from tests.simulation.runtime.host import Host
 from tests.simulation.system.checks import require
 from tests.support.site_log import PLAN_TOML
 
@@ -55,7 +59,10 @@ def register_action(
 
 @register_action("deploy")
 def select_deployment(simulation: Simulation, *options: str) -> None:
-    """`run_steps` applies the options `own-witness` and `format-1` before the first step."""
+    """`run_steps` applies the options `own-witness` and `format-1` before the first step.
+
+    With `node-backup`, a restored node knows of its restore. Otherwise its disk is only an old one.
+    """
     simulation.options.update(options)
 
 
@@ -353,6 +360,8 @@ def recover_gate(simulation: Simulation, option: str = "") -> CommandResult:
     witnesses = simulation.cluster.list_hosts("witnesses")
     if option == "skip-lost-witnesses" and not all(host.is_running for host in witnesses):
         oracle.begin_override()
+    for fact in oracle.list_facts("restore"):
+        fact.is_void = True  # Even a recovery that fails may have ended the wait.
     recovery, needs_no_successor = oracle.add_fact("recovery"), is_refill_sufficient(simulation)
     arguments = ("gate", "recover", *([f"--{option}"] if option else []))
     key_files = set(simulation.cluster.site_directory.glob("gate-*/keys/*"))
@@ -369,6 +378,8 @@ def recover_gate(simulation: Simulation, option: str = "") -> CommandResult:
         simulation.cluster.copy_gate_keys()  # The command has named the new files.
     if is_waiting:
         result = simulation.run_as("owner", *arguments)
+    for fact in oracle.list_facts("restore"):
+        fact.is_void = True
     if "successor" in result.output:  # It can exit with 75 after all but the copies has finished.
         if not recovery.restored_holders:
             oracle.record_recovery("owner", *(() if option else SHARDS))
@@ -388,7 +399,14 @@ def _get_advice(result: CommandResult) -> str:
 
 @register_action("recover-model", message_count=40)
 def recover_model_log(simulation: Simulation) -> CommandResult:
-    return simulation.run_as("operator", "model", "recover")
+    """It waits for each shard in operator.toml, so the file lists only those that exist."""
+    cluster, config_file = simulation.cluster, simulation.cluster.vendor_directory / "operator.toml"
+    config, content = load_config(config_file, OperatorConfig), config_file.read_bytes()
+    shards = tuple(each for each in config.shards if cluster.list_hosts(each.shard))
+    write_config(config_file, replace(config, shards=shards))
+    result = simulation.run_as("operator", "model", "recover")
+    config_file.write_bytes(content)
+    return result
 
 
 # Faults.
@@ -482,11 +500,13 @@ def restore_backup(simulation: Simulation, name: str, *holders: str) -> None:
                 continue
             simulation.cluster.restore_owner(backup.owner_files)
         for host in simulation.cluster.list_hosts(holder):
-            host.restore_backup(backup.disks[host.name] if backup else EMPTY_BACKUP)
+            restore_host(simulation, host, backup)
             host.drive.marker = None
         start_hosts(simulation, holder)
         simulation.oracle.restore_holder(holder, backup.facts[holder] if backup else set())
         simulation.counts[f"restores of {holder}"] += 1
+        if holder == "gate" and backup and "node-backup" in simulation.options:
+            simulation.oracle.add_fact("restore").confirm_holders("gate")
     simulation.oracle.record_loss()
 
 
@@ -503,8 +523,16 @@ def restore_member(simulation: Simulation, name: str, group: str, member_id: str
     backup = simulation.backups.get(name)
     if _are_other_members_ready(simulation, group, member_id):
         for host in simulation.cluster.list_hosts(group, member_id):
-            host.restore_backup(backup.disks[host.name] if backup else EMPTY_BACKUP)
+            restore_host(simulation, host, backup)
             host.start_process()
+
+
+def restore_host(simulation: Simulation, host: Host, backup: ClusterBackup | None) -> None:
+    disk = backup.disks[host.name] if backup else EMPTY_BACKUP
+    if backup and "node-backup" in simulation.options:
+        time_seconds = simulation.world.get_time_seconds()
+        disk = Backup({**disk.files, RESTORE_TIME_FILE_NAME: b"%d" % time_seconds}, disk.databases)
+    host.restore_backup(disk)
 
 
 def _are_other_members_ready(simulation: Simulation, group: str, member_id: str) -> bool:

@@ -94,6 +94,7 @@ class Oracle(FactTable):
         prohibitions = [
             *self.list_held_facts("stop", "gate", "witnesses"),
             *self.list_held_facts("closure", "gate"),
+            *self.list_held_facts("restore", "gate"),
             *(
                 each
                 for each in self.list_held_facts("certificate", "gate")

@@ -86,6 +86,8 @@ class _StepRunner:
 
 def run_steps(seed: int, steps: Sequence[Step]) -> RunSummary:
     """`seed` fixes the delays, keys and noise."""
+    if seed % 3 == 2:  # The drawn steps stay as they are.
+        steps = [*parse_steps("deploy node-backup"), *steps]
     options = {option for step in steps if step.action == "deploy" for option in step.arguments}
     files = provision_files("own-witness" in options, "format-1" in options)
     runner = CommandRunner(world := World(seed, START_TIME_SECONDS))

@@ -47,10 +47,13 @@ def _has_content(host: Host, content: bytes) -> bool:
 
 
 def _is_second_shard_named(simulation: Simulation) -> bool:
-    """Return False only in the case of journal/undecidable-lost-move.md."""
+    """Return False only if no source names it, and `model recover` cannot add it to the model log."""
     oracle, cluster = simulation.oracle, simulation.cluster
     is_proposed = [fact.value for fact in oracle.list_facts("proposal")][-1:] == [SHARDS[1]]
-    if not oracle.is_model_log_lost and (is_proposed or oracle.list_held_facts("stored-move", "model-log")):
+    is_stored = simulation.counts["restores of model-log"] or oracle.list_held_facts(
+        "stored-move", "model-log"
+    )
+    if not oracle.is_model_log_lost and (is_proposed or is_stored):
         return True
     notes = (json.loads(entry).get("roster", "") for entry in oracle.sent_site_entries)
     signatures = [note.split()[-1].encode() for note in notes if SHARDS[1] in note]

@@ -215,5 +215,5 @@ def test_restore_ignores_a_subdirectory(tmp_path, runtime_directory):
     for name in (HEADER_FILE_NAME, MANIFEST_FILE_NAME):
         (tmp_path / name).write_text("\n")
     with open_disk(tmp_path, runtime_directory) as disk:
-        finish_restore(tmp_path, disk)
+        finish_restore(tmp_path, disk, 0.0)
     assert not (tmp_path / HEADER_FILE_NAME).exists()

@@ -1,0 +1,19 @@
+"""A gate that was restored from `node backup` admits no release until `gate recover` has read its sources.
+
+The witnesses and the shards may have been restored too, and only the owner's archive has an unwitnessed stop.
+"""
+
+from egressgate.gate.periods import GateLog
+
+_RESTORED_REASON = (
+    "the gate was restored from a backup; its owner must run `egressgate gate recover`, "
+    "of version 0.6.0 or later"
+)
+
+
+def is_restore_settled(log: GateLog) -> bool:
+    return log.restore_check.is_checked and not log.restore_check.needs_recovery
+
+
+def describe_restore_delay(log: GateLog) -> str | None:
+    return _RESTORED_REASON if log.restore_check.needs_recovery else log.restore_check.delay_reason

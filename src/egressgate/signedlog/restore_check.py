@@ -1,0 +1,172 @@
+"""Records in the log that the group was restored from `node backup`, which no other party may notice.
+
+1. A replica that starts from a backup has a restore record on its own disk.
+2. After an election that can have lost records, the leader asks every member for one. It commits the result.
+3. A replica clears its record once the log has that result, or if no such election has followed its restore.
+"""
+
+import asyncio
+import contextlib
+from typing import Any
+
+import msgspec
+
+from egressgate.api.log import Empty
+from egressgate.api.recovery import PendingRestore
+from egressgate.errors import (
+    ConflictError,
+    CorruptStateError,
+    EgressGateError,
+    NotLeaderError,
+    UnavailableError,
+)
+from egressgate.node.backoff import Backoff
+from egressgate.node.restore import clear_restore_time, read_restore_time
+from egressgate.signedlog.member_calls import UNKNOWN_REQUEST_TEXT
+from egressgate.signedlog.read_index import ReadIndex
+from egressgate.signedlog.records import AppendLeaves, StoreSetting, decode_record
+from egressgate.signedlog.replica import LogReplica
+from egressgate.transport.interfaces import Request
+from egressgate.transport.timing import CALL_TIMEOUT_SECONDS, MAX_BACKOFF_SECONDS, PEER_TIMEOUT_SECONDS
+
+_SETTING = "restore/1"  # Its value is a `Restore`, or empty if the group was never restored.
+_RESTORE_ID_SIZE_BYTES = 16
+
+
+class Restore(msgspec.Struct, frozen=True, kw_only=True):
+    restore_id: bytes
+    time: int  # By the leader's wall clock. Each record that the restore has lost is older.
+    is_recovered: bool = False
+
+
+class _RestoreQuery(msgspec.Struct, frozen=True, array_like=True, tag="restore/1"):
+    pass
+
+
+class RestoreCheck:
+    def __init__(self, replica: LogReplica[Any], read_index: ReadIndex) -> None:
+        self._replica = replica
+        self._read_index = read_index
+        self._backoff = Backoff(replica.environment.random)
+        self._checked_term: int | None = None
+        replica.calls.add_handler(_RestoreQuery, self._handle_query)
+
+    @property
+    def is_checked(self) -> bool:
+        """On the leader, whether `get_restore` covers every election."""
+        return self._checked_term == self._replica.node.term
+
+    @property
+    def delay_reason(self) -> str | None:
+        """Why `is_checked` is false."""
+        return None if self.is_checked else self._backoff.delay_reason
+
+    @property
+    def needs_recovery(self) -> bool:
+        return (restore := self.get_restore()) is not None and not restore.is_recovered
+
+    def get_restore(self) -> Restore | None:
+        """Return the newest restore of the group."""
+        value = self._replica.store.settings.get(_SETTING)
+        return msgspec.msgpack.decode(value, type=Restore) if value else None
+
+    async def check_members(self) -> None:
+        """A leader task, for step 2."""
+        try:
+            is_unchecked = self._has_unchecked_election()
+        except CorruptStateError as error:  # A rebuild or a repair is scheduled, which ends this leadership.
+            raise NotLeaderError(None) from error
+        self._backoff.reset_delay()
+        while is_unchecked and not self.is_checked:
+            await self._backoff.run_attempt(self._ask_members)
+        self._set_checked()
+
+    async def begin_recovery(self, _message: Empty, _: Request) -> PendingRestore:
+        restore = await self._find_pending_restore()
+        return PendingRestore(restore_id=restore.restore_id if restore else None)
+
+    async def finish_recovery(self, message: PendingRestore, _: Request) -> Empty:
+        if (restore := await self._find_pending_restore()) is not None:
+            if restore.restore_id != message.restore_id:
+                raise ConflictError("the replicas were restored during the recovery; run the command again")
+            await self.commit_recovery()
+        return Empty()
+
+    async def commit_recovery(self) -> None:
+        if (restore := self.get_restore()) is not None:
+            await self._commit_value(msgspec.structs.replace(restore, is_recovered=True))
+
+    async def _find_pending_restore(self) -> Restore | None:
+        """A member that stays silent counts as restored, so that a recovery can end the wait for it."""
+        await self._replica.node.confirm_leadership()
+        if not await self._replica.wait_as_leader(lambda: self.is_checked, 2 * PEER_TIMEOUT_SECONDS):
+            await self.commit_restore()
+        return self.get_restore() if self.needs_recovery else None
+
+    async def commit_restore(self) -> None:
+        environment = self._replica.environment
+        restore_id = environment.random.randbytes(_RESTORE_ID_SIZE_BYTES)
+        await self._commit_value(Restore(restore_id=restore_id, time=int(environment.get_time_seconds())))
+        self._set_checked()
+
+    async def clear_own_record(self) -> None:
+        """A replica task, for step 3. Otherwise a later reboot of most replicas would count as a restore."""
+        disk = self._replica.environment.disk
+        while read_restore_time(disk) is not None:
+            await asyncio.sleep(MAX_BACKOFF_SECONDS)
+            with contextlib.suppress(UnavailableError, CorruptStateError, TimeoutError):
+                async with asyncio.timeout(2 * CALL_TIMEOUT_SECONDS):
+                    await self._read_index.confirm_copy()
+                if not self._has_unchecked_election():
+                    await clear_restore_time(disk)
+
+    def _has_unchecked_election(self) -> bool:
+        return self._replica.node.has_weak_election_since(_follows_check)
+
+    async def _ask_members(self) -> None:
+        member_ids = range(self._replica.node.member_count)
+        replies = await asyncio.gather(*map(self._ask_member, member_ids))
+        if self.is_checked:
+            return
+        if any(replies):
+            await self.commit_restore()
+        elif None in replies:
+            raise UnavailableError(
+                f"most replicas were rebooted or restored, and member {replies.index(None)} has not said "
+                "which; start it, or run the log's `recover` command"
+            )
+        else:
+            await self._commit_value(self.get_restore())
+            self._set_checked()
+
+    async def _ask_member(self, member_id: int) -> bool | None:
+        """Return whether the member has a restore record, or None if that is unknown."""
+        node, query = self._replica.node, _RestoreQuery()
+        if member_id == node.member_id:
+            return bool(await self._handle_query(member_id, query))
+        try:
+            return bool(
+                await node.call_member(member_id, msgspec.msgpack.encode(query), PEER_TIMEOUT_SECONDS)
+            )
+        except EgressGateError as error:
+            return False if UNKNOWN_REQUEST_TEXT in str(error) else None  # Version 0.5.0 keeps no record.
+
+    async def _handle_query(self, _sender_id: int, _query: _RestoreQuery) -> bytes:
+        return b"" if read_restore_time(self._replica.environment.disk) is None else b"restored"
+
+    async def _commit_value(self, restore: Restore | None) -> None:
+        previous = self._replica.store.settings.get(_SETTING)
+        value = msgspec.msgpack.encode(restore) if restore else b""
+        await self._replica.commit_record(StoreSetting(_SETTING, previous, value))
+
+    def _set_checked(self) -> None:
+        self._checked_term = self._replica.node.term
+        self._replica.changes.notify_waiters()
+
+
+def _follows_check(data: bytes) -> bool:
+    """Return whether the record `data` is the check's result, or a release, which waits for that."""
+    record = decode_record(data)
+    if isinstance(record, AppendLeaves):
+        return any(record.attempt_ids)
+    return isinstance(record, StoreSetting) and record.name == _SETTING

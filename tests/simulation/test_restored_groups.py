@@ -1,0 +1,139 @@
+"""What a gate, a merge and a recovery do after a restore that no other party can notice."""
+
+import json
+
+import pytest
+from msgspec.structs import replace
+
+from egressgate.aggregator.config import OperatorConfig
+from egressgate.transport.config import load_config, write_config
+from tests.simulation.admin import actions
+from tests.simulation.admin.cluster import SITE_NAME
+from tests.simulation.admin.fixed_sequences import run_check_after
+from tests.simulation.admin.simulation import Simulation
+from tests.simulation.admin.spend_check import check_lifetime_spend, compute_sent_rho
+
+SITE_GROUPS = "gate witnesses shard-0"
+LOST_WITHDRAWAL_STEPS = "withdraw 2 0; down gate; restore a shard-0 model-log"
+
+
+def list_sent_digests(simulation: Simulation, query: str) -> set[str]:
+    facts = simulation.oracle.list_facts("release")
+    entries = (json.loads(entry) for fact in facts for entry in fact.value.sent_entries.values())
+    return {entry["payload_sha256"] for entry in entries if entry["query"] == query}
+
+
+def assert_release_waits_for_recovery(simulation: Simulation, age_days: str = "0") -> None:
+    result = actions.release_window(simulation, age_days)
+    assert result.exit_code == 75 and "must run `egressgate gate recover`" in str(result), result
+
+
+@run_check_after(f"deploy node-backup; backup a; release 0; restore a {SITE_GROUPS}")
+def test_gate_restored_with_its_witnesses_and_shard_waits_for_the_recovery(simulation: Simulation) -> None:
+    assert_release_waits_for_recovery(simulation)
+    for mode in ("", "reboot"):
+        actions.restart_hosts(simulation, "gate", mode)
+        assert_release_waits_for_recovery(simulation)
+    assert len(list_sent_digests(simulation, "tasks")) == 1
+    assert actions.recover_gate(simulation).exit_code == 0
+    assert actions.release_window(simulation, "1").exit_code == 0
+    actions.restart_hosts(simulation, "gate", "reboot")
+    assert actions.release_window(simulation, "2").exit_code == 0
+
+
+@run_check_after("deploy node-backup; backup a; down witnesses; pause; restore a gate; up")
+def test_restore_keeps_an_unwitnessed_stop(simulation: Simulation) -> None:
+    assert simulation.oracle.list_facts("stop")[0].is_confirmed
+    assert_release_waits_for_recovery(simulation)
+    assert actions.recover_gate(simulation).output["is_stopped"]
+    assert "paused" in str(actions.release_window(simulation, "0"))
+    assert not list_sent_digests(simulation, "tasks")
+
+
+@run_check_after("deploy node-backup; backup a; restore a gate")
+def test_owner_stops_a_gate_that_waits_for_its_recovery(simulation: Simulation) -> None:
+    actions.pause_releases(simulation)
+    assert simulation.oracle.list_facts("stop")[0].is_confirmed
+    assert actions.resume_releases(simulation).exit_code == 0
+    assert_release_waits_for_recovery(simulation)
+
+
+@pytest.mark.parametrize("member_index", range(3))
+def test_one_backup_beside_empty_disks_is_a_restore(member_index: int) -> None:
+    @run_check_after("deploy node-backup; backup a; down gate")
+    def check_release(simulation: Simulation) -> None:
+        for index, host in enumerate(simulation.cluster.list_hosts("gate")):
+            actions.restore_host(simulation, host, simulation.backups["a"] if index == member_index else None)
+        actions.start_hosts(simulation)
+        assert_release_waits_for_recovery(simulation)
+
+    check_release()
+
+
+@run_check_after(
+    "deploy node-backup; backup a; release 1; restore-member a gate 0; wait 5; restart gate reboot"
+)
+def test_reboot_after_the_restore_of_one_replica_needs_no_recovery(simulation: Simulation) -> None:
+    assert actions.release_window(simulation, "0").exit_code == 0
+
+
+def remove_other_witnesses(simulation: Simulation) -> None:
+    """A site with the second witness group is then unchecked."""
+    config_file = simulation.cluster.vendor_directory / "operator.toml"
+    write_config(config_file, replace(load_config(config_file, OperatorConfig), other_witness_urls=()))
+
+
+def assert_merge_waits_for_the_withdrawal(simulation: Simulation) -> None:
+    assert simulation.oracle.list_facts("withdrawal")[0].is_confirmed
+    result = actions.merge_releases(simulation)
+    assert result.exit_code == 75 and "may have lost a withdrawal" in str(result), result
+    actions.start_hosts(simulation)
+    actions.wait_seconds(simulation, "2")
+    assert actions.release_window(simulation, "4").exit_code == 0
+    output = actions.merge_releases(simulation).output
+    releases = simulation.run_as("operator", "model", "show", output["version"], "--releases").output[
+        "releases"
+    ]
+    assert len({each["window"] for each in releases}) == 1 and not output["deferred_sites"], releases
+
+
+@pytest.mark.parametrize(("option", "last_step"), [("node-backup", ""), ("", "recover-model")])
+def test_merge_after_two_restores_defers_an_unchecked_site(option: str, last_step: str) -> None:
+    steps = f"deploy {option}; set-witnesses 1; release 0; backup a; {LOST_WITHDRAWAL_STEPS}; {last_step}"
+
+    @run_check_after(steps)
+    def check_merge(simulation: Simulation) -> None:
+        remove_other_witnesses(simulation)
+        assert_merge_waits_for_the_withdrawal(simulation)
+
+    check_merge()
+
+
+@run_check_after(
+    f"deploy node-backup; release 0; backup a; set-witnesses 1 override; {LOST_WITHDRAWAL_STEPS}"
+)
+def test_merge_after_two_restores_defers_a_mirror_that_predates_an_override(simulation: Simulation) -> None:
+    assert_merge_waits_for_the_withdrawal(simulation)
+
+
+@run_check_after("deploy node-backup; release 0; backup a; down gate; restore a model-log; recover-model")
+def test_restore_of_the_model_log_alone_defers_no_checked_site(simulation: Simulation) -> None:
+    output = actions.merge_releases(simulation).output
+    assert output["release_count"] and SITE_NAME not in output["deferred_sites"]
+
+
+@run_check_after(
+    f"deploy node-backup; backup a; propose shard-1; accept; release 0; "
+    f"restore a {SITE_GROUPS} model-log owner"
+)
+def test_recovery_counts_the_spend_after_a_move_that_only_the_new_shard_holds(simulation: Simulation) -> None:
+    sent_rho = compute_sent_rho(simulation)
+    assert sent_rho > 0
+    result = actions.recover_gate(simulation)
+    assert result.exit_code == 75 and "must run `egressgate model recover`" in str(result), result
+    actions.stop_hosts(simulation, "shard-1")
+    assert actions.recover_model_log(simulation).exit_code == 75
+    actions.start_hosts(simulation)
+    assert actions.recover_model_log(simulation).exit_code == 0
+    assert actions.recover_gate(simulation).exit_code == 0
+    check_lifetime_spend(simulation, sent_rho)
