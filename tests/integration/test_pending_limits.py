@@ -3,14 +3,13 @@
 import datetime
 import re
 from pathlib import Path
+from unittest.mock import Mock
 
 import pytest
 
-from egressgate.errors import UnavailableError
-from egressgate.owner import limits
+from egressgate.owner import session
 from egressgate.owner.budget_steps import LimitChange
 from egressgate.owner.client import Owner
-from egressgate.owner.session import submit_action
 from tests.support.cluster import SITE, TODAY, run_cli
 
 PLAN = 'privacy_unit = "{}"\n[[query]]\nname = "tasks"\nkind = "count"\nclip_norm = 1\n'
@@ -94,23 +93,17 @@ def test_offline_key_lowers_the_present_and_the_pending_epsilon(create_cluster, 
     ]
 
 
-def test_interrupted_change_is_shown_and_can_be_discarded(create_cluster, monkeypatch):
+def test_interrupted_change_keeps_the_pending_budget(create_cluster, monkeypatch):
     cluster = create_cluster(epsilon="8")
     cluster.run_as("owner", "policy", "set-budget", "--period", "month", "--yes")
 
-    async def fail_pending_budget(session, ledger, action, payload):
-        if action.period_length == "month":
-            raise UnavailableError("injected timeout")
-        return await submit_action(session, ledger, action, payload)
-
-    monkeypatch.setattr(limits, "submit_action", fail_pending_budget)
-    with pytest.raises(UnavailableError, match="only part of the change"):
+    with monkeypatch.context() as patch, pytest.raises(KeyboardInterrupt):
+        patch.setattr(session, "verify_acknowledgement", Mock(side_effect=KeyboardInterrupt))
         Owner(cluster.get_config("owner")).change_limits(LimitChange({"epsilon": "2"}))
-    text = run_cli("policy", "show", "--config", cluster.get_config("owner")).stdout
-    (command,) = re.findall(r"Interrupted .* each month.*`egressgate (.*)`", text)
-    cluster.run_as("owner", *command.split())
-    assert read_guarantees(cluster) == [("2", "quarter"), None]
-    assert cluster.run_as("owner", "policy", "show")["unlogged_budget"] is None
+    assert read_guarantees(cluster) == [("2", "quarter"), ("2", "month")]
+    cluster.run_as("owner", "policy", "set-budget", "--epsilon", 2)
+    cluster.set_clock(NEXT_PERIOD_TIME)
+    assert read_guarantees(cluster) == [("2", "month"), None]
 
 
 def test_smaller_plan_releases_after_the_bytes_of_a_larger_one(cluster, tmp_path):

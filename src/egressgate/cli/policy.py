@@ -77,9 +77,7 @@ def show_policy(
     is_json: JsonOption = False,
 ) -> None:
     """Show the budget, the plan, the state of the gate, and the vendor's pending proposals."""
-    policy = (owner := Owner(config, timeout_seconds)).get_policy()
-    unlogged_budget = read_record(owner.archive).find_unlogged_budget(policy.ledger)
-    policy = msgspec.structs.replace(policy, unlogged_budget=unlogged_budget)
+    policy = Owner(config, timeout_seconds).get_policy()
     try:
         proposals = fetch_pending_proposals(config, policy, timeout_seconds)
         lines = [line for each in proposals for line in (*each.changes, f"Next step: {each.command}")]

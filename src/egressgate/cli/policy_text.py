@@ -128,12 +128,6 @@ def format_policy(policy: Policy, proposal_lines: Sequence[str] = ()) -> str:
         )
     if policy.next_budget is not None:
         rows["Next budget"] = format_budget(policy.next_budget)
-    if policy.unlogged_budget is not None and policy.budget is not None:
-        rows["Interrupted"] = (
-            f"a change has cancelled the next budget, {format_budget(policy.unlogged_budget)}. Repeat that "
-            f"command to log it again, or discard it with `egressgate policy set-budget --delta "
-            f"{policy.budget.delta} --period {policy.budget.period_length}`"
-        )
     if policy.next_plan_sha256 is not None:
         rows["Next plan"] = f"sha256:{policy.next_plan_sha256}"
     if proposal_lines:

@@ -53,12 +53,16 @@ async def submit_command(
     payload: bytes,
     version: PolicyVersion | None = None,
     deliverer: Deliverer | None = None,
+    next_note: str | None = None,
 ) -> Acknowledgement:
     """Log a command, unless it is logged already. It commits even while the clocks disagree."""
     await log.confirm_leadership()
     check_bootstrap(log, bootstrap)
     with refuse_invalid_entry():
         command = parse_statement(command_note, Command).body
+        next_command = parse_statement(next_note, Command).body if next_note else None
+    if next_command and not all(isinstance(each.action, SetBudget) for each in (command, next_command)):
+        raise InputError("with next_command, both commands must be budgets")
     if isinstance(command.action, ActivateFormat) and command.action.format in FORMAT_FEATURES:
         await log.features.require_feature(FORMAT_FEATURES[command.action.format])
     sequence = command.sequence
@@ -78,6 +82,10 @@ async def submit_command(
                     _check_resume(log, version)
                 with refuse_invalid_entry():
                     draft.add_entry(CommandEntry(time=time_seconds, command=command_note), payload)
+                if next_note and next_command:
+                    _check_expiry(draft.state, next_command, max(time_seconds, find_reached_time(log)))
+                    with refuse_invalid_entry():
+                        draft.add_entry(CommandEntry(time=time_seconds, command=next_note))
 
     generation, index = log.store.generation, find_command_index(log, sequence)
     if (
@@ -90,6 +98,8 @@ async def submit_command(
         )
     if is_new:
         log_command(command.action, index)
+        if next_command:
+            log_command(next_command.action, index + 1)
     await end_stop(log, command_note)
     # A merge reads only the mirror, so a withdrawal binds later merges once the shard holds its entry.
     if isinstance(command.action, Withdraw | SetRetention) and deliverer is not None:

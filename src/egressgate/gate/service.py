@@ -255,6 +255,7 @@ class GateService:
             message.payload,
             version,
             self._deliverer,
+            message.next_command or None,
         )
 
     async def _get_build_info(self, _message: Empty, _: Request) -> BuildInfo:

@@ -38,21 +38,12 @@ class BudgetRecord(msgspec.Struct, frozen=True, kw_only=True):
 
     format: int = FILE_FORMAT
     kept_caps_bytes: frozenset[int] = frozenset()  # Byte caps that were logged in place of the default.
-    # It is pending, although it is not logged again yet, while one of `cancelling_budgets` is in force.
-    next_budget: SetBudget | None = None
-    cancelling_budgets: frozenset[SetBudget] = frozenset()
-    confirmed_start_seconds: int | None = None  # Of the period for which the owner confirmed `next_budget`.
-
-    def find_unlogged_budget(self, ledger: SiteLedger) -> SetBudget | None:
-        """Return the pending budget that an interrupted change has cancelled in `ledger`."""
-        is_cancelled = ledger.next_budget is None and ledger.budget in self.cancelling_budgets
-        return self.next_budget if is_cancelled else None
 
 
 class ChangeSteps(NamedTuple):
-    old: SiteLedger  # With any pending budget that an interrupted change has cancelled in this period.
+    old: SiteLedger
     new: SiteLedger
-    budgets: list[SetBudget]  # To be logged in this order, before the plan.
+    budgets: list[SetBudget]  # To be logged in this order and in one record, before the plan.
     lifetime_cap: SetLifetimeCap | None
     record: BudgetRecord  # To be stored before the first command.
 
@@ -73,39 +64,24 @@ def store_record(archive: Archive, record: BudgetRecord) -> None:
 
 def build_steps(ledger: SiteLedger, record: BudgetRecord, change: LimitChange) -> ChangeSteps:
     """Return the steps that `change` still needs in the open period, or raise `RefusedError`."""
-    old, settings = ledger, change.settings or {}
-    next_start_seconds = ledger.period.end if ledger.period else None
-    if unlogged_budget := record.find_unlogged_budget(ledger):
-        old = replace(ledger, next_budget=unlogged_budget)
-    else:
-        record = BudgetRecord(kept_caps_bytes=record.kept_caps_bytes)
+    settings = change.settings or {}
     try:
-        new = _apply_change(old, record, change)
+        new = _apply_change(ledger, record, change)
         cap = _build_cap(new, change)
     except VerificationError as error:
         raise RefusedError(error.detail) from error
     kept_caps_bytes = record.kept_caps_bytes - {settings.get("payload_cap_bytes")}
-    if new.budget and (cap_bytes := _find_kept_cap(old, new)):
+    if new.budget and (cap_bytes := _find_kept_cap(ledger, new)):
         new = replace(new, budget=replace(new.budget, payload_cap_bytes=cap_bytes))
         kept_caps_bytes |= {cap_bytes}
-
-    if record.confirmed_start_seconds != next_start_seconds:
-        old = ledger
 
     budgets = []
     if new.budget and (new.budget != ledger.budget or (ledger.next_budget and not new.next_budget)):
         budgets.append(new.budget)
     if new.next_budget and (budgets or new.next_budget != ledger.next_budget):
         budgets.append(new.next_budget)
-    if len(budgets) == 2:
-        # Until the first is logged, `record` must still complete an earlier interrupted change.
-        record = BudgetRecord(
-            next_budget=new.next_budget,
-            cancelling_budgets=record.cancelling_budgets | {budgets[0]},
-            confirmed_start_seconds=next_start_seconds,
-        )
     new = replace(new, lifetime_cap=cap or new.lifetime_cap)
-    return ChangeSteps(old, new, budgets, cap, replace(record, kept_caps_bytes=kept_caps_bytes))
+    return ChangeSteps(ledger, new, budgets, cap, BudgetRecord(kept_caps_bytes=kept_caps_bytes))
 
 
 def predict_approval(ledger: SiteLedger, archive: Archive, plan: Plan) -> ChangeSteps:

@@ -15,7 +15,6 @@ from egressgate.ledger.formats import FIRST_FORMATS, LOG_FORMAT, LogFeature, fin
 from egressgate.ledger.site_ledger import SiteLedger
 from egressgate.ledger.weakening import is_weaker
 from egressgate.owner.budget_steps import (
-    BudgetRecord,
     ChangeSteps,
     LimitChange,
     build_steps,
@@ -30,6 +29,7 @@ from egressgate.owner.session import (
     fetch_policy,
     require_signatures,
     submit_action,
+    submit_action_pair,
 )
 from egressgate.owner.stop import fetch_command_base
 from egressgate.privacy.plan import Plan
@@ -91,13 +91,17 @@ async def submit_limits(
     actions, logged_actions = _list_actions(ledger, change, steps)
     for logged_action in logged_actions:
         await confirm_logged_action(session, ledger, logged_action)
-    # The state between two commands can lack the pending budget, so it must not await a signature.
     await require_signatures(session, ledger, [action for action, _ in actions])
     store_record(session.archive, steps.record)
     logged_names: list[str] = []
-    for action, payload in actions:
+    while actions:
+        action, payload = actions.pop(0)
         try:
-            acknowledgement = await submit_action(session, ledger, action, payload)
+            # A budget that applies at once cancels the pending one, so both commit in one record.
+            if len(steps.budgets) == 2 and action == steps.budgets[0]:
+                acknowledgement = await submit_action_pair(session, ledger, action, actions.pop(0)[0])
+            else:
+                acknowledgement = await submit_action(session, ledger, action, payload)
         except EgressGateError as error:
             if logged_names:
                 error.args = (f"only part of the change is logged ({', '.join(logged_names)}): {error}",)
@@ -105,7 +109,6 @@ async def submit_limits(
         logged_names.append(str(action.__struct_config__.tag))
         command = msgspec.json.decode(acknowledgement.entry, type=CommandEntry).parse_command()
         ledger = advance_sequence(ledger, command)
-    store_record(session.archive, BudgetRecord(kept_caps_bytes=steps.record.kept_caps_bytes))
     return acknowledgement, summarize_policy(await fetch_policy(session))
 
 
@@ -132,6 +135,4 @@ def _list_actions(
     pairs = [*((action, b"") for action in actions), *([build_approval(change.plan)] if change.plan else [])]
     in_force: list[Action | None] = [ledger.lifetime_cap, None if steps.budgets else budget]
     logged_actions = [action for action, _ in pairs[:-1] if action in in_force]
-    if ledger.budget and ledger.budget in steps.record.cancelling_budgets:
-        logged_actions.append(ledger.budget)
     return [*(pair for pair in pairs[:-1] if pair[0] not in logged_actions), pairs[-1]], logged_actions

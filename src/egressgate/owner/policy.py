@@ -56,7 +56,6 @@ class Policy(msgspec.Struct, frozen=True, kw_only=True):
     stop_id: str | None = None  # Of the logged stop that is in force.
     is_stop_lost: bool = False  # The owner's archive has a stop, and the gate is releasing.
     is_command_lost: bool = False  # The owner's archive has an acknowledged command that the gate lacks.
-    unlogged_budget: SetBudget | None = None  # A pending budget that an interrupted change has cancelled.
     next_plan: Plan | None = None
     exhausted_cap: Cap | None = None  # The cap that has no room for a full run.
     retention_days: int | None = None  # At the vendor.

@@ -1,9 +1,10 @@
 """The owner's side of the gate protocol."""
 
 import asyncio
+import contextlib
 import dataclasses
 import logging
-from collections.abc import Awaitable, Sequence
+from collections.abc import Awaitable, Iterator, Sequence
 from dataclasses import dataclass
 from typing import TypeVar
 
@@ -19,6 +20,7 @@ from egressgate.errors import (
     NotFoundError,
     RefusedError,
     UnavailableError,
+    UpgradeNeededError,
     VerificationError,
 )
 from egressgate.ledger.abandoned_branches import find_fork_epoch
@@ -160,17 +162,42 @@ async def submit_action(
     session: LogSession, ledger: SiteLedger, action: Action, payload: bytes = b""
 ) -> Acknowledgement:
     """Sign `action` as the command that follows `ledger`, and return the verified proof that it is logged."""
+    note = await _sign_action(session, ledger, action)
+    return await submit_note(session, ledger.chain.roster.generation, note, payload, ledger.time)
+
+
+async def submit_action_pair(
+    session: LogSession, ledger: SiteLedger, first: Action, second: Action
+) -> Acknowledgement:
+    """Log both actions or neither, and return the proof of `second`."""
+    generation, first_note = ledger.chain.roster.generation, await _sign_action(session, ledger, first)
+    next_ledger = advance_sequence(ledger, parse_statement(first_note, Command).body)
+    second_note = await _sign_action(session, next_ledger, second)
+    try:
+        with _keep_copy(
+            session, generation, CommandCopy(note=second_note, payload=b"", log_time=ledger.time)
+        ):
+            await submit_note(session, generation, first_note, b"", ledger.time, second_note)
+    except InputError as error:
+        if "`next_command`" not in str(error):
+            raise
+        raise UpgradeNeededError(
+            "upgrade needed: while a budget is pending, this change needs a gate of version 0.6.0 or later"
+        ) from error
+    return await submit_note(session, generation, second_note, b"", ledger.time)
+
+
+async def _sign_action(session: LogSession, ledger: SiteLedger, action: Action) -> str:
     if session.archive.list_lost_closure_files(ledger) and not isinstance(action, Close):
         raise RefusedError(
             "the owner closed this site, but the gate has lost that command; "
             "run `egressgate gate recover`, and then `egressgate site close` again"
         )
-    roster = ledger.chain.roster
     command = await _build_command(session, ledger, action)
     if isinstance(action, Pause):
         session.signer.remove_resume_signatures()
-    (note,) = session.signer.sign_statements([command], roster.owner_key)
-    return await submit_note(session, roster.generation, note, payload, ledger.time)
+    (note,) = session.signer.sign_statements([command], ledger.chain.roster.owner_key)
+    return note
 
 
 async def require_signatures(session: LogSession, ledger: SiteLedger, actions: Sequence[Action]) -> None:
@@ -201,28 +228,38 @@ async def _build_command(session: LogSession, ledger: SiteLedger, action: Action
     return session.signer.select_command(ledger.build_command(action, expires_at), time_seconds)
 
 
-async def submit_note(
-    session: LogSession, generation: int, note: str, payload: bytes = b"", log_time: int = 0
-) -> Acknowledgement:
-    """Submit a signed command, and return the verified proof that it is logged."""
-    stop_id = session.archive.read_stop_id()
-    # The copy is stored first: the gate may log the command even if no reply arrives.
-    copy = CommandCopy(note=note, payload=payload, log_time=log_time)
+@contextlib.contextmanager
+def _keep_copy(session: LogSession, generation: int, copy: CommandCopy) -> Iterator[None]:
+    """Store `copy` unless the block is refused. The gate may log the command even if no reply arrives."""
     replaced_copy = session.archive.find_command(generation, copy)
     candidates = replaced_copy.list_candidates() if replaced_copy else []
     alternatives = tuple(each for each in candidates if each.command.action != copy.command.action)
     session.archive.store_command(generation, msgspec.structs.replace(copy, alternatives=alternatives))
     try:
-        request = gate.CommandRequest(command=note, payload=payload)
-        acknowledgement = await session.call_endpoint(gate.SUBMIT_COMMAND, request)
+        yield
     except AuthorizationError:
         raise  # An attempt before a revocation may have been logged.
     except (RefusedError, InputError):
-        if replaced_copy is None or (replaced_copy.note == note and not alternatives):
+        if replaced_copy is None or (replaced_copy.note == copy.note and not alternatives):
             session.archive.remove_command(generation, copy)
         else:  # It timed out, and may be the command that took the sequence number.
             session.archive.store_command(generation, replaced_copy)
         raise
+
+
+async def submit_note(
+    session: LogSession,
+    generation: int,
+    note: str,
+    payload: bytes = b"",
+    log_time: int = 0,
+    next_note: str | None = None,
+) -> Acknowledgement:
+    """Submit a signed command, and return the verified proof that it is logged."""
+    stop_id = session.archive.read_stop_id()
+    with _keep_copy(session, generation, copy := CommandCopy(note=note, payload=payload, log_time=log_time)):
+        request = gate.CommandRequest(command=note, payload=payload, next_command=next_note or msgspec.UNSET)
+        acknowledgement = await session.call_endpoint(gate.SUBMIT_COMMAND, request)
     verify_acknowledgement(acknowledgement, session.archive, note)
     copy = msgspec.structs.replace(copy, acknowledgement=acknowledgement)
     session.archive.store_command(generation, copy)

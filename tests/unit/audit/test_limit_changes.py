@@ -29,16 +29,14 @@ class LogOwner:
     def __init__(self, log: SiteLogBuilder) -> None:
         self.log, self.record = log, BudgetRecord()
 
-    def submit_change(self, change: LimitChange, budget_count: int | None = None) -> ChangeSteps:
-        """With `budget_count`, the command is interrupted after that many budgets."""
+    def submit_change(self, change: LimitChange, request_count: int | None = None) -> ChangeSteps:
+        """With `request_count`, the command is interrupted before its plan. The budgets are one request."""
         steps = build_steps(self.log.ledger.copy_state(), self.record, change)
         self.record = steps.record
-        for budget in steps.budgets[:budget_count]:
+        for budget in steps.budgets if request_count != 0 else ():
             self.log.append_command(budget)
-        if budget_count is None:
-            if change.plan:
-                self.log.append_command(*build_approval(change.plan))
-            self.record = BudgetRecord(kept_caps_bytes=self.record.kept_caps_bytes)
+        if request_count is None and change.plan:
+            self.log.append_command(*build_approval(change.plan))
         return steps
 
     def set_budget(self, **settings: object) -> list[str]:
@@ -123,20 +121,6 @@ def test_byte_cap_that_the_owner_set_is_kept_and_covers_the_spend(owner: LogOwne
     assert owner.log.ledger.budget.payload_cap_bytes == cap_bytes
 
 
-@pytest.mark.parametrize("has_period_ended", [False, True])
-def test_interrupted_change_needs_confirmation_after_its_period(
-    owner: LogOwner, has_period_ended: bool
-) -> None:
-    owner.set_budget(period_length="month")
-    owner.submit_change(LimitChange({"epsilon": "2"}), budget_count=1)
-    if has_period_ended:
-        owner.log.time_seconds = owner.log.ledger.period.end
-        owner.log.open_period()
-    sentences = owner.approve_plan(build_plan(1001))
-    assert ["each month" in each for each in sentences] == [True] * has_period_ended
-    assert owner.log.ledger.next_budget == SetBudget(epsilon="2", delta="1e-6", period_length="month")
-
-
 def draw_change(generator: random.Random) -> LimitChange:
     if generator.random() < 0.4:
         unit = generator.choice(["contract_id", "contract_id", "customer_id"])
@@ -181,7 +165,7 @@ def test_any_change_is_predicted_confirmed_and_audited_alike(site: FakeSite, see
             log.append_night(convert_to_date(log.time_seconds))
         change, old_limits, start = draw_change(generator), list_limits(log.ledger), log.ledger.size
         try:
-            steps = owner.submit_change(change, budget_count=generator.randint(0, 2))
+            steps = owner.submit_change(change, request_count=generator.randint(0, 2))
         except RefusedError as error:
             assert "below spend" in str(error) and log.ledger.size == start
             continue
