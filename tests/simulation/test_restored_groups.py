@@ -137,3 +137,19 @@ def test_recovery_counts_the_spend_after_a_move_that_only_the_new_shard_holds(si
     assert actions.recover_model_log(simulation).exit_code == 0
     assert actions.recover_gate(simulation).exit_code == 0
     check_lifetime_spend(simulation, sent_rho)
+
+
+@pytest.mark.parametrize("other_steps", ["release 1", "release 1; release 2; withdraw 2 2"])
+def test_merge_uses_the_successor_of_a_log_that_replaced_merged_entries(other_steps: str) -> None:
+    @run_check_after(f"backup a; release 0; merge; restore a {SITE_GROUPS} owner; {other_steps}")
+    def check_merges(simulation: Simulation) -> None:
+        assert actions.recover_gate(simulation).output["successor"]
+        assert actions.resume_releases(simulation).exit_code == 0
+        actions.skip_days(simulation, "100")
+        for age_days in "10":
+            assert actions.release_window(simulation, age_days).exit_code == 0
+            result = actions.merge_releases(simulation)
+            assert result.exit_code == 0 and result.output["release_count"], result
+            assert not result.output["deferred_sites"]
+
+    check_merges()

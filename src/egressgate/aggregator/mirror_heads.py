@@ -170,6 +170,8 @@ class HeadReader:
             if read.error is None and read.witnessed.is_conclusive:
                 # No later roster is witnessed, so another head in the previous version is false.
                 read.roster_head = read.mirrored_roster_head or read.roster_head
+            if read.error is None:
+                await self._skip_forked_generations(read)
 
     async def fetch_erasures(self, reads: Sequence[SiteRead]) -> None:
         """Set what the shard has erased or expired of each read, whose `heads` are already known."""
@@ -204,10 +206,31 @@ class HeadReader:
         if checkpoint.size == size:
             return checkpoint.root == read.mirrored_root
         cursor = read.cursors[generation] if generation < len(read.cursors) else Frontier()
-        frontier = cursor.copy_prefix(checkpoint.size)
-        while frontier.size < checkpoint.size:
+        head = (checkpoint.size, checkpoint.root)
+        return await self._leads_to_head(read, generation, cursor.copy_prefix(checkpoint.size), head)
+
+    async def _skip_forked_generations(self, read: SiteRead) -> None:
+        """Read nothing more of an ended generation that has other entries than a version used.
+
+        A restored log can have forked there. Its successor has repeated each of its withdrawals.
+        """
+        heads = read.heads or []
+        for generation, (cursor, head) in enumerate(zip(read.cursors, heads[:-1], strict=False)):
+            if (
+                any(size for size, _ in heads[generation + 1 :])
+                and 0 < cursor.size <= head[0]
+                and not await self._leads_to_head(read, generation, cursor.copy(), head)
+                and await self._leads_to_head(read, generation, Frontier(), head)
+            ):
+                heads[generation] = (cursor.size, cursor.compute_root())
+                read.unreceipted_heads.pop(generation, None)
+
+    async def _leads_to_head(self, read: SiteRead, generation: int, frontier: Frontier, head: Head) -> bool:
+        """Extend `frontier` by the mirror's leaves, and return whether the result is `head`."""
+        size, root = head
+        while frontier.size < size:
             item = vendor.LeafRange(
-                origin=read.enrolment.origin, generation=generation, start=frontier.size, end=checkpoint.size
+                origin=read.enrolment.origin, generation=generation, start=frontier.size, end=size
             )
             request = vendor.RangesRequest(ranges=[item])
             page = await self._group.call(vendor.READ_RANGES, request, self._timeout_seconds)
@@ -215,7 +238,7 @@ class HeadReader:
                 return False
             for leaf in page.leaves[0]:
                 frontier.append(hash_leaf(leaf.entry))
-        return frontier.compute_root() == checkpoint.root
+        return frontier.compute_root() == root
 
     async def _fetch_mirrored(self, reads: Sequence[SiteRead]) -> None:
         if not reads:
