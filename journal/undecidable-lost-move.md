@@ -12,3 +12,5 @@ So a recovery assumes that [some source](lost-moves.md) names each shard that th
 and the next `gate recover` reads it. The `admin` oracle excuses the spend only if no such source remains (`spend_check.py`). Seed 5205272 is that case.
 
 An independent reviewer (a model) agrees for these two histories. The argument does not cover a model log that is only unreachable, or an owner's machine without the auditor's settings. `gate recover` detects both, and exits with 75.
+
+**0.6.0 decides it.** The vendor's `operator.toml` is not restored with the model log, so [`model recover` asks every shard in it](bugs/recovery_omits_move_that_no_source_names.md).

@@ -16,3 +16,11 @@ A third answer would be safe in both histories: a successor on the archive's bra
 it costs the honest site a period, and a gate cannot yet verify or deliver an ended generation whose rosters its chain lacks.
 
 A second independent reviewer (a model) agrees that this is a limit. Where both branches have rotated A, no answer serves both histories. Elsewhere the refusal is safe in both, and the third answer would only save the owner a step.
+
+## The third answer, tried for 0.6.0
+
+A gate has one history for each generation, so it can continue the archive's branch only by discarding its own, receipted entries. The `admin` simulator reached that state by restoring the gate to the archive's branch:
+`backup a; rotate-owner; backup b; restore a gate witnesses shard-0 model-log owner; revoke-releaser; release 0; restore b owner gate; recover`.
+
+The successor started and superseded the other branch, and releases and merges went on. But the audit then listed 2 of the 4 releases that had left, the next version used the other two as `usage-lost`, and the audit failed with `fork`.
+So this answer destroys the honest site's proof of what left, which is worse than the refusal. Keeping both branches needs a gate and an auditor that store a generation whose rosters the chain lacks. The bug stays open.

@@ -15,3 +15,5 @@ So a stop is as durable as the replicas' disks until its entry is witnessed. `ga
 
 An independent reviewer (a model) agreed: a stop must succeed with nothing outside the replicas reachable, and the one declarable fact, that a restore happened, is `gate recover`.
 The neighbouring cases are decidable, and hold on real processes. One intact replica keeps the stop (`test_unwitnessed_stop_survives_on_one_intact_replica`), and two witnesses of four that saw it halt the gate.
+
+**0.6.0 decides it for `node backup`,** whose archive shows that a restore happened. [That gate waits](bugs/restored_gate_releases_before_recovery.md) for `gate recover`. A disk snapshot remains undecidable.

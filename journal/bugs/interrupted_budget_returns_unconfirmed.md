@@ -15,3 +15,5 @@ the command that discards it. The last action is always logged.
 `integration/test_pending_limits.py::test_interrupted_change_is_shown_and_can_be_discarded`.
 
 **Cost.** `policy show --json` has the new field `unlogged_budget`.
+
+**Later.** Both budgets now [commit in one record](killed_command_loses_pending_budget.md), so this state, its fix and its tests are gone.
