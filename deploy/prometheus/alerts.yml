@@ -31,7 +31,7 @@ groups:
           summary: "A gate delivered entries that conflict with its mirror."
           runbook_url: docs/runbooks.md#an-audit-reports-a-violation
       - alert: EgressgateLogHalted
-        expr: egressgate_is_halted == 1
+        expr: egressgate_is_halted == 1 or egressgate_is_awaiting_recovery == 1
         labels: {severity: critical}
         annotations:
           summary: "The log signs nothing until its owner recovers it. The node's log gives the reason."

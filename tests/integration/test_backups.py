@@ -69,9 +69,9 @@ def test_backups_restore_a_fleet_that_lost_every_log_mirror_and_key(cluster):
     for name in (MODEL_LOG, GATE):
         run_script(restore_data, name)
     cluster.start_nodes(names)
-    wait_until(lambda: cluster.read_metrics(GATE)["is_halted"] == 1)
+    wait_until(lambda: cluster.read_metrics(GATE)["is_awaiting_recovery"] == 1)
     run_script(recover_logs)
-    wait_until(lambda: cluster.read_metrics(GATE)["is_halted"] == 0)
+    wait_until(lambda: cluster.read_metrics(GATE)["is_awaiting_recovery"] == 0)
     for path in ("vendor/registry", "vendor/enrolment", "vendor/operator", f"sites/{SITE}/owner"):
         shutil.rmtree(cluster.directory / path)
     run_script(restore_keys)

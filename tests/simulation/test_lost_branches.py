@@ -19,7 +19,6 @@ from tests.simulation.admin.schedule import run_admin_seed, run_steps
 from tests.simulation.admin.simulation import Simulation
 from tests.simulation.admin.spend_check import check_lifetime_spend, compute_known_rho, compute_sent_rho
 from tests.simulation.admin.steps import parse_steps
-from tests.simulation.outcome import ViolationError
 
 
 @pytest.mark.parametrize(
@@ -140,11 +139,9 @@ def test_refill_and_successor_wait_for_the_model_log_unless_skipped(monkeypatch)
     assert outcomes == [(75, False, True), (0, False, False), (75, False, True), (0, True, False)]
 
 
-def test_oracle_excuses_a_move_that_no_source_names(monkeypatch):
-    run_admin_seed(5205272)
+def test_recovery_counts_a_move_that_only_the_new_shard_holds(monkeypatch):
     monkeypatch.setattr(healing, "compute_known_rho", compute_sent_rho)
-    with pytest.raises(ViolationError, match="spend-omitted"):
-        run_admin_seed(5205272)
+    run_admin_seed(5205272)
 
 
 @pytest.mark.parametrize("is_state_read", [False, True])

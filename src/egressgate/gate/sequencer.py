@@ -103,6 +103,11 @@ class Sequencer:
             await self._log.confirm_leadership()
             if get_pending_stop(self._log) is not None:
                 return dict.fromkeys(queries, STOP_REFUSAL)
+        if version.is_paused and not is_restore_settled(self._log):
+            if await self._log.wait_as_leader(lambda: self._log.is_checked, deadline - loop.time()):
+                await repeat_lost_stop(self._log, version)
+            if get_pending_stop(self._log) is not None:
+                return dict.fromkeys(queries, STOP_REFUSAL)
         if not await self._log.wait_as_leader(lambda: is_restore_settled(self._log), deadline - loop.time()):
             return {}
         # A releaser withholds its totals until the log has passed the rollback check. That needs no queue.

@@ -230,7 +230,7 @@ class GateService:
             "log_delivered_size": self.log.store.head.delivered_size,
             "release_queue_length": self._sequencer.queue_length,
             "reserved_noise_values": self._noise_supply.reserved_value_count,
-            "is_halted": float(self.log.halt_reason is not None or self.log.restore_check.needs_recovery),
+            "is_awaiting_recovery": float(self.log.restore_check.needs_recovery),
             "is_paused": float(self._is_paused()),
             "is_stop_enabled": float(self.log.features.is_enabled(STOP_FEATURE)),
             "rho_spent": ledger.period.rho_spent if ledger.period else 0,

@@ -7,6 +7,7 @@
 
 import asyncio
 import contextlib
+import logging
 from typing import Any
 
 import msgspec
@@ -31,6 +32,8 @@ from egressgate.transport.timing import CALL_TIMEOUT_SECONDS, MAX_BACKOFF_SECOND
 
 _SETTING = "restore/1"  # Its value is a `Restore`, or empty if the group was never restored.
 _RESTORE_ID_SIZE_BYTES = 16
+
+logger = logging.getLogger(__name__)
 
 
 class Restore(msgspec.Struct, frozen=True, kw_only=True):
@@ -129,6 +132,7 @@ class RestoreCheck:
         if self.is_checked:
             return
         if any(replies):
+            logger.warning("the group was restored from a backup; run the log's `recover` command")
             await self.commit_restore()
         elif None in replies:
             raise UnavailableError(
