@@ -50,7 +50,7 @@ class CommandResult(NamedTuple):
     output: dict[str, Any]
 
     def __str__(self) -> str:
-        details = (self.output.get(name) for name in ("error", "violations", "warnings"))
+        details = (self.output.get(name) for name in ("error", "unfinished_reason", "violations", "warnings"))
         return f"exit code {self.exit_code}: {next(filter(None, details), '')}"
 
 
