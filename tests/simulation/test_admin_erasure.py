@@ -102,3 +102,8 @@ def test_promises_hold_under_random_command_sequences(seed: int) -> None:
 def test_restored_gate_delivers_an_entry_without_the_payload_that_its_shard_declined() -> None:
     steps = "propose shard-1; backup b0; remove-site; release 0; restore b0 gate; accept"
     assert run_steps(5101661, parse_steps(steps)).counts["removals"] == 1
+
+
+def test_shard_states_an_erasure_that_only_a_late_entry_of_an_ended_log_commands() -> None:
+    steps = "backup b0; down shard-0 123; erase 9 2; restore b0 gate; up shard-0; down shard-0 0; recover"
+    assert run_steps(2097, parse_steps(steps)).counts["successors"] == 1

@@ -1,7 +1,8 @@
 """The endpoints of erasure: proofs for a former shard, statements, and the sizes that versions have read."""
 
 import asyncio
-from collections.abc import Awaitable, Callable
+import datetime
+from collections.abc import Awaitable, Callable, Mapping
 
 import msgspec
 
@@ -22,8 +23,16 @@ from egressgate.api.shard import MirrorRequest
 from egressgate.api.vendor import OPERATOR_ROLES
 from egressgate.errors import UpgradeNeededError, VerificationError
 from egressgate.ledger.chain import RosterChain
-from egressgate.ledger.erasure import MAX_ERASURE_RULE_COUNT, ErasureStatement
+from egressgate.ledger.commands import Erase
+from egressgate.ledger.erasure import (
+    MAX_ERASURE_RULE_COUNT,
+    ErasedWindows,
+    ErasurePolicy,
+    ErasureStatement,
+    combine_erasure_policies,
+)
 from egressgate.ledger.roster import TreeHead
+from egressgate.ledger.site_ledger import SiteLedger
 from egressgate.shard.erasure_rule import ErasedPayloads, ErasureFacts, find_retention_end_time
 from egressgate.shard.link_rule import LinkRule
 from egressgate.shard.payload_remover import Selections
@@ -82,7 +91,7 @@ class ErasureEndpoints:
             (each, start) for each in sorted(common) if (start := common[each].declined_start) is not None
         ]
         ledgers = self._store.get_snapshot(key).get_site_ledgers()
-        windows, facts = common[max(common)].windows, self._store.erasures.get_facts(key)
+        windows, facts = _select_common_windows(common, ledgers), self._store.erasures.get_facts(key)
         # The clocks of a majority have reached that time. An earlier one would state a premature erasure.
         end_time = find_retention_end_time(ledgers, facts, windows.ended_through)
         statement = ErasureStatement(
@@ -141,6 +150,26 @@ async def _refuse_notice(_notice: ErasureNotice, _signer: VerifierKey) -> Empty:
         "upgrade needed: a former shard accepts an erasure only with a witnessed checkpoint, which a gate "
         "sends once all its replicas run 0.6.0 or later"
     )
+
+
+def _select_common_windows(selections: Selections, ledgers: Mapping[int, SiteLedger]) -> ErasedWindows:
+    """Return the windows of which no generation keeps a payload.
+
+    An ended log's late `erase` binds no successor, but counts if each successor has closed its windows.
+    """
+    windows = selections[max(selections)].windows
+    ranges = [
+        each
+        for generation, selection in selections.items()
+        for each in selection.windows.ranges
+        if all(
+            Erase(last_window=ledger.closed_through or datetime.date.min).covers_range(each)
+            for later, ledger in ledgers.items()
+            if later > generation
+        )
+    ]
+    policy = combine_erasure_policies([ErasurePolicy(ranges=(*windows.ranges, *ranges))])
+    return msgspec.structs.replace(windows, ranges=policy.ranges)
 
 
 def _covers_selections(selections: Selections, other: Selections) -> bool:
