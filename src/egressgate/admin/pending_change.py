@@ -78,7 +78,7 @@ def split_changes(
         for each in changes
         if each.description != request.description
         and each.has_free_epoch(chain)
-        and not each.description.startswith("announce ")  # Its command builds that roster again.
+        and not each.description.startswith(_REBUILT_CHANGES)
     ]
     for other in others:
         if not all(each.description.startswith(REPLACEMENT_PREFIX) for each in (request, other)):
