@@ -181,7 +181,6 @@ def test_audit_reports_a_superseded_branch_with_other_keys_as_a_fork_of_the_log(
     assert "signed two histories" in details["roster-fork"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the journal has only the branch's last roster")
 def test_audit_verifies_the_reads_under_a_superseded_branch_of_several_rosters(monkeypatch):
     report = audit_superseded_branch(monkeypatch, "rotate-replicas 01")
     assert "unverifiable-send" not in [each["check"] for each in report["warnings"]]

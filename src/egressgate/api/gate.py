@@ -171,6 +171,8 @@ class SendRecord(msgspec.Struct, frozen=True, array_like=True):
     chunk_digests: bytes | None = None  # In a delivery: the concatenated SHA-256 digests of its chunks.
     # In a delivery of leaves: a little-endian bit set, from `start`, of those sent without their payloads.
     omitted_payloads: bytes | None = None
+    # With `roster_note`: the links between it and the replica's own chain, if it is of another branch.
+    earlier_roster_notes: tuple[str, ...] | None = None
 
 
 class JournalRequest(Message, frozen=True, kw_only=True):

@@ -34,6 +34,10 @@ class FeatureNegotiator:
         value = self._replica.store.settings.get(_FEATURES_SETTING)
         return value is not None and name in _NAMES_DECODER.decode(value)
 
+    def are_all_enabled(self) -> bool:
+        """Return whether every member has reported all the features of this release."""
+        return all(map(self.is_enabled, self._supported_names))
+
     async def require_feature(self, name: str) -> None:
         """On the leader, return once `name` is enabled.
 
@@ -58,7 +62,7 @@ class FeatureNegotiator:
 
     async def enable_features(self) -> None:
         """A leader task, which ends when every supported feature is enabled."""
-        while not all(map(self.is_enabled, self._supported_names)):
+        while not self.are_all_enabled():
             with contextlib.suppress(UnavailableError):
                 await self._negotiate_features()
             await asyncio.sleep(MAX_BACKOFF_SECONDS)

@@ -13,6 +13,8 @@ import hashlib
 from collections.abc import Awaitable, Callable, Iterator, Sequence
 from typing import Any, Protocol, TypeVar
 
+import msgspec
+
 from egressgate.api import shard, witness
 from egressgate.api.erasure import ADD_ERASURE_PROOF, ErasureProof
 from egressgate.api.gate import SendRecord
@@ -26,8 +28,9 @@ from egressgate.errors import (
     UnavailableError,
     VerificationError,
 )
+from egressgate.ledger.abandoned_branches import count_shared_links
 from egressgate.ledger.canonical import MAX_COUNT
-from egressgate.ledger.chain import RosterChain, verify_chain
+from egressgate.ledger.chain import RosterChain, RosterNotes, verify_chain
 from egressgate.ledger.log_state import Leaf, build_genesis_leaf, is_payload_omitted, verify_payload_digest
 from egressgate.ledger.payload_file import PayloadFile, compute_chunk_digests, count_chunks
 from egressgate.ledger.roster import Mirror, Roster, Witness
@@ -148,6 +151,7 @@ class Outbound:
         self.relays: Relays | None = None
         self.count_omitted_links: Callable[[], int] = lambda: 0  # Requests name these by their digest.
         self.can_relay_rosters: Callable[[], bool] = lambda: False  # A relay of 0.4.0 rejects `roster_note`.
+        self.can_relay_branches: Callable[[], bool] = lambda: False  # One of 0.5.0 rejects the earlier links.
         self.recovery_chain: RosterChain | None = None  # It replaces each branch that it may read.
         self._next_chain: RosterChain | None = None
 
@@ -178,7 +182,9 @@ class Outbound:
         if base_url not in approved_urls or path not in _OUTBOUND_PATHS:
             raise UnavailableError(f"no roster of member {self._member_id} approves this destination")
         note = description.pop("roster_note", b"").decode()
-        return self._create_note_client(via, note or None, description)
+        encoded_notes = description.pop("earlier_roster_notes", None)
+        earlier_notes = msgspec.msgpack.decode(encoded_notes, type=tuple[str, ...]) if encoded_notes else ()
+        return self._create_note_client(via, note or None, description, earlier_notes)
 
     def open_mirror_connection(self, request_count: int = 1) -> None:
         """Prepare a connection for each request to the shard replica that a delivery goes to first."""
@@ -694,18 +700,28 @@ class Outbound:
         self, via: int | None, next_chain: RosterChain | None = None, /, **description: Any
     ) -> HttpClient:
         """`description` has the fields of a `SendRecord` that say what the requests carry."""
-        return self._create_note_client(via, next_chain.notes[-1] if next_chain else None, description)
+        if next_chain is None:
+            return self._create_note_client(via, None, description)
+        earlier_notes = next_chain.notes[count_shared_links(self._get_chain().notes, next_chain.notes) : -1]
+        return self._create_note_client(via, next_chain.notes[-1], description, earlier_notes)
 
     def _create_note_client(
-        self, via: int | None, note: str | None, description: dict[str, Any]
+        self, via: int | None, note: str | None, description: dict[str, Any], earlier_notes: RosterNotes = ()
     ) -> HttpClient:
-        """`note` is the roster that justifies the requests, by default the log's newest."""
+        """`note` is the roster that justifies the requests, by default the log's newest.
+
+        `earlier_notes` connect it to the log's chain.
+        """
         if via is None or self.relays is None:
+            description = description | {"earlier_roster_notes": earlier_notes or None}
             return _JournalledClient(
                 self._environment, self.journal, self._get_approving_chain, note, **description
             )
         if note and note != self._get_chain().notes[0] and self.can_relay_rosters():
             description = description | {"roster_note": note.encode()}
+        # No audit reads the model log's journals, and its features do not reveal a replica of 0.5.0.
+        if earlier_notes and not self._get_chain().enrolment.is_model_log and self.can_relay_branches():
+            description = description | {"earlier_roster_notes": msgspec.msgpack.encode(earlier_notes)}
         return self.relays.create_client(via, **description)
 
     def _create_credentials(self, chain: RosterChain, audience: str, reply_key: str) -> Credentials:

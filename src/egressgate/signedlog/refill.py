@@ -98,6 +98,7 @@ class Refiller:
         self.copier = MirrorCopier(replica, features)
         self.lacks_keys = replica.key_check.lacks_keys
         replica.outbound.can_relay_rosters = lambda: features.is_enabled(DISCARD_FEATURE)  # Of one release.
+        replica.outbound.can_relay_branches = features.are_all_enabled
         self.conflicting_branches: list[Branch] = []  # Of the last refill. A successor obeys them too.
         self._refill_publisher: Publisher[Any] | None = None  # Identifies the term of the last refill.
         self.archived_notes: RosterNotes = ()  # Of the last recovery. The owner logs the lost ones again.

@@ -28,6 +28,7 @@ from egressgate.storage.interfaces import Disk
 JOURNAL_FILE_NAME = "send-journal"
 _HEADER_PATTERN = re.compile(rb"(egressgate-send-journal/v([0-9]+) ([0-9a-f]{32})) ([0-9a-f]{8})\n")
 _EDGE_SIZE_BYTES = 64 * 1024  # More than the longest line, so that opening reads a bounded amount.
+_MAX_EARLIER_NOTES_LENGTH = _EDGE_SIZE_BYTES // 2  # Without them, the owner must acknowledge the request.
 _ZEROED_BLOCK = bytes(4096)  # `dd bs=4096 conv=noerror,sync` writes it for an unreadable block.
 MAX_SEND_COUNT = 1024
 _MAX_OPEN_RECORD_COUNT = 64
@@ -109,7 +110,12 @@ class SendJournal:
             roster_note = self._last_roster_note = record.roster_note
         if record.signed_tree is not None and record.root != self._last_signed_root:
             signed_tree, self._last_signed_root = record.signed_tree, record.root
-        return msgspec.structs.replace(record, roster_note=roster_note, signed_tree=signed_tree)
+        earlier_notes = record.earlier_roster_notes if roster_note else None
+        if sum(map(len, earlier_notes or ())) > _MAX_EARLIER_NOTES_LENGTH:
+            earlier_notes = None
+        return msgspec.structs.replace(
+            record, roster_note=roster_note, signed_tree=signed_tree, earlier_roster_notes=earlier_notes
+        )
 
     async def sync_records(self) -> None:
         """Callers share syncs. On a slow disk, one for each attempt would take the Raft log's threads."""

@@ -180,3 +180,15 @@ def test_page_of_the_leaders_proxy_causes_a_relay(status: int) -> None:
         assert site.find_leader() is site.gates[0]
 
     run_scenario()
+
+
+@simulate_site()
+async def test_relay_journals_every_link_of_a_chain_that_the_log_lacks(site):
+    await site.release_window()
+    log = site.gates[0].program.log
+    chain = log.store.state.chain
+    branch = mock.Mock(notes=(*chain.notes, "first link", "second link"))
+    client = log._replica.outbound._create_client(1, branch, generation=0)
+    await client.send_request(site.shards[0].url, Request("POST", shard.READ_MIRROR_HEAD.path, b"body"), 5)
+    record = site.gates[1].program.log.read_send_journal(0).records[-1]
+    assert (record.earlier_roster_notes, record.roster_note) == (("first link",), "second link")

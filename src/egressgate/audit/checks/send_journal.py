@@ -234,8 +234,8 @@ class SendChecker:
 
     def _apply_new_record(self, state: JournalState, record: SendRecord) -> None:
         """Also accept what the replica's own chain justifies, because the log may have lost that."""
-        if record.roster_note is not None:
-            notes = self._link_roster(state, record.roster_note)
+        for note in filter(None, (*(record.earlier_roster_notes or ()), record.roster_note)):
+            notes = self._link_roster(state, note)
             self._set_replica_notes(state, notes or ())
             state.may_lack_roster = notes is None
         if record.signed_tree:
