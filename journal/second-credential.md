@@ -11,7 +11,7 @@ and a thief could send the same bytes. So that one key [read and erased the vend
 | A witness stored any link | The gate signs `/v1/add-roster`. Otherwise a peer, the shard or the log's present witnesses must hold the link |
 | With silent witnesses, any replica key of a request read the mirror | The gate tries its earlier keys, which stay until the shard has stored their revocation |
 | A delivery counted if its own witnesses held its chain | One trusted replica key or log key must also have signed its checkpoint |
-| An empty shard skipped silent rosters | The handovers of the delivery prove them. The shard keeps the pages of a longer chain in memory, so that a request can name them |
+| An empty shard skipped silent rosters | The handovers of the delivery prove them. The shard keeps the pages of a longer chain in memory, so that a request can name them. The model log's deliveries prove no earlier link, so `model recover` confirms those |
 
 ## Gates of 0.5.0
 
@@ -38,8 +38,8 @@ A gate that had fallen back on an earlier key kept it after the shard had stored
 
 - If every witness of a group and the shard have lost their disks, nothing at the vendor knows the log, and the first chain that arrives is accepted. They then hold nothing to read or erase. No rule can do better, because the vendor has no fact left to compare.
 - With a gate of 0.5.0, a thief can delay a roster change until the upgrade, by sending a second link. It can win that exchange if the gate's own link is lost at that moment, or replay a checkpoint whose only holder has just gone silent.
-- The model log's deliveries prove none of its earlier links, so an emptied first shard still skips its silent rosters.
 - The shard does not show the model log's chain. If that log has lost its witnesses and rotated every key, it must override them with a group that has never stored it.
 
 **Cost.** A site needs `vendor confirm-rosters` if the vendor has lost a rotation of every replica key, and the gate has lost those entries and deleted the earlier keys.
+An emptied first shard needs `model recover` if the model log has rotated every key and retired its first witnesses.
 A witness asks its peers and the shard once for each new log, and for each roster change of a gate of 0.5.0. A later gate saves the round trip of the 403. A night without a roster change sends nothing more. Speed: not measured.

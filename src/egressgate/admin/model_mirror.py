@@ -7,6 +7,7 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from egressgate.admin.roster_changes import RosterEditor
+from egressgate.admin.roster_confirmation import confirm_model_rosters
 from egressgate.aggregator.config import OperatorConfig
 from egressgate.aggregator.copy_progress import refill_model_log
 from egressgate.aggregator.inventory import fetch_inventory
@@ -19,6 +20,7 @@ from egressgate.api.restores import FINISH_MODEL_RECOVERY, SiteMoves
 from egressgate.errors import InputError, NotFoundError, UnavailableError
 from egressgate.ledger.chain import RosterChain, verify_chain
 from egressgate.ledger.roster import Mirror
+from egressgate.node.waiting import open_task_scope
 from egressgate.owner.archive import Archive
 from egressgate.owner.overridden_witnesses import send_overrides
 from egressgate.owner.roster_entries import read_roster_entries
@@ -45,7 +47,10 @@ def recover_model_log(
         if archive is not None:
             await send_overrides(session.outbound_http or session.http, archive, config_file.parent)
         group = GroupClient(session.http, session.model_log_urls)
-        result = await refill_model_log(group, notes, timeout_seconds, entries)
+        with open_task_scope() as spawn:
+            if archive is not None:
+                spawn(confirm_model_rosters(session, archive))
+            result = await refill_model_log(group, notes, timeout_seconds, entries)
         await restore_service_proposals(session)
         await _restore_reservations(session, config := load_config(config_file, OperatorConfig))
         await _restore_moves(session, config)

@@ -1,14 +1,19 @@
 """`vendor confirm-rosters`: the operator's certificate as the second credential for a site's roster chain."""
 
+import contextlib
 from pathlib import Path
 
 import msgspec
 
 from egressgate.aggregator.session import Session, run_operation
+from egressgate.api.log import Empty
 from egressgate.api.rosters import CONFIRM_ROSTERS, add_rosters
-from egressgate.errors import InputError
-from egressgate.ledger.chain import RosterChain
-from egressgate.owner.archive import read_chain_file
+from egressgate.api.vendor import READ_COMMITTED_CHAIN
+from egressgate.errors import EgressGateError, InputError
+from egressgate.ledger.abandoned_branches import count_shared_links
+from egressgate.ledger.chain import RosterChain, verify_chain
+from egressgate.ledger.roster import Mirror
+from egressgate.owner.archive import Archive, read_chain_file
 from egressgate.transport.group_client import ShardClient
 
 
@@ -29,8 +34,26 @@ async def store_chain(session: Session, chain: RosterChain) -> ConfirmedRosters:
     registered = session.load_enrolments().get(enrolment.slot or 0)
     if enrolment.mirror is None or registered is None or registered.origin != enrolment.origin:
         raise InputError(f"the registry has no site with the origin {enrolment.origin}")
-    client = ShardClient(session.http, session.get_shard_urls(enrolment.mirror))
+    await _send_chain(session, chain, enrolment.mirror)
+    return ConfirmedRosters(site=enrolment.site, epoch=chain.roster.epoch, shard=enrolment.mirror.shard)
+
+
+async def confirm_model_rosters(session: Session, archive: Archive) -> None:
+    """An emptied first shard cannot confirm the model log's rosters whose witnesses are retired.
+
+    Only witnessed links that the log has are sent, because the shard then refuses any other branch, and the
+    keys that they replace. A failure is ignored, because the recovery then reports its delayed mirror.
+    """
+    with contextlib.suppress(EgressGateError):
+        view = await session.model_log_client.call_leader(READ_COMMITTED_CHAIN, Empty())
+        notes = archive.read_chain().notes[: archive.count_witnessed_links()]
+        chain = verify_chain(notes[: count_shared_links(notes, view.roster_notes)])
+        if chain.roster.epoch and chain.enrolment.mirror is not None:
+            await _send_chain(session, chain, chain.enrolment.mirror)
+
+
+async def _send_chain(session: Session, chain: RosterChain, mirror: Mirror) -> None:
+    client = ShardClient(session.http, session.get_shard_urls(mirror))
     await add_rosters(
         lambda page: client.call(CONFIRM_ROSTERS, page, session.shard_timeout_seconds), chain.notes, 0
     )
-    return ConfirmedRosters(site=enrolment.site, epoch=chain.roster.epoch, shard=enrolment.mirror.shard)

@@ -53,11 +53,7 @@ class LinkRule:
     ) -> Confirmation:
         """It sends no request if `snapshot` has all of `chain`."""
         trusted_count = max(proven_count, _count_stored_links(chain, snapshot))
-        # The model log's deliveries prove none of its earlier links.
-        skips_silent_rosters = chain.enrolment.is_model_log and not snapshot.mirrors
-        return await self._confirmer.confirm_links(
-            chain, trusted_count, skips_silent_rosters=skips_silent_rosters
-        )
+        return await self._confirmer.confirm_links(chain, trusted_count)
 
     async def confirm_signer(
         self, chain: RosterChain, snapshot: Snapshot, signer: VerifierKey, *, is_refill: bool = False

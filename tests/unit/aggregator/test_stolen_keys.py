@@ -33,6 +33,7 @@ from tests.unit.aggregator.vendor import (
     TIMEOUT_SECONDS,
     SimulatedVendor,
     append_update,
+    change_enrolment,
     create_witness,
     run_scenario,
     simulate_vendor,
@@ -214,6 +215,15 @@ def test_owner_key_alone_claims_no_empty_shard_while_the_witnesses_are_silent(li
         assert (await vendor.deliver_log(site)).size == site.tree.size
 
     run_scenario(claim_shard)
+
+
+@simulate_vendor()
+async def test_model_logs_owner_key_alone_claims_no_empty_shard(vendor: SimulatedVendor) -> None:
+    forge_override(log := change_enrolment(SiteLogBuilder("other"), slot=None, mirror=vendor.mirrors[0]))
+    for host in vendor.witnesses:
+        host.kill_process()
+    with pytest.raises(EgressGateError, match="is not confirmed"):
+        await vendor.call_shard(log, ADD_ROSTER, ChainRequest(roster_notes=log.ledger.roster_notes))
 
 
 @pytest.mark.parametrize("credential", ["log key", "operator"])
