@@ -105,7 +105,10 @@ class ScriptedSite:
         self._outbound = Outbound(environment, 0, keyring, lambda: self._chain, RuntimeError)
         self._head = SimpleNamespace(checkpoint=None, witnessed_size=0)
         store = SimpleNamespace(
-            generation=0, head=self._head, get_subtree_reader=lambda _: log.tree.read_subtree
+            generation=0,
+            head=self._head,
+            get_subtree_reader=lambda _: log.tree.read_subtree,
+            get_witnessed_chain=lambda: self._chain,
         )
         self._witnesses = WitnessClient(store, self._outbound, self._spawn_task)
         auditor_http = PooledHttpClient(vendor.context, vendor.outbound)
@@ -118,7 +121,7 @@ class ScriptedSite:
             return await self.prepare_deliveries(1, release_count)()
         await self._outbound.call_witnesses(
             self._log.ledger.list_active_rosters(),
-            lambda _, attempt: self._outbound.send_roster(attempt),
+            lambda target, attempt: self._outbound.send_roster(attempt, target),
             lambda: False,
             self._spawn_task,
             operation="roster",

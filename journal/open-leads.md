@@ -13,7 +13,6 @@ Independent testers (models) read these in the code, or saw them once, and had n
 | Recovery | A successor may adopt the keys of a thief's branch that ends with an owner key from a lost rotation, if the owner still has that key |
 | Audits | `replica_notes` may be stale after a downgrade |
 | Witnesses | A proxy that holds token exchanges without a reply may block a catch-up |
-| Shards | A bit flip in one replica while another is down may stop the shard |
 | Raft | The repair of a damaged entry is untried with five replicas, and after EIO |
 | Shards | The message of `site close` may omit the quota if the site has reached it |
 | Object stores | Writes to Google Cloud Storage, and the expiry of Google and Azure tokens, are untried. So are Azure's hierarchical namespace, and unusual characters in its names |
@@ -21,17 +20,11 @@ Independent testers (models) read these in the code, or saw them once, and had n
 | Memory | A Parquet column with a long text in its dictionary, and later pages in a delta encoding, may make the other columns exceed the limit |
 | Audits | One audit took 13.2 s under many faults |
 | Object stores | On MinIO, an empty `hdi_isfolder` object with the day directory's own name is refused |
-| Commands | After SIGINT, the message may block if stderr is on a full pipe, as with `2>&1` |
 | Keys | A repeated `rotate-key` beside `gate recover` once exited with 2 without advice |
 | Releaser | A call that spans a refill may report its own new release as `duplicate` |
 | Witnesses | `ConnectionCheck.require_witness_connections` may wait for a stopped follower if the leader cannot reach the new witnesses |
 | Transport | A trailer, or a head that is pipelined behind a refused request, may have up to 128 KiB |
 | Transport | The limit of 2 MiB on signed JSON may be enforced only after the body is stored |
-
-These were seen, but have neither a fix nor a test:
-
-| Part | Observation |
-| --- | --- |
 
 Apart from [two units in a container](../docs/deployment.md#what-was-validated), nothing has run under real systemd. Nobody has run the Kubernetes
 manifests on a cluster, or `OutcomeWriter` on real NFS. The leads on overload and timing [have been tried](overload-leads.md).
@@ -106,7 +99,6 @@ manifests on a cluster, or `OutcomeWriter` on real NFS. The leads on overload an
 
 - `vendor add-shard`, `add-witness-group`, `replace-witness` and a plain `renew-certificates` do not detect a backup from before a new key or authority.
 - `node backup` replays the whole log, at about 35 MiB/s for small payloads. SIGKILL leaves its `.egressgate-*.tmp`.
-- Nothing confirms that a witness has `revocations.json`.
 - Not tested: a new authority after the newest one's key is lost, a successor log after a new authority, and the cost to a large merge of the shard's extra majority read.
 - The first shard's key cannot be replaced. Nobody has followed the rows of "A key leaked" for the vendor's nodes as whole procedures.
 - Audits call a release past retention `not-merged` until a version excludes it. An auditor that never saw a retracted statement says `stored` of a payload that a refill lacked.
@@ -166,21 +158,24 @@ manifests on a cluster, or `OutcomeWriter` on real NFS. The leads on overload an
 | Merges | A daily release that is merged in mid-week makes that week's later weekly release `stale`. An update between a dry run and its `--pin` ages by one merge |
 | Merges | A site's own plan can add a tensor of up to 128 MiB, and so defer other sites until `model publish --drop-tensor`. `model verify` cannot prove that an update's deferral excused its age |
 | Shards | `/v1/ranges` of a replica that has just caught up may serve a payload past its retention for about 1 s |
-| Tables | A relation or a generator over a consumed source cannot be detected, nor Polars' `to_arrow()` of objects. In a named table, a unit that is a list of over 64 numbers becomes null |
+| Tables | A relation or a generator over a consumed source cannot be detected, nor Polars' `to_arrow()` of objects. In a named table, a unit that is a list of over 64 floats becomes null |
 | Tables | In the main table, an Arrow column of integer or one-row matrices is confirmed, and then holds its day back |
 | Stores | A large file on a network mount relies on the page cache to give its hasher and its reader the same bytes. A damaged download of a marker could change `base_version` |
-| Stores | In 2 of 55 sealing races on an Azure emulator, a write raised `InputError` although its rows were sealed |
 | Imports | An import's origin omits `PGHOST`, `PGDATABASE` and an endpoint from the environment. Two unsealed imports into an object store are not serialised. A reload behind a foreign table is not detected |
 | Recovery | If the auditor's key is missing or refused, `gate recover` only warns that it has not compared the merged entries. A successor that starts for another cause does not compare them |
-| Removals | `vendor remove-site` on a restored shard that is not refilled may decline receipted, unmerged payloads. A killed one leaves a pending change, whose error advises `--resume`, which that command lacks |
-| Simulators | `admin-erasure` seeds 770053 and 9100005 fail with `payload-omitted-without-command`. Both shrink to `backup b0; down shard-0 123; release 0; restore b0 gate; up shard-0; down shard-0 0; remove-site`. Only one shard replica held that payload at the removal, so the oracle may be wrong |
 | Rosters | After an override, a site over its quota may be unable to confirm a revocation. A rotated owner key may claim a proposed shard once the first witnesses and shard are retired. Audits miss a link that only the model log's witnesses hold |
-| Rosters | A replica's certificate may claim a client's role in a forwarded request, and standard witnesses may count in the roster's proof without a report |
 | Backups | A roster change that exits with 75 and is never resumed leaves no `roster-entries.json`. Zeros in a send journal after a power loss may keep a replica's backups incomplete. Archives are compared by size, not by root |
 | Merges | After `model recover`, merges without a report excuse every site's staleness. Repeating a label waits 20 s for a shard that is down |
 | Cadence | A weekly plan that is approved just before Sunday's release sends one day as the week. A successor cannot know a weekly plan whose approval is in no surviving entry. A day that waits for the next period may get one attempt |
-| Publishing | Without `--plan`, a plan that waits for the next period is ignored, and its definition starts at zero (seen once). Without `--plan`, a tensor with a plain query's name stays unrelated if the file also has an adapter |
 | Policy | Without `budget-steps.json`, a kept byte cap counts as explicit, and a stale copy of that file may bring back a cancelled budget. `release --dry-run` may use the releaser's clock |
 | Sealing | An Arrow struct whose tensors are all null may raise no alert. A writer of 0.5.0 may finish a failed `outcomes seal --files-from` with every file. A dry run does not show that the scheduler needs `field_quoting` or a manifest |
 | Sealing | If a declared day has a table that no query reads, an undeclared table's only row may decide whether the day leaves |
 | Upgrades | No check changes a log's format or covers the shards' new routes, `algorithm = 4`, a pending move, the byte cap or the producers' declarations |
+| Files | The model log's `_wait_for_files` does not confirm its leadership after `replicate_files`. A gate replica that loses only `payloads/`, and has only refilled files, stays verified while it copies them |
+| Commands | `Archive.remove_command` and `remove_stop` do not sync their deletions. `_compute_max_rho` trusts the leader's clock alone |
+| Audits | `erasure-unlogged` for a premature erasure may end once a later statement covers it. An emptied gate briefly caused `roster-unlogged` before it halted (seen twice) |
+| Audits | A gate clock that goes wrong between an entry and its file may misdate the file. After a gate and its shard are restored together, a new auditor may take the repeat for a late first delivery |
+| Audits | A journalled upload that failed may count as delivered if the gate never retries before its retention ends. Beyond a round trip of about 450 ms, one audit may warn `journal-unavailable` |
+| Imports | A catalog's own planning may read a newer snapshot than the import reports. Avro delete files are reported as damaged |
+| Writers | `mark_complete` does not sync `_tables/NAME/`, which may matter outside ext4. `OutcomeWriter` accepts a datetime of another zone as its window. Spark's `0E-10` in CSV may be another unit than Parquet's 0 |
+| Upgrades | A certificate that was renewed after the last write of a replica of 0.5.0 may leave it unverified at the upgrade |
