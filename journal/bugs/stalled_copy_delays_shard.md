@@ -8,6 +8,6 @@
 
 **Fix.** A copy whose source has sent no byte for a second is not awaited, and another source may start beside it. A fetch asks the next member after the same silence, and asks an overtaken member last.
 
-**Test.** `test_no_call_stalls_while_one_member_has_a_fault` showed it, in one of two runs.
+**Test.** `test_copy_from_a_peer_that_sends_no_chunk_is_replaced`, which failed without the fix.
 
 **Cost.** Two peers may send the same chunks if a disk takes over a second to read them.

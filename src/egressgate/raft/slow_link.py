@@ -30,7 +30,7 @@ MAX_PROBE_SECONDS = 2.0
 # The first transfer gets this much longer, for the handshakes and TCP's slow start.
 WARM_UP_SECONDS = 0.25
 WARM_UP_ROUND_TRIP_COUNT = 12
-LEADER_PROBE_COUNT = 2  # One pause of its event loop can fail one.
+LEADER_TIMEOUT_FACTORS = (1, 2)  # It gets two probes, because a pause of its event loop can fail one.
 
 logger = logging.getLogger(__name__)
 
@@ -118,30 +118,35 @@ class SlowLinkDetector:
             fraction = PROBE_SIZE_BYTES / max(MIN_SPEEDUP * size_bytes, PROBE_SIZE_BYTES)
             seconds, start_time = min(fraction * elapsed_seconds, MAX_PROBE_SECONDS), loop.time()
             peer_ids = [each for each in driver.replica.list_peer_ids() if each != role.leader_id]
-            request = PaddingRequest(PROBE_SIZE_BYTES)
-            outcomes = await asyncio.gather(*(self._probe_link(each, request, seconds) for each in peer_ids))
-            if outcomes.count(True) < driver.replica.member_count // 2:
+            outcomes = await asyncio.gather(*(self._probe_link(each, seconds) for each in peer_ids))
+            if sum(outcomes) < driver.replica.member_count // 2 or not is_pending():
                 return
             # The leader's link also carries its transfer, so it need only move a fraction in that time.
             seconds = min(seconds, loop.time() - start_time) + self._get_warm_up_seconds(role.leader_id)
             request = PaddingRequest(PROBE_SIZE_BYTES // MIN_SPEEDUP, bytes(PROBE_SIZE_BYTES // MIN_SPEEDUP))
-            for _ in range(0 if is_frame else LEADER_PROBE_COUNT):
-                if not is_pending() or await self._probe_link(role.leader_id, request, seconds) is not False:
+            for factor in () if is_frame else LEADER_TIMEOUT_FACTORS:
+                if await self._time_call(role.leader_id, request, factor * seconds) is not False:
                     return
-            if is_pending() and driver.replica.vote.term == term:
+            if driver.replica.vote.term == term:
                 logger.warning("leader %d has a far slower link than other members", role.leader_id)
                 self._monitor.record_replacement()
                 driver.distrust_leader(role.leader_id)
 
-    async def _probe_link(
+    async def _probe_link(self, member_id: int, timeout_seconds: float) -> bool:
+        """Return whether `PROBE_SIZE_BYTES` arrive within `timeout_seconds`, on a warm connection."""
+        request = PaddingRequest(PROBE_SIZE_BYTES)
+        for seconds in (timeout_seconds + self._get_warm_up_seconds(member_id), timeout_seconds):
+            if not await self._time_call(member_id, request, seconds):
+                return False
+        return True
+
+    async def _time_call(
         self, member_id: int, request: PaddingRequest, timeout_seconds: float
     ) -> bool | None:
-        """Return whether a call takes at most `timeout_seconds` on a warm connection, or None if refused."""
-        data = msgspec.msgpack.encode(request)
+        """Return whether the call ends within `timeout_seconds`, or None if it fails before."""
         try:
-            for seconds in (timeout_seconds + self._get_warm_up_seconds(member_id), timeout_seconds):
-                async with asyncio.timeout(seconds):  # The call's own timeout restarts with each byte.
-                    await self._peers.call_bulk(member_id, data, 2 * seconds)
+            async with asyncio.timeout(timeout_seconds):  # The call's own timeout restarts with each byte.
+                await self._peers.call_bulk(member_id, msgspec.msgpack.encode(request), 2 * timeout_seconds)
         except TimeoutError:
             return False
         except UnavailableError:  # It may be of a release without probes.

@@ -32,7 +32,7 @@ Sizes = tuple[int, ...]  # One for each mirror of a snapshot.
 class CompleteSizes(NamedTuple):
     majority: int  # A receipt may cover this many leaves.
     largest: int  # Of any member that answered. A file below it needs no upload, unless it is stalled.
-    is_stalled: bool = False  # The leaf at `majority` has waited for a copy for `COPY_WAIT_SECONDS`.
+    is_stalled: bool = False  # A file below `largest` has waited for its copies for `COPY_WAIT_SECONDS`.
 
 
 class _Report(NamedTuple):
@@ -68,8 +68,8 @@ class FileQuorum:
         self._spawn = spawn
         self._copy_slots = asyncio.Semaphore(MAX_CONCURRENT_EXCHANGE_COUNT)
         self._change_count = 0
-        # By key and generation: the first leaf whose files only a minority has, and when that was first seen.
-        self._uncopied_leaves: dict[tuple[str, int], tuple[int, float]] = {}
+        # By key and generation: a complete size that only a minority has, and when that was first seen.
+        self._minority_sizes: dict[tuple[str, int], tuple[int, float]] = {}
 
     async def confirm_sizes(self, snapshot: Snapshot) -> dict[str, CompleteSizes]:
         """Return the sizes of each mirror of the confirmed `snapshot`, by origin."""
@@ -109,17 +109,27 @@ class FileQuorum:
             raise UnavailableError("no majority of the shard's verified replicas has reported its files")
         for mirror in mirrors:
             (majority, largest, _), log = sizes[mirror.origin], (snapshot.key, mirror.generation)
-            if majority >= largest:
-                self._uncopied_leaves.pop(log, None)
-            elif self._uncopied_leaves.setdefault(log, (majority, loop.time()))[0] != majority:
-                self._uncopied_leaves[log] = majority, loop.time()
-            sizes[mirror.origin] = CompleteSizes(majority, largest, self.is_copy_stalled(*log, majority))
+            if majority >= self._minority_sizes.get(log, (0, 0.0))[0]:
+                self._minority_sizes.pop(log, None)
+            if majority < largest:
+                _, start_time = self._minority_sizes.setdefault(log, (largest, loop.time()))
+                sizes[mirror.origin] = CompleteSizes(
+                    majority, largest, loop.time() >= start_time + COPY_WAIT_SECONDS
+                )
         return sizes
 
-    def is_copy_stalled(self, key: str, generation: int, leaf_index: int) -> bool:
-        """Return whether the gate must upload the leaf's files again, because the peers do not copy them."""
-        index, start_time = self._uncopied_leaves.get((key, generation), (None, 0.0))
-        return index == leaf_index and asyncio.get_running_loop().time() >= start_time + COPY_WAIT_SECONDS
+    async def require_copies(self, snapshot: Snapshot, generation: int, leaf_index: int) -> None:
+        """Refuse chunks that this replica has, unless a majority does. The gate then turns to another."""
+        if self._store.files.find_missing_row(snapshot.key, (generation, leaf_index)) is not None:
+            return  # Another file of the leaf is still to come.
+        origin = next(mirror.origin for mirror in snapshot.mirrors if mirror.generation == generation)
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(COPY_WAIT_SECONDS / 2):
+                if (await self.confirm_sizes(snapshot))[origin].majority > leaf_index:
+                    return
+        raise UnavailableError(
+            f"this replica has the files of entry {leaf_index}, but its peers have not copied them"
+        )
 
     def list_needed_indexes(self, key: str, generation: int, sizes: CompleteSizes) -> list[int]:
         """Return the leaves whose files the gate should upload, in log order."""

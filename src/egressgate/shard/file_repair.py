@@ -140,12 +140,6 @@ class ShardFileRepairer:
     async def accept_upload(self, logged: LoggedFile, start: int, data: bytes) -> list[int]:
         """Store and forward a range of a stored leaf's file. Return the chunks that this replica lacks."""
         logged.file.verify_chunks(start, data)
-        is_stalled = self._file_quorum.is_copy_stalled(logged.key, logged.generation, logged.leaf_index)
-        if is_stalled and self._files.open_store(logged.key).has_file(logged.file):
-            # The gate then sends its chunks to another replica.
-            raise UnavailableError(
-                f"this replica has payload {logged.file.sha256}, but its peers have not copied it"
-            )
         message = ForwardedChunks(
             logged.key, (logged.generation, logged.leaf_index), logged.file, start, data
         )

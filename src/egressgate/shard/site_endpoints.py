@@ -227,6 +227,10 @@ class SiteEndpoints:
             raise NotFoundError(f"the mirror has no entry {delivery.index} with a file {delivery.file_index}")
         if logged.is_erased or not read.snapshot.is_file_needed(delivery.generation, delivery.index):
             return shard.ChunkDeliveryReply(indexes=[])
+        if self._store.files.open_store(logged.key).has_file(logged.file):
+            await self._replica.file_quorum.require_copies(
+                read.snapshot, logged.generation, logged.leaf_index
+            )
         self._replica.quota.reserve_upload(logged.key, (logged.generation, logged.leaf_index))
         missing = await self._replica.file_repairer.accept_upload(logged, delivery.start, delivery.data)
         head = None if missing else await self._read_completed_head(logged.key, delivery, signer)

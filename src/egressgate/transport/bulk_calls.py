@@ -5,12 +5,14 @@ A connection carries one call at a time. It is opened on demand, and closed when
 
 import asyncio
 import collections
+import contextlib
 import logging
 from collections.abc import Awaitable, Callable
 
 from egressgate.errors import EgressGateError, UnavailableError
 from egressgate.transport.frame_parser import encode_frame_header
 from egressgate.transport.interfaces import BulkHandler
+from egressgate.transport.loss_detector import get_acknowledgement_timeout
 from egressgate.transport.sliced_write import write_message
 from egressgate.transport.sockets import TransferState, read_transfer_state
 
@@ -32,12 +34,33 @@ class BulkConnection:
         self._transport = transport
         self._socket = transport.get_extra_info("socket")
         self._frames: asyncio.Queue[bytes | None] = asyncio.Queue()
+        self._has_reply = asyncio.Event()  # Since the last request. A close counts as a reply.
+        self._acknowledged_bytes = 0  # Before that request.
+
+    def send_request(self, request: bytes, minimum_serial: int) -> None:
+        if self.serial < minimum_serial:
+            raise ConnectionError(f"it has serial {self.serial}; the minimum is {minimum_serial}")
+        self._has_reply.clear()
+        self._acknowledged_bytes = self.read_state().acknowledged_bytes
+        self.send_frame(request)
+
+    async def is_request_lost(self, timeout_seconds: float) -> bool:
+        """Return whether the peer's kernel acknowledges no byte of the request within `timeout_seconds`."""
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(timeout_seconds):
+                await self._has_reply.wait()
+                return False
+        return not self.has_acknowledgement()
+
+    def has_acknowledgement(self) -> bool:
+        return self.read_state().acknowledged_bytes > self._acknowledged_bytes
 
     def send_frame(self, frame: bytes) -> None:
         if self.is_open and not self._transport.is_closing():
             write_message(self._transport, encode_frame_header(frame), frame)
 
     def receive_frame(self, frame: bytes) -> None:
+        self._has_reply.set()
         if self._frames.qsize() < _REPLY_FRAME_COUNT:
             self._frames.put_nowait(frame)
         else:
@@ -67,6 +90,7 @@ class BulkConnection:
     def close(self) -> None:
         if self.is_open:
             self.is_open = False
+            self._has_reply.set()
             self._frames.put_nowait(None)
             self._transport.abort()
 
@@ -108,29 +132,53 @@ class BulkCalls:
         connection = None
         try:
             async with asyncio.timeout(timeout_seconds) as timeout, self._semaphores[member_id]:
-                connection = self._take_idle_connection(member_id) or await self._dial_member(member_id)
-                if connection.serial < minimum_serial:
-                    raise ConnectionError(
-                        f"it has serial {connection.serial}; the minimum is {minimum_serial}"
-                    )
-                connection.send_frame(request)
+                connection = idle_connection = self._take_idle_connection(member_id)
+                connection = connection or await self._dial_member(member_id)
+                connection.send_request(request, minimum_serial)
+                if idle_connection and (replacement := await self._replace_if_lost(idle_connection)):
+                    connection = replacement
+                    connection.send_request(request, minimum_serial)
                 timeout.reschedule(None)
                 error_text, body = await connection.read_reply(timeout_seconds)
         except BaseException as error:
             if connection is not None:
                 connection.close()
             if isinstance(error, OSError):
+                self._close_idle_connections(member_id)
                 cause = str(error) or f"no reply within {timeout_seconds:.3g} s"
                 raise UnavailableError(f"a call to member {member_id} failed: {cause}") from None
             raise
-        if connection.is_open:
-            timer = asyncio.get_running_loop().call_later(IDLE_TIMEOUT_SECONDS, connection.close)
-            self._idle_timers[connection] = timer
+        self._keep_connection(connection)
         if error_text:
             raise UnavailableError(
                 f"member {member_id} refused a call: {error_text.decode(errors='replace')}"
             )
         return body
+
+    async def _replace_if_lost(self, connection: BulkConnection) -> BulkConnection | None:
+        """A firewall may have forgotten an idle connection. Only a new one tells that from congestion."""
+        if not await connection.is_request_lost(get_acknowledgement_timeout(connection.read_state())):
+            return None
+        try:
+            replacement = await self._dial_member(connection.member_id)
+        except OSError:
+            return None
+        if connection.has_acknowledgement():
+            self._keep_connection(replacement)
+            return None
+        connection.close()
+        self._close_idle_connections(connection.member_id)
+        return replacement
+
+    def _keep_connection(self, connection: BulkConnection) -> None:
+        if connection.is_open:
+            timer = asyncio.get_running_loop().call_later(IDLE_TIMEOUT_SECONDS, connection.close)
+            self._idle_timers[connection] = timer
+
+    def _close_idle_connections(self, member_id: int) -> None:
+        """They probably share the cause of a failure, and each would cost a later call as much."""
+        while (connection := self._take_idle_connection(member_id)) is not None:
+            connection.close()
 
     def _take_idle_connection(self, member_id: int) -> BulkConnection | None:
         for connection in reversed(self._idle_timers):

@@ -268,6 +268,67 @@ async def test_file_on_one_replica_gets_no_receipt_until_a_peer_copies_it(vendor
 
 
 @simulate_vendor(site_count=1)
+async def test_only_holder_of_a_file_refuses_its_chunks_and_a_peer_then_lists_every_such_file(vendor):
+    site, mirror = vendor.sites[0], vendor.enrolments[0].mirror
+    indexes = tuple(append_wide_night(site, age_days) for age_days in (1, 0))
+    await vendor.deliver_log(site)
+    first, second = (replace(mirror, urls=(url,)) for url in mirror.urls[:2])
+    request = shard.MirrorRequest(roster_notes=site.ledger.roster_notes, generation=0)
+
+    async def send_file(index, mirror):
+        file, payload = get_payload(site, index)
+        for start in range(file.chunk_count):
+            await send_chunks(
+                vendor,
+                site,
+                index,
+                start,
+                payload[file.locate_chunks(range(start, start + 1))],
+                mirror=mirror,
+            )
+
+    async def list_missing_indexes():
+        return (await vendor.call_shard(site, shard.READ_MIRROR_HEAD, request, None, second)).missing_indexes
+
+    with mock.patch.object(FakePeerNetwork, "call_bulk", side_effect=UnavailableError("refused")):
+        for index in indexes:
+            await send_file(index, first)
+        with pytest.raises(UnavailableError):
+            await send_chunks(vendor, site, indexes[1], 0, b"", mirror=first)
+        # A head that precedes the holder's answer lists both files at once, and starts no timer.
+        while await list_missing_indexes():  # noqa: ASYNC110
+            await asyncio.sleep(0.1)
+        await asyncio.sleep(1)
+        assert await list_missing_indexes() == indexes
+        await send_file(indexes[0], second)
+        assert await list_missing_indexes() == indexes[1:]
+
+
+@simulate_vendor(site_count=1)
+async def test_copy_from_a_peer_that_sends_no_chunk_is_replaced(vendor):
+    async def call_unless_hung(peers, member_id, request, timeout_seconds):
+        if 0 in (member_id, peers._member_id):
+            await asyncio.sleep(timeout_seconds)
+            raise UnavailableError(f"member {member_id} did not reply")
+        return await call_bulk(peers, member_id, request, timeout_seconds)
+
+    index = append_wide_night(site := vendor.sites[0])
+    await vendor.deliver_log(site)
+    (file, payload), mirror = get_payload(site, index), vendor.enrolments[0].mirror
+    call_bulk = FakePeerNetwork.call_bulk
+    with (
+        mock.patch.object(FakePeerNetwork, "call_bulk", call_unless_hung),
+        mock.patch.object(ChunkForwarder, "start_calls", return_value=[]),
+    ):
+        for url in mirror.urls[:2]:
+            for start in range(file.chunk_count):
+                chunk = payload[file.locate_chunks(range(start, start + 1))]
+                await send_chunks(vendor, site, index, start, chunk, mirror=replace(mirror, urls=(url,)))
+            await asyncio.sleep(CALL_TIMEOUT_SECONDS)
+        assert list_holders(vendor, payload) == vendor.shards[0]
+
+
+@simulate_vendor(site_count=1)
 async def test_upload_continues_at_a_peer_after_the_loss_of_its_receiver_and_no_file_is_copied(vendor):
     index = append_wide_night(site := vendor.sites[0])
     await vendor.deliver_log(site)

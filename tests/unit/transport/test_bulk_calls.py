@@ -16,7 +16,7 @@ from egressgate.transport.peer_network import MAX_UNSENT_KERNEL_BYTES, TCP_NOTSE
 from tests.simulation.runtime.disk import Drive
 from tests.unit.node.test_payload_store import FILE, PAYLOAD, create_store
 from tests.unit.transport.support import wait_until
-from tests.unit.transport.test_peer_network import Member
+from tests.unit.transport.test_peer_network import Member, drop_incoming_packets
 
 
 @pytest.fixture
@@ -68,6 +68,23 @@ def test_link_state_shows_the_bulk_bytes_of_their_sender_only(configs):
             [connection] = second.network.bulk_calls.connections
             max_unsent_bytes = connection._socket.getsockopt(socket.IPPROTO_TCP, TCP_NOTSENT_LOWAT)
             assert max_unsent_bytes == MAX_UNSENT_KERNEL_BYTES
+
+    uvloop.run(run())
+
+
+def test_call_replaces_the_idle_connections_that_a_firewall_has_forgotten(configs):
+    async def echo_request(_sender_id, request):
+        return request
+
+    async def run():
+        async with Member(configs[0]) as first, Member(configs[1]) as second:
+            await wait_until(lambda: first.count_peers() == second.count_peers() == 1)
+            second.network.set_bulk_handler(echo_request)
+            await asyncio.gather(*(first.network.call_bulk(1, b"first", 60) for _ in range(3)))
+            for connection in second.network.bulk_calls.connections:
+                drop_incoming_packets(connection._socket)
+            assert await first.network.call_bulk(1, b"second", 60) == b"second"
+            assert len(first.network.bulk_calls.read_states(1)) == 1
 
     uvloop.run(run())
 
