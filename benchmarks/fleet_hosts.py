@@ -34,7 +34,7 @@ from egressgate.provision.layout import PORTS_PER_NODE, Address, NodeSettings, S
 from tests.history.checker import check_history
 from tests.history.recorder import pack_histories
 from tests.load.site_kinds import get_site_kind
-from tests.load.workload import LOAD_PLAN
+from tests.load.workload import FILE_PLAN, LOAD_PLAN
 
 FIRST_PORT = 10000
 MAX_NIGHT_COUNT = 366  # The budget and the lookback admit this many nights on one day.
@@ -61,8 +61,8 @@ def provision_hosts(arguments: argparse.Namespace) -> None:
         model_log=place_group(vendor_hosts, 1, 3),
         settings=settings,
     )
-    if arguments.workload == "load":
-        budget, plan = build_budget(epsilon="8"), LOAD_PLAN
+    if arguments.workload != "night":
+        budget, plan = build_budget(epsilon="8"), LOAD_PLAN if arguments.workload == "load" else FILE_PLAN
     else:
         budget = build_budget(epsilon="1e6", runs_per_period=MAX_NIGHT_COUNT, lookback_days=MAX_NIGHT_COUNT)
         plan = workload.build_plan()
@@ -73,7 +73,7 @@ def provision_hosts(arguments: argparse.Namespace) -> None:
             name=f"site-{index:04}",
             replicas=place_group(hosts, index, arguments.replicas),
             witness=place_group(hosts, index + arguments.replicas, 1)[0]
-            if arguments.workload == "load" and get_site_kind(f"site-{index}") == "own-witness"
+            if arguments.workload != "night" and get_site_kind(f"site-{index}") == "own-witness"
             else None,
             settings=settings,
         )
@@ -146,7 +146,10 @@ def main() -> None:
     provision.add_argument("--witness-groups", type=int, default=1)
     provision.add_argument("--shards", type=int, default=1)
     provision.add_argument(
-        "--workload", choices=("night", "load"), default="night", help="load: for tests.load"
+        "--workload",
+        choices=("night", "load", "load-files"),
+        default="night",
+        help="load and load-files: for tests.load",
     )
     add_client_arguments(run)
     run.add_argument("--copies", type=int, default=1, help="repeat the Zipf sizes of a smaller fleet")

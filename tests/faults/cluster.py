@@ -147,9 +147,9 @@ class FaultyCluster(RunningCluster):
 
     def flip_random_bits(self, name: str) -> None:
         """Flip three bits in each of the node's files, whether or not it is running."""
-        for path in sorted(self.get_data_directory(name).glob("*")):
+        for path in sorted(self.get_data_directory(name).rglob("*")):
             # A running node may delete or replace the file.
-            with contextlib.suppress(FileNotFoundError), path.open("r+b") as file:
+            with contextlib.suppress(FileNotFoundError, IsADirectoryError), path.open("r+b") as file:
                 contents = file.read()
                 for offset in self._random.sample(range(len(contents)), min(3, len(contents))):
                     os.pwrite(
