@@ -191,3 +191,12 @@ slow call. The follower then connects to the witnesses and to the shard in turn,
 
 **34,008 scripted sites,** with such a version on Python 3.15, took 8.9, 9.2 and 8.0 s, and all finished. The shards processed 1.01 to 1.03 deliveries for each site, and nothing was refused.
 A replica took 1.05 to 1.45 ms for each site, which is 4.5 to 6.2 s of its core, and the shard machine that we sampled was 1 to 3% idle at the peak. The target of 6 s is **missed**.
+
+## With payload files
+
+`tests/faults` repeats its outage, disk and random tests with files, and `test_stalls.py` gives one member of each group eight faults under the limit of 5 s. That found
+[three](bugs/hung_server_stalls_first_chunk.md) [further](bugs/new_leader_keeps_stalled_disk.md) [stalls](bugs/stalled_copy_delays_shard.md), and the load check [a fourth](bugs/forgotten_bulk_connections_stall_files.md).
+On two cores, the longest release or audit then took 3.3 s, in one run. At a load average of 48 on 32 cores the test failed, before the last fixes, so it runs apart from the others.
+
+A merge has no promised limit. One with a faulty shard replica was delayed by up to 4.3 s, because the operator and the model log each find the fault.
+With files, a test repeats a merge that exits with 75 because its only new releases wait for their files, as the manual tells an operator to. A shard's refill causes that.

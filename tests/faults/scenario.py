@@ -9,6 +9,7 @@ from collections.abc import Coroutine, Iterator, Sequence
 from pathlib import Path
 from typing import Any
 
+from egressgate.aggregator.deferrals import DeferralError
 from egressgate.aggregator.inspection import recompute_version
 from egressgate.aggregator.results import VersionResult
 from egressgate.aggregator.session import run_operation
@@ -26,7 +27,7 @@ from tests.history.log_reader import record_final_state
 from tests.history.recorder import Recorder
 from tests.load.clients import Batch, Merger, open_site_clients
 from tests.load.proxy_setup import configure_proxies, start_proxy
-from tests.load.workload import FILE_PLAN, mark_payload_files
+from tests.load.workload import FILE_PLAN, has_payload_files, mark_payload_files
 from tests.support.cluster import SITE, wait_until
 
 OTHER_SITE = "site-0001"
@@ -134,7 +135,15 @@ class Scenario:
         return report
 
     def merge(self) -> VersionResult:
-        result = self.loop.run_task(self.merger.merge(next(self._labels), SUCCESS_TIMEOUT_SECONDS))
+        """A merge that finds only releases whose files are still on their way asks to be repeated."""
+        label, deadline = next(self._labels), time.monotonic() + SUCCESS_TIMEOUT_SECONDS
+        while has_payload_files(self.cluster.directory):
+            try:
+                return self.loop.run_task(self.merger.merge_or_raise(label, deadline - time.monotonic()))
+            except DeferralError as error:
+                if "follow a payload file" not in str(error) or time.monotonic() >= deadline:
+                    raise
+        result = self.loop.run_task(self.merger.merge(label, SUCCESS_TIMEOUT_SECONDS))
         assert result is not None, "the merge did not finish"
         return result
 

@@ -5,6 +5,7 @@
 import pytest
 
 from tests.faults.test_disks import (
+    test_gates_refill_a_shard_that_lost_every_disk,
     test_leader_stops_after_a_failed_sync_or_write,
     test_old_or_empty_disk_cannot_form_a_quorum_with_a_lagging_member,
     test_one_old_or_empty_disk_in_each_group_catches_up,
