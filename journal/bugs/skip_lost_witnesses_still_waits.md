@@ -7,8 +7,8 @@
 **Cause.** A recovery calls the witnesses about twenty times in sequence, partly through the leader's running round. Each call to a server that accepts connections lasts 60 s.
 
 **Fix.** While a request runs that must work without the quorum, `WitnessTimeouts` ends every call to witnesses after 5 s, running ones too. If only witnesses remain that were silent for a whole call in the last minute,
-it ends after 0.5 s. That applies to a recovery with the option, to the model log's refill, and to the check of a new quorum.
+it ends after 0.5 s. That applies to a recovery with the option, to the model log's refill, to an override, to a change of the witnesses' URLs, and to the check of a new quorum.
 
-**Test.** `test_recovery_does_not_wait_for_skipped_witnesses` in `tests/simulation/test_hung_servers.py` fails without the fix. The tester's script took 9 s.
+**Test.** The tests of skipped witnesses and of an override in `tests/simulation/test_hung_servers.py` fail without the fix. The tester's script took 9 s.
 
 **Cost.** During those requests, a witness that needs over 5 s counts as down, for releases too.

@@ -1,5 +1,7 @@
 """A command waits only for the quorum that it needs, although hung servers accept its connections."""
 
+import re
+
 import pytest
 
 from tests.simulation.admin import actions
@@ -59,3 +61,28 @@ def test_recovery_names_a_hung_former_shard_and_can_skip_it(simulation: Simulati
     message = str(actions.recover_gate(simulation).output)
     assert "--skip-former-shard" in message and urls[0] in message
     assert actions.recover_gate(simulation, "skip-former-shard").exit_code == 0
+
+
+@pytest.mark.parametrize("holder", ["witnesses-0", "shard-0"])
+@pytest.mark.parametrize(
+    "command", ["owner gate recover", "owner policy set-retention --days 30 --yes", "operator model recover"]
+)
+def test_timeout_names_the_servers_that_the_leader_awaits(holder: str, command: str) -> None:
+    @run_check_after("release 0; merge")
+    def check_message(simulation: Simulation) -> None:
+        urls = pause_hosts(simulation, holder)
+        result = simulation.run_as(*command.split())
+        assert result.exit_code == 75
+        named_urls = re.findall(r"https://[^/]+", result.output["error"]["message"].partition("waits for")[2])
+        assert len(named_urls) >= 2 and set(named_urls) <= set(urls), result
+
+    check_message()
+
+
+@run_check_after("deploy set-witnesses; release 1")
+def test_override_does_not_wait_for_the_round_of_hung_witnesses(simulation: Simulation) -> None:
+    pause_hosts(simulation, "witnesses-0")
+    simulation.timeout_seconds = 3
+    assert simulation.run_as("owner", "policy", "set-retention", "--days", 30, "--yes").exit_code == 75
+    simulation.timeout_seconds = 20
+    assert actions.set_witnesses(simulation, "1", "override").exit_code == 0

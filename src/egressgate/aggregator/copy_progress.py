@@ -5,6 +5,7 @@ from collections.abc import Awaitable, Callable
 from typing import TypeVar
 
 from egressgate.api import vendor
+from egressgate.api.awaited_servers import call_log_endpoint
 from egressgate.api.log import Empty
 from egressgate.api.vouching import VouchedGroupClient
 from egressgate.errors import NotFoundError, UnavailableError
@@ -51,5 +52,7 @@ async def refill_model_log(
 ) -> vendor.RecoveryResult:
     request = vendor.RecoveryRequest(roster_notes=archived_notes, roster_entries=roster_entries)
     return await call_while_copying(
-        group, lambda: group.call(vendor.RECOVER_MODEL_LOG, request, timeout_seconds), timeout_seconds
+        group,
+        lambda: call_log_endpoint(group, vendor.RECOVER_MODEL_LOG, request, timeout_seconds),
+        timeout_seconds,
     )

@@ -8,6 +8,7 @@ import msgspec
 from egressgate import __version__
 from egressgate.api import gate
 from egressgate.api.announcement import ANNOUNCE, CHECK_PATHS
+from egressgate.api.awaited_servers import GET_AWAITED_SERVERS
 from egressgate.api.commands import GET_TIME, LIST_QUERY_NAMES, READ_COMMAND
 from egressgate.api.gate_files import UPLOAD_TOTALS
 from egressgate.api.log import CHANGE_ROSTER, Acknowledgement, Empty
@@ -152,6 +153,7 @@ class GateService:
         router.add_endpoint(
             CHANGE_ROSTER, lambda message, _: change_roster(log, self._bootstrap, message.roster), owner
         )
+        router.add_endpoint(GET_AWAITED_SERVERS, lambda *_: log.read_awaited_servers(), owner)
         router.add_endpoint(gate.GET_PROPOSAL, self._get_proposal, owner)
         router.add_endpoint(LIST_OUTBOUND_AUTHORITIES, lambda *_: list_outbound_authorities(log), owner)
         router.add_endpoint(PROBE_PROPOSAL, lambda message, _: probe_proposal(log, message), owner)

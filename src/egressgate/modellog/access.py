@@ -4,6 +4,7 @@
 old disk, so it serves the operator only once it leads a complete log, or has asked the witnesses or mirror.
 """
 
+from egressgate.api.awaited_servers import GET_AWAITED_SERVERS
 from egressgate.api.log import CHANGE_ROSTER, Empty
 from egressgate.api.model_log import READ_MODEL_HEAD
 from egressgate.api.rosters import ChainRequest
@@ -16,7 +17,9 @@ from egressgate.signedlog.log import SignedLog
 from egressgate.transport.interfaces import Request
 
 # These repair a log that has lost its witnesses or its mirror, and act only on owner-signed rosters.
-_REPAIR_PATHS = frozenset(each.path for each in (CHANGE_ROSTER, READ_COMMITTED_CHAIN, RECOVER_MODEL_LOG))
+_REPAIR_PATHS = frozenset(
+    each.path for each in (CHANGE_ROSTER, READ_COMMITTED_CHAIN, RECOVER_MODEL_LOG, GET_AWAITED_SERVERS)
+)
 _END_INDEX = 2**32  # A page of the mirror that starts here has rosters and no leaves.
 
 

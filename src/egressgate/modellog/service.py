@@ -7,6 +7,7 @@ from collections.abc import Callable, Iterable, Mapping
 from msgspec.structs import replace
 
 from egressgate.api import model_log, vendor
+from egressgate.api.awaited_servers import GET_AWAITED_SERVERS
 from egressgate.api.log import CHANGE_ROSTER, Empty, RosterView
 from egressgate.api.merge_state import (
     READ_WITHDRAWAL_POSITIONS,
@@ -171,6 +172,7 @@ class ModelLogService:
         router.add_endpoint(vendor.RESERVE_SLOT, lambda message, _: reserve_slot(self.log, message), roles)
         router.add_endpoint(vendor.RECORD_SLOTS, lambda message, _: record_slots(self.log, message), roles)
         router.add_endpoint(CHECK_REMOVAL_SUPPORT, self._check_removal_support, roles)
+        router.add_endpoint(GET_AWAITED_SERVERS, lambda *_: self.log.read_awaited_servers(), roles)
         router.add_endpoint(vendor.RECOVER_MODEL_LOG, self._recover_log, roles)
         router.add_endpoint(
             CHANGE_ROSTER, lambda message, _: self._mirror.change_roster(message.roster), roles

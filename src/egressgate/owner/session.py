@@ -11,6 +11,7 @@ from typing import TypeVar
 import msgspec
 
 from egressgate.api import gate
+from egressgate.api.awaited_servers import call_log_endpoint
 from egressgate.api.commands import GET_TIME, READ_COMMAND, CommandQuery
 from egressgate.api.log import CHANGE_ROSTER, Acknowledgement, Empty, RosterChange
 from egressgate.api.vendor import READ_ROSTER_ENTRIES
@@ -56,7 +57,7 @@ class LogSession:
 
     async def call_endpoint(self, endpoint: Endpoint[Message, Reply], message: Message) -> Reply:
         timeout_seconds = max(0.0, self.deadline - asyncio.get_running_loop().time())
-        return await self.client.call(endpoint, message, timeout_seconds)
+        return await call_log_endpoint(self.client, endpoint, message, timeout_seconds)
 
     def limit_time(self, timeout_seconds: float) -> "LogSession":
         """Return a session that takes at most `timeout_seconds`, and at most half of this one's time."""

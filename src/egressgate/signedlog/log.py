@@ -6,6 +6,7 @@ import functools
 from collections.abc import AsyncIterator, Callable, Collection, Coroutine, Iterator, Sequence
 from typing import Any, Generic
 
+from egressgate.api.awaited_servers import AwaitedServersReply
 from egressgate.api.gate import JournalReply
 from egressgate.api.log import Acknowledgement
 from egressgate.api.shard import MirrorPage
@@ -342,6 +343,10 @@ class SignedLog(Generic[State]):
     def find_signing_key(self, verifier_key: str) -> SigningKey | None:
         return self._replica.keyring.find_key(verifier_key)
 
+    async def read_awaited_servers(self) -> AwaitedServersReply:
+        self.require_leadership()
+        return AwaitedServersReply(description=self._replica.outbound.awaited_servers.describe_servers())
+
     def read_send_journal(self, offset: int) -> JournalReply:
         return self._replica.outbound.journal.read_page(offset)
 
@@ -414,6 +419,12 @@ class SignedLog(Generic[State]):
         """Append the next link of the roster chain, unless it is logged already, and await its handover."""
         await self.confirm_leadership()
         roster = parse_statement(roster_note, Roster).body
+        # Such a roster may replace witnesses that hang, so it waits for no round that asks them.
+        is_repair = roster.last_witnessed or changes_only_witness_urls(self.store.state.chain.roster, roster)
+        with self.refiller.limit_witness_calls() if is_repair else contextlib.nullcontext():
+            return await self._log_roster(roster_note, roster)
+
+    async def _log_roster(self, roster_note: str, roster: Roster) -> Acknowledgement:
         lacks_witnesses = not self.is_checked or self.delay_reason is not None
         if roster.epoch == len(self.store.state.roster_notes) + 1 and lacks_witnesses:
             await self._commit_lost_link(roster_note)

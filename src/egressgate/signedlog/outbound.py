@@ -46,6 +46,7 @@ from egressgate.tlog.keys import SigningKey, parse_verifier_key
 from egressgate.tlog.merkle import Frontier, hash_leaf
 from egressgate.tlog.note import Note, NoteSignature, parse_note, select_signatures, sign_text
 from egressgate.tlog.witness_protocol import AddCheckpoint, parse_add_checkpoint
+from egressgate.transport.awaited_servers import AwaitedServers
 from egressgate.transport.call_history import CallHistory, Candidate
 from egressgate.transport.calls import Answers, Attempt, Spawn, run_call
 from egressgate.transport.coding_negotiation import CodingNegotiator
@@ -94,6 +95,7 @@ class _JournalledClient:
         self,
         environment: Environment,
         journal: SendJournal,
+        awaited_servers: AwaitedServers,
         get_chain: Callable[[], RosterChain],
         roster_note: str | None,
         /,
@@ -101,6 +103,7 @@ class _JournalledClient:
     ) -> None:
         self._environment = environment
         self._journal = journal
+        self._awaited_servers = awaited_servers
         self._get_chain = get_chain
         self._roster_note = roster_note
         self._description = description
@@ -126,7 +129,8 @@ class _JournalledClient:
         self._journal.record_request(record)
         await asyncio.sleep(0)  # The requests of one round then share one sync.
         await self._journal.sync_records()  # A power loss would remove an unsynced record without a trace.
-        return await self._environment.http.send_request(base_url, request, timeout_seconds)
+        exchange = self._environment.http.send_request(base_url, request, timeout_seconds)
+        return await self._awaited_servers.track_request(base_url, request.path, exchange)
 
 
 class Outbound:
@@ -146,6 +150,7 @@ class Outbound:
         self._schedule_rebuild = schedule_rebuild
         self._history = CallHistory(environment.random)
         self._negotiator = CodingNegotiator(shard.DELIVER.path)
+        self.awaited_servers = AwaitedServers()
         self._witness_timeouts = WitnessTimeouts(self.compute_timeout_seconds)
         self.limit_witness_calls = self._witness_timeouts.limit_calls
         self.relays: Relays | None = None
@@ -715,7 +720,12 @@ class Outbound:
         if via is None or self.relays is None:
             description = description | {"earlier_roster_notes": earlier_notes or None}
             return _JournalledClient(
-                self._environment, self.journal, self._get_approving_chain, note, **description
+                self._environment,
+                self.journal,
+                self.awaited_servers,
+                self._get_approving_chain,
+                note,
+                **description,
             )
         if note and note != self._get_chain().notes[0] and self.can_relay_rosters():
             description = description | {"roster_note": note.encode()}

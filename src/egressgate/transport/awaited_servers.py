@@ -22,6 +22,9 @@ class _ServerState:
     wait_start_time: float = math.inf  # Of the first request since the last success.
     end_time: float = -math.inf  # Of the last request.
 
+    def is_active(self, now: float) -> bool:
+        return self.running_count > 0 or self.end_time > now - MIN_PAUSE_SECONDS
+
 
 class AwaitedServers:
     def __init__(self) -> None:
@@ -29,7 +32,8 @@ class AwaitedServers:
 
     async def track_request(self, base_url: str, path: str, request: Awaitable[Response]) -> Response:
         loop, state = asyncio.get_running_loop(), self._states.setdefault(base_url, _ServerState())
-        state.path, state.wait_start_time = path, min(state.wait_start_time, loop.time())
+        is_continued = state.is_active(now := loop.time())
+        state.path, state.wait_start_time = path, min(state.wait_start_time, now) if is_continued else now
         state.running_count += 1
         try:
             response = await request
@@ -51,8 +55,7 @@ class AwaitedServers:
         causes = [
             f"{url.rstrip('/')}{state.path}: {state.cause}"
             for url, state in sorted(self._states.items())
-            if state.wait_start_time < now - MIN_OVERDUE_SECONDS
-            and (state.running_count or state.end_time > now - MIN_PAUSE_SECONDS)
+            if state.wait_start_time < now - MIN_OVERDUE_SECONDS and state.is_active(now)
         ]
         omitted_count = len(causes) - _MAX_LISTED_COUNT
         return "; ".join(causes[:_MAX_LISTED_COUNT]) + f"; and {omitted_count} more" * (omitted_count > 0)
