@@ -119,3 +119,20 @@ The ranges overlap. The night's median p50 is 10% higher, which would fit the [s
 the adapter night, merges, backups and the first start's replay were not timed.
 
 At `ad9ac3c5`, the wide day could not be timed, because a fix had made the writer store its gradients as text rows. An independent tester (a model) corrected that.
+
+The later fixes, to audits, revocations, failover and restores, were timed in the same way, from `b8c24cad` to `8b9229ff`.
+
+```sh
+python -m benchmarks.fleet_night --sites 40 --nights 3 --forms api --idle-seconds 1
+python -m benchmarks.weekly_merge --sites 340
+python -m benchmarks.largest_release
+```
+
+| Figure, s | Before | After |
+| --- | --- | --- |
+| The small night's p50 | 0.225, 0.227, 0.192 | 0.212, 0.251, 0.269 |
+| Its p99 | 0.462, 0.361, 0.340 | 0.371, 0.380, 0.400 |
+| A merge of 340 sites | 1.81, 2.09, 1.65 | 1.75, 2.09, 1.70 |
+| The largest release, in each run's last round | 1.8, 2.0, 1.7 | 1.8, 1.9, 1.7 |
+
+These ranges overlap too, and the night's median p50 is again about 10% higher. Audits, refills and slow links were not timed.
