@@ -13,3 +13,7 @@ Judging by a log's last request was rejected on paper, because an open site also
 
 **Cost.** A new open endpoint on shards, `/v1/closure`. Whoever knows a log's origin can learn that it is closed. A closed site's erasure may have to
 wait for a reboot.
+
+**Review.** An independent reviewer (a model) found the expected failure's script looser than the original, since it had dropped the final release
+without the stopped witness. That step failed only because the new witness lacked the cluster's simulated clock. With that clock, the whole original
+passes, with and without its trigger.

@@ -14,3 +14,6 @@ new cases fail without the fix. One case of `test_right_declaration_releases_the
 has a ragged list.
 
 **Cost.** None: the check ends at the first readable row.
+
+**Review.** An independent reviewer (a model) found the changed case as strict as before: a stored cell of a wrong shape still holds no day back, and
+the former cell is now tested as a refusal.

@@ -13,3 +13,6 @@ sender's own queue, which Linux takes for local congestion, so that no probe cou
 lost server does, hangs without the fix and passes with it.
 
 **Cost.** None.
+
+**Review.** An independent reviewer (a model) found the copy as strict for a lost server, with the same timeout and exit code; it does not cover
+packets that the importing machine's own queue drops.

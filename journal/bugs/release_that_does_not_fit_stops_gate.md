@@ -13,7 +13,10 @@ requests go on. If only the leader lacks it, a follower takes over, as it did wh
 
 **Test.** `tests/unit/gate/test_file_space.py`; all five cases fail without the fix.
 
-**Changed check.** The new round trip shifted the ranges of `test_upload_resumes_after_a_fault_at_nine_tenths`, so its fault came after the last request, and its own guard failed. The fault now also loses the request in flight.
+**Changed check.** The new round trip shifted the ranges of `test_upload_resumes_after_a_fault_at_nine_tenths`, so its fault came after the last request, and its own guard failed. The fault now comes before the last range, at 88% of the file.
 
 **Cost.** One round trip between replicas for each release with a file, and one `statvfs` for each written range. The small queries of a refused
 request wait with it. Files leave 512 KiB free, or an eighth of their size.
+
+**Review.** An independent reviewer (a model) found the changed test as strict as before: its guard and its bound of 1.25 times the file are
+unchanged, and an upload that starts again still exceeds that.

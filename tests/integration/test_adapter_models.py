@@ -265,6 +265,22 @@ def test_publish_refuses_names_of_a_later_plan(create_cluster, old_text, new_tex
     assert message in result["error"]["message"]
 
 
+def test_publish_refuses_a_later_adapter_beside_digests(create_cluster) -> None:
+    cluster = create_cluster(plan=parse_plan_toml(PLAN_TOML.encode()))
+    (plan_file := cluster.directory / "plan.toml").write_text(PLAN_TOML + SECOND_QUERY_TOML)
+    cluster.run_as("owner", "policy", "approve-plan", plan_file, "--yes")
+    cluster.run_as("auditor", "audit")  # It waits until the shard has the approval.
+    plan_file.write_text(PLAN_TOML)
+    cluster.run_as("operator", "model", "init", "--plan", plan_file)
+    cluster.run_as("operator", "model", "pull", "--output", model_file := cluster.directory / "pulled")
+    tensors = safetensors.numpy.load_file(model_file)
+    safetensors.numpy.save_file(tensors | {"head": np.ones(2, np.float32)}, model_file)
+    result = cluster.run_as(
+        "operator", "model", "publish", model_file, "--parent", 1, "--label", "a", expected_exit_code=2
+    )
+    assert "pass --plan" in result["error"]["message"]
+
+
 def write_one_gradient(cluster: RunningCluster) -> Path:
     (file := cluster.directory / "rows.jsonl").write_text('{"contract_id": 1, "gradient": [0, 0, 0, 0]}\n')
     return file

@@ -370,6 +370,15 @@ def test_iceberg_directory_with_a_newer_commit_of_a_catalog_is_refused(iceberg, 
         import_day(extras.create_iceberg_source(str(path.parents[1])))
 
 
+def test_iceberg_directory_may_have_the_temporary_file_of_a_commit(iceberg, import_day):
+    iceberg.append_rows(build_rows([1]))
+    path = Path(iceberg.table.metadata_location.removeprefix("file://"))
+    shutil.copy(path, path.with_name("v1.metadata.json"))
+    path.with_name("version-hint.text").write_text("1")
+    path.with_name("12345678-0c1d-4e2f-8a3b-0123456789ab.metadata.json").touch()
+    assert import_day(extras.create_iceberg_source(str(path.parents[1]))).row_count == 1
+
+
 def test_iceberg_deletes_in_a_nan_partition_are_refused(iceberg, import_day):
     rows = build_rows([1, 2]).append_column("score", [[math.nan] * 2])
     iceberg.append_rows(rows[:0], "score")

@@ -37,10 +37,10 @@ async def select_tensors(session: Session, model: bytes, query_name: str | None,
 
 async def fetch_plans_for_names(session: Session, model: bytes, parent_model: bytes) -> list[Plan]:
     """Return the sites' plans, if a name in `model` could mean a definition that only they describe."""
-    from egressgate.lineage.model_file import decode_model  # It imports NumPy.
+    from egressgate.lineage.model_file import decode_model, list_changed_names  # It imports NumPy.
 
     names = {name for layout in read_model_metadata(parent_model).queries.values() for name in layout.tensors}
-    if names.isdisjoint(decode_model(model)):
+    if names.isdisjoint(given := decode_model(model)) and not list_changed_names(given, parent_model):
         return []
     try:
         return await _fetch_approved_plans(session, is_for_publishing=True)

@@ -176,23 +176,21 @@ def build_published_model(
                     f"tensor {name!r} belongs to the definitions {definitions[name][:16]} and {digest[:16]}; "
                     "select one with --plan and a plan that has no other query with that tensor"
                 )
+    changed_names = list_changed_names(given, parent_model) - names if site_queries else set()
     for query_name, layout in site_queries if plan is None else ():
-        if layout.definition_sha256 not in given:
-            _require_unchanged(
-                given, (given.keys() & (layout.tensors or {query_name})) - names, parent_model, query_name
+        if new_names := changed_names.intersection(layout.tensors or {query_name}):
+            raise InputError(
+                f"tensor {min(new_names)[:80]!r} has the weights of the sites' query {query_name!r}, whose "
+                "names the parent does not record; pass --plan"
             )
     return _complete_model(plan, given, parent_model)
 
 
-def _require_unchanged(given: Tensors, names: set[str], parent_model: bytes, query_name: str) -> None:
-    """Raise if `given` has new weights under `names`, which only a site's plan gives a meaning."""
+def list_changed_names(given: Tensors, parent_model: bytes) -> set[str]:
+    """Return the names in `given`, except digests, whose tensor the parent lacks or has with other bytes."""
+    names = {name for name in given if not DIGEST_PATTERN.fullmatch(name)}
     parent = decode_model(parent_model) if names else {}
-    for name in sorted(names):
-        if name not in parent or not np.array_equal(given[name], parent[name]):
-            raise InputError(
-                f"tensor {name[:80]!r} has the weights of the sites' query {query_name!r}, whose names the "
-                "parent does not record; pass --plan"
-            )
+    return {name for name in names if name not in parent or given[name].tobytes() != parent[name].tobytes()}
 
 
 def _require_one_source(given: Tensors, layouts: Mapping[str, QueryLayout], parent: Tensors) -> None:

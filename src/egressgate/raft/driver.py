@@ -117,6 +117,10 @@ class RaftDriver:
         self._save_timer: asyncio.TimerHandle | None = None
 
     @property
+    def lacks_space(self) -> bool:
+        return self._file_barrier is not None and self._file_barrier.lacks_space
+
+    @property
     def is_loaded(self) -> bool:
         return self._derived.is_open and self._derived.applied_index >= self._replay_index
 

@@ -13,6 +13,7 @@ from msgspec.structs import replace
 
 from egressgate.errors import UnavailableError
 from egressgate.ledger.payload_file import PayloadFile
+from egressgate.node.payload_store import NoSpaceError
 from egressgate.raft.core import RaftCore
 from egressgate.raft.follower import Followership
 from egressgate.raft.leader import MAX_IN_FLIGHT_BATCH_COUNT
@@ -47,6 +48,12 @@ class FileBarrier:
         self._resubmit_request = resubmit_request
         self._handle_task_exit = handle_task_exit
         self._delay: _Delay | None = None
+        self._is_disk_full = False  # From a `NoSpaceError` until entries pass again.
+
+    @property
+    def lacks_space(self) -> bool:
+        """Whether this follower appends nothing, because a file of the next entries does not fit."""
+        return self._is_disk_full and isinstance(self._core.role, Followership)
 
     def filter_request(self, leader_id: int, request: AppendRequest) -> AppendRequest:
         """Return what the core may process now."""
@@ -65,6 +72,7 @@ class FileBarrier:
         ):
             return request
         if not (files := self._files.list_missing_files(replica, map(decode_entry, request.entries))):
+            self._is_disk_full = False
             return request
         requests = [request]
         self._delay = _Delay(
@@ -86,7 +94,9 @@ class FileBarrier:
         try:
             absent_files = await self._files.fetch_files(files, member_ids)
         except UnavailableError as error:
-            logger.warning("cannot copy the files of the leader's entries yet: %s", error)
+            if not self._is_disk_full:
+                logger.warning("cannot copy the files of the leader's entries yet: %s", error)
+            self._is_disk_full |= isinstance(error, NoSpaceError)
             await asyncio.sleep(self._timing.heartbeat_seconds)
             self._delay = None
             return

@@ -102,6 +102,11 @@ class RaftNode:
         return self._driver is not None and self._driver.storage.is_verified and self._driver.is_loaded
 
     @property
+    def lacks_space(self) -> bool:
+        """Whether this replica appends no entry until its disk has space for a payload file."""
+        return self._driver is not None and self._driver.lacks_space
+
+    @property
     def is_leader(self) -> bool:
         leadership = self._requests.leadership
         return leadership is not None and self._driver is not None and self._driver.core.role is leadership

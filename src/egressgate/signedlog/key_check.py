@@ -19,13 +19,14 @@ from egressgate.tlog.keys import parse_verifier_key
 from egressgate.transport.interfaces import PeerNetwork
 from egressgate.transport.timing import CALL_TIMEOUT_SECONDS, PEER_TIMEOUT_SECONDS
 
-_CATCHING_UP = b"catching up"
+_CATCHING_UP, _NO_SPACE = b"catching up", b"free space"
+_UNAVAILABLE_REASONS = {_CATCHING_UP: "unverified", _NO_SPACE: "its disk has too little free space"}
 
 logger = logging.getLogger(__name__)
 
 
 class _MissingKeyRequest(msgspec.Struct, frozen=True, array_like=True, tag="missing-key/1"):
-    """The reply is a verifier key whose private half the member lacks, `_CATCHING_UP`, or empty."""
+    """The reply is a verifier key whose secret the member lacks, one of `_UNAVAILABLE_REASONS`, or empty."""
 
 
 class _KeysRequest(msgspec.Struct, frozen=True, array_like=True, tag="has-keys/1"):
@@ -68,7 +69,7 @@ class KeyCheck:
         return vkey is not None and (vkey not in own_keys or any(map(self._keyring.find_key, own_keys)))
 
     async def check_stop(self) -> StopVerdict:
-        """Return whether the other members that are verified and have their keys are a majority."""
+        """Return whether the other members that are verified, and have keys and space, are a majority."""
         node, request = self._node, msgspec.msgpack.encode(_MissingKeyRequest())
 
         async def fetch_unavailable_reason(member_id: int) -> str | None:
@@ -76,8 +77,8 @@ class KeyCheck:
                 reply = await node.call_member(member_id, request, CALL_TIMEOUT_SECONDS)
             except UnavailableError as error:
                 return str(error)
-            if reply == _CATCHING_UP:
-                return "unverified"
+            if reply in _UNAVAILABLE_REASONS:
+                return _UNAVAILABLE_REASONS[reply]
             return f"key_directory lacks {reply.decode()}" if reply else None
 
         member_ids = [each for each in range(node.member_count) if each != node.member_id]
@@ -222,4 +223,6 @@ class KeyCheck:
     async def _report_missing_key(self, _leader_id: int, _request: _MissingKeyRequest) -> bytes:
         if not self._node.is_verified or self._store.state.size == 0:
             return _CATCHING_UP
+        if self._node.lacks_space:
+            return _NO_SPACE
         return (self.find_missing_key() or "").encode()

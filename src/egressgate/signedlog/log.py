@@ -536,9 +536,8 @@ class SignedLog(Generic[State]):
         is_working = self._publisher is None or (self._publisher.is_checked and self.delay_reason is None)
         has_leader = self._node.is_loaded and self._node.is_verified and self._node.leader_id is not None
         has_checkpoint = self.store.head.witnessed_size > 0
-        return (
-            has_leader and is_working and has_checkpoint and not self._replica.key_check.has_missed_rotation()
-        )
+        is_serving = has_leader and is_working and has_checkpoint and not self._node.lacks_space
+        return is_serving and not self._replica.key_check.has_missed_rotation()
 
     def collect_metrics(self) -> dict[str, float]:
         return self._node.collect_metrics() | {

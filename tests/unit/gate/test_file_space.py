@@ -50,3 +50,17 @@ async def test_follower_takes_over_from_a_leader_without_space(site):
     assert await start_release(site) == {}
     assert leader.is_running
     assert not list_file_paths(leader)
+
+
+@simulate_wide_site
+async def test_follower_without_space_is_unavailable_until_its_disk_grows(site):
+    log, follower = site.find_leader().program.log, list_followers(site)[0]
+    limit_disks([follower])
+    assert await start_release(site) == {}
+    await wait_until(lambda: not follower.program.log.is_ready())
+    verdict = await log.check_stop()
+    assert not verdict.is_safe
+    assert {peer.unavailable_reason for peer in verdict.peers} == {None, "its disk has too little free space"}
+    limit_disks([follower], 2**40)
+    await wait_until(follower.program.log.is_ready)
+    assert (await log.check_stop()).is_safe

@@ -249,6 +249,16 @@ def test_writer_refuses_declared_tensors_in_another_column(day: Path, is_arrow: 
         writer.write_table(convert({"unit": ["u"], "y": [cell]}), table_name="g")
     writer.write_table(convert({"unit": ["u"], "X": [cell], "y": [cell]}), table_name="g")
     writer.write_table(convert({"unit": ["v"], "y": [[1.0, 2.0]]}), table_name="g")
+    with pytest.raises(InputError, match="absent column 'x'"):
+        writer.write_table(convert({"unit": ["u"], "y": [[0] + [0.5] * 82]}), table_name="g")
+    with pytest.raises(InputError, match="another length"):
+        writer.write_table(convert({"unit": ["u"], "x": [[0.5] * 82]}), table_name="g")
+
+
+@pytest.mark.parametrize("cell", [["tag"] * 83, [1] * 83, np.arange(83), {"a": "label"}])
+def test_writer_takes_no_label_for_the_declared_tensors(day: Path, cell: Any) -> None:
+    writer = OutcomeWriter(day.parent, WINDOW, tables={None: {"x": SHAPES}})
+    assert writer.write_rows([{"unit": "u", "y": cell}]).exists()
 
 
 @pytest.mark.parametrize(

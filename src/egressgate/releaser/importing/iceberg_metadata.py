@@ -17,7 +17,8 @@ from pyiceberg.table import FileScanTask, StaticTable, Table
 from egressgate.errors import InputError
 
 METADATA_SUFFIXES = (".metadata.json", ".gz.metadata.json", ".metadata.json.gz")
-_CATALOG_NAME = re.compile(r"(\d+)-.+\.metadata\.json(\.gz)?")
+# The temporary file of a Hadoop commit is named by a UUID, which may start with eight digits.
+_CATALOG_NAME = re.compile(r"(\d{1,7})-.+\.metadata\.json(\.gz)?")
 
 
 def load_hadoop_table(directory: str, properties: dict[str, str]) -> Table:

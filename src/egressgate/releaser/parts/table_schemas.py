@@ -85,12 +85,20 @@ def _find_column_error(column: str, cell: Any, schema: TableSchema, columns: Col
     """A part may omit a declared column, but not have that column's tensors under another name."""
     if (error := _find_cell_error(cell, schema.get(column))) or column in schema or not schema:
         return error
-    if cell if isinstance(cell, Mapping) else math.prod(_measure_shape(cell) or ()) > 1:
+    if _has_tensors(cell):
         names = {normalize_label(str(each)) for each in columns}
         for name, shapes in schema.items():
             if normalize_label(name) not in names and _find_cell_error(cell, shapes) is None:
                 return f"the tensors that tables declares for the absent column {name!r}"
     return None
+
+
+def _has_tensors(cell: Any) -> bool:
+    """A list of integers or texts, or a mapping of scalars, may be a unit or a label."""
+    if isinstance(cell, Mapping):
+        return any(map(_measure_shape, cell.values()))
+    has_floats = _is_float_array(cell) or (_is_list(cell) and any(isinstance(each, float) for each in cell))
+    return has_floats and math.prod(_measure_shape(cell) or ()) > 1
 
 
 def _find_cell_error(cell: Any, shapes: Mapping[str, tuple[int, ...]] | None) -> str | None:

@@ -56,10 +56,11 @@ def refuse_unreadable_tensors(table: pa.Table, schema: TableSchema) -> None:
         tensor = _convert_tensor(cell)
         if tensor is None or not pa.types.is_floating(tensor.values.type):  # Integers may be a nested unit.
             return None
-        return SimpleNamespace(shape=tensor.shape)
+        shape = (tensor.shape,) if isinstance(tensor.shape, int) else tensor.shape
+        return SimpleNamespace(shape=shape, dtype="float", ndim=len(shape))
 
     for field, column in zip(table.schema, table.columns, strict=True):
-        if has_tensor_type(field.type) and _has_vectors(field.type):
+        if (schema or has_tensor_type(field.type)) and _has_vectors(field.type):
             refuse_unreadable_cells(
                 field.name,
                 (describe_cell(cell) for cell in column if cell.is_valid),
