@@ -151,7 +151,7 @@ manifests on a cluster, or `OutcomeWriter` on real NFS. The leads on overload an
 | Recovery | `roster set-witnesses --override` checks neither a stop that only `stop.json` holds, nor the auditor's state |
 | Recovery | An audited branch of an ended generation is charged only by the next successor or lifetime cap. Witnesses that are restored to the middle of a forfeited branch have it charged again |
 | Rosters | [What the confirmation of links leaves open](witnessed-links.md) |
-| Rosters | With five replicas, two lost and a third rebooted, the second `replace-replica` may be refused as unfinished. Offline roster signatures never expire |
+| Rosters | Offline roster signatures never expire |
 | Clocks | An HTTP client that omits `/v1/prove-roster` gets no check of the gate's clock. A backlog's checkpoints get present timestamps, although earlier releases follow them |
 | Standard witnesses | One on an abandoned branch never rejoins, and audits would not warn. A successor waits with only "HTTP 403" until they register its origin |
 | Commands | `site close` without its key does not say that it stopped releases. An offline `node move --disk-destroyed` omits `replica-serials.json` from its steps |

@@ -272,7 +272,7 @@ def test_witness_that_stays_busy_costs_one_timeout_for_all_batches() -> None:
         reader = WitnessReader(BusyClient(), ["https://witness-0", "https://witness-1"], 5)
         site = MirroredSite(SiteLogBuilder().ledger.chain.enrolment, LogPosition(), None)
         for _ in range(3):
-            assert await reader.fetch_verdicts([site]) == [WitnessVerdict(is_pending=True)]
+            assert await reader.fetch_verdicts([site]) == [WitnessVerdict(is_pending=True, silent_count=2)]
         assert 4 <= asyncio.get_running_loop().time() <= 5.5
 
     run_simulation(run())
