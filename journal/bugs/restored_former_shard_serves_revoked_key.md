@@ -12,3 +12,5 @@ every payload there.
 **Test.** `unit/gate/test_quota_refusals.py::test_restored_former_shard_gets_the_rosters_again`, which fails without the fix.
 
 **Cost.** One journalled request to each former shard at each recheck. A gate keeps retrying a retired shard once an hour.
+
+An independent reviewer (a model) found that the mutation `revocation-is-not-confirmed` still shows that the oracle detects a served key, but no longer that the command's own wait is needed, which `test_stolen_keys.py` covers.

@@ -14,3 +14,5 @@ halted or may have lost entries. Only the owner's other requests go on after 1 s
 
 **Cost.** After a reboot of most replicas during an outage of all witnesses and the shard, the auditor and the releaser get 503, where they could read the log
 and the plan. The first stop in that state takes 1 s longer.
+
+An independent reviewer (a model) found that the journal's test in `test_access.py` is stricter than before, because it now revokes in both cases and requires a refusal.

@@ -14,3 +14,5 @@ is silent. Any other silent witness is named in a warning.
 `integration/test_vendor_key.py`. Both fail without the fix.
 
 **Cost.** A new endpoint, so the witnesses must run 0.6.0 first. The administrator's machine needs a route to them.
+
+An independent reviewer (a model) found that the count of 10 named nodes is stricter than that of 6.

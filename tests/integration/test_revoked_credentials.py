@@ -17,6 +17,7 @@ from egressgate.api import gate, vendor
 from egressgate.api.gate_files import READ_RELEASE_CHUNKS, ReleaseChunksRequest
 from egressgate.api.log import Empty
 from egressgate.api.model_log import READ_LINEAGE, LineageRequest
+from egressgate.api.node_status import CONFIRM_COPY
 from egressgate.api.rosters import ADD_ROSTER, ChainRequest
 from egressgate.api.shard import READ_MIRROR, MirrorReadRequest
 from egressgate.audit.config import AuditorConfig
@@ -32,6 +33,7 @@ from egressgate.transport.http_client import create_internal_client, create_outb
 from egressgate.transport.rpc import Call, Endpoint, call_endpoint
 from egressgate.transport.signed import Credentials
 from tests.support.cluster import SITE, RunningCluster, wait_until
+from tests.support.known_issues import BrokenPromiseError, mark_known_issue
 
 GATE = f"{SITE}-gate"
 TIMEOUT_SECONDS = 60
@@ -57,6 +59,10 @@ class Thief:
         await call_with_certificate(
             build_tls_config(self._site / "gate-1/tls"), node, gate.GET_ROSTER, Empty()
         )
+
+    async def use_model_log_certificate(self, node: Node) -> None:
+        tls = build_tls_config(self._vendor / "model-log-1/tls")
+        await call_with_certificate(tls, node, CONFIRM_COPY, Empty())
 
     async def use_operator_certificate(self, node: Node) -> None:
         request = (vendor.READ_INVENTORY, Empty())
@@ -246,3 +252,51 @@ def test_no_node_accepts_a_revoked_credential_again(create_cluster, tmp_path: Pa
     for node in cluster.topology.select_by_name(names):
         with pytest.raises(UnavailableError, match="may have missed a revocation"):
             asyncio.run(thief.use_reader_key("auditor/auditor.key", node))
+
+
+def test_model_log_refuses_the_certificate_of_a_replaced_replica(create_cluster, tmp_path: Path) -> None:
+    cluster = create_cluster()
+    thief, names = Thief(cluster, tmp_path / "stolen"), cluster.list_members("model-log")
+    cluster.kill_nodes(names.pop(1))
+    cluster.run_as("operator", "roster", "replace-replica", 1)
+    for node in cluster.topology.select_by_name(names):
+        with pytest.raises(AuthorizationError, match="replaced this replica"):
+            asyncio.run(thief.use_model_log_certificate(node))
+
+
+@mark_known_issue("only the silent witnesses hold the revocation, and a recovery must read without them")
+@pytest.mark.parametrize(
+    ("rotation", "key_path", "group"),
+    [
+        ("replica --member 2", "gate-2/keys/replica-0.key", "shard-0"),
+        ("auditor", "auditor/auditor.key", "model-log"),
+    ],
+)
+def test_restored_vendor_refuses_a_revoked_key_while_the_witnesses_are_silent(
+    create_cluster, tmp_path: Path, rotation: str, key_path: str, group: str
+) -> None:
+    cluster = create_cluster()
+    cluster.run_release(1)
+    cluster.run_as("operator", "model", "merge", "--label", "first")
+    thief = Thief(cluster, tmp_path / "stolen")
+    names = [*cluster.list_members("shard-0"), *cluster.list_members("model-log")]
+    cluster.stop_nodes()
+    for node in (restored_nodes := cluster.topology.select_by_name(names)):
+        shutil.copytree(cluster.directory / node.data_directory, tmp_path / "backup" / node.name)
+    cluster.restart_nodes()
+    cluster.run_as("owner", "roster", "rotate-key", *rotation.split())
+    cluster.kill_nodes(*(node.name for node in cluster.nodes))
+    cluster.erase_disks(*names)
+    for node in restored_nodes:
+        shutil.copytree(tmp_path / "backup" / node.name, cluster.directory / node.data_directory)
+    cluster.start_nodes(names)
+
+    def is_refused() -> bool:
+        node = next(each for each in restored_nodes if each.group == group)
+        try:
+            asyncio.run(thief.use_reader_key(key_path, node))
+        except (AuthorizationError, UnavailableError) as error:
+            return isinstance(error, AuthorizationError) or "missed a revocation" in str(error)
+        raise BrokenPromiseError(f"{node.name} served {key_path}")
+
+    wait_until(is_refused)

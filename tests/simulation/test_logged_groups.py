@@ -12,6 +12,8 @@ from tests.simulation.admin import vendor_credentials
 from tests.simulation.admin.cluster import NODES_BY_GROUP, SITE_NAME
 from tests.simulation.admin.fixed_sequences import run_check_after
 from tests.simulation.admin.simulation import Simulation
+from tests.simulation.outcome import ViolationError
+from tests.support.known_issues import BrokenPromiseError, mark_known_issue
 
 MOVE_STEPS = "propose shard-1; accept; release 0; merge"
 COMMANDS = {
@@ -35,24 +37,39 @@ def kill_hosts(simulation: Simulation, group: str, member_ids: str = "") -> None
         host.kill_process()
 
 
+def revoke_from_restored_directory(simulation: Simulation, *, is_site_unknown: bool) -> None:
+    """Raise `ViolationError` if a node still accepts the revoked certificate."""
+    directory = simulation.cluster.vendor_directory
+    shards = load_config(directory / "operator.toml", OperatorConfig).shards
+    remove_second_shard(simulation)
+    if is_site_unknown:  # As for a site that joined the newer shard. Only a version can name it.
+        kill_hosts(simulation, "gate")
+        shutil.rmtree(directory / "registry")
+        (directory / "registry").mkdir()
+    vendor_credentials.revoke_operator_certificate(simulation)
+    assert simulation.counts["revoked operators"] == 1
+    stolen_file = simulation.cluster.directory / "stolen/operator.toml"
+    write_config(stolen_file, replace(load_config(stolen_file, OperatorConfig), shards=shards))
+    vendor_credentials.use_stolen_certificate(simulation)
+
+
 @pytest.mark.parametrize("is_site_unknown", [False, True])
 def test_operator_revocation_from_a_restored_directory_reaches_a_newer_shard(is_site_unknown: bool) -> None:
     @run_check_after(MOVE_STEPS + "; restore empty shard-0; wait 5; recover-model" * is_site_unknown)
     def check_revocation(simulation: Simulation) -> None:
-        directory = simulation.cluster.vendor_directory
-        shards = load_config(directory / "operator.toml", OperatorConfig).shards
-        remove_second_shard(simulation)
-        if is_site_unknown:  # As for a site that joined the newer shard. Only the last version names it.
-            kill_hosts(simulation, "gate")
-            shutil.rmtree(directory / "registry")
-            (directory / "registry").mkdir()
-        vendor_credentials.revoke_operator_certificate(simulation)
-        assert simulation.counts["revoked operators"] == 1
-        stolen_file = simulation.cluster.directory / "stolen/operator.toml"
-        write_config(stolen_file, replace(load_config(stolen_file, OperatorConfig), shards=shards))
-        vendor_credentials.use_stolen_certificate(simulation)
+        revoke_from_restored_directory(simulation, is_site_unknown=is_site_unknown)
 
     check_revocation()
+
+
+@mark_known_issue("neither the directory, a listed shard nor a version names the site or its shard")
+@run_check_after("propose shard-1; accept; release 0; restore empty shard-0; wait 5; recover-model")
+def test_operator_revocation_reaches_the_newer_shard_of_an_unmerged_site(simulation: Simulation) -> None:
+    try:
+        revoke_from_restored_directory(simulation, is_site_unknown=True)
+    except ViolationError as error:
+        assert "revoked-operator-served" in str(error)
+        raise BrokenPromiseError(error) from error
 
 
 @run_check_after(MOVE_STEPS)
@@ -89,13 +106,17 @@ def test_move_of_a_former_shard_lists_the_sites_that_have_left_it(simulation: Si
         assert f"including {SITE_NAME}" in str(simulation.run_as("operator", *arguments))
 
 
+@pytest.mark.parametrize("is_directory_restored", [False, True])
 @pytest.mark.parametrize(("stopped_ids", "exit_code"), [("0", 0), ("01", 75)])
 def test_rotation_of_the_vendor_key_needs_a_majority_of_the_witnesses(
-    stopped_ids: str, exit_code: int
+    stopped_ids: str, exit_code: int, is_directory_restored: bool
 ) -> None:
     @run_check_after("release 0; propose shard-1; accept; set-witnesses 1")
     def check_rotation(simulation: Simulation) -> None:
         kill_hosts(simulation, "witnesses-1", stopped_ids)
+        if is_directory_restored:  # It predates `vendor add-witness-group`.
+            record = load_vendor_record(directory := simulation.cluster.vendor_directory)
+            write_vendor_record(directory, replace(record, witness_groups=record.witness_groups[:1]))
         result = simulation.run_as("operator", "vendor", "rotate-key")
         assert (result.exit_code, "witness-5 has not confirmed" in str(result)) == (
             exit_code,

@@ -74,14 +74,20 @@ async def _confirm_witnesses(
     """Every witness that answers must have the key, and a majority of each group in use must answer."""
     vendor_key = list_vendor_keys(chain)[-1]
     groups = load_vendor_record(services.vendor.directory).witness_groups
-    logged = {
-        get_key_name(each): each
+    logged_groups = [
+        [
+            each
+            for each in site_chain.roster.witnesses
+            if is_vendor_witness(each, site_chain.enrolment) and each.url.startswith("https://")
+        ]
         for site_chain in (chain, *filter(None, map(services.chains.get, served)))
-        for each in site_chain.roster.witnesses
-        if is_vendor_witness(each, site_chain.enrolment) and each.url.startswith("https://")
-    }
+    ]
     # A roster may have a witness's former URL, so the directory's is preferred.
-    witnesses = logged | {get_key_name(each): each for group in groups for each in group}
+    witnesses = {get_key_name(each): each for group in (*logged_groups, *groups) for each in group}
+    listed_names = {get_key_name(each) for group in groups for each in group}
+    logged_names = {get_key_name(each) for group in logged_groups for each in group}
+    # A restored directory lacks later groups.
+    unlisted_groups = [group for group in logged_groups if listed_names.isdisjoint(map(get_key_name, group))]
     failures: list[str] = []
     errors: dict[str, str] = {}  # By the name of each witness that did not answer.
 
@@ -104,9 +110,9 @@ async def _confirm_witnesses(
                 errors[name] = f"{name} has not confirmed it: {error}"
 
     await asyncio.gather(*(ask_witness(*item) for item in witnesses.items() if not item[1].is_standard))
-    for names in (set(map(get_key_name, group)) for group in groups):
+    for names in {frozenset(map(get_key_name, group)) for group in (*groups, *unlisted_groups)}:
         silent_errors = [errors[name] for name in names if name in errors]
-        if 2 * len(silent_errors) >= len(names) and names & logged.keys():
+        if 2 * len(silent_errors) >= len(names) and names & logged_names:
             failures += silent_errors
     for error_text in set(errors.values()).difference(failures):
         logger.warning("%s. Copy its tls/%s before it returns", error_text, REVOCATIONS_FILE_NAME)

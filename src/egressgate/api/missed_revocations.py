@@ -35,13 +35,13 @@ class MissedRevocations:
 
         With `fails_closed`, also raise while they are silent, if the vendor runs enough of them to decide.
         """
-        witnesses = [each for each in chain.roster.witnesses if is_queried(each, chain)]
+        witnesses = _list_queried_witnesses(chain)
         vendor_witnesses = [each for each in witnesses if is_vendor_witness(each, chain.enrolment)]
         fails_closed = fails_closed and _can_decide(chain, vendor_witnesses)
         loop, key = asyncio.get_running_loop(), (chain.enrolment.origin, signer)
         status, expiry_time = self._statuses.get(key, ("unknown", -math.inf))
         if loop.time() >= expiry_time and _can_decide(chain, witnesses):
-            status = await self._fetch_status(chain, signer, witnesses)
+            status = await self._fetch_status(chain, signer)
             lifetime_seconds = MIN_PAUSE_SECONDS if fails_closed or status == "revoked" else MAX_PAUSE_SECONDS
             self._statuses[key] = status, math.inf if status == "current" else loop.time() + lifetime_seconds
         if status == "revoked":
@@ -54,20 +54,21 @@ class MissedRevocations:
                 "not answered it since its start"
             )
 
-    async def _fetch_status(
-        self, chain: RosterChain, signer: VerifierKey, witnesses: list[Witness]
-    ) -> _Status:
+    async def _fetch_status(self, chain: RosterChain, signer: VerifierKey) -> _Status:
+        """Replaced witnesses miss later revocations, so it also asks those that their chain names."""
+        witnesses, later_chains = _list_queried_witnesses(chain), [chain]
+
         async def ask_witness(attempt: Attempt[Witness]) -> _Status:
             witness = attempt.target
             notes = await self._confirmer.fetch_witness_notes(attempt, witness.url, witness.key, chain)
             if not notes:
                 return "unknown"
-            is_extension = notes[: len(chain.notes)] == chain.notes
-            return (
-                "revoked"
-                if is_extension and not verify_chain(notes).roster.lists_reader(signer)
-                else "current"
-            )
+            if notes[: len(chain.notes)] != chain.notes:
+                return "current"
+            if not (later_chain := verify_chain(notes)).roster.lists_reader(signer):
+                return "revoked"
+            later_chains.append(later_chain)
+            return "current"
 
         def decide_status(answers: Answers[Witness, _Status]) -> _Status:
             for status in ("revoked", "current"):
@@ -86,7 +87,15 @@ class MissedRevocations:
             fan_out="all",
             fails_fast=True,
         )
-        return decide_status(answers)
+        status, newest = decide_status(answers), max(later_chains, key=lambda each: len(each.notes))
+        next_witnesses = _list_queried_witnesses(newest)
+        if status == "current" and next_witnesses != witnesses and _can_decide(newest, next_witnesses):
+            return await self._fetch_status(newest, signer)
+        return status
+
+
+def _list_queried_witnesses(chain: RosterChain) -> list[Witness]:
+    return [each for each in chain.roster.witnesses if is_queried(each, chain)]
 
 
 def _can_decide(chain: RosterChain, witnesses: list[Witness]) -> bool:

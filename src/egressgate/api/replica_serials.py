@@ -13,9 +13,9 @@ from typing import Literal
 
 import msgspec
 
-from egressgate.errors import InputError, UnavailableError, UpgradeNeededError
+from egressgate.errors import AuthorizationError, InputError, UnavailableError, UpgradeNeededError
 from egressgate.ledger.canonical import compute_digest
-from egressgate.ledger.chain import RosterChain
+from egressgate.ledger.chain import RosterChain, RosterNotes, verify_chain
 from egressgate.ledger.roster import Roster
 from egressgate.storage.files import write_state_file
 from egressgate.transport.config import TlsConfig
@@ -51,6 +51,13 @@ def parse_member_id(identity: PeerIdentity | None) -> int | None:
     """Return the member ID that ends a replica's name. Members can share a host name, but not this ID."""
     suffix = "" if identity is None else identity.name.rpartition("-")[2]
     return int(suffix) if suffix.isdecimal() else None
+
+
+def check_replica_serial(roster_notes: RosterNotes, peer: PeerIdentity) -> None:
+    """Refuse a client's certificate if it is that of a replica which the chain has replaced."""
+    replicas = dict(enumerate(verify_chain(roster_notes).roster.replicas)) if roster_notes else {}
+    if (member_id := parse_member_id(peer)) in replicas and peer.serial < replicas[member_id].serial:
+        raise AuthorizationError(f"the owner replaced this replica: {peer.name}, serial {peer.serial}")
 
 
 class ReplicaSerials:

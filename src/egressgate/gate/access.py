@@ -3,12 +3,12 @@
 from egressgate.api.gate import GET_DELIVERY, GET_ROSTER
 from egressgate.api.log import RosterView
 from egressgate.api.node_status import READ_BUILD_INFO
-from egressgate.api.replica_serials import parse_member_id
-from egressgate.errors import AuthorizationError, NotLeaderError, UnavailableError
+from egressgate.api.replica_serials import check_replica_serial
+from egressgate.errors import NotLeaderError, UnavailableError
 from egressgate.gate.missed_rosters import MissedRosters
 from egressgate.gate.periods import GateLog
 from egressgate.gate.reads import is_read_path
-from egressgate.ledger.chain import RosterNotes, verify_chain
+from egressgate.ledger.chain import RosterNotes
 from egressgate.ledger.revocation import check_client_serial
 from egressgate.transport.interfaces import Request
 
@@ -57,8 +57,6 @@ def check_client_certificate(log: GateLog, roster_notes: RosterNotes, request: R
         raise UnavailableError("this replica is loading its log and serves nothing yet")
     if (peer := request.peer) is None:
         return
-    if peer.role == "gate" and roster_notes:
-        replicas = dict(enumerate(verify_chain(roster_notes).roster.replicas))
-        if (member_id := parse_member_id(peer)) in replicas and peer.serial < replicas[member_id].serial:
-            raise AuthorizationError(f"the owner replaced this replica: {peer.name}, serial {peer.serial}")
+    if peer.role == "gate":
+        check_replica_serial(roster_notes, peer)
     check_client_serial(roster_notes, peer.role, peer.serial)

@@ -7,6 +7,7 @@ old disk, so it serves the operator only once it leads a complete log, or has as
 from egressgate.api.awaited_servers import GET_AWAITED_SERVERS
 from egressgate.api.log import CHANGE_ROSTER, Empty
 from egressgate.api.model_log import READ_MODEL_HEAD
+from egressgate.api.replica_serials import check_replica_serial
 from egressgate.api.rosters import ChainRequest
 from egressgate.api.vendor import OPERATOR_ROLES, READ_COMMITTED_CHAIN, RECOVER_MODEL_LOG
 from egressgate.errors import EgressGateError, NotLeaderError, UnavailableError
@@ -31,6 +32,8 @@ class ModelLogAccess:
 
     async def check_request(self, request: Request) -> None:
         peer = request.peer
+        if peer is not None and peer.role == "model-log" and self._log.is_loaded:
+            check_replica_serial(self._log.store.state.roster_notes, peer)
         if peer is None or peer.role not in OPERATOR_ROLES or request.path == READ_MODEL_HEAD.path:
             return
         file_serial = self._log.environment.get_revocations().minimum_operator_serial

@@ -79,11 +79,12 @@ class LinkAdmission:
         challenge = self._find_challenge(stored.enrolment.origin)
         if challenge is None or challenge.checkpoint != checkpoint or (chain := challenge.chain) is None:
             return
-        signers = list_gate_signers(note, _list_endorsing_rosters(stored, chain))
+        signers = list_gate_signers(note, rosters := _list_endorsing_rosters(stored, chain))
         if epoch != chain.roster.epoch or not signers or not _has_replica_signatures(note, chain.roster):
             return
         replies = await self._logs.fetch_other_copies(checkpoint.origin, stored)
-        if challenge.is_contested or any(_is_published(note, chain, reply) for reply in replies.values()):
+        other_replies = [reply for reply in replies.values() if chain.notes[-1] not in reply.roster_notes]
+        if challenge.is_contested or any(_is_published(note, rosters, reply) for reply in other_replies):
             return
         if not self._is_cosigned(checkpoint) and self._is_endorsed(chain, signers):
             challenge.expiry_time = 0
@@ -174,20 +175,24 @@ def _has_replica_signatures(note: Note, roster: Roster) -> bool:
     return True
 
 
-def _is_published(note: Note, chain: RosterChain, reply: KnownCheckpoints) -> bool:
-    """Return whether a source without the last link of `chain` may have shown `note` to anyone.
+def _is_published(note: Note, rosters: list[Roster], reply: KnownCheckpoints) -> bool:
+    """Return whether the source of `reply` may have shown `note` to anyone.
 
-    A larger tree that the replicas signed before `note` is on a branch that a restore has abandoned.
+    A larger tree without a witness quorum that the replicas signed before `note` is on a branch that a
+    restore has abandoned. Only the keys of the stored `rosters` date a tree: a new link can list any others.
     """
-    if chain.notes[-1] in reply.roster_notes:
-        return False
-    keys, size = chain.roster.list_replica_keys(), parse_checkpoint(note.text).size
-    signing_time = min(verify_signatures(note, keys).values())
+    keys = {key for roster in rosters for key in roster.list_replica_keys()}
+    size = parse_checkpoint(note.text).size
+    signing_time = min(verify_signatures(note, keys).values(), default=-math.inf)
     for data in reply.checkpoints[:MAX_NOTES_PER_REPLY]:
         with contextlib.suppress(VerificationError):
             if (held := parse_note(data)).text == note.text:
                 return True
             held_time = max(verify_signatures(held, keys).values(), default=math.inf)
-            if parse_checkpoint(held.text).size >= size and held_time >= signing_time:
+            is_witnessed = any(
+                roster.has_witness_quorum(verify_signatures(held, roster.list_witness_keys()))
+                for roster in rosters
+            )
+            if parse_checkpoint(held.text).size >= size and (is_witnessed or held_time >= signing_time):
                 return True
     return False

@@ -283,6 +283,20 @@ async def test_unconfirmed_witnesses_prove_no_conflict(vendor: SimulatedVendor) 
 
 
 @simulate_vendor()
+async def test_shard_that_missed_a_change_of_witnesses_asks_the_new_ones(vendor: SimulatedVendor) -> None:
+    await vendor.deliver_log(site := vendor.sites[0].activate_format())
+    stale, revoked_key = copy_log(site), site.auditor_key
+    append_override(site, **replace_witnesses(site, "next"))
+    await vendor.replace_witness_chains(site.ledger.roster_notes)
+    site.append_roster(auditor_keys=(derive_key("next/auditor").verifier.encode(),))
+    await start_own_witnesses(vendor, site)
+    request = shard.MirrorReadRequest(roster_notes=stale.ledger.roster_notes, generation=0, start=0)
+    assert (await vendor.call_shard(stale, shard.READ_MIRROR, request)).leaves
+    with pytest.raises(AuthorizationError, match="as its witnesses show"):
+        await vendor.call_shard(stale, shard.READ_MIRROR, request, revoked_key)
+
+
+@simulate_vendor()
 async def test_one_witness_confirms_no_link(vendor: SimulatedVendor) -> None:
     await vendor.witness_log(site := vendor.sites[0], 4)
     await vendor.deliver_log(site)

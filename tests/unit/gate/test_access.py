@@ -1,6 +1,7 @@
 """Revoked certificates get no reply."""
 
 import asyncio
+import contextlib
 from unittest import mock
 
 import pytest
@@ -15,6 +16,7 @@ from egressgate.ledger.revocation import encode_revocation
 from egressgate.transport.interfaces import PeerIdentity
 from egressgate.transport.rpc import call_endpoint
 from tests.simulation.runtime.loop import wait_until
+from tests.support.known_issues import BrokenPromiseError, mark_known_issue
 from tests.unit.gate.site import SimulatedSite, simulate_site
 from tests.unit.gate.test_owner_recovery import restore_hosts
 from tests.unit.gate.test_policy_version import create_releaser, release_window
@@ -105,6 +107,19 @@ def test_restored_gate_does_not_serve_a_revoked_releaser_but_accepts_a_stop(reac
         assert (await site.call_member(site.gates[0], "owner", gate.GET_POLICY, Empty())).ledger.is_paused
 
     run_scenario()
+
+
+@mark_known_issue("a stop must work without the vendor, and the restored disks lack the revocation")
+@simulate_site()
+async def test_restored_gate_without_the_vendor_refuses_a_revoked_owner(site: SimulatedSite) -> None:
+    backups = [host.drive.take_backup() for host in site.gates]
+    await revoke_role(site, "owner")
+    for host in site.shards + site.witnesses:
+        host.kill_process()
+    restore_hosts(site.gates, backups)
+    await asyncio.sleep(10)
+    with contextlib.suppress(AuthorizationError):
+        raise BrokenPromiseError(await site.call_member(site.gates[0], "owner", STOP, Empty()))
 
 
 @simulate_site()

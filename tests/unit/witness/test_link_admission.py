@@ -1,5 +1,6 @@
 """A witness stores no link that only the owner's key has signed for."""
 
+import contextlib
 import random
 
 import pytest
@@ -7,11 +8,13 @@ from msgspec.structs import replace
 
 from egressgate.api import witness as messages
 from egressgate.errors import AuthorizationError
-from egressgate.ledger.chain import RosterNotes
-from egressgate.ledger.roster import Replica
+from egressgate.ledger.chain import RosterNotes, verify_chain
+from egressgate.ledger.roster import Replica, Supersession, TreeHead
+from egressgate.owner.recovery import build_next_roster
 from egressgate.tlog.keys import KeyType
 from egressgate.tlog.note import cosign_text, parse_note
 from egressgate.transport.rpc import call_endpoint
+from tests.support.known_issues import mark_known_issue, require_promise
 from tests.support.site_log import START_TIME_SECONDS, derive_key
 from tests.unit.witness.fleet import WITNESS_URLS, Fleet, SubmittingLog, with_fleet
 
@@ -108,6 +111,30 @@ def test_replayed_checkpoint_endorses_no_link(peer_size: int) -> None:
     replay_checkpoint()
 
 
+@pytest.mark.parametrize("forgery", ["own keys", "fast clock"])
+def test_postdated_replay_endorses_no_link(forgery: str) -> None:
+    @with_fleet
+    async def replay_checkpoint(fleet: Fleet, log: SubmittingLog) -> None:
+        await fleet.cosign_tree(log, range(4), 0, 5)
+        await fleet.cosign_tree(log, [1], 5, 7)
+        keys, notes = log.builder.replica_keys, sign_next_link(log, "thief")
+        if forgery == "own keys":
+            keys = [THIEF_KEY, derive_key("other-thief", KeyType.COSIGNATURE)]
+            replicas = tuple(Replica(key.verifier.encode()) for key in (log.builder.replica_keys[0], *keys))
+            notes = (*log.roster_notes, log.builder.sign_roster(replicas=replicas))
+        else:
+            await fleet.submit_checkpoint(1, log.build_submission(7, 7, witness_indexes=[1, 2, 3]))
+        note = parse_note(log.sign_note(6, replica_count=0))
+        lines = [cosign_text(note.text, key, START_TIME_SECONDS + 100) for key in keys]
+        submission = replace(log.build_submission(5, 6), note=note.add_signatures(lines).encode())
+        assert (await fleet.submit_checkpoint(0, submission, epoch=1)).status == 403
+        await post_unsigned(fleet, 0, notes)
+        assert (await fleet.submit_checkpoint(0, submission, epoch=1)).status == 403
+        assert await read_notes(fleet, 0, log) == log.roster_notes
+
+    replay_checkpoint()
+
+
 @with_fleet
 async def test_abandoned_larger_tree_blocks_no_gate_of_0_5_0(fleet: Fleet, log: SubmittingLog) -> None:
     await fleet.cosign_tree(log, range(4), 0, 5)
@@ -118,3 +145,30 @@ async def test_abandoned_larger_tree_blocks_no_gate_of_0_5_0(fleet: Fleet, log: 
     assert (await fleet.submit_checkpoint(0, submission, epoch=1)).status == 403
     await post_unsigned(fleet, 0, sign_next_link(log, "auditor"))
     assert (await fleet.submit_checkpoint(0, submission, epoch=1)).status == 200
+
+
+@mark_known_issue("a gate that is restored with its owner's directory sends the same request")
+@with_fleet
+async def test_replaced_replica_key_endorses_no_successor(fleet: Fleet, log: SubmittingLog) -> None:
+    await fleet.cosign_tree(log, range(4), 0, 5)
+    builder, first = log.builder, log.builder.ledger.chain
+    replacement = Replica(derive_key("replacement", KeyType.COSIGNATURE).verifier.encode(), serial=1)
+    link = builder.sign_roster(replicas=(replacement, *first.roster.replicas[1:]))
+    await fleet.add_roster(0, (chain := verify_chain((*first.notes, link))).notes)
+    roster = build_next_roster(
+        first,
+        generation=1,
+        last_witnessed=TreeHead(5, log.tree.compute_root(5).hex()),
+        log_key=derive_key("thief").rename_key(first.enrolment.format_origin(1)).verifier.encode(),
+    )
+    supersession = Supersession(
+        superseded_sha256=chain.head_sha256, successor_sha256=roster.compute_successor_digest()
+    )
+    roster = replace(roster, supersessions=(supersession.sign_note(builder.owner_key),))
+    page = messages.AddRoster(roster_notes=(*first.notes, roster.sign_note(builder.owner_key)))
+    witness = replace(first.roster.witnesses[0], url=WITNESS_URLS[0])
+    with contextlib.suppress(AuthorizationError):
+        await messages.send_endorsed_links(
+            fleet, witness, page, builder.replica_keys[:1], random.Random(0), 1
+        )
+    require_promise(await read_notes(fleet, 0, log) == chain.notes, "the witness stored the successor")
