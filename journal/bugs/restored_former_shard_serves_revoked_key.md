@@ -13,4 +13,4 @@ every payload there.
 
 **Cost.** One journalled request to each former shard at each recheck. A gate keeps retrying a retired shard once an hour.
 
-An independent reviewer (a model) found that the mutation `revocation-is-not-confirmed` still shows that the oracle detects a served key, but no longer that the command's own wait is needed, which `test_stolen_keys.py` covers.
+An independent reviewer (a model) found that the mutation `revocation-is-not-confirmed` still shows that the oracle detects a served key, but no longer that the command's own wait is needed, which `integration/test_vendor_revocation.py` covers.
