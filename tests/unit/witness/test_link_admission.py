@@ -172,3 +172,15 @@ async def test_replaced_replica_key_endorses_no_successor(fleet: Fleet, log: Sub
             fleet, witness, page, builder.replica_keys[:1], random.Random(0), 1
         )
     require_promise(await read_notes(fleet, 0, log) == chain.notes, "the witness stored the successor")
+
+
+@mark_known_issue("no witness or shard has a chain to compare")
+@with_fleet
+async def test_owner_key_claims_no_log_that_every_witness_has_lost(fleet: Fleet, log: SubmittingLog) -> None:
+    await fleet.cosign_tree(log, range(4), 0, 5)
+    for index in range(4):
+        await fleet.erase_witness(index)
+    notes = (replace(log.builder.ledger.chain.roster, auditor_keys=()).sign_note(log.builder.owner_key),)
+    with contextlib.suppress(AuthorizationError):
+        await post_unsigned(fleet, 0, notes)
+    require_promise(await read_notes(fleet, 0, log) != notes, "the witness stored another first link")
