@@ -15,6 +15,7 @@ from tests.simulation.admin.spend_check import check_lifetime_spend, compute_sen
 
 SITE_GROUPS = "gate witnesses shard-0"
 LOST_WITHDRAWAL_STEPS = "withdraw 2 0; down gate; restore a shard-0 model-log"
+CLOSED_SITE_STEPS = "deploy node-backup; wait 5; release 0; close; backup a"
 
 
 def list_sent_digests(simulation: Simulation, query: str) -> set[str]:
@@ -153,3 +154,42 @@ def test_merge_uses_the_successor_of_a_log_that_replaced_merged_entries(other_st
             assert not result.output["deferred_sites"]
 
     check_merges()
+
+
+@pytest.mark.parametrize("fault_step", ["restore-member a shard-0 2", "down shard-0 2"])
+def test_recovery_of_a_complete_model_log_defers_no_site(fault_step: str) -> None:
+    @run_check_after(f"{CLOSED_SITE_STEPS}; {fault_step}; wait 5")
+    def check_merge(simulation: Simulation) -> None:
+        assert actions.recover_model_log(simulation).exit_code == 0
+        result = actions.merge_releases(simulation)
+        assert result.exit_code == 0 and result.output["release_count"], result
+
+    check_merge()
+
+
+@run_check_after(
+    "deploy node-backup; release 1; merge; release 0; backup a; withdraw 2 0; down gate; "
+    "restore a shard-0 witnesses; restore empty model-log"
+)
+def test_unfinished_recovery_of_an_emptied_model_log_counts_as_a_restore(simulation: Simulation) -> None:
+    result = simulation.run_as("operator", "model", "recover")  # operator.toml lists an absent shard.
+    assert result.exit_code == 75 and "no majority of shard-1" in str(result), result
+    result = actions.merge_releases(simulation)
+    assert result.exit_code == 75 and "may have lost a withdrawal" in str(result), result
+    actions.start_hosts(simulation, "gate")
+    result = simulation.run_as("owner", "gate", "recover")
+    assert result.exit_code == 75 and "must run `egressgate model recover`" in str(result), result
+
+
+@run_check_after(f"{CLOSED_SITE_STEPS}; restore a shard-0 model-log; recover-model")
+def test_command_of_a_closed_site_ends_its_deferral(simulation: Simulation) -> None:
+    assert "may have lost a withdrawal" in str(actions.merge_releases(simulation))
+    assert actions.rotate_auditor_key(simulation).exit_code == 0
+    assert actions.merge_releases(simulation).output["release_count"]
+
+
+@run_check_after("deploy node-backup; backup a; restore a gate")
+def test_policy_shows_the_wait_for_a_recovery(simulation: Simulation) -> None:
+    assert simulation.run_as("owner", "policy", "show").output["is_awaiting_recovery"]
+    assert actions.recover_gate(simulation).exit_code == 0
+    assert not simulation.run_as("owner", "policy", "show").output["is_awaiting_recovery"]

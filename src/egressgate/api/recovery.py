@@ -30,6 +30,7 @@ class PendingRestore(Message, frozen=True, kw_only=True):
 
 
 # Role owner. Leader only. A leader of 0.5.0 lacks them.
+READ_PENDING_RESTORE = Endpoint("/v1/pending-restore", Empty, PendingRestore)  # It changes nothing.
 BEGIN_RECOVERY = Endpoint("/v1/begin-recovery", Empty, PendingRestore)
 # It takes the reply of `BEGIN_RECOVERY`. ConflictError if the group was restored since.
 FINISH_RECOVERY = Endpoint("/v1/finish-recovery", PendingRestore, Empty)

@@ -85,6 +85,8 @@ def _describe_state(policy: Policy) -> str:
     if policy.halt_reason or policy.is_closed:
         return policy.halt_reason or "closed"
     reasons = ["paused"] * policy.is_paused
+    if policy.is_awaiting_recovery:
+        reasons.append("restored from a backup, and waiting for `egressgate gate recover`")
     if policy.budget is None or policy.plan is None:
         reasons.append(f"waiting for a {'budget' if policy.budget is None else 'plan'}")
     if (cap := policy.exhausted_cap) is not None and policy.period is not None:

@@ -21,7 +21,13 @@ from egressgate.api.policy_version import (
     parse_policy_version,
 )
 from egressgate.api.proposals import LIST_OUTBOUND_AUTHORITIES, PROBE_PROPOSAL
-from egressgate.api.recovery import BEGIN_RECOVERY, COMPARE_TREE, FINISH_RECOVERY, GET_RECOVERY_PROGRESS
+from egressgate.api.recovery import (
+    BEGIN_RECOVERY,
+    COMPARE_TREE,
+    FINISH_RECOVERY,
+    GET_RECOVERY_PROGRESS,
+    READ_PENDING_RESTORE,
+)
 from egressgate.api.roster_proof import PROVE_ROSTER
 from egressgate.api.serial_reports import REPORT_SERIALS
 from egressgate.api.shard import Proposal
@@ -161,6 +167,7 @@ class GateService:
             gate.RECOVER_FROM_CHAIN, lambda message, _: recovery.recover_from_chain(log, message), owner
         )
         router.add_endpoint(COMPARE_TREE, lambda message, _: recovery.compare_tree(log, message), owner)
+        router.add_endpoint(READ_PENDING_RESTORE, log.restore_check.read_pending_restore, owner)
         router.add_endpoint(BEGIN_RECOVERY, log.restore_check.begin_recovery, owner)
         router.add_endpoint(FINISH_RECOVERY, log.restore_check.finish_recovery, owner)
         progress_reader = ProgressReader(log)

@@ -30,6 +30,12 @@ _MOVES_SETTING = "site-moves/1"
 _MovesByOrigin = dict[str, list[str]]
 
 
+async def record_restore(log: SignedLog[ModelLedger]) -> None:
+    """The first step of `model recover`. Merges work from the refill on, even if a later step fails."""
+    await log.confirm_leadership()
+    await log.restore_check.commit_unrecorded_restore(lambda: log.halt_reason is not None)
+
+
 class RestoreEndpoints:
     def __init__(self, log: SignedLog[ModelLedger]) -> None:
         self._log = log
@@ -46,10 +52,8 @@ class RestoreEndpoints:
         return RestoreTime(time=restore.time if (restore := self._log.restore_check.get_restore()) else None)
 
     async def _finish_recovery(self, message: SiteMoves, _: Request) -> Empty:
-        """It also records a restore of which no replica knew: an emptied disk or a snapshot of one."""
         log = self._log
-        await log.confirm_leadership()
-        is_checked = await self._wait_for_check()
+        await record_restore(log)
         stored = _decode_moves(log.store.settings.get(_MOVES_SETTING))
         moves = dict(stored)
         for note in message.enrolments:
@@ -58,8 +62,6 @@ class RestoreEndpoints:
             moves[origin] = sorted({*moves.get(origin, ()), note})
         if moves != stored:
             await log.commit_setting(_MOVES_SETTING, msgspec.msgpack.encode(moves))
-        if not (is_checked and log.restore_check.needs_recovery):
-            await log.restore_check.commit_restore()
         await log.restore_check.commit_recovery()
         return Empty()
 

@@ -38,7 +38,7 @@ from egressgate.modellog.merge_reports import add_report_routes
 from egressgate.modellog.mirror import GENERATION, ModelMirror
 from egressgate.modellog.pages import select_page
 from egressgate.modellog.proposals import ProposalEndpoints
-from egressgate.modellog.restores import RestoreEndpoints
+from egressgate.modellog.restores import RestoreEndpoints, record_restore
 from egressgate.modellog.roster_entries import read_roster_entries
 from egressgate.modellog.site_rosters import SITE_ROSTERS_FEATURE, SiteRosters
 from egressgate.modellog.slots import record_slots, reserve_slot
@@ -137,6 +137,7 @@ class ModelLogService:
         versions = self.log.store.state.versions
         return self.log.collect_metrics() | {
             "forwarded_requests_total": self._forwarder.forwarded_count,
+            "is_awaiting_recovery": float(self.log.restore_check.needs_recovery),
             "model_log_has_mirror": float(self._mirror.has_mirror),
             "model_log_mirror_size": self._mirror.mirror_size,
             "model_version": len(versions),
@@ -202,6 +203,7 @@ class ModelLogService:
         return Empty()
 
     async def _recover_log(self, request: vendor.RecoveryRequest, _: Request) -> vendor.RecoveryResult:
+        await record_restore(self.log)
         return vendor.RecoveryResult(
             refilled_count=await self._mirror.recover_log(request.roster_notes, request.roster_entries),
             version_count=len(self.log.store.state.versions),

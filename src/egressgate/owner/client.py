@@ -49,6 +49,7 @@ from egressgate.owner.policy import Policy, summarize_policy
 from egressgate.owner.recovery import (
     Recovery,
     fetch_pending_restore,
+    is_awaiting_recovery,
     recover_log,
     restore_stop_before_refill,
     wait_for_copies,
@@ -155,6 +156,7 @@ class Owner(LogClient):
                 stop=await fetch_stop(session, reply.ledger),
                 is_stop_lost=is_releasing and self.archive.has_stop(),
                 is_command_lost=await find_lost_sequence(session, reply.ledger) is not None,
+                is_awaiting_recovery=await is_awaiting_recovery(session),
                 exhausted_cap=find_exhausted_cap(reply.ledger, time_seconds),
                 time_seconds=time_seconds,
             )

@@ -56,6 +56,7 @@ class Policy(msgspec.Struct, frozen=True, kw_only=True):
     stop_id: str | None = None  # Of the logged stop that is in force.
     is_stop_lost: bool = False  # The owner's archive has a stop, and the gate is releasing.
     is_command_lost: bool = False  # The owner's archive has an acknowledged command that the gate lacks.
+    is_awaiting_recovery: bool = False  # The gate was restored from `node backup`, and releases nothing.
     next_plan: Plan | None = None
     exhausted_cap: Cap | None = None  # The cap that has no room for a full run.
     retention_days: int | None = None  # At the vendor.

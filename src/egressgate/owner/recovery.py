@@ -9,7 +9,13 @@ import msgspec
 
 from egressgate.api import gate
 from egressgate.api.log import Empty
-from egressgate.api.recovery import BEGIN_RECOVERY, GET_RECOVERY_PROGRESS, PendingRestore, RecoveryProgress
+from egressgate.api.recovery import (
+    BEGIN_RECOVERY,
+    GET_RECOVERY_PROGRESS,
+    READ_PENDING_RESTORE,
+    PendingRestore,
+    RecoveryProgress,
+)
 from egressgate.api.successor import GET_PREDECESSOR
 from egressgate.errors import ConflictError, NotFoundError, RefusedError, UnavailableError, UpgradeNeededError
 from egressgate.ledger.abandoned_branches import find_fork_epoch
@@ -92,6 +98,13 @@ async def fetch_pending_restore(session: LogSession) -> PendingRestore | None:
         return await session.call_endpoint(BEGIN_RECOVERY, Empty())
     except NotFoundError:
         return None
+
+
+async def is_awaiting_recovery(session: LogSession) -> bool:
+    try:
+        return (await session.call_endpoint(READ_PENDING_RESTORE, Empty())).restore_id is not None
+    except NotFoundError:  # A leader of 0.5.0 never waits.
+        return False
 
 
 async def restore_stop_before_refill(session: LogSession) -> bool:

@@ -8,9 +8,11 @@
 import asyncio
 import contextlib
 import logging
+from collections.abc import Callable
 from typing import Any
 
 import msgspec
+from msgspec.structs import replace
 
 from egressgate.api.log import Empty
 from egressgate.api.recovery import PendingRestore
@@ -30,7 +32,7 @@ from egressgate.signedlog.replica import LogReplica
 from egressgate.transport.interfaces import Request
 from egressgate.transport.timing import CALL_TIMEOUT_SECONDS, MAX_BACKOFF_SECONDS, PEER_TIMEOUT_SECONDS
 
-_SETTING = "restore/1"  # Its value is a `Restore`, or empty if the group was never restored.
+_SETTING = "restore/1"  # Its value is a `_CheckResult`.
 _RESTORE_ID_SIZE_BYTES = 16
 
 logger = logging.getLogger(__name__)
@@ -40,6 +42,11 @@ class Restore(msgspec.Struct, frozen=True, kw_only=True):
     restore_id: bytes
     time: int  # By the leader's wall clock. Each record that the restore has lost is older.
     is_recovered: bool = False
+
+
+class _CheckResult(msgspec.Struct, frozen=True, kw_only=True):
+    time: int  # By the leader's wall clock. Each record that any election has lost is older.
+    restore: Restore | None  # The newest.
 
 
 class _RestoreQuery(msgspec.Struct, frozen=True, array_like=True, tag="restore/1"):
@@ -61,8 +68,8 @@ class RestoreCheck:
 
     @property
     def delay_reason(self) -> str | None:
-        """Why `is_checked` is false."""
-        return None if self.is_checked else self._backoff.delay_reason
+        """On the leader, why `is_checked` is false."""
+        return None if self.is_checked or not self._replica.node.is_leader else self._backoff.delay_reason
 
     @property
     def needs_recovery(self) -> bool:
@@ -70,8 +77,11 @@ class RestoreCheck:
 
     def get_restore(self) -> Restore | None:
         """Return the newest restore of the group."""
+        return result.restore if (result := self._get_result()) else None
+
+    def _get_result(self) -> _CheckResult | None:
         value = self._replica.store.settings.get(_SETTING)
-        return msgspec.msgpack.decode(value, type=Restore) if value else None
+        return msgspec.msgpack.decode(value, type=_CheckResult) if value else None
 
     async def check_members(self) -> None:
         """A leader task, for step 2."""
@@ -83,6 +93,11 @@ class RestoreCheck:
         while is_unchecked and not self.is_checked:
             await self._backoff.run_attempt(self._ask_members)
         self._set_checked()
+
+    async def read_pending_restore(self, _message: Empty, _: Request) -> PendingRestore:
+        await self._replica.node.confirm_leadership()
+        restore = self.get_restore() if self.needs_recovery else None
+        return PendingRestore(restore_id=restore.restore_id if restore else None)
 
     async def begin_recovery(self, _message: Empty, _: Request) -> PendingRestore:
         restore = await self._find_pending_restore()
@@ -96,8 +111,23 @@ class RestoreCheck:
         return Empty()
 
     async def commit_recovery(self) -> None:
-        if (restore := self.get_restore()) is not None:
-            await self._commit_value(msgspec.structs.replace(restore, is_recovered=True))
+        if (result := self._get_result()) and result.restore:
+            await self._commit_result(result.time, replace(result.restore, is_recovered=True))
+
+    async def commit_unrecorded_restore(self, is_halted: Callable[[], bool]) -> None:
+        """Count the newest election that can have lost records as a restore.
+
+        An emptied disk or a snapshot has no restore record. Unless `is_halted`, the election may have
+        followed a mere reboot, so `needs_recovery` is unchanged.
+        """
+        await self._find_pending_restore()
+        result = self._get_result()
+        if result is None or result.time > self._replica.environment.get_time_seconds():  # A wrong clock.
+            await self.commit_restore()
+            return
+        is_recovered, restore = not (self.needs_recovery or is_halted()), result.restore
+        if restore is None or (restore.time, restore.is_recovered) != (result.time, is_recovered):
+            await self._commit_result(result.time, self._create_restore(result.time, is_recovered))
 
     async def _find_pending_restore(self) -> Restore | None:
         """A member that stays silent counts as restored, so that a recovery can end the wait for it."""
@@ -107,10 +137,13 @@ class RestoreCheck:
         return self.get_restore() if self.needs_recovery else None
 
     async def commit_restore(self) -> None:
-        environment = self._replica.environment
-        restore_id = environment.random.randbytes(_RESTORE_ID_SIZE_BYTES)
-        await self._commit_value(Restore(restore_id=restore_id, time=int(environment.get_time_seconds())))
+        time_seconds = int(self._replica.environment.get_time_seconds())
+        await self._commit_result(time_seconds, self._create_restore(time_seconds, is_recovered=False))
         self._set_checked()
+
+    def _create_restore(self, time_seconds: int, is_recovered: bool) -> Restore:
+        restore_id = self._replica.environment.random.randbytes(_RESTORE_ID_SIZE_BYTES)
+        return Restore(restore_id=restore_id, time=time_seconds, is_recovered=is_recovered)
 
     async def clear_own_record(self) -> None:
         """A replica task, for step 3. Otherwise a later reboot of most replicas would count as a restore."""
@@ -140,7 +173,7 @@ class RestoreCheck:
                 "which; start it, or run the log's `recover` command"
             )
         else:
-            await self._commit_value(self.get_restore())
+            await self._commit_result(int(self._replica.environment.get_time_seconds()), self.get_restore())
             self._set_checked()
 
     async def _ask_member(self, member_id: int) -> bool | None:
@@ -158,9 +191,9 @@ class RestoreCheck:
     async def _handle_query(self, _sender_id: int, _query: _RestoreQuery) -> bytes:
         return b"" if read_restore_time(self._replica.environment.disk) is None else b"restored"
 
-    async def _commit_value(self, restore: Restore | None) -> None:
+    async def _commit_result(self, time_seconds: int, restore: Restore | None) -> None:
         previous = self._replica.store.settings.get(_SETTING)
-        value = msgspec.msgpack.encode(restore) if restore else b""
+        value = msgspec.msgpack.encode(_CheckResult(time=time_seconds, restore=restore))
         await self._replica.commit_record(StoreSetting(_SETTING, previous, value))
 
     def _set_checked(self) -> None:
