@@ -11,3 +11,5 @@
 **Test.** `simulation/test_unknown_files.py`: `test_confirmed_copy_has_a_file_that_follows_a_lost_one`. It failed without the fix.
 
 **Cost.** One directory lookup for each file of such a site, in each backup.
+
+**Review.** An independent reviewer (a model) found the changed `test_confirmed_copy_has_a_file_that_follows_a_lost_one` stricter: it still checks the copy, and now the exact ranges too.

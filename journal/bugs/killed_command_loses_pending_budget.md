@@ -12,3 +12,5 @@ The record of an unfinished change, [its confirmation](interrupted_budget_return
 **Test.** `test_interrupted_change_keeps_the_pending_budget` in `tests/integration/test_pending_limits.py` failed before the fix.
 
 **Cost.** Such a change needs a leader of 0.6.0, and otherwise changes nothing.
+
+**Review.** An independent reviewer (a model) found the new test stricter than the two deleted ones, whose state can no longer arise.

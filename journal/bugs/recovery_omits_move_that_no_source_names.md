@@ -13,3 +13,5 @@ Storing the shards' rosters again was rejected on paper: an abandoned branch cou
 
 **Cost.** `model recover` exits with 75 while a listed shard is down, although the log then serves. Sites' recoveries wait for it, unless they pass `--skip-model-log`. Two endpoints and the setting `site-moves/1` are new.
 The simulator's `recover-model` step now lists only the shards that exist.
+
+**Review.** An independent reviewer (a model) found the spend check stricter, and the `recover-model` step as strict, since it omits only shards that do not exist.

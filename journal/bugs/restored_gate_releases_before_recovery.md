@@ -17,3 +17,5 @@ and its oracle forbids a release between the restore and a recovery.
 New: the file `restore-time`, the setting `restore/1`, one call between replicas and two endpoints.
 
 **What remains.** A disk snapshot has no record, so that gate still needs a stopped releaser. If no source of the recovery has the lost release, its window is noised again [and its spend is omitted](recovery_omits_unrecorded_branch.md).
+
+**Review.** An independent reviewer (a model) found the new oracle stricter, but the choice by seed looser: it also turned 27 pinned regression cases into restores that release nothing. It now applies to drawn steps only.

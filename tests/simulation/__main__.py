@@ -22,6 +22,7 @@ from tests.simulation.admin.erasure import draw_erasure_steps
 from tests.simulation.admin.generator import draw_steps
 from tests.simulation.admin.lost_sources import draw_recovery_steps, run_admin_recovery_seed
 from tests.simulation.admin.schedule import (
+    add_restore_option,
     draw_file_steps,
     run_admin_erasure_seed,
     run_admin_file_seed,
@@ -135,7 +136,7 @@ def shrink_seed(arguments: argparse.Namespace) -> int:
         "admin-erasure": draw_erasure_steps,
         "admin-recovery": draw_recovery_steps,
     }
-    steps = variants.get(arguments.simulator, draw_steps)(seed)
+    steps = add_restore_option(seed, variants.get(arguments.simulator, draw_steps)(seed))
     with apply_mutation(arguments.mutation):
         if (error := find_failure(seed, steps)) is None:
             print(f"admin seed {seed} passes")

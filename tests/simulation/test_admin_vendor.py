@@ -1,7 +1,8 @@
 """Administrative sequences during which the vendor changes its credentials."""
 
+from tests.simulation.admin import vendor_credentials  # noqa: F401  It registers its actions.
+from tests.simulation.admin.schedule import run_steps
 from tests.simulation.admin.steps import parse_steps
-from tests.simulation.admin.vendor_credentials import run_steps
 from tests.simulation.test_system import JOB_COUNT, run_simulator_command
 
 

@@ -2,7 +2,7 @@
 
 import random
 
-from tests.simulation.admin.schedule import run_steps
+from tests.simulation.admin.schedule import run_drawn_steps
 from tests.simulation.admin.steps import Step, parse_steps
 from tests.simulation.outcome import RunSummary
 
@@ -55,4 +55,4 @@ def draw_recovery_steps(seed: int) -> list[Step]:
 
 
 def run_admin_recovery_seed(seed: int) -> RunSummary:
-    return run_steps(seed, draw_recovery_steps(seed))
+    return run_drawn_steps(seed, draw_recovery_steps(seed))

@@ -86,8 +86,6 @@ class _StepRunner:
 
 def run_steps(seed: int, steps: Sequence[Step]) -> RunSummary:
     """`seed` fixes the delays, keys and noise."""
-    if seed % 3 == 2:  # The drawn steps stay as they are.
-        steps = [*parse_steps("deploy node-backup"), *steps]
     options = {option for step in steps if step.action == "deploy" for option in step.arguments}
     files = provision_files("own-witness" in options, "format-1" in options)
     runner = CommandRunner(world := World(seed, START_TIME_SECONDS))
@@ -119,17 +117,26 @@ def run_steps(seed: int, steps: Sequence[Step]) -> RunSummary:
                 host.kill_process()
 
 
+def add_restore_option(seed: int, steps: Sequence[Step]) -> list[Step]:
+    """Every third seed restores from `node backup`. Fixed sequences name that option themselves."""
+    return [*parse_steps("deploy node-backup" if seed % 3 == 2 else ""), *steps]
+
+
+def run_drawn_steps(seed: int, steps: Sequence[Step]) -> RunSummary:
+    return run_steps(seed, add_restore_option(seed, steps))
+
+
 def run_admin_seed(seed: int) -> RunSummary:
-    return run_steps(seed, draw_steps(seed))
+    return run_drawn_steps(seed, draw_steps(seed))
 
 
 def run_admin_file_seed(seed: int) -> RunSummary:
     """Run the steps of the `admin` seed, with a payload file in each release."""
-    return run_steps(seed, draw_file_steps(seed))
+    return run_drawn_steps(seed, draw_file_steps(seed))
 
 
 def run_admin_erasure_seed(seed: int) -> RunSummary:
-    return run_steps(seed, draw_erasure_steps(seed))
+    return run_drawn_steps(seed, draw_erasure_steps(seed))
 
 
 def draw_file_steps(seed: int) -> list[Step]:

@@ -18,7 +18,7 @@ from tests.simulation.admin.actions import register_action
 from tests.simulation.admin.command_runner import CommandResult
 from tests.simulation.admin.directories import read_snapshot, write_files
 from tests.simulation.admin.generator import draw_steps
-from tests.simulation.admin.schedule import run_steps
+from tests.simulation.admin.schedule import run_drawn_steps
 from tests.simulation.admin.simulation import Simulation
 from tests.simulation.admin.steps import Step, parse_steps
 from tests.simulation.outcome import RunSummary
@@ -95,4 +95,4 @@ def draw_vendor_steps(seed: int) -> list[Step]:
 
 
 def run_admin_vendor_seed(seed: int) -> RunSummary:
-    return run_steps(seed, draw_vendor_steps(seed))
+    return run_drawn_steps(seed, draw_vendor_steps(seed))
