@@ -136,6 +136,20 @@ def test_two_replacements_restore_a_quorum_of_five_replicas(create_cluster, memb
     assert cluster.run_release(1)["releases"][0]["status"] == "delivered"
 
 
+def test_each_of_two_replacements_resumes_after_an_outage_of_the_shard(create_cluster):
+    cluster = create_cluster(replica_count=5)
+    cluster.run_release()
+    cluster.erase_disks(*(names := [f"{GATE}-3", f"{GATE}-4"]))
+    cluster.kill_nodes(*(shard_names := cluster.list_members("shard-0")))
+    for member_id in (3, 4):
+        cluster.run_as("owner", "roster", "replace-replica", member_id, "--timeout", 6, expected_exit_code=75)
+    cluster.start_nodes([*names, *shard_names])
+    for member_id in (3, 4):
+        result = cluster.run_as("owner", "roster", "replace-replica", member_id, "--resume")
+    assert result["roster"]["epoch"] == 2
+    cluster.run_as("owner", "roster", "rotate-key", "log")
+
+
 def test_replacement_keeps_edited_settings_and_uses_the_new_keys(cluster, tmp_path):
     config_file = cluster.get_node(name := f"{GATE}-1").config_file
     cluster.kill_nodes(name)

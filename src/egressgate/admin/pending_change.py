@@ -73,17 +73,16 @@ def split_changes(
 
     Raise if `request` would discard another change that the log lacks.
     """
-    others = [
-        each
-        for each in changes
-        if each.description != request.description
-        and each.has_free_epoch(chain)
-        and not each.description.startswith(_REBUILT_CHANGES)
-    ]
-    for other in others:
-        if not all(each.description.startswith(REPLACEMENT_PREFIX) for each in (request, other)):
+    others = []
+    for other in (each for each in changes if each.description != request.description):
+        is_unlogged = other.has_free_epoch(chain)
+        if all(each.description.startswith(REPLACEMENT_PREFIX) for each in (request, other)):
+            if is_unlogged or other.roster in chain.rosters:  # A logged one still lacks its confirmation.
+                others.append(other)
+        elif is_unlogged and not other.description.startswith(_REBUILT_CHANGES):
+            option = "" if other.description.startswith("accept-proposal ") else " with --resume"
             raise ConflictError(
-                f"`roster {other.description}` is unfinished; repeat it with --resume, or run `roster cancel`"
+                f"`roster {other.description}` is unfinished; repeat it{option}, or run `roster cancel`"
             )
     return next((each for each in changes if each.description == request.description), None), tuple(others)
 
