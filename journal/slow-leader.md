@@ -10,13 +10,13 @@ It compared one second of the leader's frame with 1 MiB between the followers, s
 | First check, repeated whenever T has doubled | 1 s | 0.5 s |
 | A majority without the leader must reach | 8 S/T and at least 2 MB/s, on the second of two transfers of 4 MiB | 4 S/T, for a write and a sync of up to 4 MiB |
 | The leader must also fail, twice | 512 KiB in both directions, in the followers' time plus 0.25 s and 12 round trips, and then in twice that. A frame needs no such test | |
-| Who acts | Each follower ignores the leader for 3 s | The leader transfers its leadership |
+| Who acts | Each follower ignores the leader for 3 s, and grants pre-votes for a minute | The leader transfers its leadership |
 
 The first 4 MiB empty a shaper's burst and end TCP's slow start. A probe that is too slow is cancelled, so on equal links it moves about an eighth of its size.
 Each replacement multiplies that member's next first delay by four, for a minute. So a transfer ends even if every verdict is wrong.
 
 **What failed.** At first the leader ran the link probes and transferred its leadership. That passed in the simulator, whose bulk bytes delay no frame.
-On real processes under load, with the leader at 256 kbit/s, its requests for probes queued behind its replies, and releases took 10 to 36 s. Now it only reports a client's slow upload.
+On real processes under load, with the leader at 256 kbit/s, its requests for probes queued behind its replies, and releases took 10 to 36 s. Now it only reports a slow upload, which is a client's or its own to the model log's mirror.
 
 An empty Raft entry would have made the existing detector compare disks, but that misses a payload directory that hangs alone.
 

@@ -11,3 +11,5 @@
 **Test.** `test_file_release_does_not_delay_the_step_down_of_a_leader_that_cannot_receive`. It failed without the fix.
 
 **Cost.** None known.
+
+**Review of a changed check.** An independent reviewer (a model) found that the two former expected failures keep their faults and limits in `tests/unit/gate/test_file_failover.py`.

@@ -12,3 +12,5 @@ it closes all idle connections to that member, and repeats the request. Any fail
 **Test.** `test_call_replaces_the_idle_connections_that_a_firewall_has_forgotten`. It failed without the fix.
 
 **Cost.** A congested link can cause a needless handshake.
+
+**Review of a changed check.** An independent reviewer (a model) found `flip_random_bits` stricter than before, since it now damages payload files too.

@@ -13,3 +13,5 @@ or if it answers 502 to 504 with a body that is not a node's. Such a reply also 
 The script's variant `isolated` edits nginx's upstreams, which nodes with host names no longer have, so a copy that edits their locations ran instead.
 
 **Cost.** With several addresses, each 502 for a node that is down costs a new handshake.
+
+**Review of a changed check.** An independent reviewer (a model) found that copy as strict as the script, since its balancer also answers 502 for every node.

@@ -20,3 +20,5 @@ request wait with it. Files leave 512 KiB free, or an eighth of their size.
 
 **Review.** An independent reviewer (a model) found the changed test as strict as before: its guard and its bound of 1.25 times the file are
 unchanged, and an upload that starts again still exceeds that.
+
+**Review of a changed check.** An independent reviewer (a model) found the upload's fault at 87.5% as strict as at 90%, since a restarted upload still exceeds the unchanged limit of 125%.

@@ -13,3 +13,5 @@
 **Cost.** A site that lost its slot before it joined needs a new `site init` too, as the command's output always said. The vendor cannot tell whether it has joined,
 and a second enrolment cannot be replaced once a version lists it. So the integration test of a slot that was assigned twice now expects that refusal, and then enrols a new key.
 A site that is already in this state needs another name.
+
+**Review of a changed check.** An independent reviewer (a model) found the integration test as strict as before, since it asserts the same slots and also the refusal.

@@ -12,3 +12,5 @@ The script then took 33 s and sent 3.7 MiB, in one run.
 **Test.** `test_concurrent_files_share_one_window_on_a_slow_link` and `test_timeout_of_a_bulk_call_restarts_while_its_reply_arrives`. Both failed without the fix.
 
 **Cost.** After 3 s without a request, a copy of several files needs up to two more round trips.
+
+**Review of a changed check.** An independent reviewer (a model) accepts that the simulator's timeout excludes a bulk reply's transmission, because the product's does too, and a cut link still fails the call.

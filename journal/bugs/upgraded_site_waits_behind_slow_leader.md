@@ -12,3 +12,5 @@
 `test_file_release_does_not_wait_for_a_leader_with_a_slow_interface`. All failed without the fix. Two tests had asserted that a slow leader stays beside fast followers. They now make all links slow, and keep their assertions.
 
 **Cost.** Followers exchange up to 8 MiB whenever a transfer's time has doubled, from 1 s on. A follower of 0.5.0 answers no probe, so a slow leader stays until the group is upgraded.
+
+**Review of a changed check.** An independent reviewer (a model) found the two tests with equally slow links as strict as before, and restored the 5 s of 0.4.0 in `test_link_probe_allows_for_the_round_trip_time`, which had been given 6 s.

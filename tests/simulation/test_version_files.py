@@ -31,6 +31,7 @@ from tests.simulation.system.clients import SiteClients, create_auditor
 from tests.simulation.system.deployment import PLAN, Deployment
 from tests.simulation.test_model_recovery import Operator, restore_hosts
 from tests.simulation.test_system import START_TIME_SECONDS, simulate_deployment, wait_until_ready
+from tests.unit.gate.test_file_failover import limit_bulk_rate
 
 MODEL_SIZE_BYTES = 4 * 2**20
 FROZEN_TENSOR = np.random.default_rng(0).random(MODEL_SIZE_BYTES // 8)
@@ -374,6 +375,20 @@ async def test_recovery_copies_every_other_file_before_it_reports_a_lost_one(
     restore_hosts(deployment.shard_hosts)  # The error advises a restore.
     for version in (1, 2):
         assert "frozen" in decode_model(await fetch_model(operator.open_session(60), version))
+
+
+@simulate_deployment
+async def test_leader_with_a_slow_uplink_is_replaced_while_it_stages_a_version(
+    deployment: Deployment, _: SiteClients
+) -> None:
+    await wait_until_ready(deployment)
+    leader = next(host for host in deployment.model_log.hosts if host.program.log.is_checked)
+    links = [(leader.name, host.name) for host in deployment.shard_hosts]
+    deployment.world.network.slow_links |= dict.fromkeys(links, 125_000)
+    start_seconds = get_loop_seconds()
+    with limit_bulk_rate(lambda source, _: source == leader.name):
+        assert (await add_large_version(deployment)).version == 1
+    assert get_loop_seconds() - start_seconds < 10
 
 
 @simulate_deployment

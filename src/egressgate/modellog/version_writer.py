@@ -77,8 +77,10 @@ class VersionWriter:
             #    keep it from the witnesses. A crash leaves files that no entry names.
             usage = await self._verify_version(stored, manifest, request.evidence)
             if usage is not None and files:
-                await log.require_space(sum(file.size_bytes for file in files), is_on_leader=True)
-                await self._mirror.stage_files(files)
+                size_bytes = sum(file.size_bytes for file in files)
+                await log.require_space(size_bytes, is_on_leader=True)
+                with log.track_upload(size_bytes):
+                    await self._mirror.stage_files(files)
                 await log.replicate_files(files, CALL_TIMEOUT_SECONDS)
             # 2. Its leaf is committed. After a crash, the next leader continues with step 3.
             index = await self._commit_version(request.payload, manifest, usage)

@@ -78,7 +78,7 @@ class RaftCore:
         # The leader whose request or partial frame arrived last in this term, and the time of that.
         self._trusted_leader_id: int | None = None
         self._trust_seconds = now_seconds
-        self._distrust = (NO_MEMBER, 0, now_seconds)  # The ID and term of an ignored leader, and until when.
+        self._distrust = (NO_MEMBER, 0, now_seconds)  # A slow leader's ID and term, and the verdict's time.
         self._pre_vote_grantee_ids: set[int] = set()  # For the next term.
         self._next_grant_seconds = now_seconds  # No further member gets its pre-vote before this time.
         self._outbox: deque[tuple[int, Message]] = deque(maxlen=MAX_HELD_MESSAGE_COUNT)
@@ -221,8 +221,8 @@ class RaftCore:
             self._suspect_leader(self.role, now_seconds)
 
     def distrust_leader(self, leader_id: int, now_seconds: float) -> None:
-        """Act for a while as if cut off from the leader. If a majority does, it elects another."""
-        self._distrust = leader_id, self.replica.vote.term, now_seconds + self._timing.hold_down_seconds
+        """Act for a while as if cut off from the leader, and then still grant the others' pre-votes."""
+        self._distrust = leader_id, self.replica.vote.term, now_seconds
         self._trusted_leader_id = None
         self.handle_disconnect(leader_id, now_seconds)
 
@@ -254,8 +254,12 @@ class RaftCore:
         )
 
     def _is_distrusted(self, member_id: int, now_seconds: float) -> bool:
-        leader_id, term, end_seconds = self._distrust
-        return member_id == leader_id and term == self.replica.vote.term and now_seconds < end_seconds
+        return self._get_distrust_age_seconds(member_id, now_seconds) < self._timing.hold_down_seconds
+
+    def _get_distrust_age_seconds(self, member_id: int | None, now_seconds: float) -> float:
+        leader_id, term, start_seconds = self._distrust
+        is_current = member_id == leader_id and term == self.replica.vote.term
+        return now_seconds - start_seconds if is_current else math.inf
 
     def _is_leader_sending(self, now_seconds: float) -> bool:
         """One queue can serve the followers in turn, so bytes may arrive after a suspicion."""
@@ -396,7 +400,11 @@ class RaftCore:
         # Two members that both win a pre-vote can split the election, which costs a term and a timeout.
         is_new_grantee = sender_id not in self._pre_vote_grantee_ids
         has_rival = is_new_grantee and now_seconds < self._next_grant_seconds
-        if has_leader or not is_term_newer or has_rival or self._is_leader_sending(now_seconds):
+        distrust_age_seconds = self._get_distrust_age_seconds(self.leader_id, now_seconds)
+        keeps_leader = distrust_age_seconds >= self._timing.slow_link_verdict_seconds and (
+            has_leader or self._is_leader_sending(now_seconds)
+        )
+        if keeps_leader or not is_term_newer or has_rival:
             self._send_vote_reply(sender_id, request, is_granted=False)
             return
         # The longest log has priority, then the lowest ID. An unverified member's vote matters only when

@@ -58,7 +58,7 @@ class SlowLinkDetector:
         return self._monitor.track_work(size_bytes)
 
     async def check_upload(self, size_bytes: int, elapsed_seconds: float) -> None:
-        """The leader has reported that a client's upload of `size_bytes` is unfinished."""
+        """The leader has reported that an upload of `size_bytes` is unfinished."""
         if elapsed_seconds >= self._monitor.get_first_check_seconds() and not self._check_lock.locked():
             await self._check_leader(size_bytes, elapsed_seconds, lambda: True)
 

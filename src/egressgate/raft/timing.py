@@ -34,6 +34,9 @@ class RaftTiming:
     # A member replaces a hung leader, or itself as a slow one, at most once in this time,
     # so leadership cannot cycle.
     hold_down_seconds: float = 3.0
+    # A follower that has found its leader's link slow grants pre-votes for this long.
+    # The others' probes can take far longer than its own.
+    slow_link_verdict_seconds: float = 60.0
 
     @cached_property
     def probe_silence_seconds(self) -> float:

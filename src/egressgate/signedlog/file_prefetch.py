@@ -34,8 +34,8 @@ class FilePrefetcher:
         self._detector = detector
         self._poll_states: list[dict[int, str]] = []  # For each replication: why each member lacks the files.
         self._record_files = record_files
-        # They outlast the leader's polls.
-        self._fetches: dict[_PrefetchRequest, asyncio.Task[bytes | UnavailableError]] = {}
+        # By leader ID and request. They outlast the leader's polls.
+        self._fetches: dict[tuple[int, _PrefetchRequest], asyncio.Task[bytes | UnavailableError]] = {}
         calls.add_handler(_PrefetchRequest, self._handle_request)
 
     @property
@@ -86,11 +86,17 @@ class FilePrefetcher:
         return b""
 
     async def _handle_request(self, leader_id: int, request: _PrefetchRequest) -> bytes:
-        if (fetch := self._fetches.get(request)) is None:
-            fetch = self._fetches[request] = asyncio.create_task(self._fetch_files(leader_id, request))
-            fetch.add_done_callback(lambda _: self._fetches.pop(request))
+        # A copy keeps its source while bytes arrive, and a former leader may be slow. Stored chunks remain.
+        for (source_id, _), task in self._fetches.items():
+            if source_id != leader_id == self._node.leader_id:
+                task.cancel()
+        if (fetch := self._fetches.get(key := (leader_id, request))) is None:
+            fetch = self._fetches[key] = asyncio.create_task(self._fetch_files(leader_id, request))
+            fetch.add_done_callback(lambda _: self._fetches.pop(key))
         await asyncio.wait([fetch], timeout=PEER_TIMEOUT_SECONDS / 2)
-        if isinstance(outcome := fetch.result() if fetch.done() else b"", UnavailableError):
+        if not fetch.done() or fetch.cancelled():
+            return b""
+        if isinstance(outcome := fetch.result(), UnavailableError):
             raise outcome
         return outcome
 

@@ -85,6 +85,7 @@ class SignedLog(Generic[State]):
         self.peer_files = replica.peer_files
         self.replicate_files = replica.prefetcher.replicate_files
         self.record_upload = replica.slow_leader.record_upload
+        self.track_upload = replica.slow_leader.track_upload
         self.require_space = SpaceCheck(replica.node, replica.payloads, replica.calls).require_space
         self.is_payload_lost = replica.store.is_payload_lost
         self.file_repairer = FileRepairer(replica)

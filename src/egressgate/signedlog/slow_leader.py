@@ -1,4 +1,4 @@
-"""Replaces a leader if files wait for its disk or for a client's upload, and a majority is far faster.
+"""Replaces a leader if files wait for its disk or for an upload, and a majority is far faster.
 
 No entry exists while a file is uploaded or stored, so Raft's own detectors see no delay. Overdue work alone
 shows nothing, because a client or every member may be slow. So the followers measure their disks or links
@@ -120,6 +120,10 @@ class SlowLeaderDetector:
         )
         if is_complete:
             self._finish_upload(key)
+
+    def track_upload(self, size_bytes: int) -> contextlib.AbstractContextManager[Work]:
+        """In the block, this leader uploads `size_bytes` that its followers do not have yet."""
+        return self._upload_monitor.track_work(size_bytes)
 
     async def report_slow_uploads_forever(self) -> None:
         while True:

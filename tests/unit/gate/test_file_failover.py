@@ -130,6 +130,32 @@ async def test_leader_with_a_slow_uplink_to_its_followers_is_replaced(site) -> N
 
 
 @simulate_wide_site
+async def test_follower_continues_a_copy_from_the_new_leader(site) -> None:
+    leader, (successor, follower) = site.find_leader(), list_followers(site)
+    file = describe_payload(payload := bytes(range(256)) * (CHUNK_SIZE_BYTES // 8))
+    await leader.program.log.payloads.write_file(file, payload)
+    transmit_bulk, uplink = FakePeerNetwork._transmit_bulk, asyncio.Lock()
+
+    async def transmit_steadily(peers: FakePeerNetwork, source: str, destination: str, size: int) -> None:
+        """Bytes arrive from `leader` every 0.1 s, at 250 kB/s, so no request is hedged."""
+        for _ in range(size // 25_000 if source == leader.name else 0):
+            async with uplink:
+                await asyncio.sleep(0.1)
+            site.world.network.bulk_arrival_times[source, destination] = get_loop_seconds()
+        await transmit_bulk(peers, source, destination, size)
+
+    with mock.patch.object(FakePeerNetwork, "_transmit_bulk", transmit_steadily):
+        leader.process.create_task(leader.program.log.replicate_files([file]))
+        await asyncio.sleep(0.5)
+        await leader.process.create_task(get_node(leader).transfer_leadership(get_node(successor).member_id))
+        await wait_until(lambda: site.find_leader() is successor)
+        await successor.program.log.payloads.write_file(file, payload)
+        await successor.process.create_task(successor.program.log.replicate_files([file]))
+        await asyncio.sleep(1)
+        assert follower.program.log.payloads.has_file(file)
+
+
+@simulate_wide_site
 async def test_file_release_does_not_wait_for_a_leader_with_a_slow_interface(site) -> None:
     leader = site.find_leader()
     for name in ("releaser", *(host.name for host in site.gates + site.shards + site.witnesses)):

@@ -360,8 +360,23 @@ async def test_link_probe_allows_for_the_round_trip_time(bytes_per_second: float
     group = RaftGroup()
     await group.start_members()
     group.network.faults.base_latency_seconds, group.network.faults.bytes_per_second = 0.11, bytes_per_second
-    await send_slow_frame(group, 6)
+    await send_slow_frame(group, 5)
     assert [node.term for node in group.nodes[1:]] == [expected_term] * 2
+
+
+@pytest.mark.parametrize("member_count", [3, 5])
+@pytest.mark.parametrize(("interval_seconds", "expected_term"), [(10, 2), (70, 1)])
+async def test_recent_verdicts_of_a_majority_replace_a_slow_leader(
+    member_count: int, interval_seconds: int, expected_term: int
+) -> None:
+    group = RaftGroup(member_count)
+    await group.start_members()
+    for node in group.nodes[1 : member_count // 2 + 2]:
+        await asyncio.sleep(interval_seconds)
+        assert group.find_leader().term == 1
+        node._driver.distrust_leader(0)
+    await asyncio.sleep(5)
+    assert group.find_leader().term == expected_term
 
 
 async def test_probes_that_always_overestimate_the_links_let_a_transfer_end() -> None:
