@@ -13,3 +13,5 @@ While too few answer, the removal is logged without a start, nothing is declined
 **Test.** `simulation/test_deletions.py`: `test_removal_before_a_refill_*`, `test_removal_keeps_a_payload_that_was_delivered_while_it_ran` and `test_removal_keeps_a_payload_that_only_a_stopped_shard_replica_holds`. They failed without the fix.
 
 **Cost.** The command calls the vendor's witnesses. It takes a second roster change if they are silent or a release overlaps it.
+
+**Review.** An independent reviewer (a model) found the changed `test_witness_that_stays_busy_costs_one_timeout_for_all_batches` as strict: it compares the whole verdict, now with its count of silent witnesses, within the same time limit.

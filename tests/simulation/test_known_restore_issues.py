@@ -62,6 +62,17 @@ def test_restore_of_one_shard_replica_defers_no_retired_site(simulation: Simulat
     assert result.output["release_count"]
 
 
+@mark_known_issue("a merge takes the stop of a gate that awaits its recovery as a confirmation of the mirror")
+@run_check_after(
+    f"deploy node-backup; release 0; backup a; withdraw 2 0; restore a {SITE_GROUPS} model-log; "
+    "recover-model; wait 5; pause; wait 5"
+)
+def test_entry_of_an_unrecovered_gate_ends_no_deferral(simulation: Simulation) -> None:
+    assert simulation.oracle.list_facts("withdrawal")[0].is_confirmed
+    output = simulation.run_as("operator", "model", "merge", "--label", "after-restores").output
+    require_promise(not output.get("release_count"), output)
+
+
 @mark_known_issue("no entry lets the owner adopt the tree that a version used")
 @run_check_after(f"backup a; release 0; merge; restore a {SITE_GROUPS} owner; release 1; recover")
 def test_audit_succeeds_after_a_recovery_from_replaced_merged_entries(simulation: Simulation) -> None:
