@@ -77,6 +77,13 @@ def test_release_that_is_erased_before_its_delivery_is_not_reported_as_sent(clus
     assert deliveries == ["delivered"] * 2 + ["unconfirmed"] * 2
 
 
+def test_repeated_release_warns_once_its_retention_has_ended(cluster: RunningCluster) -> None:
+    cluster.run_as("owner", "policy", "set-retention", "--days", 3, "--yes")
+    assert cluster.run_release(1)["warnings"] == []
+    cluster.set_clock(START_TIME + datetime.timedelta(3))
+    assert cluster.run_release(1)["warnings"] == [ERASED_REASON]
+
+
 def test_emptied_gate_is_refilled_without_its_erased_payloads(cluster: RunningCluster) -> None:
     for age_days in (9, 1):
         cluster.run_release(age_days)

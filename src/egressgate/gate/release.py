@@ -208,7 +208,9 @@ def _build_reply(
         if position.generation == generation and position.index < witnessed_size
     }
     proofs = build_inclusion_proofs(indexes.values(), witnessed_size, store.get_subtree_reader(generation))
-    erased_windows = store.state.erasure_policy.select_windows(convert_to_date(store.state.time))
+    # A retention period also ends while no entry is logged.
+    time_seconds = max(store.state.time, log.estimate_time() or int(log.environment.get_time_seconds()))
+    erased_windows = store.state.erasure_policy.select_windows(convert_to_date(time_seconds))
     outcomes = []
     for query in _sort_in_plan_order(log, request.totals):
         if (index := indexes.get(query)) is not None:

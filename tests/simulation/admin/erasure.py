@@ -132,9 +132,7 @@ def check_erasures(simulation: Simulation) -> None:
 
     # 3. Nothing else was removed.
     for row in report["releases"]:
-        is_declinable = oracle.has_removal_command and row["payload_sha256"] not in oracle.kept_digests
-        may_erase = is_declinable or oracle.has_erasing_removal or oracle.may_erase(row["window"])
-        is_permitted = row["vendor_copy"] != "erased" or may_erase
+        is_permitted = row["vendor_copy"] != "erased" or oracle.may_remove_payload(row)
         require(is_permitted, "erased-without-command", f"{row}")
         if row["vendor_copy"] == "stored" and not oracle.may_erase(row["window"]):
             payload = oracle.payloads[row["payload_sha256"]]

@@ -249,12 +249,25 @@ def _release_in_new_period(simulation: Simulation) -> None:
     _repeat_command("release", lambda: actions.release_window(simulation, "0"))
 
 
+def _list_lost_positions(report: dict) -> set[tuple[int, int]]:
+    return {
+        (int(generation), int(index))
+        for each in report.get("warnings", ())
+        if each["check"] == "payload-lost"
+        for index, generation in re.findall(r"entry (\d+) of generation (\d+)", each["detail"])
+    }
+
+
 def _check_deliveries(simulation: Simulation, expected_digests: set[str]) -> None:
     if simulation.oracle.may_site_fork:
         return
     directory = actions.copy_credentials(simulation)  # No stored copy makes up for a lost entry.
     for _ in range(_ATTEMPT_COUNT):
-        releases = simulation.run_as("auditor", "audit", directory=directory).output.get("releases", ())
+        report = simulation.run_as("auditor", "audit", directory=directory).output
+        releases, lost_positions = report.get("releases", ()), _list_lost_positions(report)
+        for each in releases:  # A row stays `delivered` after a loss, which must still have a cause.
+            if (each["generation"], each["index"]) in lost_positions and each["usage"] != "merged":
+                each["delivery"] = "lost"
         deliveries = {release["payload_sha256"]: release["delivery"] for release in releases}
         lost_digests = {
             each for each in simulation.oracle.destroyed_digests if deliveries.get(each) == "lost"
@@ -269,8 +282,7 @@ def _check_deliveries(simulation: Simulation, expected_digests: set[str]) -> Non
         lost_digests |= {  # A receipt passes a payload that is erased, or that the shard declines.
             each["payload_sha256"]
             for each in releases
-            if each["delivery"] == "unconfirmed"
-            and (simulation.oracle.has_removal_command or simulation.oracle.may_erase(each["window"]))
+            if each["delivery"] == "unconfirmed" and simulation.oracle.may_remove_payload(each)
         }
         if all(deliveries.get(digest) == "delivered" for digest in expected_digests - lost_digests):
             return

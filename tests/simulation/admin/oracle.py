@@ -133,6 +133,11 @@ class Oracle(FactTable):
             each.matches_release(window, "") for each in self.list_erasures()
         )
 
+    def may_remove_payload(self, row: dict[str, Any]) -> bool:
+        """Return whether a command lets a shard erase or decline the payload of an audit's `row`."""
+        is_declinable = self.has_removal_command and row["payload_sha256"] not in self.kept_digests
+        return is_declinable or self.has_erasing_removal or self.may_erase(row["window"])
+
     def list_sent_payloads(self, selection: Selection) -> list[bytes]:
         digests = (
             json.loads(entry)["payload_sha256"]

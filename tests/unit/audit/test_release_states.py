@@ -26,6 +26,7 @@ from egressgate.transport.interfaces import RequestProgress
 from egressgate.transport.router import Router
 from tests.simulation.runtime.loop import run_simulation
 from tests.support.audit_site import GATE_URLS, SHARD_URL, FakeSite, LogView, list_checks
+from tests.support.known_issues import mark_known_issue, require_promise
 from tests.support.site_log import SHARD_KEY, VENDOR_KEY, derive_key
 from tests.unit.audit.test_erasure import ErasingSite
 from tests.unit.audit.test_events import read_events, write_events
@@ -178,6 +179,8 @@ def test_file_that_is_erased_during_its_upload_is_not_delivered(
     file_site: FileSite, action: Erase | SetRetention, chunks: range
 ) -> None:
     site, index = file_site, file_site.file_indexes[-1]
+    if isinstance(action, SetRetention):
+        run_audit(site)  # Afterwards, the first night's upload cannot be told from a failed one.
     site.log.time_seconds += 3 * SECONDS_PER_DAY
     site.journal_chunks(index, chunks)
     site.log.append_command(action)
@@ -278,7 +281,7 @@ def test_payload_that_an_ended_log_lost_at_the_shard_is_not_stored(site: FakeSit
         assert ("mirror-behind" in list_checks(report.warnings)) == is_reported
 
 
-def move_to_empty_shard(site: FakeSite) -> None:
+def move_to_empty_shard(site: FakeSite, *, has_statement: bool = True) -> None:
     async def read_head(*_: object) -> shard.MirrorHead:
         return shard.MirrorHead(size=0, checkpoint=None, receipt=None)
 
@@ -287,7 +290,7 @@ def move_to_empty_shard(site: FakeSite) -> None:
         statement = ErasureStatement(
             origin=site.origin, windows=windows, expired_sizes=(), time=site.log.time_seconds
         )
-        return ErasureReply(statement=statement.sign_note(NEXT_SHARD_KEY))
+        return ErasureReply(statement=statement.sign_note(NEXT_SHARD_KEY) if has_statement else None)
 
     async def read_former_sizes(*_: object) -> MirrorSizes:
         return MirrorSizes(sizes={0: len(site.mirror[0].leaves)})
@@ -347,3 +350,88 @@ def test_override_is_not_dated_at_the_previous_entry(site: FakeSite, delay_secon
     with site.open_auditor() as auditor, pytest.raises(asyncio.CancelledError):
         asyncio.run((watcher := Watcher(auditor, stop_watch)).run(0, TIMEOUT_SECONDS))
     assert watcher.collect_metrics()["audit_policy_weakened_timestamp_seconds"] == receipt_time
+
+
+@pytest.mark.parametrize("cause", ["retention", "successor"])
+def test_failed_upload_is_no_delivery_if_no_entry_of_its_log_erases_it(
+    file_site: FileSite, cause: str
+) -> None:
+    site, index, receipt = file_site, file_site.file_indexes[-1], file_site.log.sign_receipt()
+    site.journal_chunks(index)
+    if cause == "successor":
+        site.start_successor()
+        site.log.activate_format()
+    site.log.time_seconds += 3 * SECONDS_PER_DAY
+    site.log.append_command(Erase() if cause == "successor" else SetRetention(days=1))
+    site.publish_checkpoint()
+    add_receipt(site, receipt)
+    rows = [(row.delivery, row.is_send_recorded) for row in run_audit(site).releases]
+    assert rows == [("delivered", True)] * 3 + [("unconfirmed", True)]
+
+
+def test_failed_delivery_does_not_confirm_the_receipt_of_an_unread_journal(tmp_path: Path) -> None:
+    site = ErasingSite(tmp_path)
+    site.deliver_command(SetRetention(days=1))
+    site.log_night()
+    site.journal_delivery()
+    site.advance_time(3 * SECONDS_PER_DAY)
+    add_receipt(site, site.log.sign_receipt())  # Replica 1 has delivered the entries without their payloads.
+    site.mirror[0] = LogView.capture(site.log, site.gate[0].receipts)
+    site.stopped_urls = {GATE_URLS[1]}
+    assert find_last_release(site).delivery == "unconfirmed"
+
+
+@pytest.mark.parametrize("lost_request", ["delivery", "upload"])
+def test_upload_before_a_journal_gap_dates_no_file(file_site: FileSite, lost_request: str) -> None:
+    site = file_site
+    site.journal_chunks(site.file_indexes[-1])  # It fails.
+    site.log_night()
+    if lost_request == "upload":
+        site.journal_delivery()
+    site.mirror[0] = LogView.capture(site.log, site.gate[0].receipts)
+    site.log.time_seconds -= SECONDS_PER_DAY
+    add_receipt(site, site.log.sign_receipt())
+    rows = run_audit(site).releases
+    assert (rows[1].delivered_at, rows[3].delivered_at) == (rows[1].logged_at, None)
+
+
+@mark_known_issue("a restore removes journal records without a trace, unless they delivered an entry")
+def test_failed_upload_dates_no_file_after_a_restore_that_loses_no_entry(file_site: FileSite) -> None:
+    site, receipt = file_site, file_site.log.sign_receipt()
+    site.journal_chunks(site.file_indexes[-1])  # It fails.
+    backup = list(site.journals[0])
+    site.log.time_seconds += 3 * SECONDS_PER_DAY
+    site.journal_chunks(site.file_indexes[-1])
+    site.journals[0] = backup
+    add_receipt(site, receipt)
+    row = find_last_release(site)
+    require_promise(row.delivered_at != row.logged_at, row)
+
+
+@pytest.mark.parametrize("is_journal_lost", [False, True])
+def test_state_of_an_earlier_auditor_counts_an_entry_as_sent_only_without_its_journal(
+    file_site: FileSite, is_journal_lost: bool
+) -> None:
+    run_audit(site := file_site)
+    with closing(sqlite3.connect(site.config.state_directory / "audit.sqlite3")) as connection, connection:
+        connection.execute("DELETE FROM records WHERE kind IN ('observations', 'journal-sends')")
+    if is_journal_lost:
+        lose_journals(site)
+    assert find_last_release(site).delivery == ("sent" if is_journal_lost else "no-receipt")
+
+
+@pytest.mark.parametrize("action", [Erase(), SetRetention(days=1)])
+def test_move_takes_no_erasure_back_and_gives_the_next_shard_its_own_timeout(
+    tmp_path: Path, action: Erase | SetRetention
+) -> None:
+    site = ErasingSite(tmp_path)
+    site.advance_time(3 * SECONDS_PER_DAY)
+    site.deliver_command(action)
+    site.advance_time(3 * SECONDS_PER_DAY)
+    site.sign_statement()
+    move_to_empty_shard(site, has_statement=False)
+    for status in ("pending", "overdue"):
+        report = run_audit(site)
+        assert {row.vendor_copy for row in report.releases} == {"erased"}
+        assert [(row.status, row.unconfirmed_shards) for row in report.erasures] == [(status, ["shard-1"])]
+        site.advance_time(SECONDS_PER_DAY)

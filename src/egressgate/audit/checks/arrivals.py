@@ -57,12 +57,15 @@ class ArrivalRules:
         journals: Sequence[JournalSends] = (),
         *,
         has_all_journals: bool = False,
+        receipted_size: int = 0,
     ) -> None:
+        """`journals` were read after the receipts up to `receipted_size`."""
         self._generation, self._log = generation, site.copies[generation]
         self._receipts, self._observations = receipts, receipts.observations
         self._decided_size = self._observations.decided_sizes.get(generation, 0)
         self._stored_times = self._observations.delivery_times.get(generation, {})
-        self._has_all_journals = has_all_journals
+        self._has_all_journals, self._receipted_size = has_all_journals, receipted_size
+        self._is_ended = self._log is not site.newest_copy
         self._sends = sorted(
             (send for each in journals for send in each.sends if send.generation == generation),
             key=lambda send: send.first_time,
@@ -86,9 +89,8 @@ class ArrivalRules:
             if isinstance(entry, ReleaseEntry):
                 yield Arrival(index, entry, size_bytes, None)
 
-    def observe_arrivals(self, receipted_size: int) -> Observations:
-        """Return what the journals show, which were read after the receipts up to `receipted_size`."""
-        generation, times = self._generation, {}
+    def observe_arrivals(self) -> Observations:
+        generation, receipted_size, times = self._generation, self._receipted_size, {}
         delivered_ranges: list[Range] = []
         sent_ranges: list[Range] = []
         start = self._decided_size
@@ -127,14 +129,17 @@ class ArrivalRules:
             return False
         return all(each.follows_receipt(self._generation, receipt) for each in waivers) or (
             any(not send.omits_payload(index) for send in self._list_deliveries(index, receipt))
-            and any(send.end == receipt.size for send in self._list_deliveries(receipt.size - 1, receipt))
+            and any(
+                send.end == receipt.size and _may_answer(receipt, send)
+                for send in self._list_deliveries(receipt.size - 1, receipt)
+            )
         )
 
     def _precedes_waiver(
         self, index: int, entry: ReleaseEntry, receipt: VerifiedReceipt, waiver: _Waiver
     ) -> bool:
         """Return whether the shard had the whole file before `waiver`. A journalled request can fail."""
-        if not (uploads := self._list_complete_uploads(index, entry, receipt)):
+        if not self._list_complete_uploads(index, entry, receipt):
             return False
         # A gate uploads files in order, each after the shard has accepted the previous one.
         for next_index, _ in itertools.islice(self._iterate_files(index + 1, self._log.size), 1):
@@ -143,13 +148,12 @@ class ArrivalRules:
                 for send in self._sends_by_index.get(next_index, ())
             ):
                 return True
-        if (position := waiver.position) is None:
-            return max(send.last_time for send in uploads) + MAX_CLOCK_SKEW_SECONDS < waiver.time
+        if (position := waiver.position) is None or position[0] != self._generation:
+            return False  # A receipt from after such a waiver equals one from before it.
         # After the waiver's entry, a receipt ends before that only at a file which the shard still needs.
-        end = position[1] if position[0] == self._generation else self._log.size
-        return receipt.size <= end and all(
+        return receipt.size <= position[1] and all(
             any(each.position and each.position <= position for each in self._waivers.list_waivers(*file))
-            for file in self._iterate_files(receipt.size, end)
+            for file in self._iterate_files(receipt.size, position[1])
         )
 
     def _iterate_files(self, start: int, end: int) -> Iterator[tuple[int, ReleaseEntry]]:
@@ -166,9 +170,7 @@ class ArrivalRules:
             return self._find_upload_time(index, entry, receipt)
         # A late receipt dates the entry only if a journal has its first delivery at that time.
         for send in self._list_deliveries(index, receipt):
-            max_time = send.last_time + send.may_repeat * MAX_RECORD_AGE_SECONDS + MAX_CLOCK_SKEW_SECONDS
-            is_answered = send.first_time - MAX_CLOCK_SKEW_SECONDS <= receipt.time <= max_time
-            if is_answered and index >= self._find_repeated_size(send.start, receipt.time):
+            if _may_answer(receipt, send) and index >= self._find_repeated_size(send.start, receipt.time):
                 return receipt.time
         return None
 
@@ -183,11 +185,25 @@ class ArrivalRules:
             chunk_ranges, last_time = chunk_ranges + send.chunk_ranges, max(last_time, send.last_time)
         if not uploads or any(send.may_repeat and send.last_time == last_time for send in uploads):
             return None
+        if self._is_followed_by_gap(index):
+            return None  # The upload may have failed, and a lost record may have its repeat.
         return (
             max(receipt.time, last_time)
             if receipt.time - MAX_CLOCK_SKEW_SECONDS <= last_time <= MAX_TIMESTAMP
             else None
         )
+
+    def _is_followed_by_gap(self, index: int) -> bool:
+        """Return whether journal records are missing between the file at `index` and the next one."""
+        for later_index, entry, _ in self._log.entries.read_entries(index + 1, self._receipted_size):
+            if not (sends := self._sends_by_index.get(later_index)):
+                return True
+            if isinstance(entry, ReleaseEntry) and entry.file:
+                if any(send.chunk_ranges for send in sends):
+                    return False
+                if not self._waivers.list_waivers(later_index, entry):
+                    return True
+        return self._is_ended  # A restore ended the generation.
 
     def _compute_repeated_size(self, start: int, time: int) -> int:
         """Return the index below which a delivery from `start` at `time` repeats what a shard had stored."""
@@ -287,6 +303,11 @@ def _covers_file(chunk_ranges: list[Range], entry: ReleaseEntry) -> bool:
     return entry.payload_file is not None and merge_ranges(chunk_ranges) == [
         (0, 0, entry.payload_file.chunk_count)
     ]
+
+
+def _may_answer(receipt: VerifiedReceipt, send: PayloadSend) -> bool:
+    max_time = send.last_time + send.may_repeat * MAX_RECORD_AGE_SECONDS + MAX_CLOCK_SKEW_SECONDS
+    return send.first_time - MAX_CLOCK_SKEW_SECONDS <= receipt.time <= max_time
 
 
 def _is_dated_by_receipt(entry: ReleaseEntry, receipt: VerifiedReceipt) -> bool:

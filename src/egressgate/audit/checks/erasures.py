@@ -48,6 +48,8 @@ class PayloadHolder(NamedTuple):
     """A shard that may hold the site's payloads."""
 
     mirror: Mirror
+    start_seconds: int  # When the site last moved to it.
+    omitted_windows: ErasedWindows  # They were erased before the site first moved to it.
     end_position: Position | None = None  # Of the entry with which the site left it.
     last_window: datetime.date = datetime.date.max
 
@@ -105,15 +107,20 @@ def list_payload_holders(site: SiteHistory) -> list[PayloadHolder]:
         for index, entry in log.control_entries.items():
             if not isinstance(entry, GenesisEntry | RosterEntry):
                 continue
-            rosters, date = log.snapshots[index].chain.rosters, convert_to_date(entry.time or time_seconds)
+            ledger, start_seconds = log.snapshots[index], entry.time or time_seconds
+            rosters, date = ledger.chain.rosters, convert_to_date(start_seconds)
             # A genesis entry can bring moves whose own entries were lost.
             for roster in rosters[max(0, min(link_count, len(rosters)) - 1) :]:
                 if (mirror := roster.mirror) is not None:
-                    holders.pop(mirror.key, None)
+                    previous = holders.pop(mirror.key, None)
                     for key, holder in holders.items():
                         if holder.end_position is None:
-                            holders[key] = PayloadHolder(holder.mirror, (generation, index), date)
-                    holders[mirror.key] = PayloadHolder(mirror)
+                            holders[key] = holder._replace(end_position=(generation, index), last_window=date)
+                    holders[mirror.key] = PayloadHolder(
+                        mirror,
+                        previous.start_seconds if previous and not previous.end_position else start_seconds,
+                        previous.omitted_windows if previous else ledger.erasure_policy.select_windows(date),
+                    )
             link_count = len(rosters)
         time_seconds = max(time_seconds, log.state.time)
     return list(holders.values())
@@ -156,7 +163,10 @@ def list_erasures(site: SiteHistory, receipts: ReceiptIndex, statements: Stateme
     for position, time_seconds, rule in _iterate_rules(site):
         if isinstance(rule, Erase):
             pending = [each for each in holders if not get_windows(each).covers_range(rule)]
-            is_overdue = now_seconds - time_seconds >= ERASURE_TIMEOUT_SECONDS
+            is_overdue = any(
+                now_seconds - max(time_seconds, each.start_seconds) >= ERASURE_TIMEOUT_SECONDS
+                for each in pending
+            )
         else:
             rules = {each: _limit_rule(rule, each.last_window) for each in holders}
             for holder in holders[:-1]:
@@ -177,6 +187,7 @@ def list_erasures(site: SiteHistory, receipts: ReceiptIndex, statements: Stateme
             is_overdue = time_seconds <= due_seconds and not all(
                 is_confirmed(each, _limit_to_releases(site, _find_ended(rules[each], due_seconds)))
                 for each in pending
+                if each.start_seconds <= due_seconds
             )
         erasures.append(
             LoggedErasure(

@@ -195,7 +195,8 @@ class ReleaseStates:
                     bool(holder.end_position) and final_size is not None and row.index >= final_size
                 )
                 has_statement |= any(matches)
-                is_absent.append(any(matches[:1]) or is_beyond_copy)
+                is_omitted = holder.omitted_windows.matches_release(row.first_window, row.window)
+                is_absent.append(any(matches[:1]) or is_beyond_copy or is_omitted)
         return has_statement, has_statement and all(is_absent)
 
     def _is_held(self, index: int) -> bool:

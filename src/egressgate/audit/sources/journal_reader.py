@@ -51,6 +51,13 @@ STRAGGLER_SECONDS = 0.9
 _Cursor = JournalState | JournalSends
 
 
+def _is_read_again(state: JournalState, journals: Sequence[JournalSends]) -> bool:
+    """Return whether one of `journals` has passed every record that `state` has."""
+    return not state.gap_count and any(
+        each.journal_id == state.journal_id and each.offset >= state.offset for each in journals
+    )
+
+
 class JournalReader:
     def __init__(self, site: SiteReader, store: AuditStore, peers: Peers, urls: Sequence[str]) -> None:
         self.traffic: Traffic | None = None
@@ -152,10 +159,6 @@ class JournalReader:
 
     def _load_sends(self, chain: RosterChain) -> list[JournalSends]:
         stored = {member_id: data for _, member_id, data in self._store.list_records("journal-sends")}
-        for _, member_id, data in self._store.list_records("journal"):
-            if member_id not in stored:  # An auditor up to 0.5.0 has read it, and it may be lost since.
-                sent = Observations(sent_ranges=self._decode_state(data).sent_ranges)
-                self._site.receipts.store_observations(self._store, sent)
         member_ids = range(len(chain.roster.replicas))
         return [self._store.decode_record(stored.get(each), JournalSends) for each in member_ids]
 
@@ -165,10 +168,16 @@ class JournalReader:
         """The conclusions are stored first, because the sends behind them are then discarded."""
         site, receipts = self._site.history, self._site.receipts
         receipts.load_observations(self._store)
-        for generation, size in delivered_sizes.items():
-            rules = ArrivalRules(site, receipts, generation, journals, has_all_journals=has_all_journals)
-            receipts.store_observations(self._store, rules.observe_arrivals(size))
         stored = {member_id: data for _, member_id, data in self._store.list_records("journal-sends")}
+        for _, member_id, data in self._store.list_records("journal"):
+            # An auditor up to 0.5.0 has read it. Its ranges also count entries that left without a payload.
+            if member_id not in stored and not _is_read_again(state := self._decode_state(data), journals):
+                receipts.store_observations(self._store, Observations(sent_ranges=state.sent_ranges))
+        for generation, size in delivered_sizes.items():
+            rules = ArrivalRules(
+                site, receipts, generation, journals, has_all_journals=has_all_journals, receipted_size=size
+            )
+            receipts.store_observations(self._store, rules.observe_arrivals())
         for member_id, journal in enumerate(journals):
             journal.discard_decided(receipts.observations.decided_sizes)
             if journal.journal_id and (data := msgspec.msgpack.encode(journal)) != stored.get(member_id):
