@@ -23,10 +23,10 @@ Ten bugs had one cause: reports took a receipt for three facts, that the payload
 | Question | Evidence |
 | --- | --- |
 | Did it arrive? | A version merged it, or a receipt covers it and precedes each of its waivers |
-| Does a small payload precede a waiver? | The receipt is older and ends before the waiver's entry, or it is over 600 s older, or the journals have the payload and the receipt's own delivery, and no omission |
-| Does a file? | The journals have every chunk, and one of these holds: the next file's upload began earlier; the receipt ends before the waiver's entry, and no needed file explains that; or the upload ended over 600 s before the retention did |
+| Does a small payload precede a waiver? | The receipt is older and ends before the waiver's entry, or it is over 600 s older, or the journals have the payload and the receipt's own delivery at the receipt's time, and no omission |
+| Does a file? | The journals have every chunk, and one of these holds: the next file's upload began earlier; or the receipt ends before the waiver's entry in the same generation, and no needed file explains that |
 | When did a small payload arrive? | At the receipt's time, if that is within 600 s of the entry, or answers the first journalled delivery |
-| When did a file? | At its last request, once all journals are read. A second complete upload makes that unknown |
+| When did a file? | At its last request, once all journals are read. A second complete upload makes that unknown, as does a gap before the next file's upload |
 
 No report says that a payload stayed, because a restore removes journal records without a trace. `is_send_recorded` says what the journals have.
 
@@ -39,9 +39,10 @@ The requests have their own offset in each journal, so an upgraded auditor reads
 ## What remains
 
 - If a gate and its shard are restored together to before a delivery, its repeat looks like a late first one to a new auditor.
-- A file counts as delivered if all its chunks were journalled but failed, and the gate then made no attempt before its retention ended.
+- A restore can remove a file's successful request and no other delivery. An earlier, failed one then dates the file.
+- `vendor_copy` stays `lost` if a shard is restored with the payload.
 - A file's time is the start of its last request, by the clock of the replica that sent it. A slow link adds that request's duration, and a clock that goes wrong between the entry and the file misdates it.
-- `release` still says `delivered` for an erased payload, because the gate cannot tell whether it arrived, and releasers of 0.5.0 know no other status. It adds a warning.
+- `release` still says `delivered` for an erased payload, because the gate cannot tell whether it arrived, and releasers of 0.5.0 know no other status. It adds a warning. `fleet status` says `delivered` too.
 
 ## Measured
 
@@ -50,3 +51,7 @@ After one refill, two times became 1 s earlier, from another receipt. Three time
 New auditors after those runs had no time for 195 of 639 delivered releases.
 
 On a busy machine, `benchmarks.verify_bundle --days 600` took 4.3 times its floor in both of two runs, against 3.3 and 3.4 before.
+
+An independent tester (a model) then ran ten loads with moves and erasures, nine of them with restores of a gate. No audit showed a payload as `delivered` or `stored` without its bytes.
+Three loads showed [an erasure that a move took back](bugs/move_makes_erasure_overdue.md), and three a `release` that said `delivered`, with its warning, for a payload that never left.
+New auditors showed delivered and then erased releases as `unconfirmed` or `lost` only where the sender's journal was lost. Once, the gate's receipt replaced a provisional one and moved four times by up to 2 s.

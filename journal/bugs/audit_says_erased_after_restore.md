@@ -11,3 +11,5 @@
 **Test.** `test_statement_waits_for_a_reachable_replica_whose_disk_is_too_full_to_compact`, which expected no statement and now expects an empty one. It fails without the fix.
 
 **Cost.** None.
+
+**Review.** An independent reviewer (a model) found `test_shard_erasure.py` as strict as before: an empty statement claims nothing.

@@ -14,3 +14,5 @@ middle of an upgrade. Of 16,000 random flips in a small database, none then chan
 `test_record_from_a_writer_without_checksums_is_accepted`.
 
 **Cost.** One pass over the receipts and journal states in each cross-check and each write.
+
+**Review.** An independent reviewer (a model) found the replacing test stricter than the expected failure: it has the same flip, and requires the refusal.

@@ -11,3 +11,5 @@
 **Test.** `test_late_receipt_dates_a_release_only_if_it_answers_the_first_delivery`. It fails without the fix.
 
 **Cost.** A late delivery has no time if its journal is lost before any audit, or in a bundle of an earlier release. `test_audits_use_the_receipt_that_the_gate_committed` expected a time one day late, so its second entry now has the same day.
+
+**Review.** An independent reviewer (a model) found `test_receipts.py` as strict as before: only its set-up changed, and it still requires the committed receipt's time.

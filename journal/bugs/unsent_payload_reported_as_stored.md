@@ -11,3 +11,5 @@
 **Test.** `test_file_that_is_erased_during_its_upload_is_not_delivered` and `test_inline_payload_that_the_gate_omitted_is_not_delivered`. They fail without the fix.
 
 **Cost.** `delivery` has a new value. The `admin` simulator accepts it only for a release that its oracle knows to be erased or declined.
+
+**Review.** An independent reviewer (a model) found the simulator's `_check_deliveries` looser in two ways, and restored it: a payload that was logged as lost passed without a cause if its row stayed `delivered`, and a removal excused payloads that a shard had already kept.

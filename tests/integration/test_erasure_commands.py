@@ -6,6 +6,7 @@ from pathlib import Path
 
 from egressgate.ledger.erasure import ERASED_REASON
 from tests.support.cluster import SITE, START_TIME, TODAY, RunningCluster, run_cli, wait_until
+from tests.support.known_issues import mark_known_issue, require_promise
 
 
 def list_vendor_copies(cluster: RunningCluster) -> list[str | None]:
@@ -64,17 +65,31 @@ def test_closed_site_erases_with_an_offline_key(cluster: RunningCluster, tmp_pat
     wait_until(lambda: list_vendor_copies(cluster) == ["erased"] * 2, 120)
 
 
-def test_release_that_is_erased_before_its_delivery_is_not_reported_as_sent(cluster: RunningCluster) -> None:
-    assert cluster.run_release(2)["warnings"] == []
+def erase_undelivered_release(cluster: RunningCluster) -> None:
+    """Its window is yesterday."""
     cluster.kill_nodes(*(shards := cluster.list_members("shard-0")))
     cluster.run_release(1, "--timeout", 3, expected_exit_code=75)
     arguments = ("policy", "erase", "--from", TODAY - datetime.timedelta(1), "--yes")
     cluster.run_as("owner", *arguments, "--timeout", 3, expected_exit_code=75)
     cluster.start_nodes(shards)
     cluster.run_as("owner", *arguments)
+
+
+def test_release_that_is_erased_before_its_delivery_is_not_reported_as_sent(cluster: RunningCluster) -> None:
+    assert cluster.run_release(2)["warnings"] == []
+    erase_undelivered_release(cluster)
     assert [cluster.run_release(age_days)["warnings"] for age_days in (2, 1)] == [[], [ERASED_REASON]]
     deliveries = [row["delivery"] for row in cluster.run_as("auditor", "audit")["releases"]]
     assert deliveries == ["delivered"] * 2 + ["unconfirmed"] * 2
+
+
+@mark_known_issue("neither the gate nor the shard records whether an erased payload had arrived")
+def test_no_command_says_delivered_for_a_payload_that_never_left(cluster: RunningCluster) -> None:
+    erase_undelivered_release(cluster)
+    states = [row["status"] for row in cluster.run_release(1)["releases"]]
+    fleet = cluster.run_as("operator", "fleet", "status", "--window", TODAY - datetime.timedelta(1))
+    states += [row["state"] for row in fleet["sites"] if row["site"] == SITE]
+    require_promise("delivered" not in states, states)
 
 
 def test_repeated_release_warns_once_its_retention_has_ended(cluster: RunningCluster) -> None:
