@@ -1,6 +1,7 @@
 """A shard under seeded faults, with and without mutations, and the time that one faulty member may cost."""
 
 import asyncio
+import contextlib
 import dataclasses
 import functools
 import itertools
@@ -10,11 +11,12 @@ import pytest
 
 from egressgate.api import vendor
 from egressgate.api.shard import DELIVER
-from egressgate.errors import UnavailableError, VerificationError
+from egressgate.errors import CorruptStateError, UnavailableError, VerificationError
 from egressgate.ledger.commands import Withdraw
 from egressgate.shard import exchange, store
 from egressgate.shard.log_rewrite import ENTRY_FILE_NAME
 from egressgate.shard.peer_messages import ChangesRequest, Restart
+from egressgate.shard.repair import Repairer
 from tests.simulation.outcome import ViolationError
 from tests.simulation.runtime.disk import EMPTY_BACKUP
 from tests.simulation.runtime.loop import get_loop_seconds, run_simulation, wait_until
@@ -315,6 +317,32 @@ def test_damaged_record_needs_only_a_member_that_has_it(has_other_copy: bool) ->
                 await shard.read_head(0, branch)
             last_host.start_process()
             await asyncio.sleep(30)
+        assert await shard.read_head(0, branch) == head
+
+    run_simulation(run_scenario())
+
+
+@pytest.mark.parametrize("is_read_again", [False, True])
+def test_damaged_record_that_a_peer_sends_unasked_verifies_the_member(
+    monkeypatch, is_read_again: bool
+) -> None:
+    async def run_scenario() -> None:
+        shard, branch = SimulatedShard(0, 3), build_branches(0)[0]
+        await shard.start_hosts()
+        head = await shard.deliver_range(0, branch, 0, branch.sizes[0])
+        await asyncio.sleep(5)
+        shard.hosts[2].kill_process()
+        monkeypatch.setattr(Repairer, "_list_differences", lambda _: asyncio.sleep(0))
+        shard.hosts[0].drive.files[ENTRY_FILE_NAME].content[100] ^= 1
+        await asyncio.sleep(30)
+        if is_read_again:  # As by a request that began before the reload.
+            with pytest.raises(CorruptStateError):
+                shard.get_replica(0).log.read_record(1)
+            await asyncio.sleep(5)
+        assert not shard.get_replica(0).verification.is_complete
+        with contextlib.suppress(UnavailableError):  # The peer offers its state for this read.
+            await shard.read_head(1, branch)
+        await asyncio.sleep(5)
         assert await shard.read_head(0, branch) == head
 
     run_simulation(run_scenario())

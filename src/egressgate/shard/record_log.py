@@ -77,7 +77,7 @@ class RecordLog:
         self.changes = ChangeSignal()  # Signals each append, sync and load.
         self.derived = DerivedState(disk, store, MAX_UNSAVED_SIZE_BYTES)
         self.is_loaded = False  # Whether the state reflects every record. Until then it must not be read.
-        # The state before the last reload, if a damaged record caused that while the log had its marker.
+        # The states before each reload since the log had its marker, if damaged records caused them all.
         self.undamaged_snapshots: list[Snapshot] | None = None
         self._disk = disk
         self._store = store
@@ -241,8 +241,10 @@ class RecordLog:
     def _schedule_reload(self, cause: Exception) -> CorruptStateError:
         if self.is_loaded:
             self.is_loaded, self._rebuild_cause = False, cause
-            is_complete = self._has_marker and isinstance(cause, DamagedEntryError)
-            self.undamaged_snapshots = self._store.list_changed_snapshots(0) if is_complete else None
+            earlier_snapshots = [] if self._has_marker else self.undamaged_snapshots
+            self.undamaged_snapshots = None
+            if earlier_snapshots is not None and isinstance(cause, DamagedEntryError):
+                self.undamaged_snapshots = earlier_snapshots + self._store.list_changed_snapshots(0)
             self.changes.notify_waiters()
         return CorruptStateError(str(cause))
 

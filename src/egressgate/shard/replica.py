@@ -50,7 +50,12 @@ from egressgate.shard.quorum import CONFIRM_TIMEOUT_SECONDS, Quorum
 from egressgate.shard.quota import DEFAULT_SITE_QUOTA_MIB, SiteQuota
 from egressgate.shard.record_log import RecordLog
 from egressgate.shard.records import Record, StoreErasure
-from egressgate.shard.repair import MAX_CALL_TIMEOUT_SECONDS, REPAIR_INTERVAL_SECONDS, Repairer
+from egressgate.shard.repair import (
+    MAX_CALL_TIMEOUT_SECONDS,
+    REPAIR_INTERVAL_SECONDS,
+    URGENT_INTERVAL_SECONDS,
+    Repairer,
+)
 from egressgate.shard.snapshot import Snapshot
 from egressgate.shard.stop_check import check_stop
 from egressgate.shard.store import Replay, ShardStore
@@ -263,7 +268,12 @@ class ShardReplica:
             repairs.append(tasks.create_task(self._compute_schedules()))
             repairs.append(tasks.create_task(self.file_repairer.repair_forever(verification.is_caught_up)))
             if not verification.is_complete:
-                await self._changes.wait_until(lambda: has_ended() or self._update_completion(verification))
+                # A peer can also send a lost record unasked, which no repairer signals.
+                while not await self._changes.wait_until(
+                    lambda: has_ended() or self._update_completion(verification),
+                    URGENT_INTERVAL_SECONDS if self.log.undamaged_snapshots else None,
+                ):
+                    pass
                 await self.log.wait_until_synced()
                 if not has_ended():
                     self.log.start_marker()
