@@ -179,3 +179,10 @@ manifests on a cluster, or `OutcomeWriter` on real NFS. The leads on overload an
 | Imports | A catalog's own planning may read a newer snapshot than the import reports. Avro delete files are reported as damaged |
 | Writers | `mark_complete` does not sync `_tables/NAME/`, which may matter outside ext4. `OutcomeWriter` accepts a datetime of another zone as its window. Spark's `0E-10` in CSV may be another unit than Parquet's 0 |
 | Upgrades | A certificate that was renewed after the last write of a replica of 0.5.0 may leave it unverified at the upgrade |
+| Audits | After a refill, a repeated `release` of a delivered and then erased payload says `lost`, and a test pins that. A shard's restore may move a provisional `delivered_at` by days; 2 s were seen. `_precedes_waiver` allows no clock tolerance |
+| Raft | Five replicas with BBR, whose links dropped at once to 2 Mbit/s with a queue of 1.2 s, had one election: in 1 of 1 runs on 0.5.0, and 1 of 2 on 0.6.0. The disk probe writes zeros, which a compressing file system makes fast |
+| Timeouts | A resumed roster that is already logged may get the short witness timeouts. `model recover` never doubles a former shard's timeout. A last attempt with almost no time left may replace the server's reason |
+| Restores | Emptying the one shard replica that has the restore record, or an early clock during a restore, may end a deferral. After an abandoned move to a retired shard, every `gate recover` may need `--skip-former-shard` |
+| Rosters | An owner's key alone may claim a witness group that never knew the log. `vendor confirm-rosters` cannot replace a forked chain on a shard. Under a gate of 0.5.0, a thief can [delay a roster change](second-credential.md) |
+| Space | A refused merge leaves staged files on the shard. The model log counts files that its followers already hold. Logs without a slot bypass the quota |
+| Releaser | A catch-up's reduced memory limit may hold a valid day back for one attempt, and an old day that cannot be sent may delay newer ones. A `char(n)` window column may lose PostgreSQL's partition pruning |

@@ -11,3 +11,5 @@
 **Test.** `test_standard_witnesses_confirm_no_replaced_replicas` in `tests/unit/gate/test_roster_proof.py` fails without the fix.
 
 **Cost.** A site with that many standard witnesses needs one more round trip for each release, and sends no totals while its shard is down and the other witnesses' reports do not suffice. Its releasers must be upgraded after its gate. Other sites are unaffected.
+
+**Adapted script.** `proven_with_unasked_standard_witnesses` releases with only standard witnesses while the shard is down, which now waits. A copy that restores the shard with the gate has the same trigger, and passes.

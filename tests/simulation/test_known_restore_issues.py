@@ -1,5 +1,7 @@
 """Open bugs that follow a restore. Each test asserts the promised behaviour, and is expected to fail."""
 
+from unittest import mock
+
 from tests.simulation.admin import actions
 from tests.simulation.admin.fixed_sequences import run_check_after
 from tests.simulation.admin.simulation import Simulation
@@ -90,3 +92,17 @@ def test_recovery_succeeds_after_a_lost_rotation_of_the_owner_key(simulation: Si
     result = actions.recover_gate(simulation)
     require_promise(result.exit_code != 1, result)
     assert result.exit_code == 0
+
+
+@mark_known_issue("only the owner can read whether the gate waits for a recovery")
+@run_check_after("deploy node-backup; release 1; backup a; restore a gate")
+def test_dry_run_admits_nothing_while_the_gate_waits_for_a_recovery(simulation: Simulation) -> None:
+    run_command, results = simulation.runner.run_command, []
+
+    def run_as_dry_run(*arguments, **options):
+        results.append(run_command(*arguments, "--dry-run", **options))
+        return run_command(*arguments, **options)
+
+    with mock.patch.object(simulation.runner, "run_command", run_as_dry_run):
+        assert actions.release_window(simulation, "0").exit_code == 75
+    require_promise("admissible" not in str(results[0].output), results[0])
