@@ -17,10 +17,6 @@ SCRIPT_DIRECTORY = Path(__file__).with_name("scripts")
 SCRIPT_NAMES = sorted(
     path.stem for path in SCRIPT_DIRECTORY.glob("*.py") if not path.stem.endswith("support")
 )
-INTERMITTENT_NAMES = (
-    "distant_replica_journal_is_never_read",
-    "slow_peer_link_never_copies_files",
-)
 # The programs that a script needs if its text has the name. Every script needs the first two.
 PROGRAM_NAMES = ("unshare", "ip", "tc", "nft", "cc", "nginx", "haproxy", "prometheus", "pgbouncer")
 # The PID namespace ends every process that a script leaves behind.
@@ -31,13 +27,6 @@ TIMEOUT_SECONDS = 540
 
 class OpenBugError(AssertionError):
     """A script has shown its bug."""
-
-
-def mark_expected_failure(name: str) -> object:
-    is_strict = name not in INTERMITTENT_NAMES
-    return pytest.param(
-        name, marks=pytest.mark.xfail(strict=is_strict, raises=OpenBugError, reason="open bug")
-    )
 
 
 def skip_without_program(name: str) -> None:
@@ -56,7 +45,8 @@ def skip_without_requirements(script_text: str) -> None:
         pytest.skip("a network namespace needs root")
 
 
-@pytest.mark.parametrize("name", list(map(mark_expected_failure, SCRIPT_NAMES)))
+@pytest.mark.xfail(strict=True, raises=OpenBugError, reason="open bug")
+@pytest.mark.parametrize("name", SCRIPT_NAMES)
 def test_product_keeps_its_promise(name: str, tmp_path: Path) -> None:
     script = SCRIPT_DIRECTORY / f"{name}.py"
     skip_without_requirements(script.read_text())

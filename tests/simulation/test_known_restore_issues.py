@@ -1,7 +1,10 @@
 """Open bugs that follow a restore. Each test asserts the promised behaviour, and is expected to fail."""
 
-from unittest import mock
+import pyarrow as pa
 
+from egressgate.ledger.period import convert_to_date
+from egressgate.privacy.plan import decode_plan
+from egressgate.releaser.client import ReleaseClient
 from tests.simulation.admin import actions
 from tests.simulation.admin.fixed_sequences import run_check_after
 from tests.simulation.admin.simulation import Simulation
@@ -97,12 +100,17 @@ def test_recovery_succeeds_after_a_lost_rotation_of_the_owner_key(simulation: Si
 @mark_known_issue("only the owner can read whether the gate waits for a recovery")
 @run_check_after("deploy node-backup; release 1; backup a; restore a gate")
 def test_dry_run_admits_nothing_while_the_gate_waits_for_a_recovery(simulation: Simulation) -> None:
-    run_command, results = simulation.runner.run_command, []
+    async def estimate_statuses() -> set[str]:
+        config_file = simulation.cluster.site_directory / "releaser.toml"
+        async with ReleaseClient.from_config_file(config_file) as client:
+            ledger = await client.fetch_ledger()
+            queries = decode_plan(ledger.plan).queries
+            rows = {ledger.get_schedule().plan.privacy_unit: ["a"]} | {
+                each.column: [None] for each in queries if each.column
+            }
+            report = await client.dry_run(pa.table(rows)[:0], convert_to_date(ledger.time))
+        return {each.status for each in report.estimates}
 
-    def run_as_dry_run(*arguments, **options):
-        results.append(run_command(*arguments, "--dry-run", **options))
-        return run_command(*arguments, **options)
-
-    with mock.patch.object(simulation.runner, "run_command", run_as_dry_run):
-        assert actions.release_window(simulation, "0").exit_code == 75
-    require_promise("admissible" not in str(results[0].output), results[0])
+    assert actions.release_window(simulation, "0").exit_code == 75
+    statuses = simulation.runner.run_coroutine(estimate_statuses())
+    require_promise("admissible" not in statuses, statuses)
