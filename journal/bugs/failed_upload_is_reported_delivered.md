@@ -11,3 +11,5 @@
 **Test.** `test_failed_upload_is_no_delivery_if_no_entry_of_its_log_erases_it` fails without the fix. `test_file_that_is_erased_during_its_upload_is_not_delivered` expected its first night to be delivered by the removed rule, so its retention cases now audit that night first. Its assertions are unchanged.
 
 **Cost.** The last file before such an erasure is `unconfirmed` if no audit ran in between and no version merged it.
+
+**Review.** An independent reviewer (a model) found the retention cases as strict as before about the erased file, since they fail if `_precedes_waiver` accepts its upload; they no longer require a first audit to confirm the earlier night, which is the cost above.

@@ -13,3 +13,5 @@
 **Cost.** A site with that many standard witnesses needs one more round trip for each release, and sends no totals while its shard is down and the other witnesses' reports do not suffice. Its releasers must be upgraded after its gate. Other sites are unaffected.
 
 **Adapted script.** `proven_with_unasked_standard_witnesses` releases with only standard witnesses while the shard is down, which now waits. A copy that restores the shard with the gate has the same trigger, and passes.
+
+**Review.** An independent reviewer (a model) found the copy as strict as the original: its verdict is unchanged, both fail on 0.2.0 with a `proven` audit that lacks a release, and the copy passes today.
