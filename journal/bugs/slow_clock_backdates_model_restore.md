@@ -1,4 +1,4 @@
-# A slow clock backdates the restore of an emptied model log (open)
+# A slow clock backdated the restore of an emptied model log
 
 **Found by** an independent tester (a model).
 
@@ -6,6 +6,8 @@
 
 **Cause.** Since [the restore is dated to its election](healthy_model_recovery_defers_closed_site.md), `commit_unrecorded_restore` takes the time that one leader had then, and distrusts only a future one. The mirror's older checkpoint therefore counts as later than the restore. Before that change, the same script passed, because the command used the present time.
 
-**Fix.** None yet. If the log is halted, it has lost records, so the command could use the present time. A clock that is still slow then needs a time that the witnesses confirm.
+**Fix.** A halted log has lost records, so its restore gets the present time again. A clock that is still slow during `model recover` was not tried, and would need a time that the witnesses confirm.
 
-**Test.** `tests/open_bugs/scripts/slow_clock_backdates_model_restore.py` is expected to fail.
+**Test.** `test_slow_clock_of_an_emptied_model_log_does_not_backdate_its_restore` fails without the fix. The script passes, also with `control`. No independent tester has tried this fix.
+
+**Cost.** None.

@@ -181,6 +181,15 @@ def test_unfinished_recovery_of_an_emptied_model_log_counts_as_a_restore(simulat
     assert result.exit_code == 75 and "must run `egressgate model recover`" in str(result), result
 
 
+@run_check_after(
+    "deploy node-backup; release 1; merge; release 0; backup a; withdraw 2 0; down gate; "
+    "restore a shard-0 witnesses; clock model-log -2; restore empty model-log; wait 20; clock; recover-model"
+)
+def test_slow_clock_of_an_emptied_model_log_does_not_backdate_its_restore(simulation: Simulation) -> None:
+    result = actions.merge_releases(simulation)
+    assert result.exit_code == 75 and "may have lost a withdrawal" in str(result), result
+
+
 @run_check_after(f"{CLOSED_SITE_STEPS}; restore a shard-0 model-log; recover-model")
 def test_command_of_a_closed_site_ends_its_deferral(simulation: Simulation) -> None:
     assert "may have lost a withdrawal" in str(actions.merge_releases(simulation))

@@ -122,10 +122,11 @@ class RestoreCheck:
         """
         await self._find_pending_restore()
         result = self._get_result()
-        if result is None or result.time > self._replica.environment.get_time_seconds():  # A wrong clock.
+        # That election's clock may have been wrong. A halted log has lost records, so the present is safe.
+        if result is None or is_halted() or result.time > self._replica.environment.get_time_seconds():
             await self.commit_restore()
             return
-        is_recovered, restore = not (self.needs_recovery or is_halted()), result.restore
+        is_recovered, restore = not self.needs_recovery, result.restore
         if restore is None or (restore.time, restore.is_recovered) != (result.time, is_recovered):
             await self._commit_result(result.time, self._create_restore(result.time, is_recovered))
 
