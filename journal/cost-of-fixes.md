@@ -136,3 +136,5 @@ python -m benchmarks.largest_release
 | The largest release, in each run's last round | 1.8, 2.0, 1.7 | 1.8, 1.9, 1.7 |
 
 These ranges overlap too, and the night's median p50 is again about 10% higher. Audits, refills and slow links were not timed.
+
+A certificate's revocation now waits out the replicas' roster check of 1 s. `k26_revocations_exhaust_roster_chain`, which revokes in a loop, took 267 s before, and now exceeds its runner's 600 s.
