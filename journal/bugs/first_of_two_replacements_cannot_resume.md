@@ -11,3 +11,6 @@
 **Test.** `test_each_of_two_replacements_resumes_after_an_outage_of_the_shard` in `tests/integration/test_roster_changes.py` fails without the fix.
 
 **Cost.** None.
+
+**Changed check.** `test_two_replacements_restore_a_quorum_of_five_replicas` failed once in CI. It expected a refusal before each resume, but a request that timed out can commit by itself, and the first resume then logs the last roster.
+It now expects the refusal while a replacement is unlogged, and also checks the final epoch. An independent reviewer (a model) agreed that the old assertion raced. Its one objection, that each resume's roster went unchecked, is met.

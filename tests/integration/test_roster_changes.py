@@ -8,6 +8,7 @@ import pytest
 import tomli_w
 
 from egressgate.gate.config import GateConfig
+from egressgate.owner.client import Owner
 from egressgate.tlog.note import parse_note
 from egressgate.tlog.policy import parse_policy
 from egressgate.tlog.proof import parse_tlog_proof
@@ -124,11 +125,17 @@ def test_two_replacements_restore_a_quorum_of_five_replicas(create_cluster, memb
     for member_id in (3, 4):
         cluster.run_as("owner", "roster", "replace-replica", member_id, "--timeout", 3, expected_exit_code=75)
     cluster.start_nodes(names)
+    epoch = 0
     for member_id in member_ids:
-        error = cluster.run_as("owner", "roster", "rotate-key", "log", expected_exit_code=2)["error"]
-        assert "is unfinished" in error["message"]
+        # A request that timed out can commit by itself, so the first resume may log the second roster.
+        if epoch < 2:
+            error = cluster.run_as("owner", "roster", "rotate-key", "log", expected_exit_code=2)["error"]
+            assert "is unfinished" in error["message"]
         result = cluster.run_as("owner", "roster", "replace-replica", member_id, "--resume")
-    assert [each["serial"] > 0 for each in result["roster"]["replicas"]] == [False] * 3 + [True] * 2
+        assert result["roster"]["replicas"][member_id]["serial"] > 0
+        roster = Owner(cluster.get_config("owner")).archive.read_chain().roster
+        epoch = roster.epoch
+    assert (epoch, [each.serial > 0 for each in roster.replicas]) == (2, [False] * 3 + [True] * 2)
     # From here on, no quorum exists without the votes and cosignatures of both replacements.
     for name in cluster.list_members(GATE):
         wait_until_ready(cluster, name)
