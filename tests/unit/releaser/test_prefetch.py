@@ -16,7 +16,8 @@ import pytest
 from benchmarks import workload
 from egressgate.errors import FileChangedError, InputError
 from egressgate.releaser.readers.parquet_metadata import Footer, parse_row_group
-from egressgate.releaser.sources.concurrency import map_requests
+from egressgate.releaser.sources import local_store
+from egressgate.releaser.sources.concurrency import MIN_NETWORK_LATENCY_SECONDS, map_requests
 from egressgate.releaser.sources.local_store import LOCAL_STORE
 from egressgate.releaser.sources.prefetch import MAX_BLOCK_SIZE_BYTES, PrefetchedFile, Prefetcher
 from egressgate.releaser.sources.request_queue import RangeRequest
@@ -241,7 +242,10 @@ def test_files_of_a_slow_file_system_are_read_concurrently(bucket: Path, file_fo
             barrier.wait()
         return read_file(entry, start, end)
 
-    with mock.patch.object(LOCAL_STORE, "read_file", read_slowly):
+    with (
+        mock.patch.object(LOCAL_STORE, "read_file", read_slowly),
+        mock.patch.object(local_store, "MIN_NETWORK_LATENCY_SECONDS", MIN_NETWORK_LATENCY_SECONDS),
+    ):
         assert compute_totals(PLAN, bucket) == expected
     on_all_waiting.assert_called_once()
 
