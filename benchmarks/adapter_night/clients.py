@@ -36,6 +36,7 @@ class AdapterResult(SiteResult):
     contract_count: int
     link: Link
     phase_seconds: dict[str, float]
+    phase_spans: list[phases.Span]
     sigma_ratio: float | None  # None unless the adapter was delivered.
 
 
@@ -130,6 +131,7 @@ def _check_call(site: AdapterSite, totals: dict[str, bytes] | None, call: Call) 
                     query, release.values, reference[query.name], site.contract_count, sigma
                 )
         del reference
+    spans = phases.read_spans(site.directory)
     return AdapterResult(
         site=report.site,
         row_count=site.row_count,
@@ -138,6 +140,7 @@ def _check_call(site: AdapterSite, totals: dict[str, bytes] | None, call: Call) 
         calls=[(start_time, end_time, msgspec.to_builtins(report))],
         contract_count=site.contract_count,
         link=site.link,
-        phase_seconds=phases.compute_phase_seconds(phases.read_spans(site.directory), start_time, end_time),
+        phase_seconds=phases.compute_phase_seconds(spans, start_time, end_time),
+        phase_spans=list(phases.partition_interval(spans, start_time, end_time)),
         sigma_ratio=sigma_ratio,
     )

@@ -38,6 +38,7 @@ from benchmarks.adapter_night.nights import (
 from benchmarks.adapter_night.nodes import provision_nodes, start_nodes
 from benchmarks.adapter_night.report import AdapterNightRecord, format_summary, print_night
 from benchmarks.adapter_night.roofline import Rates, Roofline, compute_roofline, measure_rates
+from benchmarks.adapter_night.timeline import format_timeline
 from benchmarks.fleet_night import QUERY_COUNT
 from egressgate.cluster.control import Cluster
 
@@ -195,6 +196,7 @@ def report_results(arguments: argparse.Namespace) -> None:
     violation_count, expected_count = len(errors), QUERY_COUNT * machines[0].fleet_site_count
     for index, record in enumerate(records):
         print_night(record, roofline)
+        print(format_timeline([part for part in parts if part.start_time == record.start_time]))
         if (count := sum(result.delivered_count for result in record.results)) != expected_count:
             errors.append(f"night {index} has {count} delivered releases instead of {expected_count}")
     print(f"{violation_count} violations\n{format_summary(records, roofline)}")

@@ -1,10 +1,13 @@
 """One machine's share of the fleet and of the vendor, which may be all of both."""
 
 import json
+import os
 import socket
 import subprocess
+import time
 from collections.abc import Sequence
 from dataclasses import dataclass
+from pathlib import Path
 
 from benchmarks.adapter_night import links
 from benchmarks.adapter_night.inputs import AdapterSite
@@ -26,6 +29,20 @@ class Machine:
         if self.interface:
             return [links.read_received_bytes()[self.interface]]
         return links.read_sent_bytes([site.link for site in self.sites])
+
+    def read_usage(self) -> dict[str, float]:
+        """Return counters since the boot. CPU times are the mean of all cores."""
+        ticks = list(map(int, Path("/proc/stat").read_text().split()[1:9]))
+        ticks_per_second = os.sysconf("SC_CLK_TCK") * os.cpu_count()
+        disks = (path.parent / "stat" for path in Path("/sys/block").glob("*/device"))
+        return {
+            "time": time.time(),
+            "busy_seconds": (sum(ticks[:3]) + sum(ticks[5:7])) / ticks_per_second,
+            "iowait_seconds": ticks[4] / ticks_per_second,
+            "steal_seconds": ticks[7] / ticks_per_second,
+            "disk_seconds": sum(int(path.read_text().split()[9]) for path in disks) / 1000,
+            "uploaded_bytes": sum(self.read_uploaded_bytes()),
+        }
 
 
 def find_interface(other_host: str) -> str:

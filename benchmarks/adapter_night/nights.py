@@ -70,12 +70,13 @@ def run_night(
 
         time.sleep(max(0, start_time - time.time() - 0.05))
         cpu_seconds, initial_bytes = measure.read_cpu_seconds(labels), machine.read_uploaded_bytes()
-        cpu_samples = []  # A machine does not know when the other machines' releases end.
+        cpu_samples, usage_samples = [], []  # A machine does not know when the others' releases end.
         while time.time() < end_time or not clients.have_releases_ended():
             time.sleep(_POLL_INTERVAL_SECONDS)
             faults.apply_due_faults(initial_bytes)
             if interval and time.time() > start_time + len(cpu_samples) * CPU_SAMPLE_INTERVAL_SECONDS:
                 cpu_samples.append(measure.sum_cpu_by_label(labels, cpu_seconds))
+                usage_samples.append(machine.read_usage())
         clients.wait_for_releases()
         sent_bytes = sum(machine.read_uploaded_bytes()) - sum(initial_bytes) if machine.sites else 0
         fleet_bytes = len(machine.fleet) * count_payload_bytes(machine.fleet[0].build_plan())
@@ -90,7 +91,7 @@ def run_night(
         if faults.power_loss_time:
             measurements["faults"]["at_seconds"] = round(faults.power_loss_time - start_time, 1)
         if interval:
-            measurements["cpu_samples"] = cpu_samples
+            measurements |= {"cpu_samples": cpu_samples, "usage_samples": usage_samples}
     if faults.victim_names:
         start_nodes(machine.cluster)
     time.sleep(1)  # Polls that began during the burst must end.

@@ -4,7 +4,7 @@ import functools
 import itertools
 import pkgutil
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
 from typing import Any, NamedTuple
 
@@ -69,7 +69,14 @@ def read_spans(site_directory: Path) -> list[Span]:
 
 
 def compute_phase_seconds(spans: Sequence[Span], start_time: float, end_time: float) -> dict[str, float]:
-    """Partition the interval. "setup" precedes every span, and "receipt" follows the last delivery."""
+    seconds = dict.fromkeys(PHASES, 0.0)
+    for span in partition_interval(spans, start_time, end_time):
+        seconds[span.phase] += span.end_time - span.start_time
+    return seconds
+
+
+def partition_interval(spans: Sequence[Span], start_time: float, end_time: float) -> Iterator[Span]:
+    """Yield disjoint spans. "setup" precedes every span, and "receipt" follows the last delivery."""
     spans = [
         Span(span.phase, max(span.start_time, start_time), min(span.end_time, end_time))
         for span in spans
@@ -83,8 +90,6 @@ def compute_phase_seconds(spans: Sequence[Span], start_time: float, end_time: fl
         Span("other", start_time, end_time),
     ]
     precedence = [*RELEASER_PROBES, *GATE_PROBES, "setup", "receipt", "other"]
-    seconds = dict.fromkeys(PHASES, 0.0)
     for start, end in itertools.pairwise(sorted({each for span in spans for each in span[1:]})):
         active_phases = (span.phase for span in spans if span.start_time <= start < span.end_time)
-        seconds[min(active_phases, key=precedence.index)] += end - start
-    return seconds
+        yield Span(min(active_phases, key=precedence.index), start, end)
