@@ -209,12 +209,12 @@ class RaftNode:
             self._files.absent_files.discard(file)
             self._driver.check_files()
 
-    def has_weak_election_since(self, is_boundary: Callable[[bytes], bool]) -> bool:
+    def has_weak_election_since(self, is_boundary: Callable[[bytes], bool], after_index: int = 0) -> bool:
         """Return whether an election lacked a verified majority, after the last record that `is_boundary`.
 
         Only such an election can lose committed entries. Its first entry names the unverified voters.
         """
-        for entry in map(self._read_entry, range(self.applied_index, 0, -1)):
+        for entry in map(self._read_entry, range(self.applied_index, after_index, -1)):
             if entry.kind == EntryKind.APPLICATION:
                 if is_boundary(entry.get_data()):
                     return False

@@ -168,7 +168,8 @@ class RestoreCheck:
         if any(replies):
             logger.warning("the group was restored from a backup; run the log's `recover` command")
             await self.commit_restore()
-        elif None in replies:
+        # A backup from before the log's first entry equals an empty disk, which has no record either.
+        elif None in replies and self._replica.node.has_weak_election_since(_follows_check, after_index=1):
             raise UnavailableError(
                 f"most replicas were rebooted or restored, and member {replies.index(None)} has not said "
                 "which; start it, or run the log's `recover` command"
