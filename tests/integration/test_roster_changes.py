@@ -7,6 +7,7 @@ import tomllib
 import pytest
 import tomli_w
 
+from egressgate.admin.roster_changes import RosterEditor
 from egressgate.gate.config import GateConfig
 from egressgate.owner.client import Owner
 from egressgate.tlog.note import parse_note
@@ -141,6 +142,38 @@ def test_two_replacements_restore_a_quorum_of_five_replicas(create_cluster, memb
         wait_until_ready(cluster, name)
     cluster.kill_nodes(f"{GATE}-0", f"{GATE}-1")
     assert cluster.run_release(1)["releases"][0]["status"] == "delivered"
+
+
+@pytest.mark.parametrize("is_during_resume", [False, True])
+def test_second_replacement_resumes_after_the_first_commits_by_itself(
+    create_cluster, monkeypatch, is_during_resume
+):
+    cluster = create_cluster(replica_count=5)
+    cluster.run_release()
+    cluster.erase_disks(*(names := [f"{GATE}-3", f"{GATE}-4"]))
+    editor = RosterEditor(config_file := cluster.get_config("owner"))
+    first_roster, _ = (editor.replace_replica(member_id, is_prepare_only=True).roster for member_id in (3, 4))
+    cluster.start_nodes(names)
+    owner_key, prepare_change = editor.get_chain().roster.owner_key, editor._prepare_change
+
+    async def commit_first_roster(session):
+        await session.submit_roster(*session.signer.sign_statements([first_roster], owner_key))
+
+    async def prepare_and_commit_first_roster(session, *arguments):
+        result = await prepare_change(session, *arguments)
+        await commit_first_roster(session)
+        return result
+
+    if is_during_resume:
+        monkeypatch.setattr(editor, "_prepare_change", prepare_and_commit_first_roster)
+    else:
+        Owner(config_file).run_operation(commit_first_roster)
+        error = cluster.run_as("owner", "roster", "rotate-key", "log", expected_exit_code=2)["error"]
+        assert "`roster replace-replica 4` is unfinished" in error["message"]
+    roster = editor.replace_replica(4, is_resume=True).roster
+    assert (roster.epoch, [each.serial > 0 for each in roster.replicas]) == (2, [False] * 3 + [True] * 2)
+    assert cluster.run_as("owner", "roster", "replace-replica", 3, "--resume")["roster"]["epoch"] == 1
+    assert editor.cancel_change() is None
 
 
 def test_each_of_two_replacements_resumes_after_an_outage_of_the_shard(create_cluster):

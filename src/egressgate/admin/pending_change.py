@@ -52,10 +52,20 @@ class PendingChange(msgspec.Struct, frozen=True, kw_only=True):
         return self.has_free_epoch(chain) or (self.is_submitted and self.is_newest_change(chain))
 
 
+def _has_lost_epoch_to_queue(pending: PendingChange, chain: RosterChain) -> bool:
+    """Return whether a queued replacement, whose submission had timed out, took the epoch of `pending`."""
+    return any(
+        each.roster.epoch == pending.roster.epoch and each.roster in chain.rosters
+        for each in pending.queued_changes
+    )
+
+
 def list_unfinished_changes(pending: PendingChange, chain: RosterChain) -> list[PendingChange]:
     """Return `pending`, and then its queued changes. One that `chain` lacks gets the next epoch."""
-    changes = [replace(pending, queued_changes=())]
-    for change in pending.queued_changes:
+    changes, movable_changes = [replace(pending, queued_changes=())], list(pending.queued_changes)
+    if _has_lost_epoch_to_queue(pending, chain):
+        movable_changes.insert(0, changes.pop())
+    for change in movable_changes:
         member_id = int(change.description.removeprefix(REPLACEMENT_PREFIX))
         replicas, replica = list(chain.roster.replicas), change.roster.replicas[member_id]
         if change.roster in chain.rosters:

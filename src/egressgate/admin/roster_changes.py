@@ -375,7 +375,7 @@ class RosterEditor:
                 return result
             try:
                 # 2. Log the roster. This session has the owner's new certificate, if step 1 issued one.
-                index = self._client.run_operation(
+                index, pending = self._client.run_operation(
                     lambda session: self._commit_roster(
                         dataclasses.replace(session, deadline=deadline), chain, pending
                     ),
@@ -398,7 +398,10 @@ class RosterEditor:
             self._delete_retired_keys(self.read_archived_chain())
             self._end_change(pending)
         return replace(
-            result, index=index, is_check_only=pending.roster in chain.rosters and not pending.is_submitted
+            result,
+            roster=pending.roster,
+            index=index,
+            is_check_only=pending.roster in chain.rosters and not pending.is_submitted,
         )
 
     async def _prepare_change(
@@ -430,7 +433,10 @@ class RosterEditor:
         write_json_file(self._pending_file, pending)
         return chain, pending, False
 
-    async def _commit_roster(self, session: LogSession, chain: RosterChain, pending: PendingChange) -> int:
+    async def _commit_roster(
+        self, session: LogSession, chain: RosterChain, pending: PendingChange
+    ) -> tuple[int, PendingChange]:
+        """Return the index of the roster's entry, and `pending` with the epoch that it got."""
         roster = pending.roster
         if roster not in chain.rosters:
             try:
@@ -441,15 +447,21 @@ class RosterEditor:
                 write_json_file(self._pending_file, replace(pending, is_submitted=False))
                 raise
         elif roster.generation < chain.roster.generation:
-            return 0  # It is in the successor's genesis entry.
+            return 0, pending  # It is in the successor's genesis entry.
         else:
             note = chain.notes[roster.epoch]  # The key that signed it may be deleted by now.
         write_json_file(self._pending_file, replace(pending, is_submitted=True))
         try:
-            return (await session.submit_roster(note)).index
+            return (await session.submit_roster(note)).index, pending
         except (ConflictError, RefusedError):
-            self._end_change(pending)
-            raise
+            if pending.queued_changes:
+                chain, _ = await self._fetch_chain(session)
+            change, *queued_changes = list_unfinished_changes(pending, chain)
+            if change.description != pending.description or change.roster == roster:
+                self._end_change(pending)
+                raise
+        change = replace(change, queued_changes=tuple(queued_changes))
+        return await self._commit_roster(session, chain, change)
 
     async def _refresh_chain(self, session: LogSession) -> tuple[RosterChain, TreeHead | None]:
         """Like `_fetch_chain`, but return the archive's chain unless the log answers soon."""
@@ -534,7 +546,8 @@ class RosterEditor:
 
     def _end_change(self, pending: PendingChange) -> None:
         """Forget `pending`. The first of its queued changes becomes the pending one."""
-        if changes := list_unfinished_changes(pending, self.read_archived_chain())[1:]:
+        unfinished = list_unfinished_changes(pending, self.read_archived_chain())
+        if changes := [each for each in unfinished if each.description != pending.description]:
             write_json_file(self._pending_file, replace(changes[0], queued_changes=tuple(changes[1:])))
         else:
             self._remove_pending_change()
