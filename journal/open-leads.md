@@ -186,4 +186,3 @@ manifests on a cluster, or `OutcomeWriter` on real NFS. The leads on overload an
 | Rosters | An owner's key alone may claim a witness group that never knew the log. `vendor confirm-rosters` cannot replace a forked chain on a shard. Under a gate of 0.5.0, a thief can [delay a roster change](second-credential.md) |
 | Space | A refused merge leaves staged files on the shard. The model log counts files that its followers already hold. Logs without a slot bypass the quota |
 | Releaser | A catch-up's reduced memory limit may hold a valid day back for one attempt, and an old day that cannot be sent may delay newer ones. A `char(n)` window column may lose PostgreSQL's partition pruning |
-| Rosters | If the first of two timed-out replacements commits by itself after the second is prepared, the second may be dropped, so that its `--resume` is refused |
