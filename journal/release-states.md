@@ -42,7 +42,7 @@ The requests have their own offset in each journal, so an upgraded auditor reads
 - A restore can remove a file's successful request and no other delivery. An earlier, failed one then dates the file.
 - `vendor_copy` stays `lost` if a shard is restored with the payload.
 - A file's time is the start of its last request, by the clock of the replica that sent it. A slow link adds that request's duration, and a clock that goes wrong between the entry and the file misdates it.
-- `release` still says `delivered` for an erased payload, because the gate cannot tell whether it arrived, and releasers of 0.5.0 know no other status. It adds a warning. `fleet status` says `delivered` too.
+- `release` and `fleet status` read no journal, so they [know less than an audit](bugs/erased_payload_is_reported_delivered.md) of an erased file.
 
 ## Measured
 

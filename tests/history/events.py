@@ -138,7 +138,7 @@ class Call(Event):
 
 class ReleaseRow(msgspec.Struct, omit_defaults=True):
     query: str
-    status: Literal["delivered", "logged", "lost", "pending", "refused"]
+    status: Literal["delivered", "logged", "lost", "pending", "refused", "unconfirmed"]
     duplicate: bool | None = None
     index: int | None = None
     payload_sha256: str | None = None
@@ -149,7 +149,7 @@ class ReleaseRow(msgspec.Struct, omit_defaults=True):
 
     @property
     def is_acknowledged(self) -> bool:
-        return self.status in ("delivered", "logged", "lost")
+        return self.status in ("delivered", "logged", "lost", "unconfirmed")
 
 
 class ReleaseCall(Call):

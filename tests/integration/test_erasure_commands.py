@@ -6,7 +6,6 @@ from pathlib import Path
 
 from egressgate.ledger.erasure import ERASED_REASON
 from tests.support.cluster import SITE, START_TIME, TODAY, RunningCluster, run_cli, wait_until
-from tests.support.known_issues import mark_known_issue, require_promise
 
 
 def list_vendor_copies(cluster: RunningCluster) -> list[str | None]:
@@ -83,32 +82,43 @@ def test_release_that_is_erased_before_its_delivery_is_not_reported_as_sent(clus
     assert deliveries == ["delivered"] * 2 + ["unconfirmed"] * 2
 
 
-@mark_known_issue("neither the gate nor the shard records whether an erased payload had arrived")
+def read_window_states(cluster: RunningCluster, age_days: int) -> tuple[set[str], str, int]:
+    """Return the statuses of `release`, and the state and `delivered_count` of `fleet status`."""
+    statuses = {row["status"] for row in cluster.run_release(age_days)["releases"]}
+    fleet = cluster.run_as("operator", "fleet", "status", "--window", TODAY - datetime.timedelta(age_days))
+    (site,) = (row for row in fleet["sites"] if row["site"] == SITE)
+    return statuses, site["state"], site["delivered_count"]
+
+
 def test_no_command_says_delivered_for_a_payload_that_never_left(cluster: RunningCluster) -> None:
     erase_undelivered_release(cluster)
-    states = [row["status"] for row in cluster.run_release(1)["releases"]]
-    fleet = cluster.run_as("operator", "fleet", "status", "--window", TODAY - datetime.timedelta(1))
-    states += [row["state"] for row in fleet["sites"] if row["site"] == SITE]
-    require_promise("delivered" not in states, states)
+    assert read_window_states(cluster, 1) == ({"unconfirmed"}, "erased", 0)
 
 
-def test_repeated_release_warns_once_its_retention_has_ended(cluster: RunningCluster) -> None:
+def test_end_of_retention_takes_no_delivery_back(cluster: RunningCluster) -> None:
     cluster.run_as("owner", "policy", "set-retention", "--days", 3, "--yes")
-    assert cluster.run_release(1)["warnings"] == []
+    assert read_window_states(cluster, 1) == ({"delivered"}, "delivered", 2)
+    cluster.kill_nodes(*(shards := cluster.list_members("shard-0")))
+    cluster.run_release(2, "--timeout", 3, expected_exit_code=75)
     cluster.set_clock(START_TIME + datetime.timedelta(3))
-    assert cluster.run_release(1)["warnings"] == [ERASED_REASON]
+    cluster.start_nodes(shards)
+    assert read_window_states(cluster, 2) == ({"unconfirmed"}, "erased", 0)
+    assert read_window_states(cluster, 1) == ({"delivered"}, "delivered", 2)
+    assert [cluster.run_release(age_days)["warnings"] for age_days in (1, 2)] == [[], [ERASED_REASON]]
 
 
 def test_emptied_gate_is_refilled_without_its_erased_payloads(cluster: RunningCluster) -> None:
     for age_days in (9, 1):
         cluster.run_release(age_days)
+    cluster.set_clock(START_TIME + datetime.timedelta(hours=1))  # After a refill, only times order them.
     cluster.run_as("owner", "policy", "set-retention", "--days", 5, "--yes")
     wait_until(lambda: list_vendor_copies(cluster) == ["erased", "stored"])
     period = cluster.run_as("owner", "policy", "show")["period"]
     cluster.erase_disks(*(gates := cluster.list_members(f"{SITE}-gate")))
     cluster.start_nodes(gates)
     assert cluster.run_as("owner", "gate", "recover")["successor"] is None
-    assert {row["status"] for row in cluster.run_release(9, expected_exit_code=3)["releases"]} == {"lost"}
+    assert read_window_states(cluster, 9) == ({"delivered"}, "delivered", 2)
+    assert [row["values"] for row in cluster.run_release(9)["releases"]] == [None, None]
     assert cluster.run_as("owner", "policy", "show")["period"] == period
     cluster.run_release(0)
     assert cluster.run_as("operator", "model", "merge", "--label", "first")["exclusion_counts"] == {

@@ -43,6 +43,7 @@ from egressgate.transport.group_client import ShardClient
 from egressgate.transport.rpc import Call
 
 LATEST_SITE_COUNT = 5
+_FINAL_STATES = ("delivered", "erased")  # No later entry adds a payload to the window.
 
 
 class FleetSite(msgspec.Struct, frozen=True, kw_only=True):
@@ -66,6 +67,7 @@ class FleetSite(msgspec.Struct, frozen=True, kw_only=True):
     log_format: int | msgspec.UnsetType = msgspec.UNSET  # Omitted unless the shard reports it.
     outstanding_queries: list[str] | msgspec.UnsetType = msgspec.UNSET  # They wait for a payload file.
     lost_queries: list[str] | msgspec.UnsetType = msgspec.UNSET
+    erased_queries: list[str] | msgspec.UnsetType = msgspec.UNSET  # Their payloads may never have arrived.
     undelivered_count: int = 0  # The witnessed entries of the newest generation that the mirror lacks.
     unavailable_reason: str | None = None  # Why the shard refuses the site's deliveries, or cannot show it.
 
@@ -122,7 +124,7 @@ async def fetch_fleet_status(session: Session, window: datetime.date) -> list[Fl
             statuses = (await group.send_call(call, timeout_seconds)).sites
             # A restore between the two requests would make a delivered window appear incomplete.
             await head_reader.detect_lost_entries(
-                [read for index, read in enumerate(reads) if statuses[index].state != "delivered"]
+                [read for index, read in enumerate(reads) if statuses[index].state not in _FINAL_STATES]
             )
             sites = []
             for read, status in zip(reads, statuses, strict=True):
@@ -140,7 +142,7 @@ async def fetch_fleet_status(session: Session, window: datetime.date) -> list[Fl
                     removed_sites.add(site.site)
                 elif read.unavailable_reason is not None and read.roster is None:
                     site = replace(site, state="unknown", undelivered_count=0)
-                elif read.is_behind and site.state != "delivered":
+                elif read.is_behind and site.state not in _FINAL_STATES:
                     site = replace(site, state="behind")
                 if history is not None:
                     unknown = [version for version in versions if version > len(history.versions)]

@@ -83,11 +83,11 @@ class ReleaseOutcome(Message, frozen=True, kw_only=True):
     """`index`, `entry`, `payload` and `proof` are present unless the status is pending or refused."""
 
     query: str
-    status: Literal["delivered", "logged", "lost", "pending", "refused"]  # Only a payload file can be lost.
+    status: Literal["delivered", "logged", "lost", "pending", "refused", "unconfirmed"]
     is_duplicate: bool = False
     index: int | None = None
     entry: bytes | None = None
-    payload: bytes | None = None
+    payload: bytes | None = None  # Empty for a file, and after a refill from a shard that has erased it.
     proof: list[bytes] | None = None
     reason: str | None = None
 

@@ -30,6 +30,8 @@ UNCHECKED_HEADER = "egressgate-unchecked"
 NEW_WINDOW_HEADER = "egressgate-if-new-window"
 # In a release request: the releaser reads an entry whose payload is a file.
 PAYLOAD_FILES_HEADER = "egressgate-payload-files"
+# In a release request: the releaser reads the status `unconfirmed`, and `delivered` without a payload.
+ERASED_PAYLOADS_HEADER = "egressgate-erased-payloads"
 _HEADER_PATTERN = re.compile(r"[0-9]{1,18}(,[0-9]{1,18}){4}")
 _MAX_DAY = (datetime.date.max - datetime.date(1970, 1, 1)).days
 # One for each task, because concurrent releases can share a client.
@@ -90,7 +92,7 @@ class PolicyVersionClient:
                 request = _add_headers(request, self._version.build_headers())
             return await self._send_once(base_url, request, timeout_seconds)
         if request.path == RELEASE.path:
-            request = _add_headers(request, {PAYLOAD_FILES_HEADER: "1"})
+            request = _add_headers(request, {PAYLOAD_FILES_HEADER: "1", ERASED_PAYLOADS_HEADER: "1"})
         if self.requires_new_window:
             request = _add_headers(request, {NEW_WINDOW_HEADER: "1"})
         pinned_position = _pinned_position.get()

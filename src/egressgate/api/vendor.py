@@ -35,12 +35,13 @@ OPERATOR_ROLES = ("operator",)
 MAX_BATCH_SITE_COUNT = 32
 # In `READ_WINDOW_STATUS`: the operator accepts `log_format` for every site.
 LOG_FORMATS_HEADER = "egressgate-log-formats"
-# In `READ_WINDOW_STATUS`: the operator accepts `next_plan_sha256` and `base_versions`, unlike one of 0.5.0.
+# In `READ_WINDOW_STATUS`: the operator accepts the fields and the state `erased` that 0.6.0 added.
 NEXT_PLANS_HEADER = "egressgate-next-plans"
 
 Origins = Annotated[list[str], msgspec.Meta(max_length=MAX_BATCH_SITE_COUNT)]  # Each is `Enrolment.origin`.
 WindowState = Literal[
     "delivered",
+    "erased",
     "partial",
     "missing",
     "paused",
@@ -140,6 +141,7 @@ class WindowStatus(Message, frozen=True, kw_only=True):
     # These are omitted without `NEXT_PLANS_HEADER`.
     next_plan_sha256: str | msgspec.UnsetType = msgspec.UNSET  # Of a plan that awaits the next period.
     base_versions: list[int] | msgspec.UnsetType = msgspec.UNSET  # Those that the window's releases name.
+    erased_queries: list[str] | msgspec.UnsetType = msgspec.UNSET  # Their payloads may never have arrived.
 
 
 class WindowStatuses(Message, frozen=True, kw_only=True):

@@ -169,6 +169,8 @@ def _describe_incomplete_site(site: FleetSite) -> str:
         facts.append(f"it lacks {', '.join(site.missing_queries)}")
     if site.lost_queries:
         facts.append(f"its gate has logged the loss of {', '.join(site.lost_queries)}")
+    if site.erased_queries:
+        facts.append(f"the payload of {', '.join(site.erased_queries)} is erased, and may never have arrived")
     if site.outstanding_queries:
         facts.append(f"a payload file is outstanding for {', '.join(site.outstanding_queries)}")
     if site.state == "behind":

@@ -1,10 +1,16 @@
-"""Gives a releaser of 0.4.0 a clear error in place of an entry with a file, which it rejects as malformed."""
+"""Keeps from an older releaser the outcomes that it would reject as malformed.
+
+One of 0.4.0 gets a clear error in place of an entry with a file.
+"""
+
+from msgspec.structs import replace
 
 from egressgate import limits
 from egressgate.api.gate import ReleaseReply, ReleaseRequest
-from egressgate.api.policy_version import PAYLOAD_FILES_HEADER
+from egressgate.api.policy_version import ERASED_PAYLOADS_HEADER, PAYLOAD_FILES_HEADER
 from egressgate.errors import UpgradeNeededError
 from egressgate.gate.sequencer import stores_payload_files
+from egressgate.ledger.log_state import Leaf, is_payload_omitted
 from egressgate.ledger.site_ledger import SiteLedger
 from egressgate.transport.heartbeats import HEARTBEATS_HEADER
 from egressgate.transport.interfaces import Request
@@ -24,6 +30,20 @@ def check_returned_files(reply: ReleaseReply, request: Request) -> None:
     for outcome in reply.outcomes if _rejects_files(request) else ():
         if outcome.entry and not outcome.payload:
             raise UpgradeNeededError(_MESSAGE.format(outcome.query))
+
+
+def convert_erased_outcomes(reply: ReleaseReply, request: Request) -> ReleaseReply:
+    """A releaser of 0.5.0 knows no `unconfirmed`, and accepts an omitted payload only as `lost`."""
+    if ERASED_PAYLOADS_HEADER in request.headers or HEARTBEATS_HEADER not in request.headers:
+        return reply
+    outcomes = [
+        replace(each, status="lost", reason=each.reason or "it was delivered, and its payload is erased")
+        if each.status == "unconfirmed"
+        or (each.entry and not each.payload and is_payload_omitted(Leaf(each.entry)))
+        else each
+        for each in reply.outcomes
+    ]
+    return replace(reply, outcomes=outcomes)
 
 
 def _rejects_files(request: Request) -> bool:

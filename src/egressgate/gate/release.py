@@ -14,14 +14,13 @@ from egressgate.gate.deliverable_entries import get_deliverable_size
 from egressgate.gate.delivery import Deliverer
 from egressgate.gate.event_log import log_release
 from egressgate.gate.late_entries import UNREAD_SHARD_REASON, awaits_shard_entries
+from egressgate.gate.payload_arrival import find_release_status
 from egressgate.gate.periods import GateLog
 from egressgate.gate.sequencer import Sequencer
 from egressgate.gate.totals_uploads import TotalsUploads
 from egressgate.ledger.chain import verify_chain
 from egressgate.ledger.entries import ReleaseEntry, format_plan_key, format_release_key
 from egressgate.ledger.erasure import ERASED_REASON
-from egressgate.ledger.log_state import is_payload_omitted
-from egressgate.ledger.period import convert_to_date
 from egressgate.node.waiting import open_task_scope
 from egressgate.tlog.merkle import build_inclusion_proofs
 from egressgate.transport.timing import CALL_TIMEOUT_SECONDS, MIN_OVERDUE_SECONDS
@@ -201,7 +200,7 @@ def _build_reply(
 ) -> ReleaseReply:
     store = log.store
     checkpoint, receipt = store.heads[generation].checkpoint, store.heads[generation].receipt
-    witnessed_size, receipted_size = store.heads[generation].witnessed_size, receipt.size if receipt else 0
+    witnessed_size = store.heads[generation].witnessed_size
     indexes = {
         query: position.index
         for query, position in positions.items()
@@ -210,27 +209,23 @@ def _build_reply(
     proofs = build_inclusion_proofs(indexes.values(), witnessed_size, store.get_subtree_reader(generation))
     # A retention period also ends while no entry is logged.
     time_seconds = max(store.state.time, log.estimate_time() or int(log.environment.get_time_seconds()))
-    erased_windows = store.state.erasure_policy.select_windows(convert_to_date(time_seconds))
+    reasons = {"logged": delay_reason, "lost": _LOSS_REASON, "unconfirmed": ERASED_REASON}
     outcomes = []
     for query in _sort_in_plan_order(log, request.totals):
         if (index := indexes.get(query)) is not None:
             leaf, attempt_id = store.read_leaf(generation, index)
+            entry = _RELEASE_DECODER.decode(leaf.entry)
+            status = find_release_status(store, generation, index, entry, time_seconds)
             outcome = ReleaseOutcome(
                 query=query,
-                status="delivered" if index < receipted_size else "logged",
+                status=status,
                 is_duplicate=attempt_id != request.attempt_id,
                 index=index,
                 entry=leaf.entry,
                 payload=leaf.payload,
                 proof=proofs[index],
-                reason=None if index < receipted_size else delay_reason,
+                reason=reasons.get(status),
             )
-            if not leaf.payload and (is_payload_omitted(leaf) or log.is_payload_lost(generation, index)):
-                outcome = msgspec.structs.replace(outcome, status="lost", reason=_LOSS_REASON)
-            elif erased_windows and index < receipted_size:
-                entry = _RELEASE_DECODER.decode(leaf.entry)
-                if erased_windows.matches_release(entry.get_first_window(), entry.window):
-                    outcome = msgspec.structs.replace(outcome, reason=ERASED_REASON)
         elif query in refusals and query not in positions:
             outcome = ReleaseOutcome(query=query, status="refused", reason=refusals[query])
         else:

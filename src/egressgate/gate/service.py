@@ -50,7 +50,7 @@ from egressgate.gate.commands import (
 from egressgate.gate.config import GateConfig
 from egressgate.gate.delivery import Deliverer
 from egressgate.gate.erasure_delivery import ERASURE_PROOF_FEATURE, deliver_erasures_forever
-from egressgate.gate.file_readers import check_requested_files, check_returned_files
+from egressgate.gate.file_readers import check_requested_files, check_returned_files, convert_erased_outcomes
 from egressgate.gate.late_entries import LateEntryCopier
 from egressgate.gate.missed_rosters import GateReplicaLog, MissedRosters
 from egressgate.gate.noise_supply import NoiseSupply
@@ -298,7 +298,7 @@ class GateService:
             requires_new_window=NEW_WINDOW_HEADER in request.headers,
         )
         check_returned_files(reply, request)
-        return reply
+        return convert_erased_outcomes(reply, request)
 
     async def _get_policy(self, message: Empty, _: Request) -> gate.PolicyReply:
         await self.log.confirm_leadership()

@@ -17,8 +17,8 @@ from egressgate.ledger.statement import Statement
 
 MAX_ERASURE_RULE_COUNT = 4096  # Disjoint ranges and retention rules together, in one generation.
 ERASED_REASON = (
-    "the payload is erased or past its retention, so its receipt does not show that it was sent; "
-    "`egressgate audit` reports whether it was"
+    "the payload is erased, declined or past its retention, and no receipt shows that it was sent before; "
+    "`egressgate audit` reports what the send journals have"
 )
 
 

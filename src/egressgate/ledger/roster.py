@@ -14,6 +14,8 @@ from egressgate.tlog.keys import KeyType, VerifierKey, parse_verifier_key
 from egressgate.tlog.note import Note, verify_signatures
 
 CLOCK_TOLERANCE_SECONDS = 300
+# The gate's clock may be ahead of the witnesses' by the tolerance, and the vendor's as far behind.
+MAX_CLOCK_SKEW_SECONDS = 2 * CLOCK_TOLERANCE_SECONDS
 MAX_WITNESS_COUNT = 8
 MAX_AUDITOR_KEY_COUNT = 8
 MAX_SUPERSESSION_COUNT = 16

@@ -530,7 +530,7 @@ class ReleaseClient:
         loop = asyncio.get_running_loop()
         releases = {name: Release(query=name, status="pending") for name in request.totals}
         replies: dict[str, ReleaseReply] = {}  # By query: the one that proves its release.
-        final_statuses = ("refused", "delivered", "lost", request.wait_for)
+        final_statuses = ("refused", "delivered", "lost", "unconfirmed", request.wait_for)
         sender = TotalsSender(
             self._get_gate(), request.totals, self._random, self._confirmation.renew_if_expired
         )

@@ -9,7 +9,7 @@ import msgspec
 from egressgate.errors import RefusedError, UnavailableError
 from egressgate.releaser.results import Diagnostics
 
-ReleaseStatus = Literal["delivered", "logged", "lost", "pending", "refused"]
+ReleaseStatus = Literal["delivered", "logged", "lost", "pending", "refused", "unconfirmed"]
 DECLINED_REASON = (
     "the vendor has removed this site and declined the payload, so the release is charged and never merged"
 )
@@ -50,7 +50,7 @@ class ReleaseReport(msgspec.Struct, frozen=True, kw_only=True):
 
     @property
     def exit_code(self) -> int:
-        """0 if everything was delivered, 75 if anything is unfinished, and otherwise 3."""
+        """0 if everything was delivered or erased, 75 if anything is unfinished, and otherwise 3."""
         statuses = {release.status for release in self.releases}
         if statuses & {"pending", "logged"}:
             return UnavailableError.exit_code

@@ -221,7 +221,13 @@ class OperatorEndpoints:
             if status.log_format in (1, 2) and vendor.LOG_FORMATS_HEADER not in http_request.headers:
                 status = replace(status, log_format=msgspec.UNSET)
             if vendor.NEXT_PLANS_HEADER not in http_request.headers:
-                status = replace(status, next_plan_sha256=msgspec.UNSET, base_versions=msgspec.UNSET)
+                status = replace(
+                    status,
+                    state="withdrawn" if status.state == "erased" else status.state,
+                    next_plan_sha256=msgspec.UNSET,
+                    base_versions=msgspec.UNSET,
+                    erased_queries=msgspec.UNSET,
+                )
             conflicts = [conflict for mirror in mirrors for conflict in self._list_conflicts(mirror.origin)]
             return replace(status, conflicts=conflicts[-MAX_CONFLICT_COUNT:])
 

@@ -19,8 +19,10 @@ from egressgate.ledger.cadence import compute_first_window, list_due_names
 from egressgate.ledger.canonical import compute_digest
 from egressgate.ledger.commands import Withdraw
 from egressgate.ledger.entries import ReleaseEntry
+from egressgate.ledger.erasure import combine_erasure_policies
 from egressgate.ledger.log_state import Leaf
 from egressgate.ledger.period import SECONDS_PER_DAY, convert_to_date
+from egressgate.ledger.roster import MAX_CLOCK_SKEW_SECONDS
 from egressgate.ledger.site_ledger import SiteLedger
 from egressgate.lineage.usage import find_withdrawal
 from egressgate.privacy.plan import Query, decode_plan
@@ -49,6 +51,7 @@ class _Releases(NamedTuple):
     arrival_times: dict[str, int]  # Those of the receipts, by query name.
     outstanding_queries: list[str]
     lost_queries: list[str]
+    erased_queries: list[str]  # Nothing shows that their payloads arrived before.
     base_versions: set[int]
 
 
@@ -66,11 +69,11 @@ async def build_window_status(
         for mirror in mirrors
     ]
     releases = await history.find_releases(snapshot, sizes)
-    plan_digests, arrivals, outstanding_queries, lost_queries, base_versions = releases
+    plan_digests, arrivals, outstanding_queries, lost_queries, erased_queries, base_versions = releases
     incomplete_queries = {*outstanding_queries, *lost_queries}
 
     def list_missing(plan: bytes | None) -> list[str]:
-        return [query for query in _list_queries(plan, window) if query not in arrivals]
+        return [query for query in _list_queries(plan, window) if query not in (*arrivals, *erased_queries)]
 
     # 1. The plan is that of the releases, or else that of the night.
     if plan_digests:
@@ -83,8 +86,8 @@ async def build_window_status(
         plan = (await history.find_policy(())).plan
 
     # 2. The reason for each query that has no release.
-    state: vendor.WindowState = "delivered"
-    if (missing := list_missing(plan)) or not arrivals:
+    state: vendor.WindowState = "erased" if erased_queries else "delivered"
+    if (missing := list_missing(plan)) or not (arrivals or erased_queries):
         queries = decode_plan(plan).queries_by_name if plan else {}
         withdrawn = await history.find_withdrawn([queries[name] for name in missing])
         missing = [name for name in missing if name not in withdrawn]
@@ -115,6 +118,7 @@ async def build_window_status(
         ],
         outstanding_queries=outstanding_queries or msgspec.UNSET,
         lost_queries=lost_queries or msgspec.UNSET,
+        erased_queries=erased_queries or msgspec.UNSET,
         file_refusal=next(filter(None, file_refusals), msgspec.UNSET),
         last_window=datetime.date.fromordinal(max(ordinals)) if ordinals else None,
         log_format=ledger.log_format,
@@ -146,7 +150,7 @@ class _SiteHistory:
 
     async def find_releases(self, snapshot: Snapshot, sizes: Mapping[str, CompleteSizes]) -> _Releases:
         """A release has arrived once a majority holds its payload and every earlier one."""
-        releases = _Releases([], {}, [], [], set())
+        releases = _Releases([], {}, [], [], [], set())
         for mirror in self._mirrors:
             pending = {
                 name for name in mirror.ledger.query_bits if mirror.ledger.is_released(self._window, name)
@@ -162,6 +166,8 @@ class _SiteHistory:
                             releases.base_versions.add(entry.base_version)
                         if entry.file and not snapshot.is_file_needed(mirror.generation, leaf_index):
                             releases.lost_queries.append(entry.query)
+                        elif await self._may_lack_payload(snapshot.key, mirror, record, entry):
+                            releases.erased_queries.append(entry.query)
                         elif leaf_index < sizes[mirror.origin].majority:
                             releases.arrival_times[entry.query] = record.time
                         else:
@@ -169,6 +175,24 @@ class _SiteHistory:
                         pending.discard(entry.query)
                 index = record.start + len(record.leaves)
         return releases
+
+    async def _may_lack_payload(
+        self, key: str, mirror: SiteMirror, record: MirrorLeaves, entry: ReleaseEntry
+    ) -> bool:
+        """Return whether the payload of `entry` is erased, and may have been so before its delivery."""
+        windows = (entry.get_first_window(), entry.window)
+        erased = self._replica.store.erasures.get_selection(key, mirror.generation).windows
+        if not erased.matches_release(*windows):
+            return False
+        if entry.file:  # No record has the time at which a file arrived.
+            return True
+        policies = []
+        for each in self._mirrors[self._mirrors.index(mirror) :]:
+            record_end = record.start + len(record.leaves) if each is mirror else 0
+            size = max(record_end, await self._find_index(each, record.time + 1))
+            policies.append((await self._replay_ledger(each, size)).erasure_policy)
+        date = convert_to_date(record.time + MAX_CLOCK_SKEW_SECONDS)
+        return combine_erasure_policies(policies).select_windows(date).matches_release(*windows)
 
     async def find_withdrawn(self, queries: Sequence[Query]) -> set[str]:
         """Return the names of those `queries` of whose days the owner has withdrawn any."""
@@ -241,16 +265,21 @@ class _SiteHistory:
                 (await self._read_record(successor, 0)).time
             )
             mirror = successor if start_date < convert_to_date(end_seconds) else mirror
-        ledger: SiteLedger | None
         if (size := await self._find_index(mirror, end_seconds)) == mirror.ledger.size:
             return _Policy((ledger := mirror.ledger.advance_time(time_seconds)).plan, ledger)
         if queries is not None and (plan_sha256 := await self._find_admitting_plan(mirror, size, queries)):
             return _Policy(self._replica.store.find_plan(plan_sha256), None)
+        ledger = (await self._replay_ledger(mirror, size)).advance_time(time_seconds)
+        return _Policy(ledger.plan, ledger)
+
+    async def _replay_ledger(self, mirror: SiteMirror, size: int) -> SiteLedger:
+        if size == mirror.ledger.size:
+            return mirror.ledger
         if (ledger := self._replayed_ledgers.get(key := (mirror.ledger.chain.roster.origin, size))) is None:
             ledger = self._replayed_ledgers[key] = SiteLedger()
             async for leaves in self._iterate_leaves(mirror, 0, size):
                 await apply_leaves_in_steps(ledger, leaves)
-        return _Policy((ledger := ledger.advance_time(time_seconds)).plan, ledger)
+        return ledger
 
     async def _find_admitting_plan(
         self, mirror: SiteMirror, start: int, queries: Sequence[str]

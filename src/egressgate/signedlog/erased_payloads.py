@@ -1,7 +1,7 @@
 """Keeps a gate from sending a payload that its owner has erased, or whose retention has ended."""
 
 import itertools
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from typing import Any
 
 from egressgate.errors import UnavailableError
@@ -9,7 +9,7 @@ from egressgate.ledger.canonical import MAX_TIMESTAMP
 from egressgate.ledger.commands import Erase, SetRetention
 from egressgate.ledger.entries import ReleaseEntry, format_command_key
 from egressgate.ledger.erasure import ErasurePolicy, combine_erasure_policies
-from egressgate.ledger.log_state import Leaf
+from egressgate.ledger.log_state import Entry, Leaf
 from egressgate.ledger.period import convert_to_date
 from egressgate.ledger.site_ledger import SiteLedger
 from egressgate.signedlog.log import SignedLog
@@ -44,7 +44,7 @@ def _match_confirmed_leaves(
     store, state = log.store, log.store.state
     if not isinstance(state, SiteLedger):
         return [False] * len(leaves)
-    ended_policies = [_read_ended_policy(store, each) for each in range(generation, store.generation)]
+    ended_policies = [read_erasure_policy(store, each) for each in range(generation, store.generation)]
     if not (policy := combine_erasure_policies([*ended_policies, state.erasure_policy])):
         return [False] * len(leaves)
     log_seconds = state.time or _read_ended_time(store)
@@ -78,13 +78,20 @@ def _read_ended_time(store: LogView[Any]) -> int:
     return max((SiteLedger.decode_entry(leaf.entry).time for leaf in leaves), default=0)
 
 
-def _read_ended_policy(store: LogView[Any], generation: int) -> ErasurePolicy:
-    """No ledger is stored for an ended generation, whose retention may be shorter than its successor's."""
+def read_erasure_policy(
+    store: LogView[Any], generation: int, is_included: Callable[[int, Entry], bool] = lambda *_: True
+) -> ErasurePolicy:
+    """Apply the commands of `generation` whose index and entry satisfy `is_included`.
+
+    No ledger is stored for an ended generation, whose retention may be shorter than its successor's.
+    """
     policy = ErasurePolicy()
     for sequence in itertools.count():
         if (index := store.find_index(generation, format_command_key(sequence))) is None:
             break
         entry = store.state.decode_entry(store.read_leaf(generation, index)[0].entry)
-        if isinstance(action := entry.parse_command().action, Erase | SetRetention):
+        if isinstance(action := entry.parse_command().action, Erase | SetRetention) and is_included(
+            index, entry
+        ):
             policy = policy.apply_command(action, entry.time)
     return policy

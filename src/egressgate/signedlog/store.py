@@ -63,10 +63,11 @@ class _Segment(msgspec.Struct, frozen=True, array_like=True):
     hashes: bytes  # The subtree hashes that each leaf completed, concatenated in order.
 
 
-class _ReceiptRow(msgspec.Struct, frozen=True, array_like=True):
+class ReceiptRow(msgspec.Struct, frozen=True, array_like=True):
     previous_size: int  # Of the receipt before it, so that a missing row is detected.
     size: int
     note: str
+    log_position: tuple[int, int]  # The newest generation and its size when the receipt was committed.
 
 
 class LogStore(Generic[State]):
@@ -118,7 +119,7 @@ class LogStore(Generic[State]):
         self._heads: Table[list[Head]] = create_table("heads", list[Head])
         self._segments: Table[_Segment] = create_table("segments", _Segment)  # By end.
         self._checkpoints: Table[StoreCheckpoint] = create_table("checkpoints", StoreCheckpoint)  # By size.
-        self._receipts: Table[_ReceiptRow] = create_table("receipts", _ReceiptRow)  # By size.
+        self._receipts: Table[ReceiptRow] = create_table("receipts", ReceiptRow)  # By size.
         self._indexes: Table[int] = create_table("leaf_indexes", int)  # By lookup key.
         self._read_subtree = functools.lru_cache(_CACHED_SUBTREE_COUNT)(self._read_uncached_subtree)
         self._recent_segment: tuple[int, _Segment] | None = None
@@ -286,7 +287,7 @@ class LogStore(Generic[State]):
     def _store_receipt(self, record: StoreReceipt) -> None:
         head = self.heads[record.generation]
         if head.delivered_size < record.size <= head.witnessed_size:
-            row = _ReceiptRow(head.delivered_size, record.size, record.note)
+            row = ReceiptRow(head.delivered_size, record.size, record.note, (self.generation, self.head.size))
             self._receipts.buffer_values(record.generation, [(record.size, row)])
             self.heads[record.generation] = replace(head, receipt=record)
 
@@ -392,6 +393,13 @@ class LogStore(Generic[State]):
         if has_gap or (len(rows) < _PAGE_ROW_COUNT and ends[-1] < self.get_head(generation).delivered_size):
             raise self._schedule_rebuild(f"the derived state lacks a receipt above size {after_size}")
         return [row.note for row in rows]
+
+    def read_first_receipt(self, generation: int, index: int) -> ReceiptRow:
+        """Return the first receipt that covers leaf `index`, which must be below `delivered_size`."""
+        rows = self._receipts.list_values_after(generation, index, 1)
+        if not rows or rows[0].previous_size > index:
+            raise self._schedule_rebuild(f"the derived state lacks a receipt above size {index}")
+        return rows[0]
 
     def _find_segment(self, generation: int, index: int) -> _Segment:
         recent = self._recent_segment

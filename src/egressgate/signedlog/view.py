@@ -7,7 +7,7 @@ from egressgate.ledger.chain import RosterChain
 from egressgate.ledger.log_state import Leaf, LogState
 from egressgate.signedlog.file_index import LogFileIndex
 from egressgate.signedlog.records import StoreCheckpoint
-from egressgate.signedlog.store import Head
+from egressgate.signedlog.store import Head, ReceiptRow
 from egressgate.tlog.checkpoint import Checkpoint
 from egressgate.tlog.merkle import SubtreeReader
 
@@ -55,6 +55,10 @@ class LogView(Protocol[State_co]):
     def list_checkpoints(self, generation: int, after_size: int) -> list[StoreCheckpoint]: ...
 
     def list_receipts(self, generation: int, after_size: int) -> list[str]: ...
+
+    def read_first_receipt(self, generation: int, index: int) -> ReceiptRow: ...
+
+    def is_payload_lost(self, generation: int, index: int) -> bool: ...
 
     @property
     def files(self) -> LogFileIndex: ...

@@ -1,11 +1,16 @@
-"""A releaser that cannot read an entry with a payload file."""
+"""The statuses of payload files and erased payloads, also for a releaser that cannot read them."""
+
+import asyncio
+import contextlib
 
 import pytest
 from msgspec.structs import replace
 
 from egressgate.api.gate import RELEASE
-from egressgate.api.policy_version import PAYLOAD_FILES_HEADER
-from egressgate.errors import UpgradeNeededError
+from egressgate.api.policy_version import ERASED_PAYLOADS_HEADER, PAYLOAD_FILES_HEADER
+from egressgate.errors import UnavailableError, UpgradeNeededError
+from egressgate.ledger.commands import Erase, SetRetention
+from egressgate.ledger.period import SECONDS_PER_DAY
 from egressgate.transport.group_client import GroupClient
 from egressgate.transport.heartbeats import HEARTBEATS_HEADER, HEARTBEATS_VERSION
 from egressgate.transport.interfaces import PeerIdentity
@@ -47,3 +52,26 @@ async def test_releaser_without_file_support_is_told_to_upgrade_and_is_not_charg
 @simulate_site(plan_toml=WIDE_PLAN_TOML, log_format=2)
 async def test_releaser_without_file_support_releases_a_large_payload_in_format_2(site):
     assert await send_release(site, site.build_request()) == ["delivered"] * 2
+
+
+@pytest.mark.parametrize("action", [Erase(), SetRetention(days=3)])
+def test_erased_payload_is_delivered_only_if_its_receipt_came_first(action: Erase | SetRetention) -> None:
+    @simulate_site(plan_toml=WIDE_PLAN_TOML, log_format=3)
+    async def run_scenario(site):
+        early, late = site.build_request(2), site.build_request(1)
+        header_names = (PAYLOAD_FILES_HEADER, ERASED_PAYLOADS_HEADER)
+        assert await send_release(site, early, *header_names) == ["delivered"] * 2
+        for host in site.shards:
+            host.kill_process()
+        assert await send_release(site, replace(late, wait_for="logged"), *header_names) == ["logged"] * 2
+        with contextlib.suppress(UnavailableError):  # The command is logged, and waits for the shard.
+            await site.submit_action(action)
+        site.world.time_offset_seconds += 5 * SECONDS_PER_DAY
+        for host in site.shards:
+            host.start_process()
+        await asyncio.sleep(600)
+        assert await send_release(site, early, *header_names) == ["delivered"] * 2
+        assert await send_release(site, late, *header_names) == ["unconfirmed"] * 2
+        assert await send_release(site, late, PAYLOAD_FILES_HEADER) == ["lost"] * 2
+
+    run_scenario()

@@ -15,7 +15,7 @@ from typing import NamedTuple
 from egressgate.api.gate import MAX_RECORD_AGE_SECONDS
 from egressgate.audit.checks.log_copy import Position, SiteCopy, SiteHistory
 from egressgate.audit.checks.observations import Observations, contains_position
-from egressgate.audit.checks.payload_sends import MAX_CLOCK_SKEW_SECONDS, JournalSends, PayloadSend
+from egressgate.audit.checks.payload_sends import JournalSends, PayloadSend
 from egressgate.audit.checks.receipts import ReceiptIndex, VerifiedReceipt
 from egressgate.audit.checks.send_journal import Range, merge_ranges
 from egressgate.ledger.canonical import MAX_TIMESTAMP
@@ -23,6 +23,7 @@ from egressgate.ledger.entries import PayloadLostEntry, ReleaseEntry
 from egressgate.ledger.erasure import ErasurePolicy, combine_erasure_policies
 from egressgate.ledger.log_state import GenesisEntry, RosterEntry
 from egressgate.ledger.period import SECONDS_PER_DAY, convert_to_date
+from egressgate.ledger.roster import MAX_CLOCK_SKEW_SECONDS
 
 
 class Arrival(NamedTuple):

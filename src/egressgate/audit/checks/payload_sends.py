@@ -6,10 +6,8 @@ from egressgate.api import shard
 from egressgate.api.gate import JournalReply, SendRecord
 from egressgate.audit.checks.send_journal import Range, merge_ranges
 from egressgate.ledger.chain import RosterChain
-from egressgate.ledger.roster import CLOCK_TOLERANCE_SECONDS
+from egressgate.ledger.roster import MAX_CLOCK_SKEW_SECONDS
 
-# The gate's clock may be ahead of the witnesses' by the tolerance, and the vendor's as far behind.
-MAX_CLOCK_SKEW_SECONDS = 2 * CLOCK_TOLERANCE_SECONDS
 _SEARCHED_SEND_COUNT = 16  # A retry follows its request within this many others.
 
 

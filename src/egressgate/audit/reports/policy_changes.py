@@ -6,7 +6,6 @@ from itertools import zip_longest
 from msgspec.structs import replace
 
 from egressgate.audit.checks.log_copy import SiteCopy, SiteHistory
-from egressgate.audit.checks.payload_sends import MAX_CLOCK_SKEW_SECONDS
 from egressgate.audit.checks.receipts import ReceiptIndex
 from egressgate.audit.reports.report import PlanRow, PolicyChange, convert_to_datetime
 from egressgate.ledger import commands
@@ -17,7 +16,7 @@ from egressgate.ledger.log_state import GenesisEntry, RosterEntry
 from egressgate.ledger.period import compute_period_bounds, convert_to_days
 from egressgate.ledger.plan_text import describe_query, list_columns, list_plan_changes
 from egressgate.ledger.revocation import compute_minimum_serials, list_auditor_keys
-from egressgate.ledger.roster import Roster
+from egressgate.ledger.roster import MAX_CLOCK_SKEW_SECONDS, Roster
 from egressgate.ledger.site_ledger import SiteLedger
 from egressgate.ledger.vendor_trust import parse_value
 from egressgate.ledger.weakening import is_weaker, list_weakenings

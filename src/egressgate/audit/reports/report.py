@@ -7,11 +7,11 @@ from typing import Literal
 import msgspec
 
 from egressgate.audit.checks.erasures import ErasureStatus
-from egressgate.audit.checks.payload_sends import MAX_CLOCK_SKEW_SECONDS
 from egressgate.audit.checks.periods import PeriodRow
 from egressgate.audit.findings import AuditState, Finding, PendingProposal, Verdict, View
 from egressgate.ledger.erasure import ErasedWindows
 from egressgate.ledger.remaining_runs import Cap
+from egressgate.ledger.roster import MAX_CLOCK_SKEW_SECONDS
 from egressgate.lineage.usage import ExclusionReason
 from egressgate.privacy.plan import Cadence, Plan
 

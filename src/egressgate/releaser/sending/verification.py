@@ -72,7 +72,7 @@ def _verify_release(
     entry = SiteLedger.decode_entry(outcome.entry)
     if not isinstance(entry, ReleaseEntry) or (entry.window, entry.query) != (request.window, outcome.query):
         raise VerificationError("release-key", f"entry {outcome.index} is not the release of {outcome.query}")
-    is_inline = entry.payload_file is None and (outcome.status != "lost" or bool(outcome.payload))
+    is_inline = entry.payload_file is None and (outcome.status == "logged" or bool(outcome.payload))
     if is_inline and entry.payload_sha256 != compute_digest(outcome.payload):
         raise VerificationError("payload-digest", f"the payload does not match entry {outcome.index}")
     if entry.plan_sha256 not in plans:
