@@ -177,6 +177,7 @@ async def _release_site(
             night.window,
             wait_for=night.wait_for,
             timeout_seconds=RELEASE_TIMEOUT_SECONDS,
+            **({"allow_unsealed": True} if site.store_url else {}),  # Earlier releases lack the parameter.
         )
         return [(night.start_time, time.time(), report)]
     calls = []

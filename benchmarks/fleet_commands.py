@@ -13,6 +13,7 @@ import msgspec
 
 from egressgate.releaser.client import ReleaseClient
 from egressgate.releaser.config import ScheduleConfig
+from egressgate.releaser.options import ReadOptions
 from egressgate.releaser.reports import ReleaseReport
 from egressgate.releaser.sending.scheduler import Scheduler
 from egressgate.releaser.writer import OutcomeWriter
@@ -70,7 +71,10 @@ async def run_scheduler(
     offset_seconds = due_time.timestamp() - send_time
     await asyncio.sleep(send_time - config.retry_interval_seconds / 2 - _STARTUP_SECONDS - time.time())
     scheduler = Scheduler(
-        config, lambda: RecordingClient.from_config_file(config_file), lambda: time.time() + offset_seconds
+        msgspec.structs.replace(config, ambiguous_rows="skip"),
+        lambda: RecordingClient.from_config_file(config_file),
+        lambda: time.time() + offset_seconds,
+        ReadOptions(unit_pattern=".*"),
     )
     resources.callback(asyncio.create_task(scheduler.run()).cancel)
     return await asyncio.wait_for(result, RELEASE_TIMEOUT_SECONDS)

@@ -29,6 +29,7 @@ from numpy.typing import NDArray
 
 from benchmarks import workload
 from egressgate.privacy.plan import Plan
+from egressgate.releaser import seal_outcomes
 
 PEERS = ("pyarrow-table", "pyarrow-stream", "polars", "duckdb", "pipelinedp")
 PEER_SCRIPT = Path(__file__).with_name("reference_site_peers.py")
@@ -115,6 +116,8 @@ def generate_outcome_file(arguments: argparse.Namespace, outcome_file: Path) -> 
         unit_shape=arguments.unit_shape,
     )
     workload.write_outcomes(table, outcome_file)
+    if outcome_file.is_dir():
+        seal_outcomes(outcome_file)
     plan = workload.build_plan(arguments.dimension)
     totals = {name: values.tolist() for name, values in workload.compute_reference(plan, table).items()}
     return json.dumps([len(table[plan.privacy_unit].unique()), totals])

@@ -87,7 +87,7 @@ manifests on a cluster, or `OutcomeWriter` on real NFS. The leads on overload an
   | Scripts | Changed behaviour |
   | --- | --- |
   | `k09_day_exported_twice`, `identical_export_in_partition_is_summed` | `releaser serve` needs `equal_rows`, as in every script that schedules text files. They pass with `"never"` |
-  | `k11_serve_releases_refused_totals` | [Undecidable](undecidable-rows.md) |
+  | `k11_serve_releases_refused_totals` | `releaser serve` also needs the unit's form and `ambiguous_rows`, and `release` a sealed directory |
   | `k29b_two_receipt_times` | Replicas still sign their own times. A copy that compares audits passes |
   | `k19_mixed_versions_do_not_relay` | It needs a releaser of 0.2.0 |
   | `successor_drops_newest_budget`, `bundle_hides_successor_releases`, `second_successor_names_size_zero` | A successor is paused. They pass with `policy resume` |
@@ -158,8 +158,6 @@ manifests on a cluster, or `OutcomeWriter` on real NFS. The leads on overload an
 | Merges | A daily release that is merged in mid-week makes that week's later weekly release `stale`. An update between a dry run and its `--pin` ages by one merge |
 | Merges | A site's own plan can add a tensor of up to 128 MiB, and so defer other sites until `model publish --drop-tensor`. `model verify` cannot prove that an update's deferral excused its age |
 | Shards | `/v1/ranges` of a replica that has just caught up may serve a payload past its retention for about 1 s |
-| Tables | A relation or a generator over a consumed source cannot be detected, nor Polars' `to_arrow()` of objects. In a named table, a unit that is a list of over 64 floats becomes null |
-| Tables | In the main table, an Arrow column of integer or one-row matrices is confirmed, and then holds its day back |
 | Stores | A large file on a network mount relies on the page cache to give its hasher and its reader the same bytes. A damaged download of a marker could change `base_version` |
 | Imports | An import's origin omits `PGHOST`, `PGDATABASE` and an endpoint from the environment. Two unsealed imports into an object store are not serialised. A reload behind a foreign table is not detected |
 | Recovery | If the auditor's key is missing or refused, `gate recover` only warns that it has not compared the merged entries. A successor that starts for another cause does not compare them |
@@ -168,7 +166,7 @@ manifests on a cluster, or `OutcomeWriter` on real NFS. The leads on overload an
 | Merges | After `model recover`, merges without a report excuse every site's staleness. Repeating a label waits 20 s for a shard that is down |
 | Cadence | A weekly plan that is approved just before Sunday's release sends one day as the week. A successor cannot know a weekly plan whose approval is in no surviving entry. A day that waits for the next period may get one attempt |
 | Policy | Without `budget-steps.json`, a kept byte cap counts as explicit, and a stale copy of that file may bring back a cancelled budget. `release --dry-run` may use the releaser's clock |
-| Sealing | An Arrow struct whose tensors are all null may raise no alert. A writer of 0.5.0 may finish a failed `outcomes seal --files-from` with every file. A dry run does not show that the scheduler needs `field_quoting` or a manifest |
+| Sealing | A writer of 0.5.0 may finish a failed `outcomes seal --files-from` with every file. A dry run does not show that the scheduler needs `field_quoting` |
 | Sealing | If a declared day has a table that no query reads, an undeclared table's only row may decide whether the day leaves |
 | Upgrades | No check changes a log's format or covers the shards' new routes, `algorithm = 4`, a pending move, the byte cap or the producers' declarations |
 | Files | The model log's `_wait_for_files` does not confirm its leadership after `replicate_files`. A gate replica that loses only `payloads/`, and has only refilled files, stays verified while it copies them |
@@ -177,7 +175,6 @@ manifests on a cluster, or `OutcomeWriter` on real NFS. The leads on overload an
 | Audits | A gate clock that goes wrong between an entry and its file may misdate the file. After a gate and its shard are restored together, a new auditor may take the repeat for a late first delivery |
 | Audits | A journalled upload that failed may count as delivered if the gate never retries before its retention ends. Beyond a round trip of about 450 ms, one audit may warn `journal-unavailable` |
 | Imports | A catalog's own planning may read a newer snapshot than the import reports. Avro delete files are reported as damaged |
-| Writers | `mark_complete` does not sync `_tables/NAME/`, which may matter outside ext4. `OutcomeWriter` accepts a datetime of another zone as its window. Spark's `0E-10` in CSV may be another unit than Parquet's 0 |
 | Upgrades | A certificate that was renewed after the last write of a replica of 0.5.0 may leave it unverified at the upgrade |
 | Audits | After a refill, a repeated `release` of a delivered and then erased payload says `lost`, and a test pins that. A shard's restore may move a provisional `delivered_at` by days; 2 s were seen. `_precedes_waiver` allows no clock tolerance |
 | Raft | Five replicas with BBR, whose links dropped at once to 2 Mbit/s with a queue of 1.2 s, had one election: in 1 of 1 runs on 0.5.0, and 1 of 2 on 0.6.0. The disk probe writes zeros, which a compressing file system makes fast |

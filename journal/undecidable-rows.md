@@ -19,6 +19,7 @@ with a bad cell. The vendor sees whether a day arrives, so holding it back would
 
 No threshold helps. Any day is reached from the empty one by adding one unit at a time, so a rule that holds some day back for its cells holds one back whose neighbour leaves.
 A noised threshold would itself spend budget. So `releaser serve` sends the day and alerts, and `release`, which a person runs, refuses it.
+Only the site can rule out the second input, [with `ambiguous_rows = "never"`](bugs/k11_serve_releases_refused_totals.md).
 
 **A struct beside its CSV text.** A second independent reviewer (a model) agrees that this needs a declaration. The text is a valid label of its own, and the rule of 0.4.0, which skipped typed rows in a day with a
 text file, let one unit's file remove other units' rows. Skipping every struct would be consistent too, but would drop rows that `write_rows` has always accepted.

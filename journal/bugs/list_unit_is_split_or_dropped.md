@@ -7,7 +7,7 @@
 **Cause.** Only a whole unit lost its UTC offset and its midnight. A named table stored every long list of numbers only as a vector.
 
 **Fix.** A timestamp inside a unit has the same rule. A list of integers also stays in the column part, up to the length at which it would be an
-oversized unit. A list of over 64 floats is still no unit in such a table, and its row is skipped.
+oversized unit. A list of over 64 floats is still no unit in such a table, and its row is [reported as oversized](leads_on_tables_and_writers.md).
 
 **Test.** `test_list_is_the_same_unit_in_arrow_and_pandas`; both cases fail without the fix.
 

@@ -58,10 +58,10 @@ def test_text_output_shows_skipped_rows_and_warns_about_an_unusable_query(
     (tmp_path / "a.csv").write_text(
         "contract_id,clause_type,verdict\nc1,unlisted,accepted\n,indemnity,accepted\n"
     )
+    arguments = ("release", tmp_path, "--window", TODAY, "--config", cluster.get_config("releaser"))
+    assert "it is not sealed" in run_cli(*arguments, expected_exit_code=2).stderr
     for options in (["--dry-run"], []):
-        result = run_cli(
-            "release", tmp_path, "--window", TODAY, "--config", cluster.get_config("releaser"), *options
-        )
+        result = run_cli(*arguments, "--allow-unsealed", *options)
         assert "1 unlisted category" in result.stdout
         assert "Rows skipped for a null unit: 1" in result.stdout
         assert "WARNING: query" in result.stderr
@@ -140,7 +140,8 @@ def test_rows_that_release_refuses_do_not_hold_a_scheduled_day_back(
     assert list_logged_releases(cluster) == []
 
     schedule = f'[schedule]\ndirectory = "{day_directory.parent}"\nretry_interval_seconds = 1\n'
-    config.write_text(f'{config.read_text()}\n{schedule}equal_rows = "count"\n')
+    schedule += 'equal_rows = "count"\nambiguous_rows = "skip"\n'
+    config.write_text(f'unit_pattern = ".*"\n{config.read_text()}\n{schedule}')
     with subprocess.Popen(
         [sys.executable, "-m", "egressgate", "releaser", "serve", "--config", config]
     ) as server:

@@ -100,10 +100,12 @@ async def run_store_releaser(
 @contextlib.asynccontextmanager
 async def _run_scheduler(site_directory: Path, schedule: Mapping[str, object]) -> AsyncIterator[None]:
     config = tomllib.loads((site_directory / "releaser.toml").read_text())
+    config["unit_pattern"] = ".*"
     config["schedule"] = {
         "send_time": datetime.time(0),
         "catch_up_days": WINDOW_COUNT,
         "equal_rows": "count",
+        "ambiguous_rows": "skip",
         **schedule,
     }
     config_file = site_directory / "scheduled-releaser.toml"

@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+import re
 import subprocess
 import sys
 import urllib.error
@@ -56,7 +57,14 @@ def run_releaser(
 ) -> Iterator[RunningReleaser]:
     """`settings` are top-level lines of releaser.toml, and `schedule` is its [schedule] table."""
     address = f"127.0.0.1:{allocate_ports(1)[0]}"
-    defaults = {"retry_interval_seconds": 1, "metrics_listen": address, "equal_rows": "count"}
+    defaults = {
+        "retry_interval_seconds": 1,
+        "metrics_listen": address,
+        "equal_rows": "count",
+        "ambiguous_rows": "skip",
+    }
+    if not re.search("unit_(type|pattern|register)", settings):
+        settings = f'unit_pattern = ".*"\n{settings}'
     table = tomli_w.dumps({"schedule": defaults | schedule})
     config_file, log_file = cluster.get_config("scheduled-releaser"), cluster.directory / "releaser.log"
     config_file.write_text(f"{settings}\n{cluster.get_config('releaser').read_text()}\n{table}")

@@ -57,6 +57,10 @@ def release_outcomes(
         bool,
         typer.Option("--allow-partial", help="Accept a subset of the files that the day's manifest lists."),
     ] = False,
+    allow_unsealed: Annotated[
+        bool,
+        typer.Option("--allow-unsealed", help="Take a directory without a manifest for the whole day."),
+    ] = False,
     is_dry_run: Annotated[
         bool, typer.Option("--dry-run", help="Show skipped rows and cost; charge and send nothing.")
     ] = False,
@@ -79,6 +83,7 @@ def release_outcomes(
                         query_names=names,
                         base_version=base_version,
                         allow_partial=allow_partial,
+                        allow_unsealed=allow_unsealed,
                         timeout_seconds=timeout_seconds,
                     )
                 return await client.release(
@@ -87,6 +92,7 @@ def release_outcomes(
                     query_names=names,
                     base_version=base_version,
                     allow_partial=allow_partial,
+                    allow_unsealed=allow_unsealed,
                     timeout_seconds=timeout_seconds,
                 )
             except (UnavailableError, RefusedError) as error:

@@ -1,8 +1,9 @@
 """The ways in which the content of a file can be wrong.
 
 A correct exporter can write a `Cause` for one unit, so none may delay an unattended release. Readers
-therefore report an Anomaly and continue, and only `CauseCounter` decides what follows. No correct exporter
-writes a `FramingFault`, which is an InputError on both paths, like a missing column or a damaged file.
+therefore report an Anomaly and continue, and only `CauseCounter` decides what follows, by what the site has
+declared. No correct exporter writes a `FramingFault`, which is an InputError on both paths, like a missing
+column or a damaged file.
 """
 
 from collections import Counter
@@ -11,6 +12,7 @@ from enum import Enum, StrEnum
 from typing import NamedTuple
 
 from egressgate.errors import InputError
+from egressgate.releaser.options import ReadOptions
 
 MAX_ROW_SIZE_BYTES = 16 * 2**20
 MAX_ARROW_ROW_SIZE_BYTES = 32 * 2**20  # Of the plan's columns, with 8 bytes for each value.
@@ -54,7 +56,10 @@ class Cause(Enum):
         "the only row of a file has several values as its unit, so it may be a whole table; write one JSON "
         'object per row, as DataFrame.to_json(orient="records", lines=True) does'
     )
-    OVERSIZED_UNIT = "a nested or non-ASCII unit is longer than 64 KiB, or more than 32 levels deep"
+    OVERSIZED_UNIT = (
+        "a nested or non-ASCII unit is longer than 64 KiB or more than 32 levels deep, or has over 64 floats "
+        "in a named or declared table of OutcomeWriter; save units as short texts or integers"
+    )
     SUMMARY_ROW = "a row's unit is Total or the like, so it may add up the other rows; remove that row"
     SIMILAR_LABEL = (
         "a label differs from one of the plan's only by a final period or by character forms such as "
@@ -71,7 +76,7 @@ class Cause(Enum):
     )
     NO_MATCHING_TENSORS = (
         "no value is usable, and some have other tensor names or shapes than the plan, or another length; "
-        "write exactly the query's tensors, which peft names with get_peft_model_state_dict"
+        "write the query's dimension, or exactly its tensors, which peft names with get_peft_model_state_dict"
     )
     UNKNOWN_TABLE = (
         "a query's table has no file, and the day has a table that no query reads, so a name may be "
@@ -138,17 +143,27 @@ class Anomaly(NamedTuple):
     occurrence_count: int = 1
 
 
+# An exporter that validates each cell can still write these.
+_VALID_ROW_CAUSES = frozenset(
+    (Cause.EQUAL_FILES, Cause.COPY_NAME, Cause.MIXED_FORMAT_UNIT, Cause.NESTED_UNIT)
+)
+
+
 class CauseCounter:
     """The only difference between an attended and an unattended pass."""
 
-    def __init__(self, is_unattended: bool) -> None:
-        self._is_unattended = is_unattended
+    def __init__(self, options: ReadOptions) -> None:
+        self._tolerated_causes = set(Cause) if options.is_unattended else set()
+        if options.has_valid_rows:
+            self._tolerated_causes &= _VALID_ROW_CAUSES
+        if options.has_distinct_rows:
+            self._tolerated_causes.discard(Cause.EQUAL_FILES)
         self._counts: Counter[Cause] = Counter()
 
     def add_anomalies(self, anomalies: Iterable[Anomaly], path: str | None = None) -> None:
-        """Count `anomalies`, or raise InputError for the first if the pass is attended."""
+        """Count `anomalies`, or raise InputError for the first that the pass does not tolerate."""
         for cause, location, occurrence_count in anomalies:
-            if not self._is_unattended:
+            if cause not in self._tolerated_causes:
                 raise InputError(": ".join(filter(None, (path, location, cause.value))))
             self._counts[cause] += occurrence_count
 

@@ -61,10 +61,10 @@ from egressgate.releaser.sending.roster_confirmation import RosterConfirmation
 from egressgate.releaser.sending.totals_sender import TotalsSender
 from egressgate.releaser.sending.verification import verify_reply
 from egressgate.releaser.sources.client_calls import ClientCalls
-from egressgate.releaser.sources.copies import refuse_exported_files
+from egressgate.releaser.sources.export_settings import refuse_exported_files
 from egressgate.releaser.sources.files import FileListing, Outcomes, find_outcome_files
 from egressgate.releaser.sources.marker import check_base_version
-from egressgate.releaser.sources.schema_checks import check_table_schemas
+from egressgate.releaser.sources.schema_checks import check_table_schemas, check_vector_types
 from egressgate.releaser.sources.store import FileEntry
 from egressgate.releaser.totals import compute_totals_in_thread
 from egressgate.transport.config import load_config
@@ -278,20 +278,24 @@ class ReleaseClient:
         query_names: Collection[str] = (),
         base_version: int | None = None,
         allow_partial: bool = False,
+        allow_unsealed: bool = False,
         wait_for: WaitFor = "delivered",
         timeout_seconds: float = DEFAULT_TIMEOUT_SECONDS,
     ) -> ReleaseReport:
         """Release the named queries (default: all that are due) over files, directories or a table.
 
         `base_version` defaults to that of the files' completion marker. `allow_partial` permits a subset of
-        the files that it lists. A directory of days stands for that of `window`.
+        the files that it lists, and `allow_unsealed` a directory whose files no marker lists.
+        A directory of days stands for that of `window`.
         Raises InputError for bad input, and UnavailableError if the gate does not return its plan in time.
         Once the totals are submitted, refusals and timeouts are statuses in the report.
         """
         query_names = tuple(query_names)  # An exhausted iterator would select every query.
         check_base_version(base_version)
         try:
-            files = await _find_files(outcomes, window, allow_partial, calls := ClientCalls())
+            files = await self._find_files(
+                outcomes, window, allow_partial, allow_unsealed, calls := ClientCalls()
+            )
             return await self._release_files(
                 files, calls, window, query_names, base_version, wait_for, timeout_seconds
             )
@@ -317,6 +321,23 @@ class ReleaseClient:
         deadline = asyncio.get_running_loop().time() + timeout_seconds
         report = await self._submit_request(request, encoded_plan, deadline)
         return msgspec.structs.replace(report, warnings=[warning])
+
+    async def _find_files(
+        self,
+        outcomes: Outcomes,
+        window: datetime.date,
+        allow_partial: bool,
+        allow_unsealed: bool,
+        calls: ClientCalls,
+    ) -> FileListing:
+        _check_window(window)
+        files = await calls.close_if_cancelled(
+            asyncio.to_thread(find_outcome_files, outcomes, calls, window=window, allow_partial=allow_partial)
+        )
+        if not allow_unsealed:
+            schedule = self.config.schedule
+            files.refuse_unsealed_directories(schedule is not None and schedule.completion == "success-file")
+        return files
 
     async def _release_files(
         self,
@@ -432,11 +453,14 @@ class ReleaseClient:
         query_names: Collection[str] = (),
         base_version: int | None = None,
         allow_partial: bool = False,
+        allow_unsealed: bool = False,
         timeout_seconds: float = DEFAULT_TIMEOUT_SECONDS,
     ) -> DryRunReport:
         """Read the outcomes and report skipped rows and cost. The totals are discarded, not sent."""
         check_base_version(base_version)
-        files = await _find_files(outcomes, window, allow_partial, calls := ClientCalls())
+        files = await self._find_files(
+            outcomes, window, allow_partial, allow_unsealed, calls := ClientCalls()
+        )
         files.choose_base_version(base_version)
         ledger = await self.fetch_ledger(timeout_seconds)
         if ledger.plan is None:
@@ -477,12 +501,11 @@ class ReleaseClient:
             return []
         queries, warnings = decode_plan(due_plan).queries, []
         for check_declaration in (
-            functools.partial(
-                refuse_exported_files, files, queries, self.config.row_id_column, schedule.equal_rows
-            ),
+            functools.partial(refuse_exported_files, files, queries, self._read_options, schedule),
             functools.partial(
                 check_table_schemas, files, decode_plan(encoded_plan), queries, is_unattended=True
             ),
+            functools.partial(check_vector_types, files, decode_plan(encoded_plan), queries),
         ):
             try:
                 check_declaration()
@@ -590,6 +613,7 @@ def release_outcomes(
     query_names: Collection[str] = (),
     base_version: int | None = None,
     allow_partial: bool = False,
+    allow_unsealed: bool = False,
     timeout_seconds: float = DEFAULT_TIMEOUT_SECONDS,
 ) -> ReleaseReport:
     """Run `ReleaseClient.release` once, from code that has no event loop."""
@@ -602,6 +626,7 @@ def release_outcomes(
                 query_names=query_names,
                 base_version=base_version,
                 allow_partial=allow_partial,
+                allow_unsealed=allow_unsealed,
                 timeout_seconds=timeout_seconds,
             )
 
@@ -610,15 +635,6 @@ def release_outcomes(
 
 async def _fetch_roster_view(http: HttpClient, url: str, timeout_seconds: float) -> RosterView:
     return await call_endpoint(http, url, GET_ROSTER, Empty(), timeout_seconds)
-
-
-async def _find_files(
-    outcomes: Outcomes, window: datetime.date, allow_partial: bool, calls: ClientCalls
-) -> FileListing:
-    _check_window(window)
-    return await calls.close_if_cancelled(
-        asyncio.to_thread(find_outcome_files, outcomes, calls, window=window, allow_partial=allow_partial)
-    )
 
 
 def _require_plan(encoded_plan: bytes | None) -> bytes:

@@ -29,6 +29,8 @@ class ScheduleConfig(Config, frozen=True, kw_only=True):
     completion: Literal["manifest", "success-file"] = "manifest"
     # Whether two real outcomes can be equal rows. Without it, exported files need a `row_id_column`.
     equal_rows: Literal["never", "count"] | None = None
+    # Whether a real outcome can be a row that `release` refuses. Exported files need it.
+    ambiguous_rows: Literal["never", "skip"] | None = None
     send_time: Annotated[datetime.time, Meta(tz=False)] = datetime.time(2)  # UTC, on the following day.
     # A day that is late, slow to read or not acknowledged is sent a whole number of intervals later.
     retry_interval_seconds: Annotated[int, Meta(ge=1, le=86_400)] = 3600

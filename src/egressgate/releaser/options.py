@@ -23,11 +23,12 @@ class ReadOptions:
     lists the site's units, the rows of any other unit are skipped. So is a row whose unit does not parse as
     `unit_type`, or does not wholly match the RE2 `unit_pattern`.
     With `row_id_column`, a repeated row counts once. With `has_distinct_rows`, no unit can make two files
-    equal, so those are an InputError in any pass.
+    equal, so those are an InputError in any pass. With `has_valid_rows`, so is an ambiguous row.
     """
 
     is_unattended: bool = False
     has_distinct_rows: bool = False
+    has_valid_rows: bool = False
     row_id_column: str | None = None
     unit_type: UnitType = "string"
     unit_pattern: str | None = None

@@ -38,6 +38,7 @@ from egressgate.releaser.sources.files import (
 )
 from egressgate.releaser.sources.schema_checks import (
     check_table_schemas,
+    check_vector_types,
     is_declared_table,
     list_omitted_tensors,
     list_unknown_tables,
@@ -53,7 +54,7 @@ from egressgate.releaser.sums.resources import (
     estimate_overhead,
     estimate_row_memory,
 )
-from egressgate.releaser.sums.units import find_mixed_format_units
+from egressgate.releaser.sums.units import NestedUnitTracker, find_mixed_format_units
 from egressgate.releaser.sums.wide_passes import WideTable, index_units, sum_wide_rows
 
 _TABLE_COUNT_FIELDS = (
@@ -142,7 +143,7 @@ def compute_file_totals(
     If `encoded_plan` has only the queries that are due, `approved_plan` is the plan with all of them.
     """
     layout = compile_layout(encoded_plan, selected_names := frozenset(query_names), options)
-    plan, causes = decode_plan(encoded_plan), CauseCounter(options.is_unattended)
+    plan, causes = decode_plan(encoded_plan), CauseCounter(options)
     whole_plan = decode_plan(approved_plan or encoded_plan)
     check_table_schemas(files, whole_plan, layout.queries, options.is_unattended)
     # Only the caller's selection says which table named files are. The day of the week does not.
@@ -172,6 +173,8 @@ def compute_file_totals(
         )
         for table, table_files in files_by_table.items()
     }
+    if options.is_unattended:  # The readers have reported any damaged schema by now.
+        check_vector_types(files, whole_plan, layout.queries)
     return _merge_totals(totals_by_table, plan, layout.queries, files, causes)
 
 
@@ -255,6 +258,7 @@ def _compute_table_totals(
                     )
                     causes.add_anomalies(batch.anomalies + anomalies, path)
                     counts.add_batch(batch, sources)
+                    nested_units.add_units(batch.units, sources[0][0].format == "csv")
                 yield batch
 
     def read_units() -> Iterator[EncodedBatch]:
@@ -270,6 +274,7 @@ def _compute_table_totals(
         count(),
         {file.format for file in files},
     )
+    nested_units = NestedUnitTracker(formats, layout)
     is_wide = any(column.is_wide for column in layout.value_columns)
     digests = create_part_digests(files) if is_wide else {}
     unit_index = index_units(read_units()) if digests else None
@@ -297,8 +302,8 @@ def _compute_table_totals(
         column_names = compile_layout(encoded_plan, frozenset(), options).column_names
         keys = counts.boundary_unit_hashes, counts.unit_checksums
         with convert_file_errors("cannot compare the outcome files"):
-            counter = CauseCounter(is_unattended=False) if options.has_distinct_rows else causes
-            counter.add_anomalies(find_copies(files, counts.by_file, *keys, column_names))
+            causes.add_anomalies(find_copies(files, counts.by_file, *keys, column_names))
+    causes.add_anomalies(nested_units.list_anomalies())
     query_diagnostics = {query.name: sums.results[query.name][1] for query in layout.queries}
     causes.add_anomalies(_list_table_anomalies(layout, sums, query_diagnostics))
     return Totals(
@@ -364,5 +369,5 @@ def _list_table_anomalies(
         location = f"query {query.name!r}, column {query.column!r}"
         if diagnostics.used_row_count == 0 and "not_a_number" in diagnostics.skipped_rows:
             yield Anomaly(Cause.NO_READABLE_VALUE, location)
-        if diagnostics.used_row_count == 0 and query.tensors and "wrong_length" in diagnostics.skipped_rows:
+        if diagnostics.used_row_count == 0 and "wrong_length" in diagnostics.skipped_rows:
             yield Anomaly(Cause.NO_MATCHING_TENSORS, location)

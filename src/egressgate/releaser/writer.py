@@ -4,7 +4,8 @@ import datetime
 import os
 import re
 import uuid
-from collections.abc import Callable, Iterable, Iterator, Mapping
+from collections.abc import Callable, Hashable, Iterable, Iterator, Mapping
+from contextlib import contextmanager
 from functools import partial
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, BinaryIO, cast
@@ -53,6 +54,9 @@ if TYPE_CHECKING:
 
 _PART_NAME_PATTERN = re.compile(r"[A-Za-z0-9][A-Za-z0-9_-]{0,127}")
 _PART_SUFFIXES = frozenset((ROW_PART_SUFFIX, TABLE_PART_SUFFIX, ".jsonl", ".parquet"))
+# A retry may use a new OutcomeWriter. No list is longer than the number of concurrent writes.
+_UNCONFIRMED_PART_NAMES: dict[Hashable, list[str]] = {}
+os.register_at_fork(after_in_child=_UNCONFIRMED_PART_NAMES.clear)  # Two processes must not take one name.
 
 OutcomePath = Path | Any  # In an object store, a PurePosixPath of the form BUCKET/KEY.
 
@@ -61,8 +65,9 @@ class OutcomeWriter:
     """Writes `directory/YYYY-MM-DD/`. Any number of threads and processes may write to one day.
 
     `directory` is a local path, or the URL of an object store. A part that is written again under the same
-    `name` replaces the earlier one, so a retry adds no rows. Using one `name` for both `write_rows` and
-    `write_table` raises ConflictError.
+    `name` replaces the earlier one, so a retry adds no rows. Without `name`, that holds only for the retry of
+    a call that raised an error, in the same process. Using one `name` for both `write_rows` and `write_table`
+    raises ConflictError.
 
     `tables` declares every named table that the agent writes, as {TABLE: {COLUMN: {NAME: tensor or shape}}},
     with only the columns that have tensors. The releaser then holds back a day that contradicts its plan.
@@ -76,6 +81,8 @@ class OutcomeWriter:
         *,
         tables: DeclaredTables | None = None,
     ) -> None:
+        if isinstance(window, datetime.datetime) and window.utcoffset():
+            raise InputError(f"window must be a UTC date, but {window} has another time zone; pass a date")
         self._tables: TableSchemas = UNSET if tables is None else convert_table_schemas(tables)
         self._is_declaration_stored = False
         self._day = open_day(directory, f"{window:%Y-%m-%d}")
@@ -198,9 +205,30 @@ class OutcomeWriter:
             self._store_declaration()  # Only now, so that a write that is refused leaves none.
 
         prefix = _get_table_prefix(table_name)
-        file_name = prefix + (name or uuid.uuid4().hex) + suffix
-        self._day.publish_part(file_name, write_content, check_conflicts)
+        with _choose_part_name(name, (self.directory / prefix, suffix)) as part_name:
+            self._day.publish_part(file_name := prefix + part_name + suffix, write_content, check_conflicts)
         return self.directory / file_name
+
+
+@contextmanager
+def _choose_part_name(name: str | None, location: Hashable) -> Iterator[str]:
+    """Yield `name`, or else that of a failed write to `location`, or else a new one.
+
+    A write that failed may have published its part, which its retry must replace. If another write takes
+    the name first, it replaces only unconfirmed rows, and the retry then adds them once.
+    """
+    if name is not None:
+        yield name
+        return
+    try:
+        name = _UNCONFIRMED_PART_NAMES.get(location, []).pop()
+    except IndexError:
+        name = uuid.uuid4().hex
+    try:
+        yield name
+    except BaseException:
+        _UNCONFIRMED_PART_NAMES.setdefault(location, []).append(name)
+        raise
 
 
 def _check_part_name(name: str | None) -> None:

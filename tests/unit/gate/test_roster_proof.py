@@ -183,7 +183,10 @@ async def release_file(site: SimulatedSite, directory: Path, read_seconds: float
 
     (path := directory / "outcomes.csv").write_text(CSV)
     find_files = AsyncMock(return_value=find_outcome_files(path))  # Virtual time has no threads.
-    with patch.multiple(client, compute_totals_in_thread=compute_totals, _find_files=find_files):
+    with (
+        patch.object(client, "compute_totals_in_thread", compute_totals),
+        patch.object(client.ReleaseClient, "_find_files", find_files),
+    ):
         return [each.status for each in (await create_releaser(site).release(path, START_DATE)).releases]
 
 

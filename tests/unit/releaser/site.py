@@ -30,13 +30,14 @@ class ClientSite(SimulatedSite):
     def get_time_seconds(self) -> float:
         return self.world.get_time_seconds()
 
-    def create_client(self) -> ReleaseClient:
+    def create_client(self, **settings: object) -> ReleaseClient:
         unused = Path("unused")
         config = ReleaserConfig(
             site="site-0000",
             gate_urls=tuple(host.url for host in self.gates),
             tls=TlsConfig(ca_file=unused, certificate_file=unused, key_file=unused),
             trust_file=unused,
+            **settings,
         )
         anchor = self.keys.ledger.chain.anchor
         return ReleaseClient(config, http=self, trust=Trust(anchor, anchor), random_source=self.world.random)

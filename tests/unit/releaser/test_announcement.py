@@ -14,6 +14,7 @@ from egressgate.api.announcement import ANNOUNCE
 from egressgate.api.gate import GET_ROSTER, RELEASE
 from egressgate.ledger.commands import Pause
 from egressgate.releaser.config import ScheduleConfig
+from egressgate.releaser.options import ReadOptions
 from egressgate.releaser.results import Totals
 from egressgate.releaser.sending.scheduler import Scheduler
 from egressgate.releaser.writer import OutcomeWriter
@@ -25,6 +26,8 @@ from tests.unit.gate.test_roster_proof import delay_requests
 from tests.unit.releaser.site import ClientSite, run_scenario
 
 pytestmark = pytest.mark.usefixtures("inline_threads")
+
+READ_OPTIONS = ReadOptions(unit_pattern=".*")
 
 DIMENSION = 2048
 WIDE_PLAN_TOML = PLAN_TOML.replace(b"dimension = 4", b"dimension = %d" % DIMENSION)
@@ -135,9 +138,15 @@ def test_vendor_sees_requests_only_at_fixed_offsets_from_send_times(
         await asyncio.sleep(1)
         requests = record_outside_requests(site)
         config = ScheduleConfig(
-            directory=tmp_path, send_time=datetime.time(3, 4), retry_interval_seconds=300, equal_rows="count"
+            directory=tmp_path,
+            send_time=datetime.time(3, 4),
+            retry_interval_seconds=300,
+            equal_rows="count",
+            ambiguous_rows="skip",
         )
-        scheduler = asyncio.create_task(Scheduler(config, site.create_client, site.get_time_seconds).run())
+        scheduler = asyncio.create_task(
+            Scheduler(config, site.create_client, site.get_time_seconds, READ_OPTIONS).run()
+        )
         await asyncio.sleep(1000)
         assert scheduler.cancel()
         check_times = [time - lead_seconds for time in send_times for lead_seconds in (10, 1.5)]
@@ -158,9 +167,15 @@ def test_slow_proof_that_arrives_before_the_send_time_is_not_repeated(tmp_path: 
         delay_requests(site.witnesses, 1.2)
         requests = record_outside_requests(site)
         config = ScheduleConfig(
-            directory=tmp_path, send_time=datetime.time(3, 4), retry_interval_seconds=300, equal_rows="count"
+            directory=tmp_path,
+            send_time=datetime.time(3, 4),
+            retry_interval_seconds=300,
+            equal_rows="count",
+            ambiguous_rows="skip",
         )
-        scheduler = asyncio.create_task(Scheduler(config, site.create_client, site.get_time_seconds).run())
+        scheduler = asyncio.create_task(
+            Scheduler(config, site.create_client, site.get_time_seconds, READ_OPTIONS).run()
+        )
         await asyncio.sleep(300)
         assert scheduler.cancel()
         assert "/v1/deliver" in {path for _, path in requests}
@@ -191,8 +206,11 @@ def test_scheduled_announcement_time_does_not_follow_the_time_spent_reading(
             send_time=datetime.time(3, 4),
             retry_interval_seconds=300,
             equal_rows="count",
+            ambiguous_rows="skip",
         )
-        scheduler = asyncio.create_task(Scheduler(config, site.create_client, site.get_time_seconds).run())
+        scheduler = asyncio.create_task(
+            Scheduler(config, site.create_client, site.get_time_seconds, READ_OPTIONS).run()
+        )
         await asyncio.sleep(600)
         assert scheduler.cancel()
         expected = {ANNOUNCE.path: START_TIME_SECONDS + 180, RELEASE.path: START_TIME_SECONDS + 240}
@@ -217,8 +235,11 @@ def test_scheduled_narrow_release_has_its_votes_and_noise_before_the_send_time(
             send_time=datetime.time(3, 4),
             retry_interval_seconds=300,
             equal_rows="count",
+            ambiguous_rows="skip",
         )
-        scheduler = asyncio.create_task(Scheduler(config, site.create_client, site.get_time_seconds).run())
+        scheduler = asyncio.create_task(
+            Scheduler(config, site.create_client, site.get_time_seconds, READ_OPTIONS).run()
+        )
         await asyncio.sleep(START_TIME_SECONDS + 239.8 - site.get_time_seconds())
         assert site.find_leader().program.collect_metrics()["reserved_noise_values"] == 5
         later_paths: list[str] = []

@@ -199,7 +199,9 @@ def test_manual_release_reads_the_register_again_after_a_pause(
         return result
 
     async def scenario(site: ClientSite) -> None:
-        task = asyncio.create_task(site.create_client().release(day_directory, START_DATE))
+        task = asyncio.create_task(
+            site.create_client().release(day_directory, START_DATE, allow_unsealed=True)
+        )
         await asyncio.sleep(1)
         await site.submit_action(Pause())
         replace_file(register_file, "contract_id\na\n")
@@ -252,7 +254,7 @@ def test_file_that_a_manual_release_lacks_is_reported(
         ) as scheduler:
             await list_released_ages(site, 0)
             CHANGES["replaced"](day_directory)
-            await client.release(day_directory, window)
+            await client.release(day_directory, window, allow_unsealed=True)
             if age_days == 0:
                 await list_released_ages(site, 1)
             if is_late:
@@ -290,13 +292,15 @@ def test_files_of_a_pending_manual_release_count_only_if_its_totals_are_committe
             host.kill_process()
         with monkeypatch.context() as patches:
             if committer == "earlier_run":
-                await site.create_client().release(day_directory, window, timeout_seconds=3)
+                await site.create_client().release(
+                    day_directory, window, timeout_seconds=3, allow_unsealed=True
+                )
             elif committer != "this_run":
                 patches.setattr(Sequencer, "submit_request", lambda *_: asyncio.sleep(1, {}))
             report = await client.release(day_directory / "a.csv", window, timeout_seconds=3)
         assert {release.status for release in report.releases} == {"pending"}
         if committer == "later_run":
-            await site.create_client().release(day_directory, window, timeout_seconds=3)
+            await site.create_client().release(day_directory, window, timeout_seconds=3, allow_unsealed=True)
         async with run_scheduler(
             site, tmp_path, manual_days_file=get_manual_days_file(client.config)
         ) as scheduler:
@@ -323,11 +327,11 @@ def test_late_file_is_reported_after_a_manual_release_whose_replies_are_lost(
             mock.patch.object(site, "alter_reply", side_effect=UnavailableError("the reply is lost")),
             contextlib.suppress(UnavailableError),
         ):
-            await client.release(day_directory, START_DATE, timeout_seconds=3)
+            await client.release(day_directory, START_DATE, timeout_seconds=3, allow_unsealed=True)
         if is_late:
             CHANGES["added"](day_directory)
         for _ in range(10):  # More than the limit of records for one window.
-            report = await client.release(day_directory, START_DATE)
+            report = await client.release(day_directory, START_DATE, allow_unsealed=True)
             assert all(release.duplicate for release in report.releases)
         assert await is_change_reported(site, tmp_path) == is_late
 
@@ -346,7 +350,9 @@ def test_day_is_compared_with_the_committed_one_of_two_pending_manual_releases(
             other_client = create_recording_client(site, tmp_path)
             # Its record is written, but it gets no reply.
             with mock.patch.object(site, "alter_reply", side_effect=UnavailableError("the reply is lost")):
-                await other_client.release(day_directory / committed_name, START_DATE, timeout_seconds=3)
+                await other_client.release(
+                    day_directory / committed_name, START_DATE, timeout_seconds=3, allow_unsealed=True
+                )
             assert (await client.fetch_ledger()).is_released(START_DATE, "tasks")
 
         client = create_recording_client(site, tmp_path)
@@ -354,7 +360,9 @@ def test_day_is_compared_with_the_committed_one_of_two_pending_manual_releases(
             host.kill_process()
         # `announce_release` runs after `client` has read the ledger, and before it submits its totals.
         monkeypatch.setattr(client, "announce_release", release_concurrently)
-        report = await client.release(day_directory / uncommitted_name, START_DATE, timeout_seconds=6)
+        report = await client.release(
+            day_directory / uncommitted_name, START_DATE, timeout_seconds=6, allow_unsealed=True
+        )
         assert {release.status for release in report.releases} == {"pending"}
         for host in site.witnesses:
             host.start_process()
@@ -385,7 +393,9 @@ def test_late_file_is_reported_after_a_manual_release_and_a_refill(
     async def scenario(site: ClientSite) -> None:
         if not has_reply:
             site.alter_reply = mock.Mock(side_effect=UnavailableError("the reply is lost"))
-        await create_recording_client(site, tmp_path).release(day_directory, START_DATE, timeout_seconds=3)
+        await create_recording_client(site, tmp_path).release(
+            day_directory, START_DATE, timeout_seconds=3, allow_unsealed=True
+        )
         if is_late:
             CHANGES["added"](day_directory)
         remove_attempt_ids(site)
@@ -404,13 +414,17 @@ def test_day_is_compared_with_the_first_of_two_manual_releases_of_different_quer
     async def scenario(site: ClientSite) -> None:
         async def release_concurrently(*_: object, **__: object) -> None:
             other_client = create_recording_client(site, tmp_path)
-            await other_client.release(day_directory / first_name, START_DATE, query_names=[first_query])
+            await other_client.release(
+                day_directory / first_name, START_DATE, query_names=[first_query], allow_unsealed=True
+            )
 
         client = create_recording_client(site, tmp_path)
         second_query, first_query, *_ = decode_plan(await client.fetch_plan()).queries_by_name
         # `announce_release` runs after `client` has read the ledger, so both runs are recorded.
         monkeypatch.setattr(client, "announce_release", release_concurrently)
-        report = await client.release(day_directory / second_name, START_DATE, query_names=[second_query])
+        report = await client.release(
+            day_directory / second_name, START_DATE, query_names=[second_query], allow_unsealed=True
+        )
         assert (report.exit_code, report.releases[0].duplicate) == (0, False)
         assert len(read_manual_attempts(get_manual_days_file(client.config))[START_DATE]) == 2
         if is_refilled:
@@ -441,7 +455,9 @@ def test_file_that_was_modified_after_an_unrecorded_release_is_reported(
     tmp_path: Path, delay_seconds: int, is_late: bool, has_later_entry: bool
 ) -> None:
     async def scenario(site: ClientSite) -> None:
-        await site.create_client().release(day_directory, START_DATE - datetime.timedelta(days=1))
+        await site.create_client().release(
+            day_directory, START_DATE - datetime.timedelta(days=1), allow_unsealed=True
+        )
         os.utime(day_directory / "a.csv", (0, site.get_time_seconds() + delay_seconds))
         await asyncio.sleep(120)  # The file system's clock may be ahead.
         if has_later_entry:
@@ -679,10 +695,12 @@ def test_file_that_a_manifest_lacks_is_reported_without_a_record_of_the_release(
     async def scenario(site: ClientSite) -> None:
         window = START_DATE - datetime.timedelta(days=1)
         if run == "another host":
-            await site.create_client().release(day_directory, window)
+            await site.create_client().release(day_directory, window, allow_unsealed=True)
         else:
             site.alter_reply = mock.Mock(side_effect=UnavailableError("the reply is lost"))
-            await create_recording_client(site, tmp_path).release(day_directory, window, timeout_seconds=3)
+            await create_recording_client(site, tmp_path).release(
+                day_directory, window, timeout_seconds=3, allow_unsealed=True
+            )
             remove_attempt_ids(site)
         if is_late:
             CHANGES["added"](day_directory)
@@ -764,7 +782,9 @@ def test_late_file_is_reported_after_a_manual_release_of_an_empty_or_linked_day(
 ) -> None:
     async def scenario(site: ClientSite) -> None:
         location = day_directory.as_uri() if is_url else day_directory
-        await create_recording_client(site, root).release(location, START_DATE - datetime.timedelta(days=1))
+        await create_recording_client(site, root).release(
+            location, START_DATE - datetime.timedelta(days=1), allow_unsealed=True
+        )
         if is_late:
             CHANGES["added"](day_directory)
         assert await is_change_reported(site, root) == is_late
@@ -793,7 +813,7 @@ def test_manual_release_records_a_named_symbolic_link(
 ) -> None:
     async def scenario(site: ClientSite) -> None:
         client = create_recording_client(site, root)
-        await client.release(locations, START_DATE - datetime.timedelta(days=1))
+        await client.release(locations, START_DATE - datetime.timedelta(days=1), allow_unsealed=True)
         if is_late:
             CHANGES["added"](day_directory)
         assert await is_change_reported(site, root) == is_late

@@ -14,6 +14,7 @@ from egressgate.errors import InputError, UnavailableError, VerificationError
 from egressgate.ledger.commands import Pause, Receipt
 from egressgate.ledger.site_ledger import SiteLedger
 from egressgate.ledger.statement import parse_statement
+from egressgate.releaser import seal_outcomes
 from egressgate.tlog.note import Note, parse_note
 from tests.support.site_log import SHARD_KEY, START_DATE, VENDOR_KEY, SiteLogBuilder
 from tests.unit.gate.test_recovery import sign_successor
@@ -25,6 +26,7 @@ pytestmark = pytest.mark.usefixtures("inline_threads")
 @pytest.fixture
 def outcomes(tmp_path: Path) -> Path:
     (tmp_path / "a.csv").write_text(CSV)
+    seal_outcomes(tmp_path)
     return tmp_path
 
 
@@ -98,6 +100,7 @@ def test_lost_reply_is_retried_charged_once_and_not_called_a_duplicate(outcomes:
         assert [(item.status, item.duplicate) for item in first.releases] == [("delivered", False)] * 2
 
         (outcomes / "b.csv").write_text(CSV.replace("\na,", "\nc,"))
+        seal_outcomes(outcomes)
         second = await site.create_client().release(outcomes, START_DATE)
         assert second.releases == [replace(item, duplicate=True) for item in first.releases]
         assert (await site.fetch_ledger()).period.rho_spent == sum(item.rho for item in first.releases)
@@ -185,7 +188,7 @@ def test_base_version_is_that_of_the_marker(outcomes: Path, name: str) -> None:
         await site.create_client().release(outcomes / name, START_DATE, query_names=["update"])
         assert SiteLedger.decode_entry(replies[-1].outcomes[0].entry).base_version == 3
 
-    (outcomes / "_SUCCESS").write_text('{"base_version": 3}')
+    seal_outcomes(outcomes, base_version=3)
     run_scenario(scenario)
 
 
@@ -193,6 +196,7 @@ def test_repeat_returns_the_original_even_if_the_files_are_now_refused(outcomes:
     async def scenario(site: ClientSite) -> None:
         client = site.create_client()
         (original,) = (await client.release(outcomes, START_DATE, query_names=["tasks"])).releases
+        (outcomes / "_SUCCESS").unlink()
         (outcomes / "late.log").touch()
         for location in (outcomes, outcomes / "absent"):
             report = await client.release(location, START_DATE, query_names=["tasks"])
@@ -211,7 +215,7 @@ def test_dry_run_refuses_a_base_version_that_contradicts_the_marker(outcomes: Pa
         with pytest.raises(InputError, match="has base_version 1"):
             await site.create_client().dry_run(outcomes, START_DATE, base_version=2)
 
-    (outcomes / "_SUCCESS").write_text('{"base_version": 1}')
+    seal_outcomes(outcomes, base_version=1)
     run_scenario(scenario)
 
 
@@ -263,4 +267,5 @@ def test_only_the_windows_directory_is_released_unless_another_is_named(tmp_path
     for directory in directories:
         directory.mkdir()
         (directory / "a.csv").write_text(CSV)
+        seal_outcomes(directory)
     run_scenario(scenario)

@@ -7,7 +7,6 @@ from typing import Any
 
 import pyarrow as pa
 import pytest
-from msgspec.structs import replace
 
 from egressgate.errors import ConflictError, InputError
 from egressgate.privacy.plan import Query, parse_plan_toml
@@ -186,7 +185,7 @@ def test_weekly_query_counts_as_another_table_on_a_weekday(tmp_path: Path, metho
         call = getattr(site.create_client(), method)
         for outcomes in (tmp_path, path):
             with pytest.raises(InputError, match="query 'updates' reads the table 'gradients', but no file"):
-                await call(outcomes, START_DATE)
+                await call(outcomes, START_DATE, allow_unsealed=True)
         assert (await call(path, START_DATE, query_names=["updates"])).diagnostics.row_count == 3
 
     assert START_DATE.weekday() != 6
@@ -198,8 +197,7 @@ def test_weekly_query_counts_as_another_table_on_a_weekday(tmp_path: Path, metho
 @pytest.mark.usefixtures("inline_threads")
 def test_dry_run_shows_the_declarations_that_the_scheduler_requires(tmp_path: Path) -> None:
     async def list_warnings(site: ClientSite, schedule: ScheduleConfig | None) -> list[str]:
-        client = site.create_client()
-        client.config = replace(client.config, schedule=schedule)
+        client = site.create_client(schedule=schedule, unit_pattern=".*")
         return (await client.dry_run(writer.directory, START_DATE)).warnings
 
     async def scenario(site: ClientSite) -> None:
@@ -207,7 +205,7 @@ def test_dry_run_shows_the_declarations_that_the_scheduler_requires(tmp_path: Pa
         export_warning, tensor_warning = await list_warnings(site, ScheduleConfig(directory=tmp_path))
         assert "would hold this day back" in export_warning and "set equal_rows" in export_warning
         assert "would hold this day back" in tensor_warning and "nothing declares" in tensor_warning
-        schedule = ScheduleConfig(directory=tmp_path, equal_rows="never")
+        schedule = ScheduleConfig(directory=tmp_path, equal_rows="never", ambiguous_rows="never")
         assert await list_warnings(site, schedule) == [tensor_warning]
         (writer.directory / "_SUCCESS").unlink()
         OutcomeWriter(tmp_path, START_DATE, tables={"gradients": {"x": {"a": [2]}}}).mark_complete()

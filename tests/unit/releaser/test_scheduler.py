@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import dataclasses
 import datetime
 import shutil
 from collections.abc import AsyncIterator, Callable
@@ -18,7 +19,7 @@ from egressgate.owner.policy import build_approval
 from egressgate.privacy.plan import parse_plan_toml
 from egressgate.releaser.client import ReleaseClient
 from egressgate.releaser.config import ScheduleConfig
-from egressgate.releaser.options import ReadOptions
+from egressgate.releaser.options import DEFAULT_READ_OPTIONS, ReadOptions
 from egressgate.releaser.results import Totals
 from egressgate.releaser.sealing import seal_outcomes
 from egressgate.releaser.sending.scheduler import Scheduler
@@ -54,6 +55,9 @@ async def run_scheduler(
     interval_seconds: int = INTERVAL_SECONDS,
     completion: Any = "manifest",
     equal_rows: Any = "count",
+    ambiguous_rows: Any = "skip",
+    unit_pattern: str | None = ".*",
+    read_options: ReadOptions = DEFAULT_READ_OPTIONS,
     **options: Any,
 ) -> AsyncIterator[Scheduler]:
     config = ScheduleConfig(
@@ -63,8 +67,10 @@ async def run_scheduler(
         catch_up_days=4,
         completion=completion,
         equal_rows=equal_rows,
+        ambiguous_rows=ambiguous_rows,
     )
-    scheduler = Scheduler(config, site.create_client, site.get_time_seconds, **options)
+    read_options = dataclasses.replace(read_options, unit_pattern=unit_pattern)
+    scheduler = Scheduler(config, site.create_client, site.get_time_seconds, read_options, **options)
     task = asyncio.create_task(scheduler.run())
     yield scheduler
     assert task.cancel()
@@ -173,7 +179,7 @@ def test_unreadable_day_delays_only_itself_and_logs_no_data(
             (broken_day.directory / "a.csv").write_text(CSV.replace(",0]", "]"))
             seal_outcomes(broken_day.directory)
             assert await list_released_ages(site, 1) == [1, 2]
-            assert scheduler.metrics.warning_count == 1
+            assert scheduler.metrics.warning_count == 2  # The cause, and the query that it affects.
             assert (scheduler.metrics.day_counts, scheduler.metrics.is_ready()) == ({}, True)
 
     publish_day(tmp_path, 1)

@@ -187,8 +187,13 @@ def test_query_with_only_unusable_rows_is_reported(path: Path) -> None:
     plan = build_plan(
         *build_vector_plan(3).queries, Query(name="r", kind="count", clip_norm=1, where={"unit": ("b",)})
     )
-    totals = compute_totals(plan, write_table(path, {"unit": ["a"], "x": [[1.0, 2.0]]}))
-    assert totals.diagnostics.list_warnings() == [
+    with pytest.raises(InputError, match=r"no value is usable.*another length"):
+        compute_totals(plan, write_table(path, {"unit": ["a"], "x": [[1.0, 2.0]]}))
+    cause_warning, *query_warnings = compute_totals(
+        plan, path, is_unattended=True
+    ).diagnostics.list_warnings()
+    assert cause_warning.startswith("no_matching_tensors")
+    assert query_warnings == [
         "query 'q' holds only noise: every matching row is unusable (wrong length)",
         "query 'r' holds only noise: no row matches its filter",
     ]

@@ -50,7 +50,8 @@ def test_one_unit_never_exceeds_the_bound_in_integers(
 ) -> None:
     columns = {"unit": pa.array(["a"] * len(vectors), pa.string()), "x": pa.array(vectors, VECTOR_TYPE)}
     path = write_table(tmp_path_factory.getbasetemp() / "one-unit.arrow", columns)
-    assert compute_squared_norm(compute_grid_values(build_vector_plan(2, clip_norm), path)) <= GRID_BOUND**2
+    payload = compute_totals(build_vector_plan(2, clip_norm), path, is_unattended=True).payloads["q"]
+    assert compute_squared_norm(list(decode_grid_values(payload))) <= GRID_BOUND**2
 
 
 @pytest.mark.parametrize("dimension", [1, 3, 64, 1001, 65_536])

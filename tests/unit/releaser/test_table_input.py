@@ -345,10 +345,44 @@ print(totals.diagnostics.queries["q"].skipped_rows)
     assert subprocess.check_output([sys.executable, "-c", script, path], text=True) == "{'wrong_length': 1}\n"
 
 
-@pytest.mark.xfail(
-    strict=True, reason="only cells show that these units are nested, and the day has no unit_pattern"
+@pytest.mark.parametrize("name", ["b.egrows", "b.jsonl"])
+@pytest.mark.parametrize(
+    ("unit", "label"), [({"id": 1}, "{'id': 1}"), ({"id": 1}, "(1)"), ([1, 2], "[1 2]"), (["a"], "[a]")]
 )
-def test_object_unit_in_rows_and_in_csv_counts_once(writer: OutcomeWriter) -> None:
-    writer.write_rows([{"unit": {"id": 1}}])
-    write_table(writer.directory / "a.csv", {"unit": ["{'id': 1}"]})
-    assert count_units(writer.directory)[0] <= 1
+def test_nested_unit_beside_another_notation_in_csv_is_refused(
+    tmp_path: Path, name: str, unit: object, label: str
+) -> None:
+    write_table(tmp_path / name, {"unit": [unit] * 2})
+    write_table(tmp_path / "a.csv", {"unit": [label]})
+    with pytest.raises(InputError, match="nested unit"):
+        compute_totals(COUNT_PLAN, tmp_path)
+    assert count_units(tmp_path, unit_pattern=r'[{[]".*') == (1, {"unmatched_unit": 1})
+    write_table(tmp_path / "a.csv", {"unit": [unit]})
+    assert count_units(tmp_path, unit_matching="normalized") == (1, {})
+
+
+@pytest.mark.parametrize("build_table", [dict, pa.table])
+def test_unit_that_a_tensor_part_stores_as_a_vector_is_refused(
+    writer: OutcomeWriter, build_table: Any
+) -> None:
+    path = writer.write_table(build_table({"unit": [[0.5] * 64, [0.5] * 65, None]}), table_name="t")
+    plan = build_plan(Query(name="n", kind="count", table="t", clip_norm=1))
+    with pytest.raises(InputError, match="over 64 floats"):
+        compute_totals(plan, path)
+    assert compute_totals(plan, path, is_unattended=True).diagnostics.causes == {"oversized_unit": 1}
+
+
+def test_addresses_that_polars_exports_for_objects_are_refused(writer: OutcomeWriter) -> None:
+    table = pl.DataFrame(
+        {"unit": pl.Series([uuid.UUID(int=1) for _ in range(3)], dtype=pl.Object)}
+    ).to_arrow()
+    for consume_table in (writer.write_table, count_units):
+        with pytest.raises(InputError, match="addresses of Python objects"):
+            consume_table(table)
+    for labels in (
+        [b"contract"],
+        [(8).to_bytes(8, "little"), None],
+        [(8).to_bytes(8, "big")],
+        [None, b"12345678"],
+    ):
+        assert count_units(pa.table({"unit": pa.array(labels, pa.binary(8))}))[0] == 1

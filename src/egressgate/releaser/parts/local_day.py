@@ -8,6 +8,7 @@ No call waits for another, so a fork, a signal handler or a paused process block
 
 import errno
 import os
+import posixpath
 import uuid
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import contextmanager, suppress
@@ -114,7 +115,9 @@ class LocalDay:
     def _attempt_completion(self, declaration: Marker) -> None:
         self._block_writers()
         marker = build_marker(LOCAL_STORE, str(self.directory), declaration)
-        sync_files(self.directory, (path for path in marker.list_paths() if not is_writer_part(path)))
+        # A writer syncs its part before the rename, but may have died before it synced the directory.
+        paths = {posixpath.dirname(path) if is_writer_part(path) else path for path in marker.list_paths()}
+        sync_files(self.directory, paths - {""})
         data = encode_marker(marker)
         with self._stage_file(lambda file: file.write(data)) as path:
             self._revoke_staged_files(own_path=path)  # A concurrent call must not replace this marker.

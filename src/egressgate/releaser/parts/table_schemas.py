@@ -3,6 +3,7 @@
 import itertools
 import math
 from collections.abc import Collection, Iterable, Iterator, Mapping
+from numbers import Real
 from typing import Any
 
 import msgspec
@@ -94,15 +95,20 @@ def _find_column_error(column: str, cell: Any, schema: TableSchema, columns: Col
 
 
 def _has_tensors(cell: Any) -> bool:
-    """A list of integers or texts, or a mapping of scalars, may be a unit or a label."""
+    """A list of texts, or a mapping of scalars, may be a unit or a label."""
     if isinstance(cell, Mapping):
         return any(map(_measure_shape, cell.values()))
-    has_floats = _is_float_array(cell) or (_is_list(cell) and any(isinstance(each, float) for each in cell))
-    return has_floats and math.prod(_measure_shape(cell) or ()) > 1
+    has_numbers = (
+        _is_float_array(cell)
+        or "int" in str(getattr(cell, "dtype", ""))
+        or (_is_list(cell) and any(isinstance(each, Real) for each in cell))
+    )
+    return has_numbers and math.prod(_measure_shape(cell) or ()) > 1
 
 
 def _find_cell_error(cell: Any, shapes: Mapping[str, tuple[int, ...]] | None) -> str | None:
-    if _is_matrix(cell):
+    # A declared column holds no unit or label, so there a nested list of integers is a matrix too.
+    if _is_matrix(cell) or (shapes is not None and math.prod((_measure_shape(cell) or ())[:-1]) > 1):
         return (
             "a matrix or several arrays; write one flat vector, as from reshape(-1), or map names to tensors"
         )

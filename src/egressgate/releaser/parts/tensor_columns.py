@@ -50,20 +50,22 @@ class _ArrowTensor(NamedTuple):
 def refuse_unreadable_tensors(table: pa.Table, schema: TableSchema) -> None:
     """Raise InputError for a column that `write_rows` would refuse."""
 
-    def describe_cell(cell: pa.Scalar) -> object:
+    def describe_cell(cell: pa.Scalar, is_declared: bool) -> object:
         if isinstance(cell, pa.StructScalar | pa.MapScalar):
             return {name: _convert_member(member) for name, member in _list_members(cell) if member.is_valid}
         tensor = _convert_tensor(cell)
-        if tensor is None or not pa.types.is_floating(tensor.values.type):  # Integers may be a nested unit.
+        if tensor is None:
             return None
         shape = (tensor.shape,) if isinstance(tensor.shape, int) else tensor.shape
+        if len(shape) > 1 and not (is_declared or pa.types.is_floating(tensor.values.type)):
+            return None  # Nested lists of integers may be a unit.
         return SimpleNamespace(shape=shape, dtype="float", ndim=len(shape))
 
     for field, column in zip(table.schema, table.columns, strict=True):
         if (schema or has_tensor_type(field.type)) and _has_vectors(field.type):
             refuse_unreadable_cells(
                 field.name,
-                (describe_cell(cell) for cell in column if cell.is_valid),
+                (describe_cell(cell, field.name in schema) for cell in column if cell.is_valid),
                 schema,
                 table.column_names,
             )

@@ -73,7 +73,9 @@ def _read_batches(file: OutcomeFile, layout: Layout, workers: Workers) -> Batche
         (block, buffer, frame), anomalies = item, list[Anomaly]()
         table, statuses = scanner.scan_lines(*block, anomalies)
         lines = enumerate(statuses if index.records else b"", block[1] - 1)
-        stored_cells = locator.locate_cells([row_index for row_index, status in lines if status == LINE_ROW])
+        row_indexes = [row_index for row_index, status in lines if status == LINE_ROW]
+        stored_cells = locator.locate_cells(row_indexes)
+        anomalies += locator.list_unit_anomalies(row_indexes, table[layout.unit_column])
         return _encode_cells(table, buffer, [frame], [len(table)], layout, anomalies, stored_cells)
 
     scanner, index = FileScanner(file, layout), read_part_index(file)

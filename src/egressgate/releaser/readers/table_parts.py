@@ -97,7 +97,7 @@ def _read_batches(file: OutcomeFile, layout: Layout, workers: Workers) -> Batche
         if isinstance(batch, Anomaly):
             return encode_anomalies([batch], layout)
         columns = dict(zip(batch.schema.names, batch.columns, strict=True))
-        stored_cells = locator.locate_cells(range(first_row, first_row + len(batch)))
+        stored_cells = locator.locate_cells(row_indexes := range(first_row, first_row + len(batch)))
         for column_index, column in enumerate(layout.value_columns):
             # In a named table, the cells decide whether the column part keeps the type, so it never refuses.
             takes_tensors = column.tensor_query or (column.max_length and index.column_range.start)
@@ -105,7 +105,8 @@ def _read_batches(file: OutcomeFile, layout: Layout, workers: Workers) -> Batche
                 stored_cells[column_index] = convert_tensor_cells(
                     cells, column, stored_cells.get(column_index, {})
                 )
-        return encode_batch(columns, layout, stored_cells=stored_cells)
+        anomalies = locator.list_unit_anomalies(row_indexes, columns[layout.unit_column])
+        return encode_batch(columns, layout, anomalies, stored_cells=stored_cells)
 
     index = read_part_index(file)
     locator = CellLocator(file, index, layout)

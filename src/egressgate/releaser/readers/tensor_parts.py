@@ -6,6 +6,7 @@ from collections.abc import Mapping, Sequence
 import pyarrow as pa
 
 from egressgate.privacy.plan import normalize_label
+from egressgate.releaser.causes import Anomaly, Cause
 from egressgate.releaser.parts.tensor_columns import encode_arrow_cell
 from egressgate.releaser.parts.tensor_format import CellLayout, TensorIndex
 from egressgate.releaser.results import RowStatus
@@ -31,6 +32,21 @@ class CellLocator:
             ]
             for cell_layout in index.layouts
         ]
+        self._unit_location = f"column {layout.unit_column!r}"
+        is_unit = [normalize_label(each.column) == layout.unit_column for each in index.layouts]
+        self._unit_rows = {
+            row_index for row_index, _, layout_index, _ in index.records if is_unit[layout_index]
+        }
+
+    def list_unit_anomalies(self, row_indexes: Sequence[int], units: pa.Array) -> list[Anomaly]:
+        """Report each unit that the writer took for a vector, and so replaced with null or JSON's null."""
+        if not self._unit_rows:
+            return []
+        row_count = sum(
+            row_index in self._unit_rows and (not units[index].is_valid or _is_json_null(units[index]))
+            for index, row_index in enumerate(row_indexes)
+        )
+        return [Anomaly(Cause.OVERSIZED_UNIT, self._unit_location, row_count)] if row_count else []
 
     def locate_cells(self, row_indexes: Sequence[int]) -> StoredCells:
         """`row_indexes` are the ascending indexes in the part of a batch's rows."""
@@ -51,6 +67,10 @@ class CellLocator:
             for column_index, mismatch in self._columns[layout_index]:
                 cells.setdefault(column_index, {})[batch_indexes[row_index]] = mismatch or vector
         return cells
+
+
+def _is_json_null(cell: pa.Scalar) -> bool:
+    return isinstance(cell, pa.LargeStringScalar) and bool(cell.as_buffer() == b"null")
 
 
 def convert_tensor_cells(

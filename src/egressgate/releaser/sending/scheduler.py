@@ -43,8 +43,8 @@ from egressgate.releaser.sending.past_days import (
 )
 from egressgate.releaser.sending.schedule_metrics import DayState, ScheduleMetrics, count_skips
 from egressgate.releaser.sending.sent_days import SentDays
-from egressgate.releaser.sources.copies import refuse_exported_files
 from egressgate.releaser.sources.day_directories import DayDirectories, DayVersions
+from egressgate.releaser.sources.export_settings import refuse_exported_files
 from egressgate.releaser.sources.file_names import redact_partition_values
 from egressgate.releaser.sources.marker import MARKER_FILE_NAME, Marker
 from egressgate.releaser.sources.store import FileEntry
@@ -98,7 +98,10 @@ class Scheduler:
         self._create_client = create_client
         self._get_time_seconds = get_time_seconds
         self._read_options = replace(
-            read_options, is_unattended=True, has_distinct_rows=config.equal_rows == "never"
+            read_options,
+            is_unattended=True,
+            has_distinct_rows=config.equal_rows == "never",
+            has_valid_rows=config.ambiguous_rows == "never",
         )
         self._directories = DayDirectories(config.get_location())
         self._sent_days = SentDays(sent_days_file)
@@ -458,9 +461,7 @@ class Scheduler:
         listing_seconds = asyncio.get_running_loop().time() - start_seconds
         register_entries = await asyncio.to_thread(list_register_entries, self._read_options.unit_register)
         due_plan = encode_due_plan(encoded_plan, window) or encoded_plan
-        refuse_exported_files(
-            files, decode_plan(due_plan).queries, self._read_options.row_id_column, self._config.equal_rows
-        )
+        refuse_exported_files(files, decode_plan(due_plan).queries, self._read_options, self._config)
         limit_mib = max(
             MIN_MEMORY_LIMIT_MIB, self._read_options.memory_limit_mib - _count_held_mib(held_days)
         )

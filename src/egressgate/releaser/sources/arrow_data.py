@@ -12,6 +12,9 @@ from egressgate.releaser.sources.lengths import find_length
 from egressgate.releaser.sources.outcome_file import OutcomeFile
 from egressgate.releaser.sources.store import FileEntry, Store
 
+# Linux maps Python's objects into this range. One random 8-byte ID in 2**19 is an aligned address in it.
+_MIN_MAPPED_ADDRESS, _MAX_USER_ADDRESS = 2**38, 2**48
+
 
 class ArrowExporter(Protocol):
     """A table or a stream of record batches, such as those of pyarrow, pandas, Polars and DuckDB."""
@@ -67,6 +70,7 @@ def _open_batches(
         nonlocal row_count
         for batch in reader:
             row_count += len(batch)
+            _refuse_object_addresses(batch, parameter_name)
             yield batch.rename_columns(names) if is_relation else batch
 
     is_opened_here = not _is_exporter(data)
@@ -117,6 +121,20 @@ def _refuse_python_objects(table: Any, schema: pa.Schema, parameter_name: str) -
                 f"{parameter_name}: the {type(table).__name__} has Python objects in column {field.name!r}, "
                 "and Polars exports only their addresses; convert them to text or numbers, or drop the column"
             )
+
+
+def _refuse_object_addresses(batch: pa.RecordBatch, parameter_name: str) -> None:
+    """After Polars' `to_arrow()`, only the values show an `Object` column: aligned user-space pointers."""
+    for name, column in zip(batch.schema.names, batch.columns, strict=True):
+        if column.type == pa.binary(8) and len(cells := column.view(pa.uint64()).drop_null()):
+            addresses = cells.to_pylist()
+            if _MIN_MAPPED_ADDRESS <= max(addresses) < _MAX_USER_ADDRESS and not any(
+                address % 8 for address in addresses
+            ):
+                raise InputError(
+                    f"{parameter_name}: column {name!r} holds addresses of Python objects, as from Polars' "
+                    "to_arrow(); convert the objects to text or numbers, or cast real IDs to pyarrow.binary()"
+                )
 
 
 @dataclass(frozen=True, eq=False)

@@ -17,12 +17,10 @@ from functools import partial
 import pyarrow as pa
 
 from egressgate.errors import InputError
-from egressgate.privacy.plan import Query, normalize_label
+from egressgate.privacy.plan import normalize_label
 from egressgate.releaser.causes import Anomaly, Cause
-from egressgate.releaser.parts.part_format import is_writer_part
 from egressgate.releaser.sources.concurrency import map_requests
 from egressgate.releaser.sources.file_names import remove_copy_affix, split_file_name
-from egressgate.releaser.sources.imported_files import IMPORT_FILE_NAMES
 from egressgate.releaser.sources.outcome_file import OutcomeFile
 from egressgate.releaser.sources.prefetch import PrefetchedFile, Prefetcher
 from egressgate.releaser.sources.row_counts import count_rows
@@ -39,27 +37,6 @@ _RUN_PARTITION_PATTERN = re.compile(rf"(.*[ _-])?{_RUN_NAME}", re.IGNORECASE)
 _MAX_COINCIDENT_ROW_COUNT = 9
 # Fewer rows may be equal across runs, or in another order of their lines, by coincidence.
 _MIN_REPEATED_EXPORT_ROW_COUNT = 100
-
-
-def refuse_exported_files(
-    files: Sequence[OutcomeFile], queries: Iterable[Query], row_id_column: str | None, equal_rows: str | None
-) -> None:
-    """Without either setting, raise InputError if `queries` read more than a writer's parts and one import.
-
-    No check of rows can tell a second export from real outcomes, so only the site can rule it out.
-    """
-    if row_id_column or equal_rows:
-        return
-    tables = {query.table for query in queries}
-    files = [file for file in files if file.table in tables and not is_writer_part(file.path)]
-    file_counts = Counter(file.table for file in files)
-    for file in files:
-        if posixpath.basename(file.path) not in IMPORT_FILE_NAMES.values() or file_counts[file.table] > 1:
-            raise InputError(
-                f"{file.path}: an exporter that ran twice would double the totals; in releaser.toml, set "
-                'row_id_column, or set equal_rows in [schedule] to "never" if no two outcomes are equal in '
-                'every column, or to "count" if they can be and no export is ever repeated'
-            )
 
 
 def find_copies(

@@ -84,28 +84,24 @@ def has_outcome_suffix(path: str) -> bool:
     return is_known_suffix(split_file_name(path)[1]) and not is_ignored_path(path)
 
 
-def check_published_path(relative_path: str) -> None:
-    """Refuse a path that marks its file as hidden or unfinished: its rows may or may not be outcomes."""
+def list_hidden_names(relative_path: str) -> tuple[str, ...]:
+    """Return the names in a path that mark its file as hidden or unfinished."""
     directory, _, file_name = relative_path.rpartition("/")
-    _check_published_directory(directory)
-    _check_published_name(file_name)
+    return _list_hidden_directories(directory) + ((file_name,) if _is_hidden_name(file_name) else ())
 
 
 @lru_cache(maxsize=1024)
-def _check_published_directory(relative_path: str) -> None:
-    for name in relative_path.split("/"):
+def _list_hidden_directories(relative_path: str) -> tuple[str, ...]:
+    return tuple(
+        name
+        for name in relative_path.split("/")
         # The name of a Hive partition ends in a cell, and no cell may hold a day back.
-        if name != TABLES_DIRECTORY_NAME and ("=" not in name or name[0] == "."):
-            _check_published_name(name)
+        if name != TABLES_DIRECTORY_NAME and ("=" not in name or name[0] == ".") and _is_hidden_name(name)
+    )
 
 
-def _check_published_name(name: str) -> None:
-    if name.startswith((".", "_")) or name.lower().endswith(_TEMPORARY_SUFFIXES):
-        raise InputError(
-            f"{name!r} is a hidden or temporary name, but the file may hold rows; "
-            "rename it to include it, move it out of the directory, "
-            "or list the day's files with `egressgate outcomes seal --files-from`"
-        )
+def _is_hidden_name(name: str) -> bool:
+    return name.startswith((".", "_")) or name.lower().endswith(_TEMPORARY_SUFFIXES)
 
 
 def split_file_name(name: str) -> tuple[str, str, str | None]:

@@ -8,6 +8,7 @@ import io
 import os
 import posixpath
 from collections.abc import Hashable, Iterable, Mapping
+from contextlib import suppress
 from typing import NamedTuple
 
 from egressgate.errors import InputError
@@ -23,7 +24,7 @@ from egressgate.releaser.sources.file_names import FileFormat
 from egressgate.releaser.sources.locations import Location
 from egressgate.releaser.sources.lookups import Lookup, create_lookups, run_lookups, select_day_directory
 from egressgate.releaser.sources.manifests import ManifestChecker
-from egressgate.releaser.sources.marker import TableSchema
+from egressgate.releaser.sources.marker import MARKER_FILE_NAME, TableSchema
 from egressgate.releaser.sources.outcome_file import MAX_SMALL_FILE_SIZE_BYTES, OutcomeFile
 from egressgate.releaser.sources.running_digest import RunningDigest
 from egressgate.releaser.sources.scopes import find_outer_scopes, list_inner_scopes
@@ -63,6 +64,18 @@ class FileListing(list[OutcomeFile]):
         self.is_completed_day = False  # A marker shows that a table without files is empty.
         self.has_only_named_files = False  # No argument is a directory.
         self.declared_paths: set[str] = set()  # The producer named each of these when it sealed the day.
+        # Whether each directory among the arguments has a marker, by its name, if no marker lists its files.
+        self.unsealed_directories: dict[str, bool] = {}
+
+    def refuse_unsealed_directories(self, accepts_any_marker: bool) -> None:
+        """Only a list of its files shows that none of a directory's is missing, truncated or stale."""
+        for name, has_marker in self.unsealed_directories.items():
+            if not (has_marker and accepts_any_marker):
+                cause = f"its {MARKER_FILE_NAME} lists no files" if has_marker else "it is not sealed"
+                raise InputError(
+                    f"{name}: {cause}, so a file may be missing, truncated or stale; end the export with "
+                    "`egressgate outcomes seal`, or pass --allow-unsealed if these files are the whole day"
+                )
 
     def choose_base_version(self, requested_version: int | None) -> int | None:
         """Return `requested_version`, by default that of the markers. Raise InputError if they disagree."""
@@ -129,12 +142,28 @@ def find_outcome_files(
     warnings = [] if window is None else _check_days(lookups, checker, window)
     listing = build_listing(lookups, checker)
     listing.warnings = warnings
+    listing.unsealed_directories = _find_unsealed_directories(lookups, checker)
     if not listing and not any(lookup.marker for lookup in lookups):
         cause = (
             "the marker lists none of the named parts" if checker.excluded_entries else "it holds no outcomes"
         )
         raise InputError(f"{lookups[0].name}: {cause}; name the day's directory")
     return listing
+
+
+def _find_unsealed_directories(lookups: list[Lookup], checker: ManifestChecker) -> dict[str, bool]:
+    """A marker inside a directory does not count, because a sibling of its own directory may be missing."""
+    directories = {}
+    for lookup in lookups:
+        if lookup.get_named_file() is None:
+            markers = [
+                marker
+                for path, marker in checker.markers.items()
+                if any(f"{each}/".startswith(f"{path}/") for each in (lookup.path, lookup.named_path))
+            ]
+            if all(marker.parts is None for marker in markers):
+                directories[lookup.name] = bool(markers)
+    return directories
 
 
 def _list_locations(outcomes: object) -> list[Location]:
@@ -170,7 +199,7 @@ def build_listing(lookups: list[Lookup], checker: ManifestChecker) -> FileListin
     for selected in selected_files:
         try:
             if selected.entry not in checker.sealed_entries:
-                file_names.check_published_path(selected.relative_path)
+                _check_hidden_names(selected, magic_formats.get(selected.entry))
             file = _describe_file(selected, magic_formats.get(selected.entry), checksums.get(selected.entry))
             if (
                 original := files_by_identity.setdefault((selected.entry.identity, file.table), file)
@@ -195,6 +224,25 @@ def build_listing(lookups: list[Lookup], checker: ManifestChecker) -> FileListin
     marked_directories = {*checker.listed_entries.values(), *(each.path for each in lookups if each.marker)}
     listing.is_completed_day = any(find_table_name(path, False) is None for path in marked_directories)
     return listing
+
+
+def _check_hidden_names(selected: _SelectedFile, magic_format: FileFormat | None) -> None:
+    """Refuse a file whose rows may or may not be outcomes, unless its first row has each such name."""
+    if not (names := file_names.list_hidden_names(selected.relative_path)):
+        return
+    from egressgate.releaser.sources.first_row import read_first_texts  # Only such a name pays for it.
+
+    cells = set[str]()
+    with suppress(InputError):
+        cells = read_first_texts(_describe_file(selected, magic_format, None))
+    file_name = posixpath.basename(selected.relative_path)
+    for name in names:
+        if cells.isdisjoint((name, file_names.split_file_name(name)[0] if name == file_name else name)):
+            raise InputError(
+                f"{name!r} is a hidden or temporary name, but the file may hold rows; "
+                "rename it to include it, move it out of the directory, "
+                "or list the day's files with `egressgate outcomes seal --files-from`"
+            )
 
 
 def _select_files(lookups: list[Lookup], checker: ManifestChecker) -> list[_SelectedFile]:

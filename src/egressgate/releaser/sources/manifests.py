@@ -42,6 +42,7 @@ class ManifestChecker:
         self.sealed_entries: set[FileEntry] = set()
         self.declared_paths: set[str] = set()  # Of the files of a marker with `has_named_files`.
         self.sealed_directories: list[str] = []  # None is inside another.
+        self.markers: dict[str, Marker] = {}  # By the path of each directory whose marker applies.
         self.excluded_entries: set[FileEntry] = set()  # They are not read.
         self.unlisted_entries: set[FileEntry] = set()  # Those of them that their manifest does not know.
         self.omitted_paths: set[str] = set()  # Listed, but left out under `allow_partial`.
@@ -77,6 +78,7 @@ class ManifestChecker:
 
     def _apply_marker(self, scope: DirectoryScope, marker: Marker) -> None:
         source, listed_paths = scope.sidecars[MARKER_FILE_NAME], marker.list_paths()
+        self.markers[scope.path] = marker
         self.base_versions[source.path] = marker.base_version
         if isinstance(tables := merge_declarations([marker.tables, marker.writer_tables]), dict):
             self.table_schemas[source.path] = tables

@@ -1,5 +1,7 @@
 """Counts the first rows of a file without a plan, to tell an empty or tiny file from a copy."""
 
+from collections.abc import Iterable
+
 import pyarrow as pa
 import pyarrow.parquet as pq
 
@@ -40,11 +42,16 @@ def _count_part_rows(file: OutcomeFile, limit: int) -> int:
     return int(row_count) if is_last else limit
 
 
-def _count_arrow_rows(source: pa.NativeFile, limit: int) -> int:
-    is_file_format, row_count = source.read(4) == b"ARRO", 0
+def read_arrow_batches(source: pa.NativeFile) -> Iterable[pa.RecordBatch]:
+    is_file_format = source.read(4) == b"ARRO"
     source.seek(0)
     reader = pa.ipc.open_file(source) if is_file_format else pa.ipc.open_stream(source)
-    for batch in map(reader.get_batch, range(reader.num_record_batches)) if is_file_format else reader:
+    return map(reader.get_batch, range(reader.num_record_batches)) if is_file_format else iter(reader)
+
+
+def _count_arrow_rows(source: pa.NativeFile, limit: int) -> int:
+    row_count = 0
+    for batch in read_arrow_batches(source):
         if (row_count := row_count + batch.num_rows) >= limit:
             break
     return row_count

@@ -20,6 +20,7 @@ from egressgate.releaser.sources.marker import MAIN_TABLE_KEY
 from egressgate.releaser.sources.range_file import RangeFile
 from egressgate.releaser.sources.store import convert_file_errors
 
+_TYPED_FORMATS = ("parquet", "arrow", "egtable")
 _REMEDY = "correct the plan, or write the day again in an empty directory"
 
 
@@ -44,6 +45,16 @@ def check_table_schemas(
             _check_table_name(files, plan, query)
         if not _compare_declarations(files, plan, query) and query.tensors and is_unattended:
             _check_undeclared_table(files, plan, query)
+
+
+def check_vector_types(files: FileListing, plan: Plan, queries: Collection[Query]) -> None:
+    """Raise InputError if a file's type fixes another length than the `dimension` of one of `queries`.
+
+    An exporter that infers types derives any other type from cells, so no other is compared.
+    """
+    for query in queries:
+        if query.dimension:
+            _check_vector_size(files, plan, query)
 
 
 def list_omitted_tensors(files: FileListing, query: Query) -> list[str]:
@@ -110,12 +121,9 @@ def _check_undeclared_table(files: FileListing, plan: Plan, query: Query) -> Non
 
 
 def _check_file_schema(query: Query, file: OutcomeFile) -> None:
-    if file.format not in ("parquet", "arrow", "egtable"):
+    if file.format not in _TYPED_FORMATS:
         raise _build_declaration_error(f"{file.path}: the file has no schema", query)
-    layouts = _read_part_layouts(file)
-    for layout in _select_layouts(_read_schema_layouts(file) if layouts is None else layouts, query):
-        if not layout.is_schema:
-            continue
+    for layout in _read_column_types(file, query):
         if layout.tensors is not None:
             # A struct may have further members that are null. A list without a fixed size has the length 0.
             shapes = dict(layout.tensors)
@@ -125,10 +133,30 @@ def _check_file_schema(query: Query, file: OutcomeFile) -> None:
         elif not layout.value_count:
             raise _build_declaration_error(f"{file.path}: the type of a map has no tensor names", query)
         elif layout.value_count != query.size:
-            raise InputError(
-                f"{file.path}: the type of column {layout.column!r} has {layout.value_count:,} values, but "
-                f"the tensors of query {query.name!r} have {query.size:,}; {_REMEDY}"
-            )
+            raise _build_size_error(file.path, query, layout)
+
+
+def _check_vector_size(files: FileListing, plan: Plan, query: Query) -> None:
+    """Queries with different filters may read vectors of different lengths from one column."""
+    sizes = {
+        each.size
+        for each in plan.queries
+        if (each.table, _get_column(each)) == (query.table, _get_column(query))
+    }
+
+    def check_file(file: OutcomeFile) -> None:
+        for layout in _read_column_types(file, query):
+            if layout.value_count not in (0, *sizes):
+                raise _build_size_error(file.path, query, layout)
+
+    typed_files = [file for file in files if file.table == query.table and file.format in _TYPED_FORMATS]
+    map_requests(check_file, typed_files, all(file.is_local for file in typed_files))
+
+
+def _read_column_types(file: OutcomeFile, query: Query) -> list[CellLayout]:
+    layouts = _read_part_layouts(file)
+    layouts = _select_layouts(_read_schema_layouts(file) if layouts is None else layouts, query)
+    return [layout for layout in layouts if layout.is_schema]
 
 
 def _select_layouts(layouts: list[CellLayout], query: Query) -> list[CellLayout]:
@@ -174,6 +202,13 @@ def _build_declaration_error(cause: str, query: Query) -> InputError:
         f"{cause}, and nothing declares the tensors of query {query.name!r}; add the column {query.column!r} "
         f"of {describe_table(query.table)} to OutcomeWriter's `tables`, or to egressgate_tables in the "
         "marker, and check and send this day with `egressgate release`"
+    )
+
+
+def _build_size_error(path: str, query: Query, layout: CellLayout) -> InputError:
+    return InputError(
+        f"{path}: the type of column {layout.column!r} has {layout.value_count:,} values, but "
+        f"query {query.name!r} expects {query.size:,}; {_REMEDY}"
     )
 
 

@@ -1,5 +1,6 @@
 """Converts the privacy-unit column to the kernel's keys, as native/unit_text.h defines them."""
 
+import re
 import struct
 import unicodedata
 from collections import Counter
@@ -35,6 +36,8 @@ _MAX_UNCACHED_CALL_COUNT = 2**16  # Building the fold table takes as many calls 
 _HANGUL_JAMO = range(0x1100, 0x1200)  # Like marks, these compose with the preceding character.
 _UNIT_TYPES = get_args(UnitType)
 _THOUSANDS_OR_FRACTION_PATTERN = "-?[1-9][0-9]{0,2},000"
+# The text of a nested unit: JSON without spaces, whose scalars are strings.
+_NESTED_KEY_PATTERN = re.compile(rb'[\[{](?:[\[\]{},:]|null|"(?:[^"\\]|\\.)*+")++')
 _VARYING_MEMBER_TESTS = (pa.types.is_timestamp, pa.types.is_time, is_binary_type)
 
 
@@ -137,6 +140,42 @@ def find_mixed_format_units(
         raise InputError(f"{path}: {location}: {Cause.MIXED_FORMAT_UNIT.value}")
     row_count = units.get_statuses().count(RowStatus.USED)
     return [Anomaly(Cause.MIXED_FORMAT_UNIT, location, row_count)] if row_count else []
+
+
+class NestedUnitTracker:
+    """Finds a nested unit of JSON text beside a CSV label in another notation, which only cells show."""
+
+    def __init__(self, file_formats: Collection[str], layout: Layout) -> None:
+        options, self._location = layout.options, f"column {layout.unit_column!r}"
+        has_form = options.unit_type != "string" or options.unit_pattern or options.unit_register
+        self._is_active = "csv" in file_formats and len(file_formats) > 1 and not has_form
+        self._nested_row_count, self._has_other_csv_label = 0, False
+
+    def add_units(self, units: Units, is_csv: bool) -> None:
+        if not self._is_active or (is_csv and self._has_other_csv_label):
+            return
+        keys, statuses = units.keys, units.get_statuses()
+        if not (used_count := statuses.count(RowStatus.USED)):
+            return
+        nested_count = 0
+        if count_byte(keys.elements, b"{") or count_byte(keys.elements, b"["):
+            nested_count = sum(
+                bool(
+                    _NESTED_KEY_PATTERN.fullmatch(
+                        keys.elements, keys.get_offset(row), keys.get_offset(row + 1)
+                    )
+                )
+                for row, status in enumerate(statuses)
+                if status == RowStatus.USED
+            )
+        if is_csv:
+            self._has_other_csv_label = nested_count < used_count
+        else:
+            self._nested_row_count += nested_count
+
+    def list_anomalies(self) -> list[Anomaly]:
+        row_count = self._nested_row_count if self._has_other_csv_label else 0
+        return [Anomaly(Cause.MIXED_FORMAT_UNIT, self._location, row_count)] if row_count else []
 
 
 def _has_varying_member(data_type: pa.DataType) -> bool:

@@ -1,0 +1,87 @@
+"""`releaser serve` sends an export only once the site has declared what its rows cannot show."""
+
+import json
+from pathlib import Path
+from typing import Any
+
+import pyarrow as pa
+import pytest
+
+from egressgate.releaser import seal_outcomes
+from egressgate.releaser.options import ReadOptions
+from tests.unit.releaser.outcomes import write_table
+from tests.unit.releaser.site import ClientSite, run_scenario
+from tests.unit.releaser.test_scheduler import list_released_ages, publish_day, run_scheduler
+
+pytestmark = pytest.mark.usefixtures("inline_threads")
+
+VECTOR = [1.0, 0, 0, 0]
+
+
+def check_released_ages(directory: Path, expected_ages: list[int], **settings: Any) -> None:
+    async def scenario(site: ClientSite) -> None:
+        async with run_scheduler(site, directory, **settings):
+            assert await list_released_ages(site, 0) == expected_ages
+
+    run_scenario(scenario)
+
+
+def export_day(directory: Path, age_days: int, name: str, content: Any) -> None:
+    path = publish_day(directory, age_days, text=None, is_complete=False).directory / name
+    if isinstance(content, list):
+        path.write_text("".join(json.dumps(row) + "\n" for row in content))
+    else:
+        write_table(path, content)
+    seal_outcomes(path.parent)
+
+
+@pytest.mark.parametrize(
+    ("settings", "remedy"),
+    [
+        ({"unit_pattern": None}, "set unit_pattern or unit_register"),
+        ({"unit_pattern": None, "read_options": ReadOptions(unit_matching="exact")}, "set unit_pattern"),
+        ({"ambiguous_rows": None}, "set ambiguous_rows"),
+        ({"unit_pattern": "[0-9]+"}, None),
+        ({"unit_pattern": None, "read_options": ReadOptions(unit_type="integer")}, None),
+    ],
+)
+def test_export_is_held_back_until_the_site_declares_its_units_and_rows(
+    tmp_path: Path, caplog: pytest.LogCaptureFixture, settings: dict[str, Any], remedy: str | None
+) -> None:
+    for age_days, name in enumerate(["a.egrows", "import.parquet", "a.csv"], 1):
+        export_day(tmp_path, age_days, name, {"contract_id": ["7"], "update": [VECTOR]})
+    check_released_ages(tmp_path, [1, 2] if remedy else [1, 2, 3], **settings)
+    assert remedy in caplog.text if remedy else "held back" not in caplog.text
+
+
+@pytest.mark.parametrize(("ambiguous_rows", "expected_ages"), [("never", [1]), ("skip", [1, 2])])
+@pytest.mark.parametrize(
+    "rows",
+    [
+        [{"contract_id": "c1", "other": VECTOR}],
+        [{"contract_id": "c1", "update": "Tensor<1, 0, 0, 0>"}],
+        [{"contract_id": "c1", "update": VECTOR[:3]}],
+        [{"contract_id": "c1", "update": VECTOR}, {"contract_id": "C1", "update": VECTOR}],
+    ],
+)
+def test_day_that_release_refuses_is_held_back_if_the_site_rules_out_ambiguous_rows(
+    tmp_path: Path, rows: list[Any], ambiguous_rows: str, expected_ages: list[int]
+) -> None:
+    valid_rows = [{"contract_id": "c1", "update": VECTOR}, {"contract_id": None, "update": None}]
+    export_day(tmp_path, 1, "a.jsonl", valid_rows)
+    export_day(tmp_path, 2, "a.jsonl", rows)
+    check_released_ages(tmp_path, expected_ages, unit_pattern="c[0-9]+", ambiguous_rows=ambiguous_rows)
+
+
+@pytest.mark.parametrize("name", ["a.parquet", "a.arrow", "a.egtable"])
+def test_only_a_fixed_size_in_a_schema_holds_back_a_day(tmp_path: Path, name: str) -> None:
+    columns = [
+        pa.array([VECTOR], pa.list_(pa.float32(), 4)),
+        pa.array([VECTOR[:3]], pa.list_(pa.float32(), 3)),
+        # An exporter that infers types can derive these from one unit's cell.
+        pa.array(["n/a"]),
+        pa.array([None], pa.float64()),
+    ]
+    for age_days, column in enumerate(columns, 1):
+        export_day(tmp_path, age_days, name, {"contract_id": ["c1"], "update": column})
+    check_released_ages(tmp_path, [1, 3, 4])

@@ -1,0 +1,100 @@
+"""What OutcomeWriter refuses before it confirms a write, and what a write that it did not confirm leaves."""
+
+import datetime
+import multiprocessing
+import os
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any
+from unittest import mock
+
+import numpy as np
+import pyarrow as pa
+import pytest
+
+from egressgate.errors import InputError
+from egressgate.privacy.plan import Query
+from egressgate.releaser.parts import local_day
+from egressgate.releaser.writer import OutcomeWriter
+from tests.unit.releaser.outcomes import build_plan, compute_values
+
+WINDOW = datetime.date(2027, 2, 1)
+TABLES = {"g": {"gradient": {"head": [2, 2]}}}
+COUNT_PLAN = build_plan(Query(name="q", kind="count", clip_norm=8))
+
+
+@pytest.mark.parametrize("build_table", [pa.table, dict])
+@pytest.mark.parametrize("value", [1.0, 1])
+@pytest.mark.parametrize(("column", "shape"), [("gradient", (3,)), ("gradient", (2, 2)), ("gradients", (4,))])
+def test_write_without_the_declared_name_or_length_is_refused(
+    tmp_path: Path, build_table: Callable[[Any], Any], value: float, column: str, shape: tuple[int, ...]
+) -> None:
+    writer = OutcomeWriter(tmp_path, WINDOW, tables=TABLES)
+    with pytest.raises(InputError, match=f"column '{column}'"):
+        writer.write_table(
+            build_table({"unit": [1], column: [np.full(shape, value).tolist()]}), table_name="g"
+        )
+
+
+@pytest.mark.parametrize("build_table", [pa.table, dict])
+@pytest.mark.parametrize(
+    "columns",
+    [{"gradient": [[1] * 4], "tokens": [[1] * 4]}, {"tokens": [[1] * 3]}, {"pairs": [[[1, 2], [3, 4]]]}],
+)
+def test_other_lists_of_integers_are_confirmed(
+    tmp_path: Path, build_table: Callable[[Any], Any], columns: dict[str, Any]
+) -> None:
+    writer = OutcomeWriter(tmp_path, WINDOW, tables=TABLES)
+    assert writer.write_table(build_table({"unit": [1], **columns}), table_name="g").exists()
+
+
+def test_window_in_another_time_zone_is_refused(tmp_path: Path) -> None:
+    time = datetime.datetime(2027, 2, 1, 3, tzinfo=datetime.UTC)
+    assert OutcomeWriter(tmp_path, time).directory.name == "2027-02-01"
+    with pytest.raises(InputError, match="another time zone"):
+        OutcomeWriter(tmp_path, time.astimezone(datetime.timezone(datetime.timedelta(hours=-8))))
+
+
+def write_unit(directory: Path, unit: str) -> None:
+    OutcomeWriter(directory, WINDOW).write_rows([{"unit": unit}])
+
+
+def fail_after_publishing(directory: Path, unit: str) -> None:
+    writer = OutcomeWriter(directory, WINDOW)
+    with mock.patch.object(local_day, "sync_directory", side_effect=OSError), pytest.raises(OSError):
+        writer.write_rows([{"unit": unit}])
+    assert compute_values(COUNT_PLAN, writer.directory) == {"q": [1]}
+
+
+@pytest.mark.parametrize("units", [["a"], ["b", "a"], ["a", "a"]])
+def test_retry_of_a_failed_write_without_a_name_counts_once(tmp_path: Path, units: list[str]) -> None:
+    fail_after_publishing(tmp_path, "a")
+    for unit in units:
+        write_unit(tmp_path, unit)
+    assert compute_values(COUNT_PLAN, tmp_path) == {"q": [len(units)]}
+
+
+@pytest.mark.filterwarnings("ignore:.*multi-threaded.*:DeprecationWarning")
+def test_forked_process_does_not_take_the_name_of_a_failed_write(tmp_path: Path) -> None:
+    fail_after_publishing(tmp_path, "a")
+    process = multiprocessing.get_context("fork").Process(target=write_unit, args=(tmp_path, "b"))
+    process.start()
+    process.join()
+    write_unit(tmp_path, "a")
+    assert compute_values(COUNT_PLAN, tmp_path) == {"q": [2]}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="open bug: a second outcome has the same bytes")
+def test_repetition_of_a_confirmed_write_without_a_name_counts_once(tmp_path: Path) -> None:
+    for _ in range(2):  # As after a crash between the write and the agent's own record of it.
+        write_unit(tmp_path, "a")
+    assert compute_values(COUNT_PLAN, tmp_path) == {"q": [1]}
+
+
+def test_completion_syncs_the_directory_of_a_named_table(tmp_path: Path) -> None:
+    writer, synced_inodes = OutcomeWriter(tmp_path, WINDOW), []
+    path = writer.write_rows([{"unit": "a"}], table_name="g")
+    with mock.patch("os.fsync", lambda descriptor: synced_inodes.append(os.fstat(descriptor).st_ino)):
+        writer.mark_complete()
+    marker_index = synced_inodes.index((writer.directory / "_SUCCESS").stat().st_ino)
+    assert {each.stat().st_ino for each in path.parents[:2]} <= set(synced_inodes[:marker_index])
