@@ -139,8 +139,6 @@ class SiteAdmission:
     ) -> tuple[Hashable, Request]:
         """Return the site, and the request with each field once: a repeated one would evade its bound."""
         is_json = has_json_body(request)
-        if is_json:  # The JSON decoder checks the length of an array only after it has built the array.
-            check_request_size(len(request.body), MAX_ROSTER_CHAIN_BYTES)
         encode = msgspec.json.encode if is_json else msgspec.msgpack.encode
         message_type: type = endpoint.request_type
         fields = decode_body(request.body, _define_raw_struct(message_type), is_json=is_json)

@@ -4,6 +4,7 @@ import asyncio
 import io
 from abc import ABC, abstractmethod
 from collections.abc import Mapping
+from itertools import chain
 from typing import Generic, TypeVar, cast
 
 from httptools import HttpParserError, HttpParserUpgrade, HttpRequestParser, HttpResponseParser
@@ -13,6 +14,7 @@ from egressgate.errors import EgressGateError, FormatError
 Parser = TypeVar("Parser", HttpRequestParser, HttpResponseParser)
 
 MAX_HEADER_BYTES = 65536  # From the start line to the empty line, inclusive.
+_OVERSIZED_HEADERS_MESSAGE = f"the HTTP headers exceed {MAX_HEADER_BYTES} bytes"
 
 
 def encode_head(start_line: str, headers: Mapping[str, str]) -> bytes:
@@ -73,7 +75,7 @@ class MessageReader(asyncio.Protocol, ABC, Generic[Parser]):
                 )
             else:
                 if self._header_bytes >= MAX_HEADER_BYTES:
-                    self._stop_parser(FormatError(f"the HTTP headers exceed {MAX_HEADER_BYTES} bytes"))
+                    self._stop_parser(FormatError(_OVERSIZED_HEADERS_MESSAGE))
 
     def feed_parser(self, data: memoryview) -> int:
         """Return the number of bytes of `data` that the parser has consumed."""
@@ -96,11 +98,19 @@ class MessageReader(asyncio.Protocol, ABC, Generic[Parser]):
             self._body.write(chunk)
 
     def on_message_complete(self) -> None:
+        if self.header_fields:
+            self.check_field_size(0)
+            self.header_fields.clear()  # Trailers are discarded.
         body = self._body.getvalue()
         self.discard_body()
-        self.header_fields.clear()  # Trailers are discarded.
         self._header_bytes = 0
         self.receive_body(body)
+
+    def check_field_size(self, other_bytes: int) -> None:
+        """`_header_bytes` omits the part of a head or a trailer that was parsed with the preceding body."""
+        fields = self.header_fields
+        if other_bytes + sum(map(len, chain(*fields))) + len(b":\r\n") * len(fields) > MAX_HEADER_BYTES:
+            raise FormatError(_OVERSIZED_HEADERS_MESSAGE)
 
     def discard_body(self) -> None:
         self._body = io.BytesIO()

@@ -272,6 +272,7 @@ class _HttpConnection(MessageReader[HttpRequestParser]):
         self._url += part
 
     def on_headers_complete(self) -> None:
+        self.check_field_size(len(self._url))
         if not (self.parser.should_upgrade() and b"upgrade" in dict(self.header_fields)):
             super().on_headers_complete()
             return

@@ -34,6 +34,8 @@ from egressgate.transport.signed import sign_reply, verify_request
 Handler = Callable[[Request], Awaitable[Response]]
 
 _REJECTION_STATUSES = frozenset((400, 403, 404, 422))
+# The JSON decoder checks the length of an array only after it has built the array.
+_MAX_SIGNED_JSON_BYTES = 2 * 2**20
 
 
 class Admission(Protocol):
@@ -51,6 +53,12 @@ class _Route:
     handler: Handler
     roles: frozenset[str] | None
     max_request_bytes: int
+    is_signed: bool = False
+
+    def get_max_request_bytes(self, request: Request) -> int:
+        if self.is_signed and has_json_body(request):
+            return min(self.max_request_bytes, _MAX_SIGNED_JSON_BYTES)
+        return self.max_request_bytes
 
 
 class Router:
@@ -101,7 +109,7 @@ class Router:
                 response = encode_exception(error)
             return sign_reply(response, digest, reply_key)
 
-        self._add_endpoint_route(endpoint, handle, None)
+        self._add_endpoint_route(endpoint, handle, None, is_signed=True)
 
     def add_raw(
         self,
@@ -118,12 +126,12 @@ class Router:
 
     def get_max_request_bytes(self, request: Request) -> int:
         """Return the body limit for `request`, whose body is unread, or raise the error that refuses it."""
-        return self._find_authorized_route(request).max_request_bytes
+        return self._find_authorized_route(request).get_max_request_bytes(request)
 
     async def handle_request(self, request: Request) -> Response:
         try:
             route = self._find_authorized_route(request)
-            check_request_size(len(request.body), route.max_request_bytes)
+            check_request_size(len(request.body), route.get_max_request_bytes(request))
             response = await route.handler(request)
         except Exception as error:
             response = encode_exception(error)
@@ -134,12 +142,18 @@ class Router:
         return response
 
     def _add_endpoint_route(
-        self, endpoint: Endpoint[Any, Any], handler: Handler, roles: Collection[str] | None
+        self,
+        endpoint: Endpoint[Any, Any],
+        handler: Handler,
+        roles: Collection[str] | None,
+        is_signed: bool = False,
     ) -> None:
         if endpoint.path in self._endpoint_routes:
             raise ValueError(f"endpoint {endpoint.path} already has a handler")
         allowed_roles = None if roles is None else frozenset(roles)
-        self._endpoint_routes[endpoint.path] = _Route(handler, allowed_roles, endpoint.max_request_bytes)
+        self._endpoint_routes[endpoint.path] = _Route(
+            handler, allowed_roles, endpoint.max_request_bytes, is_signed
+        )
 
     def _find_authorized_route(self, request: Request) -> _Route:
         route = self._find_route(request)

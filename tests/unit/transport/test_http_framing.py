@@ -16,8 +16,10 @@ from egressgate.transport.http_client import create_outbound_client
 from egressgate.transport.http_server import ServerLimits, serve_http
 from egressgate.transport.interfaces import Request, Response
 from egressgate.transport.router import Router
+from egressgate.transport.rpc import Endpoint
 from egressgate.transport.tls import create_server_context
-from tests.unit.transport.support import WAIT_TIMEOUT_SECONDS, wait_until
+from tests.support.site_log import derive_key
+from tests.unit.transport.support import WAIT_TIMEOUT_SECONDS, Text, echo_text, wait_until
 
 GET_ROOT = Request("GET", "/")
 LAST_REQUEST = b"GET / HTTP/1.1\r\nConnection: close\r\n\r\n"
@@ -363,3 +365,37 @@ def test_body_after_an_upgrade_header_is_never_parsed_as_a_request(
     statuses, received = uvloop.run(deliver_reads(*reads, b"GET / HTTP/1.1\r\n%b\r\n" % UPGRADE_HEADERS))
     assert statuses == expected_statuses
     assert (LAST_REQUEST in received) == (200 in statuses)
+
+
+@pytest.mark.parametrize(("field_bytes", "expected_status"), [(65_000, 200), (70_000, 400)])
+@pytest.mark.parametrize(
+    "template",
+    [
+        CHUNKED_HEAD + b"\r\n1\r\na\r\n0\r\nx: %b\r\n\r\n",
+        b"PUT / HTTP/1.1\r\n\r\nGET / HTTP/1.1\r\nx: %b\r\n\r\n",
+        b"PUT / HTTP/1.1\r\n\r\nGET /%b HTTP/1.1\r\n\r\n",
+    ],
+    ids=["trailer", "pipelined-field", "pipelined-path"],
+)
+def test_header_limit_covers_fields_in_the_read_of_an_earlier_part(template, field_bytes, expected_status):
+    assert uvloop.run(deliver_reads(template % (b"a" * field_bytes)))[0][-1] == expected_status
+
+
+@pytest.mark.parametrize(
+    ("content_type", "size_bytes", "expected_status"),
+    [(b"json", 2**21, 100), (b"json", 2**21 + 1, 400), (b"msgpack", 2**21 + 1, 100)],
+)
+def test_signed_json_beyond_its_limit_is_refused_before_its_body(content_type, size_bytes, expected_status):
+    async def run():
+        router = Router()
+        router.add_signed(Endpoint("/", Text, Text, 2**22), echo_text, "audience", derive_key("reply"))
+        async with serve_http("127.0.0.1:0", router, None) as server:
+            reader, writer = await asyncio.open_connection("127.0.0.1", server.port)
+            with closing(writer):
+                writer.write(
+                    b"POST / HTTP/1.1\r\nExpect: 100-continue\r\nContent-Type: application/%b\r\n"
+                    b"Content-Length: %d\r\n\r\n" % (content_type, size_bytes)
+                )
+                return await asyncio.wait_for(reader.readline(), WAIT_TIMEOUT_SECONDS)
+
+    assert int(uvloop.run(run()).split()[1]) == expected_status
