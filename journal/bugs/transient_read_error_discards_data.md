@@ -18,4 +18,4 @@ An independent tester (a model) agreed that the changes to `tests/simulation/run
 
 **Cost.** As in 0.3.0, a lasting read error stops its node if it is in a witness's state, the identity file, an entry that no peer has, or the last page of a
 shard's log. The node cannot tell it from an error that ends a moment later, so the operator decides to empty the directory.
-The witness's test has the expected failure. Speed was not measured; a read that succeeds makes the same system calls.
+[A later fix](lasting_read_error_stops_node.md) removed most of that. Speed was not measured; a read that succeeds makes the same system calls.

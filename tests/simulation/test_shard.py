@@ -5,6 +5,7 @@ import contextlib
 import dataclasses
 import functools
 import itertools
+import mmap
 from collections.abc import Callable
 
 import pytest
@@ -14,9 +15,10 @@ from egressgate.api.shard import DELIVER
 from egressgate.errors import CorruptStateError, UnavailableError, VerificationError
 from egressgate.ledger.commands import Withdraw
 from egressgate.shard import exchange, store
-from egressgate.shard.log_rewrite import ENTRY_FILE_NAME
+from egressgate.shard.log_rewrite import ENTRY_FILE_NAME, INDEX_FILE_NAME
 from egressgate.shard.peer_messages import ChangesRequest, Restart
 from egressgate.shard.repair import Repairer
+from egressgate.storage.unreadable_pages import LASTING_ERROR_SECONDS
 from tests.simulation.outcome import ViolationError
 from tests.simulation.runtime.disk import EMPTY_BACKUP
 from tests.simulation.runtime.loop import get_loop_seconds, run_simulation, wait_until
@@ -359,6 +361,34 @@ def test_member_starts_after_a_failed_write_left_an_unreadable_tail() -> None:
         shard.hosts[0].start_process()
         await asyncio.sleep(1)
         assert not stored.content and shard.get_replica(0).is_ready()
+
+    run_simulation(run_scenario())
+
+
+@pytest.mark.parametrize("is_lasting", [True, False])
+@pytest.mark.parametrize("is_tail_unindexed", [True, False])
+def test_member_recovers_from_an_unreadable_last_page(is_lasting: bool, is_tail_unindexed: bool) -> None:
+    async def run_scenario() -> None:
+        shard, branch = SimulatedShard(0, 3), build_branches(0)[0]
+        await shard.start_hosts()
+        await shard.deliver_range(0, branch, 0, branch.sizes[-2])
+        await asyncio.sleep(5)
+        shard.hosts[0].kill_process()
+        files = shard.hosts[0].drive.files
+        stored, content = files[ENTRY_FILE_NAME], bytes(files[ENTRY_FILE_NAME].content)
+        stored.unreadable_offsets.add(len(content) - len(content) % mmap.PAGESIZE)
+        if is_tail_unindexed:
+            files[INDEX_FILE_NAME].write(0, None)
+        shard.hosts[0].start_process()
+        await asyncio.sleep(LASTING_ERROR_SECONDS - 10)
+        assert stored.content == content
+        if not is_lasting:
+            stored.unreadable_offsets.clear()
+        await asyncio.sleep(60)
+        assert not stored.unreadable_offsets and shard.get_replica(0).is_ready()
+        assert shard.get_stored_size(0, branch) == branch.sizes[-2]
+        await shard.deliver_range(0, branch, *branch.sizes[-2:])
+        assert shard.get_stored_size(0, branch) == branch.sizes[-1]
 
     run_simulation(run_scenario())
 

@@ -36,6 +36,7 @@ from egressgate.storage.interfaces import Disk
 from egressgate.storage.log_file import LogFile
 from egressgate.storage.log_window import LogWindow
 from egressgate.storage.sealed import seal, unseal
+from egressgate.storage.unreadable_pages import clear_unreadable_pages
 from egressgate.transport.interfaces import Worker
 
 MARKER_VERSION = 2  # Version 1 is the marker of a Raft replica.
@@ -104,7 +105,7 @@ class RecordLog:
         self._files = [self._disk.open_file(name) for name in (ENTRY_FILE_NAME, INDEX_FILE_NAME)]
         self._file = LogFile(*self._files)
         marker = decode_marker(self._disk.read_marker())
-        await self._file.open_log(marker[0] if marker else None)
+        await self._open_file(marker[0] if marker else None)
         self._window = LogWindow(self._file)
         self._has_marker = self._contains_marker(marker)
         if not self._has_marker:
@@ -112,6 +113,18 @@ class RecordLog:
         # A crash can leave records beyond the marker. They are synced now, and will be acknowledged.
         self._write_marker()
         return self._has_marker
+
+    async def _open_file(self, acknowledged_index: int | None) -> None:
+        """An unreadable page can hide the end of the log, and no record can be appended to one."""
+        while True:
+            try:
+                await self._file.open_log(acknowledged_index)
+            except OSError:
+                if not await clear_unreadable_pages(self._files[0], ENTRY_FILE_NAME, self._file.size_bytes):
+                    raise
+            else:
+                if not await clear_unreadable_pages(self._files[0], ENTRY_FILE_NAME, self._file.size_bytes):
+                    return
 
     async def run_tasks(self) -> None:
         """Run until cancelled. A failed write or sync raises, and the process must then stop."""

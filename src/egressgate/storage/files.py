@@ -79,6 +79,14 @@ def read_optional_file(path: Path) -> bytes:
     return path.read_bytes() if path.exists() else b""
 
 
+def read_checksummed_file(path: Path) -> bytes:
+    """Like `read_optional_file`, with the zeros of `read_checksummed_range`."""
+    if not path.exists():
+        return b""
+    with path.open("rb") as file:
+        return read_checksummed_range(file.fileno(), 0, os.fstat(file.fileno()).st_size)
+
+
 def _require_readable_device(descriptor: int, file_size_bytes: int) -> None:
     os.posix_fadvise(descriptor, 0, 0, os.POSIX_FADV_DONTNEED)  # A cached page is always readable.
     offsets = (0, file_size_bytes // 2, file_size_bytes - 1)

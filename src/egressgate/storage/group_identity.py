@@ -3,6 +3,7 @@
 The check of a directory runs before the service opens any file in it, and leaves a foreign one unchanged.
 """
 
+import errno
 from collections.abc import Callable
 from dataclasses import dataclass
 from hashlib import sha256
@@ -76,8 +77,13 @@ def _encode_line(body: bytes) -> bytes:
 
 
 def _read_identity(path: Path) -> GroupIdentity | None:
-    """Return None if the file is absent or damaged. The directory's content then decides."""
-    line = read_optional_file(path)
+    """Return None if the file is absent, damaged or unreadable. The directory's content then decides."""
+    try:
+        line = read_optional_file(path)
+    except OSError as error:
+        if error.errno != errno.EIO:
+            raise
+        return None
     body = line.partition(b" ")[2][:-1]
     if line != _encode_line(body):
         return None

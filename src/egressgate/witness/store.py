@@ -9,6 +9,7 @@ line) draws a new one, which invalidates every `LogRecord.marker_id` at once.
 """
 
 import asyncio
+import contextlib
 import logging
 from collections.abc import Iterable
 from hashlib import sha256
@@ -21,8 +22,9 @@ from egressgate.api.witness import CosignedTree
 from egressgate.errors import UnavailableError, UpgradeNeededError
 from egressgate.ledger.chain import RosterNotes
 from egressgate.node.environment import Environment
-from egressgate.storage.files import read_optional_file
+from egressgate.storage.files import read_checksummed_file
 from egressgate.storage.interfaces import File
+from egressgate.storage.unreadable_pages import clear_unreadable_pages
 
 STATE_FILE_NAME = "witness.jsonl"
 SNAPSHOT_FILE_NAME = "witness.jsonl.new"
@@ -103,8 +105,9 @@ class WitnessStore:
     async def load_records(self) -> list[Record]:
         """Read the file, choose the marker ID, and rewrite the file durably without any damaged lines."""
         file = self._disk.open_file(STATE_FILE_NAME)
-        data = file.read(0, file.get_size_bytes())
-        file.close()
+        with contextlib.closing(file):
+            await clear_unreadable_pages(file, STATE_FILE_NAME)
+            data = file.read(0, file.get_size_bytes())
         records = {}
         heads = {self._head}
         for line in data.splitlines(keepends=True):
@@ -206,7 +209,7 @@ class WitnessStore:
 
 def read_stored_records(directory: Path) -> list[Record]:
     """Return the current intact records in a data directory, without changing it."""
-    return decode_records(read_optional_file(directory / STATE_FILE_NAME))
+    return decode_records(read_checksummed_file(directory / STATE_FILE_NAME))
 
 
 def decode_records(data: bytes) -> list[Record]:

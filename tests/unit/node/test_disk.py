@@ -4,8 +4,8 @@ import mmap
 import os
 import random
 import sqlite3
-from contextlib import suppress
 from pathlib import Path
+from unittest import mock
 
 import pytest
 
@@ -15,7 +15,14 @@ from egressgate.node import disk as disk_module
 from egressgate.node.disk import find_file_system_type, open_disk
 from egressgate.node.environment import Environment
 from egressgate.signedlog.send_journal import SendJournal
-from egressgate.witness.store import LogRecord, WitnessStore
+from egressgate.storage import unreadable_pages
+from egressgate.storage.group_identity import (
+    IDENTITY_FILE_NAME,
+    GroupBinding,
+    GroupIdentity,
+    bind_data_directory,
+)
+from egressgate.witness.store import LogRecord, WitnessStore, read_stored_records
 
 
 @pytest.fixture
@@ -145,36 +152,52 @@ def test_device_fault_that_ends_before_the_samples_are_read_gives_no_zeros(disk,
     file.close()
 
 
-@pytest.mark.parametrize(
-    "is_transient",
-    [
-        True,
-        pytest.param(
-            False,
-            marks=pytest.mark.xfail(
-                strict=True, raises=OSError, reason="journal/bugs/transient_read_error_discards_data.md"
-            ),
-        ),
-    ],
-)
-def test_witness_keeps_all_readable_records_after_a_read_error(disk, monkeypatch, is_transient):
+@pytest.mark.parametrize("is_transient", [True, False])
+def test_witness_keeps_all_readable_records_after_a_read_error(disk, tmp_path, monkeypatch, is_transient):
     environment = Environment(lambda: 0, random.Random(0), disk, None, asyncio.to_thread)
     records = [LogRecord(origin=f"log-{index}", cosigned="a" * mmap.PAGESIZE) for index in range(3)]
 
     async def run_test():
-        store, write = WitnessStore(environment), os.pwrite
+        store = WitnessStore(environment)
         for record in records:
             store.put_record(record)
         await store.load_records()  # It writes a snapshot.
-        inject_unreadable_pages(monkeypatch, {1})
-        monkeypatch.setattr(os, "pwrite", write)  # The next snapshot is another file.
-        with suppress(OSError):
-            await WitnessStore(environment).load_records()
+        inject_unreadable_pages(monkeypatch, page_indexes := {1})
+        assert read_stored_records(tmp_path / "node/data") == records[2:]
+        monkeypatch.setattr(unreadable_pages, "_RETRY_INTERVAL_SECONDS", 0)
         if is_transient:
-            monkeypatch.undo()
-        assert await WitnessStore(environment).load_records() == (records if is_transient else records[2:])
+            asyncio.get_running_loop().call_soon(page_indexes.clear)
+        else:
+            monkeypatch.setattr(unreadable_pages, "LASTING_ERROR_SECONDS", 0)
+        restarted = WitnessStore(environment)
+        assert await restarted.load_records() == (records if is_transient else records[2:])
+        assert (restarted.marker_id == store.marker_id) == is_transient  # Otherwise each log catches up.
 
     asyncio.run(run_test())
+
+
+def test_lasting_fault_of_the_device_discards_no_page(disk, monkeypatch):
+    file, content = disk.open_file("log"), b"a" * 3 * mmap.PAGESIZE
+    file.append(content)
+    inject_unreadable_pages(monkeypatch, {0, 1, 2})
+    monkeypatch.setattr(unreadable_pages, "LASTING_ERROR_SECONDS", 0)
+    with pytest.raises(OSError, match="Input/output error"):
+        asyncio.run(unreadable_pages.clear_unreadable_pages(file, "log"))
+    monkeypatch.undo()
+    assert file.read(0, len(content)) == content
+    file.close()
+
+
+def test_unreadable_identity_file_is_replaced_unless_the_content_is_foreign(tmp_path):
+    identity, path = GroupIdentity("witness", "key"), tmp_path / IDENTITY_FILE_NAME
+    bind_data_directory(tmp_path, GroupBinding(identity))
+    inode = path.stat().st_ino
+    with mock.patch.object(Path, "read_bytes", side_effect=OSError(errno.EIO, "Input/output error")):
+        with pytest.raises(InputError, match="belongs to another witness"):
+            bind_data_directory(tmp_path, GroupBinding(identity, lambda _: "another witness"))
+        assert path.stat().st_ino == inode
+        bind_data_directory(tmp_path, GroupBinding(identity))
+    assert path.stat().st_ino != inode
 
 
 def test_send_journal_continues_after_an_unreadable_last_page(disk, monkeypatch):

@@ -259,6 +259,16 @@ async def test_unreadable_tail_is_removed_only_if_the_marker_proves_it_unacknowl
     assert (storage.is_verified, entry.encoded not in stored.content) == (has_marker, has_marker)
 
 
+@pytest.mark.xfail(raises=OSError, strict=True, reason="journal/bugs/lasting_read_error_stops_node.md")
+async def test_replica_starts_despite_an_unreadable_tail_after_a_reboot() -> None:
+    group = await create_group_with_unreadable_page(3, [1])
+    host, stored = group.hosts[1], group.hosts[1].drive.files[ENTRY_FILE_NAME]
+    host.cut_power()
+    entry = create_entry(EMPTY_LOG_POSITION, 1, EntryKind.APPLICATION, bytes(mmap.PAGESIZE))
+    stored.write(len(stored.content), entry.encoded)
+    await RaftStorage(host.drive.attach_disk()).open_storage()
+
+
 async def test_damaged_record_that_no_other_member_holds_is_discarded():
     group = await create_filled_group()
     group.network.block_links(group.names[:1], group.names[1:])
