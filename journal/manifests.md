@@ -80,5 +80,5 @@ and once flat: those rows conflict, so a count has both.
 - A misspelled `table_name` still spends that day's budget on noise: the day equals one without gradients, from an agent that also writes a table for a later plan.
 - Gradient rows without the `row_id_column` are refused by `release`. Under `releaser serve`, those of `write_rows` count with an alert, and a Parquet file holds its day back.
 - Unsealed days that are named otherwise, such as `2027-02-09.csv` or `2027-02-09T03/`, are summed.
-- 20 million narrow rows (`benchmarks.duplicate_rows --rows 20000000 --dimension 1`) peaked at 1,030 to 1,076 MiB under 1,024. A queued row states 68 bytes and takes 86, which has the expected failure,
-  because the peak itself varies too much for a test. That is only one cause: counting 24 more bytes gave 1,034 to 1,084 MiB, and 100 more gave 981.
+- 20 million narrow rows (`benchmarks.duplicate_rows --rows 20000000 --dimension 1`) peaked at 1,030 to 1,076 MiB under 1,024. A queued row stated 68 bytes and took 86. It now counts its key's offset and its spelling's hash too.
+  The peak itself varies too much for a test, and that was only one cause: counting 24 more bytes gave 1,034 to 1,084 MiB, and 100 more gave 981.

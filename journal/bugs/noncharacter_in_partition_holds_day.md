@@ -15,4 +15,7 @@ that of the listed object. Keys that are listed alike are all kept. A file that 
 **Cost.** Each listing takes one HEAD request for each key with U+FFFD. An inexact key takes four pages for each such character but the last, and three more HEAD requests.
 With a value of 81 such characters, `mark_complete` took 4.2 s on a loopback MinIO, against 0.3 s with one, so many such values can exceed the lead time.
 
-**Still open.** `test_listing_request_count_does_not_grow_with_each_noncharacter` is expected to fail: one value with 20 such characters takes 90 requests.
+**Second fix.** Two HEAD requests first try the keys that repeat U+FFFE or U+FFFF. If they have the listed versions, no page is needed. Any other inexact key pays those two requests too.
+
+**Still open.** A value that mixes those characters, or one of them and U+FFFD, takes the search. A page only shows on which side of its offset the key lies, so even a binary search needs requests in proportion to the characters.
+The mixed case of `test_listing_request_count_does_not_grow_with_each_noncharacter` is expected to fail, and the uniform one fails without the second fix.

@@ -195,12 +195,17 @@ def test_pages_of_800_mib_and_the_sums_fit_the_limit() -> None:
     assert BASE_SIZE_BYTES + overhead_bytes + divide_memory(1024, 1, overhead_bytes).sums_bytes <= 2**30
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/manifests.md, on narrow rows")
 def test_queued_batches_of_narrow_rows_take_no_more_memory_than_they_state() -> None:
     columns = {"unit": pa.array([str(index) for index in range(2**12)])}
     batch = encode_batch(columns, compile_layout(encode_plan(COUNT_PLAN), frozenset()))
     hashes_size_bytes = len(batch.units.key_hashes) + len(batch.units.spelling_hashes)
     assert columns["unit"].nbytes + hashes_size_bytes <= batch.size_bytes
+
+
+def test_listing_holds_each_path_once(tmp_path: Path) -> None:
+    write_table(tmp_path / "a.jsonl", {"unit": [1]})
+    [entry] = LocalStore().list_files(str(tmp_path.resolve()))
+    assert entry.identity is entry.path
 
 
 def test_unit_labels_that_exceed_the_limit_need_another_pass() -> None:

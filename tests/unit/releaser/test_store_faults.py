@@ -482,12 +482,19 @@ def test_partition_value_that_xml_cannot_hold_is_read(root: Path, values: list[s
         assert compute_totals(PLAN, url).diagnostics.row_count == 2 + 3 * len(names)
 
 
-@pytest.mark.xfail(
+MIXED_NONCHARACTER_ISSUE = pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="journal/bugs/noncharacter_in_partition_holds_day.md"
 )
-def test_listing_request_count_does_not_grow_with_each_noncharacter(root: Path) -> None:
-    character_count = 20
-    (directory := root / "bucket/day" / ("x=" + "\ufffe" * character_count)).mkdir()
+
+
+@pytest.mark.parametrize(
+    "value",
+    ["\ufffe" * 20, pytest.param("\ufffe\uffff" * 10, marks=MIXED_NONCHARACTER_ISSUE)],
+    ids=["uniform", "mixed"],
+)
+def test_listing_request_count_does_not_grow_with_each_noncharacter(root: Path, value: str) -> None:
+    character_count = len(value)
+    (directory := root / "bucket/day" / f"x={value}").mkdir()
     (directory / "a.csv").write_bytes(DATA)
     intercept = mock.Mock(side_effect=partial(list_like_minio, root))
     with serve_object_store(root, intercept) as template:

@@ -3,6 +3,7 @@
 import base64
 import json
 from collections.abc import Callable
+from decimal import Decimal
 from pathlib import Path
 from unittest import mock
 
@@ -211,11 +212,44 @@ def test_formatting_of_a_nested_unit_stops_at_the_size_limit(convert: Callable[[
     assert format_cell.call_count < 1100
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/json_text_unit_slows_reading.md")
-def test_text_unit_that_is_a_json_array_needs_no_python_call_per_element() -> None:
+NESTED_ARRAY_ISSUE = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/json_text_unit_slows_reading.md"
+)
+
+
+@pytest.mark.parametrize("item", [1, -2.5, "a", pytest.param([1], marks=NESTED_ARRAY_ISSUE)])
+def test_text_unit_that_is_a_json_array_needs_no_python_call_per_element(item: object) -> None:
     with mock.patch.object(cell_text, "format_cell", wraps=cell_text.format_cell) as format_cell:
-        json_cells.normalize_unit(json.dumps([1] * 16_000))
+        json_cells.normalize_unit(json.dumps([item] * 16_000))
     assert format_cell.call_count < 1100
+
+
+def test_plain_array_has_the_text_of_its_items() -> None:
+    numbers = (
+        1,
+        -7,
+        10**15,
+        2**70,
+        10**5000,
+        0.0,
+        -0.0,
+        10.0,
+        0.05,
+        1e-7,
+        2.0**53,
+        1e300,
+        float("nan"),
+        True,
+    )
+    decimals = map(Decimal, ("-0", "0.0", "-0.0", "1.0", "1.00", "1.50", "1E+2", "-0.5"))
+    texts = ("", '"\\\n', "é", "\ud800", "1e+99", "2027-01-01 00:00:00", "2027-01-01 01:00:00+00:00", "1.0,")
+    arrays = [[each] + [1] * 8 + [each] for each in (*numbers, *decimals, None)]
+    arrays += [["a"] * 8 + [each] for each in texts]
+    arrays += [[1] * 16_382 + [last] for last in (1, 1234, 12345)]  # The second has exactly the size limit.
+    for items in arrays:
+        with mock.patch.object(cell_text, "_format_plain_array", return_value=None):
+            expected = cell_text.format_unit(items)
+        assert cell_text.format_unit(items) == expected
 
 
 def test_repeated_json_cell_is_formatted_once() -> None:

@@ -175,7 +175,6 @@ def _describe_file(path: str, status: os.stat_result, real_path: str | None = No
     # Some network file systems give unrelated files one inode number, but then report a single link.
     is_hard_link = status.st_nlink > 1
     real_path = real_path or os.path.realpath(path)
-    identity = (status.st_dev, status.st_ino) if is_hard_link else real_path
-    return FileEntry(
-        path, status.st_size, _get_version(status), identity, None if real_path == path else real_path
-    )
+    target_path = None if real_path == path else real_path  # An equal copy would double the paths' memory.
+    identity = (status.st_dev, status.st_ino) if is_hard_link else target_path or path
+    return FileEntry(path, status.st_size, _get_version(status), identity, target_path)

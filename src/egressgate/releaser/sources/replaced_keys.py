@@ -3,7 +3,7 @@
 The client cannot request a URL-encoded listing, but the store compares `start-after` with the exact keys.
 """
 
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Callable
 from functools import cache
 
@@ -12,6 +12,10 @@ from egressgate.releaser.sources.store import FileEntry, Store
 
 REPLACEMENT_CHARACTER = "\ufffd"
 _CODE_POINTS = range(0xFFFD, 0x10000)
+
+
+def _count_versions(entries: list[FileEntry]) -> Counter[str]:
+    return Counter(entry.version for entry in entries)
 
 
 def restore_replaced_keys(
@@ -41,17 +45,27 @@ def restore_replaced_keys(
     def find_entries(listed_path: str) -> list[FileEntry]:
         return list(filter(None, map(store.find_file, candidate_paths[listed_path])))
 
+    def find_uniform_entries(listed_path: str) -> list[FileEntry]:
+        """A key that repeats one of the characters needs no search."""
+        paths = (listed_path.replace(REPLACEMENT_CHARACTER, chr(each)) for each in _CODE_POINTS[1:])
+        return list(filter(None, map(store.find_file, paths)))
+
     groups = defaultdict(list)
     for entry in entries:
         if entry.size_bytes and REPLACEMENT_CHARACTER in entry.path:  # Directory markers need no search.
             groups[entry.path].append(entry)
     exact_entries = map_requests(store.find_file, list(groups), is_local=False)
-    candidate_paths = {
-        path: list_candidate_paths(path)
-        for path, exact_entry in zip(groups, exact_entries, strict=True)
-        if groups[path] != [exact_entry]
-    }
-    restored_entries = [entry for entry in entries if entry.path not in candidate_paths]
+    inexact_paths = dict.fromkeys(
+        path for path, exact_entry in zip(groups, exact_entries, strict=True) if groups[path] != [exact_entry]
+    )
+    restored_entries = [entry for entry in entries if entry.path not in inexact_paths]
+    uniform_groups = map_requests(find_uniform_entries, list(inexact_paths), is_local=False)
+    candidate_paths = {}
+    for path, found_entries in zip(inexact_paths, uniform_groups, strict=True):
+        if _count_versions(found_entries) == _count_versions(groups[path]):
+            restored_entries += found_entries
+        else:
+            candidate_paths[path] = list_candidate_paths(path)
     found_groups = map_requests(find_entries, list(candidate_paths), is_local=False)
     for path, found_entries in zip(candidate_paths, found_groups, strict=True):
         restored_entries += found_entries if len(found_entries) >= len(groups[path]) else groups[path]

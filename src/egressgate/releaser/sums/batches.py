@@ -43,7 +43,9 @@ class EncodedBatch(NamedTuple):
     def size_bytes(self) -> int:
         return (
             self.units.keys.size_bytes
+            + (0 if isinstance(key_offsets := self.units.keys.offsets, int) else key_offsets.nbytes)
             + len(self.units.key_hashes)
+            + len(self.units.spelling_hashes)
             + len(self.row_keys) * _ROW_KEY_MEMORY_RATIO
             + sum(labels.indexes.nbytes for labels in self.labels)
             + sum(chunk.size_bytes for chunks in self.numbers for chunk in chunks)

@@ -6,6 +6,7 @@ native/unit_text.c then decides which unit a text names, as it does for the cell
 import datetime
 import json
 import re
+from contextlib import suppress
 from decimal import Decimal
 
 EPOCH = datetime.datetime(1970, 1, 1)
@@ -18,6 +19,12 @@ _MAX_UNIT_DEPTH = 32
 _SURROGATE_PATTERN = re.compile("[\ud800-\udfff]")
 # As in a whole unit, neither UTC's offset nor midnight distinguishes two members of a nested one.
 _TIMESTAMP_PATTERN = re.compile(rb"(\d{4}-\d\d-\d\d \d\d:\d\d:\d\d(?:\.\d+)?)(?:\+00:00)?")
+_MIN_PLAIN_ARRAY_LENGTH = 8
+# Each is its canonical text, apart from a fraction ".0". A float of 15 digits is below FLOAT64_INTEGER_LIMIT.
+_PLAIN_NUMBERS_PATTERN = re.compile(r"(?:(?:(?:0|-?[1-9][0-9]{0,14})(?:\.0)?|-?[0-9]+\.[0-9]*[1-9]),)*")
+# Matches each text that `_format_json` changes or refuses: a timestamp, `_ROUNDED_LABEL` or a surrogate.
+_SPECIAL_TEXT_PATTERN = re.compile(r" \d\d:|1e\+99|[\ud800-\udfff]")
+_encode_json = json.JSONEncoder(ensure_ascii=False, separators=(",", ":")).encode
 
 # native/unit_text.c reports each of these as its UnitFault.
 OVERSIZED_LABEL, VARYING_TEXT_LABEL, _ROUNDED_LABEL = b"\xffoversized", b"\xffvarying", b"1e+99"
@@ -66,6 +73,10 @@ def _format_json(value: object, depth: int, max_size_bytes: int) -> bytes:
         if value in (OVERSIZED_LABEL, _ROUNDED_LABEL):
             raise _UnusableUnitError(value)
         return value
+    if isinstance(value, list) and depth < _MAX_UNIT_DEPTH and (array := _format_plain_array(value)):
+        if len(array) > max_size_bytes:
+            raise _UnusableUnitError(OVERSIZED_LABEL)
+        return array
     if isinstance(value, dict | list):
         is_object = isinstance(value, dict)
         members = []
@@ -82,7 +93,23 @@ def _format_json(value: object, depth: int, max_size_bytes: int) -> bytes:
         raise _UnusableUnitError(text)
     if text and (match := _TIMESTAMP_PATTERN.fullmatch(text)):
         text = match[1].removesuffix(b" 00:00:00")
-    return json.dumps(None if text is None else spell_bytes(text), ensure_ascii=False).encode()
+    return _encode_json(None if text is None else spell_bytes(text)).encode()
+
+
+def _format_plain_array(items: list[object]) -> bytes | None:
+    """Like `_format_json`, without a call for each item. Return None unless all items are plain scalars."""
+    if not _MIN_PLAIN_ARRAY_LENGTH <= len(items) <= MAX_UNIT_SIZE_BYTES:
+        return None
+    item_types = set(map(type, items))
+    if item_types == {str}:
+        text = _encode_json(items)
+        return None if _SPECIAL_TEXT_PATTERN.search(text) else text.encode()
+    with suppress(ValueError):  # `int` limits its digits.
+        if item_types <= {int, float, Decimal}:
+            text = ",".join([*map(str, items), ""])
+            if _PLAIN_NUMBERS_PATTERN.fullmatch(text):
+                return b'["%s"]' % text.replace(".0,", ",")[:-1].replace(",", '","').encode()
+    return None
 
 
 def format_cell(cell: object) -> bytes | None:
