@@ -26,7 +26,7 @@ class _Quorum(NamedTuple):
     operator: str  # Of this witness.
 
 
-class _Peer(NamedTuple):
+class _PeerClock(NamedTuple):
     witness: Witness
     clock_offset_seconds: float | None  # From this witness's clock. None if its report has no time.
 
@@ -45,7 +45,7 @@ def _build_verdict(origin: str, quorum: _Quorum, reasons: Mapping[Witness, str |
     )
 
 
-def _check_clocks(peers: Sequence[_Peer]) -> dict[Witness, str | None]:
+def _check_clocks(peers: Sequence[_PeerClock]) -> dict[Witness, str | None]:
     """Return why each peer's cosignatures would not count, or None if they would.
 
     The reference is the clock that most witnesses agree with, since this one's may be the wrong one.
@@ -131,7 +131,9 @@ class WitnessStopCheck:
                 return roster.origin
         return None
 
-    async def _identify_peer(self, url_index: int, origin: str, witnesses: Sequence[Witness]) -> _Peer | None:
+    async def _identify_peer(
+        self, url_index: int, origin: str, witnesses: Sequence[Witness]
+    ) -> _PeerClock | None:
         """Return the one of `witnesses` that answers at `peer_urls[url_index]`, caught up on `origin`.
 
         A roster can name a peer by another URL. A wrong audience is refused, so the likeliest is first.
@@ -153,5 +155,5 @@ class WitnessStopCheck:
             except EgressGateError:
                 return None
             own_time_seconds = self._environment.get_time_seconds()
-            return _Peer(witness, None if time_seconds is None else time_seconds - own_time_seconds)
+            return _PeerClock(witness, None if time_seconds is None else time_seconds - own_time_seconds)
         return None
