@@ -23,8 +23,6 @@ Independent testers (models) read these in the code, or saw them once, and had n
 | Keys | A repeated `rotate-key` beside `gate recover` once exited with 2 without advice |
 | Releaser | A call that spans a refill may report its own new release as `duplicate` |
 | Witnesses | `ConnectionCheck.require_witness_connections` may wait for a stopped follower if the leader cannot reach the new witnesses |
-| Transport | A trailer, or a head that is pipelined behind a refused request, may have up to 128 KiB |
-| Transport | The limit of 2 MiB on signed JSON may be enforced only after the body is stored |
 
 Apart from [two units in a container](../docs/deployment.md#what-was-validated), nothing has run under real systemd. Nobody has run the Kubernetes
 manifests on a cluster, or `OutcomeWriter` on real NFS. The leads on overload and timing [have been tried](overload-leads.md).
