@@ -10,12 +10,7 @@ from tests.simulation.admin.fixed_sequences import run_check_after
 from tests.simulation.admin.simulation import Simulation
 from tests.simulation.admin.spend_check import check_lifetime_spend, compute_sent_rho
 from tests.simulation.outcome import ViolationError
-from tests.simulation.test_restored_groups import (
-    CLOSED_SITE_STEPS,
-    LOST_WITHDRAWAL_STEPS,
-    SITE_GROUPS,
-    list_sent_digests,
-)
+from tests.simulation.test_restored_groups import SITE_GROUPS, list_sent_digests
 from tests.support.known_issues import BrokenPromiseError, mark_known_issue, require_promise
 
 
@@ -47,35 +42,6 @@ def test_restore_of_disk_snapshots_keeps_an_unwitnessed_stop(simulation: Simulat
     assert simulation.oracle.list_facts("stop")[0].is_confirmed
     actions.release_window(simulation, "0")
     require_promise(not list_sent_digests(simulation, "tasks"), "a payload was sent after `policy pause`")
-
-
-@mark_known_issue("a disk snapshot has no restore record, and the overridden witnesses confirm the mirror")
-@run_check_after(f"release 0; backup a; set-witnesses 1 override; {LOST_WITHDRAWAL_STEPS}; recover-model")
-def test_merge_defers_a_disk_snapshot_of_a_mirror_that_predates_an_override(simulation: Simulation) -> None:
-    assert simulation.oracle.list_facts("withdrawal")[0].is_confirmed
-    output = simulation.run_as("operator", "model", "merge", "--label", "after-restores").output
-    require_promise(not output.get("release_count"), output)
-
-
-@mark_known_issue("a shard's replica keeps its restore record, although both of its peers had every entry")
-@run_check_after(
-    f"{CLOSED_SITE_STEPS}; down gate; restore-member a shard-0 2; wait 5; restore a model-log; recover-model"
-)
-def test_restore_of_one_shard_replica_defers_no_retired_site(simulation: Simulation) -> None:
-    result = actions.merge_releases(simulation)
-    require_promise("may have lost a withdrawal" not in str(result), result)
-    assert result.output["release_count"]
-
-
-@mark_known_issue("a merge takes the stop of a gate that awaits its recovery as a confirmation of the mirror")
-@run_check_after(
-    f"deploy node-backup; release 0; backup a; withdraw 2 0; restore a {SITE_GROUPS} model-log; "
-    "recover-model; wait 5; pause; wait 5"
-)
-def test_entry_of_an_unrecovered_gate_ends_no_deferral(simulation: Simulation) -> None:
-    assert simulation.oracle.list_facts("withdrawal")[0].is_confirmed
-    output = simulation.run_as("operator", "model", "merge", "--label", "after-restores").output
-    require_promise(not output.get("release_count"), output)
 
 
 @mark_known_issue("no entry lets the owner adopt the tree that a version used")

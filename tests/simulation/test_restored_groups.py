@@ -193,8 +193,47 @@ def test_slow_clock_of_an_emptied_model_log_does_not_backdate_its_restore(simula
 @run_check_after(f"{CLOSED_SITE_STEPS}; restore a shard-0 model-log; recover-model")
 def test_command_of_a_closed_site_ends_its_deferral(simulation: Simulation) -> None:
     assert "may have lost a withdrawal" in str(actions.merge_releases(simulation))
-    assert actions.rotate_auditor_key(simulation).exit_code == 0
+    actions.wait_seconds(simulation, "2")
+    assert simulation.run_as("owner", "policy", "withdraw", "--to", "2000-01-01").exit_code == 0
     assert actions.merge_releases(simulation).output["release_count"]
+
+
+@pytest.mark.parametrize("step", ["pause", "rotate-auditor", "withdraw 9 9", "skip-days 100"])
+def test_entry_of_an_unrecovered_gate_ends_no_deferral(step: str) -> None:
+    @run_check_after(
+        f"deploy node-backup; release 0; backup a; withdraw 2 0; restore a {SITE_GROUPS} model-log; "
+        f"recover-model; wait 5; {step}; wait 5"
+    )
+    def check_merge(simulation: Simulation) -> None:
+        assert simulation.oracle.list_facts("withdrawal")[0].is_confirmed
+        result = actions.merge_releases(simulation)
+        assert result.exit_code == 75 and "may have lost a withdrawal" in str(result), result
+
+    check_merge()
+
+
+@pytest.mark.parametrize(
+    "steps",
+    [
+        LOST_WITHDRAWAL_STEPS,
+        f"clock shard-0 -2; {LOST_WITHDRAWAL_STEPS}; wait 5; clock",
+        f"{LOST_WITHDRAWAL_STEPS}; wait 5; "
+        + "; ".join(f"restore-member empty shard-0 {member_id}; wait 5" for member_id in range(3)),
+    ],
+    ids=["plain", "slow-clock", "replaced-disks"],
+)
+def test_merge_defers_a_disk_snapshot_of_a_mirror_that_predates_an_override(steps: str) -> None:
+    run_check_after(f"wait 5; release 0; backup a; set-witnesses 1 override; {steps}; recover-model")(
+        assert_merge_waits_for_the_withdrawal
+    )()
+
+
+@run_check_after(
+    f"{CLOSED_SITE_STEPS}; down gate; restore-member a shard-0 2; wait 5; restore a model-log; recover-model"
+)
+def test_restore_of_one_shard_replica_defers_no_retired_site(simulation: Simulation) -> None:
+    result = actions.merge_releases(simulation)
+    assert result.exit_code == 0 and result.output["release_count"], result
 
 
 @run_check_after("deploy node-backup; backup a; restore a gate")

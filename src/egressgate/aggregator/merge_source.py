@@ -49,9 +49,7 @@ async def read_new_releases(
     reads, plans = await read_releases(session, site_reads, store, attempt.history)
     await _fail_unconfirmed_moves(session, attempt, reads)
     await fail_lost_withdrawals(session, reads, reads)
-    await fail_restored_mirrors(
-        session, (read for read in reads.values() if _has_new_releases(read, excluded_sites))
-    )
+    await fail_restored_mirrors(session, _select_new_releases(reads, excluded_sites), reads)
     attempt.unreachable_shards.update(_list_silent_shards(reads.values()))
     _apply_input_limit(reads.values(), excluded_sites, max_input_bytes)
     # No merge will use a removed site, so it is never deferred.
@@ -117,10 +115,7 @@ async def read_pinned_releases(
         later_reads, _ = await read_releases(session, later, later_store, attempt.history)
     await _fail_unconfirmed_moves(session, attempt, later_reads)
     await fail_lost_withdrawals(session, reads, later_reads)
-    await fail_restored_mirrors(
-        session,
-        (read for slot, read in later_reads.items() if _has_new_releases(reads[slot], pin.excluded_sites)),
-    )
+    await fail_restored_mirrors(session, _select_new_releases(reads, pin.excluded_sites), later_reads)
     _raise_first_error(later_reads.values())
     attempt.unchecked_sites.extend(
         read.enrolment.site for read in later_reads.values() if not read.witnessed.is_conclusive
@@ -129,8 +124,12 @@ async def read_pinned_releases(
     return _add_erasures(source, later_reads), later_reads
 
 
-def _has_new_releases(read: SiteRead, excluded_sites: Collection[str]) -> bool:
-    return bool(read.releases and read.releases.release_count) and read.enrolment.site not in excluded_sites
+def _select_new_releases(reads: Mapping[int, SiteRead], excluded_sites: Collection[str]) -> list[SiteRead]:
+    return [
+        read
+        for read in reads.values()
+        if read.releases and read.releases.release_count and read.enrolment.site not in excluded_sites
+    ]
 
 
 def _add_erasures(source: MergeInput, later_reads: Mapping[int, SiteRead]) -> MergeInput:

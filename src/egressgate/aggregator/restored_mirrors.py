@@ -1,11 +1,13 @@
 """Defers a site whose withdrawal both its shard and the model log may have lost.
 
-A checkpoint that was cosigned after the restore of either covers every withdrawal that this restore has lost.
+A release or an owner's command confirms that the log has every earlier withdrawal: a restored gate admits no
+release before its recovery, and the owner signs no command for a gate that lacks one. Any other entry, such as
+a stop or a roster, can come from a gate that has lost the withdrawal too.
 """
 
 import asyncio
 import datetime
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 
 from egressgate.aggregator.mirror_heads import SiteRead
 from egressgate.aggregator.session import Session
@@ -16,11 +18,14 @@ from egressgate.ledger.roster import Mirror
 from egressgate.transport.group_client import ShardClient
 
 
-async def fail_restored_mirrors(session: Session, reads: Iterable[SiteRead]) -> None:
-    """Fail each of `reads` that has no checkpoint from after the model log's restore, unless it is intact.
+async def fail_restored_mirrors(
+    session: Session, reads: Iterable[SiteRead], head_reads: Mapping[int, SiteRead]
+) -> None:
+    """Fail the head read of each of `reads` that is unconfirmed since the model log's restore, unless intact.
 
-    It is intact if witnesses confirm it, and its shard was not restored since that checkpoint. Witnesses
-    alone prove nothing, because the lost entries may have overridden them.
+    It is intact if witnesses confirm it, and its shard has lost nothing since its last confirmation.
+    Witnesses alone prove nothing, because the lost entries may have overridden them.
+    `head_reads` are as in `fail_lost_withdrawals`.
     """
     try:
         restore_time = (await session.model_log_client.call_leader(READ_RESTORE_TIME, Empty())).time
@@ -28,19 +33,29 @@ async def fail_restored_mirrors(session: Session, reads: Iterable[SiteRead]) -> 
         return
     if restore_time is None:
         return
-    older_reads = [read for read in reads if read.releases and read.mirrored_time <= restore_time]
-    shards = list({read.enrolment.mirror for read in older_reads if read.enrolment.mirror})
+    older_reads = [
+        (head_read, time)
+        for read in reads
+        if (head_read := head_reads[read.slot]).releases
+        and (time := _find_confirmed_time(read, head_read)) <= restore_time
+    ]
+    shards = list({read.enrolment.mirror for read, _ in older_reads if read.enrolment.mirror})
     times = await asyncio.gather(*(_fetch_restore_time(session, shard, restore_time) for shard in shards))
     shard_times: dict[Mirror | None, int | None] = dict(zip(shards, times, strict=True))
-    for read in older_reads:
+    for read, confirmed_time in older_reads:
         shard_time = shard_times.get(read.enrolment.mirror)
-        if not read.witnessed.is_conclusive or (shard_time is not None and read.mirrored_time <= shard_time):
+        if not read.witnessed.is_conclusive or (shard_time is not None and confirmed_time <= shard_time):
             date = datetime.datetime.fromtimestamp(restore_time, datetime.UTC).date()
             read.releases = None
             read.error = UnavailableError(
                 f"the model log was restored on {date}, and the mirror of {read.enrolment.site} may have "
-                "lost a withdrawal too; its gate confirms the mirror by delivering any later entry"
+                "lost a withdrawal too; the site confirms the mirror with any later release or withdrawal"
             )
+
+
+def _find_confirmed_time(read: SiteRead, head_read: SiteRead) -> int:
+    entry_time = max(each.confirmed_time for each in (read.releases, head_read.releases) if each)
+    return min(entry_time, head_read.mirrored_time)
 
 
 async def _fetch_restore_time(session: Session, shard: Mirror, default_time: int) -> int | None:

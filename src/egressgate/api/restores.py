@@ -14,7 +14,7 @@ class SiteMoves(Message, frozen=True, kw_only=True):
 
 
 # Version 0.5.0 lacks all three.
-# Role operator. The model log's leader answers for its group, and a shard's replica for itself.
+# Role operator. The model log's leader answers for its group, and a shard's replica from `LossRecord`.
 READ_RESTORE_TIME = Endpoint("/v1/restore-time", Empty, RestoreTime)
 # Role operator. The last step of `model recover`, with the moves on every shard of `operator.toml`.
 FINISH_MODEL_RECOVERY = Endpoint("/v1/finish-model-recovery", SiteMoves, Empty, MAX_BATCH_BYTES)

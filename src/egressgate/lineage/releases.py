@@ -12,7 +12,8 @@ import msgspec
 
 from egressgate.errors import VerificationError
 from egressgate.ledger.canonical import Count
-from egressgate.ledger.entries import ModelVersion, PayloadLostEntry
+from egressgate.ledger.commands import Pause
+from egressgate.ledger.entries import CommandEntry, ModelVersion, PayloadLostEntry
 from egressgate.ledger.log_state import Leaf
 from egressgate.ledger.payload_file import ChunkList
 from egressgate.ledger.site_ledger import SiteLedger
@@ -28,6 +29,7 @@ class DecodedRelease(msgspec.Struct, kw_only=True, eq=False, gc=False, tag_field
     """
 
     format: Literal[1] = 1
+    time: int = 0
     window: datetime.date
     query: str
     plan_sha256: str
@@ -72,6 +74,8 @@ class SiteReleases:
     withdrawals: list[LoggedWithdrawal] = field(default_factory=list)
     lost_positions: set[tuple[int, int]] = field(default_factory=set)  # Generations and indexes of releases.
     erased_positions: frozenset[tuple[int, int]] = frozenset()  # Erased, past retention or expired.
+    # Of the newest release or command, which shows that the log then had every acknowledged withdrawal.
+    confirmed_time: int = 0
     # Before the ranges: a successor's withdrawals, if the ranges have releases of its predecessor.
     earlier_withdrawals: list[LoggedWithdrawal] = field(default_factory=list)
     # Before the ranges: the withdrawals since the first Monday of each generation's weekly releases.
@@ -98,6 +102,7 @@ class RangeVerifier:
         self._is_erased = is_erased
         self._slot = slot
         self._release_count = 0
+        self._release_time = 0  # The newest.
         self._other_entries: list[tuple[int, int, bytes]] = []  # With the generation and the index.
 
     def add_leaves(self, generation: int, leaves: Sequence[Leaf]) -> list[DecodedRelease]:
@@ -110,6 +115,7 @@ class RangeVerifier:
                 self._other_entries.append((generation, index, leaf.entry))
                 continue
             release.slot, release.generation, release.index = slot, generation, index
+            self._release_time = max(self._release_time, release.time)
             # A gate omits only an erased payload, though in a refill its command may not have arrived yet.
             if not (leaf.payload or release.file) or (self._is_erased and self._is_erased(release)):
                 if not _DIGEST_PATTERN.fullmatch(release.payload_sha256 or ""):
@@ -149,6 +155,12 @@ class RangeVerifier:
         losses = {
             (entry.generation, entry.index) for _, _, entry in entries if type(entry) is PayloadLostEntry
         }
+        # A gate can hold a signed pause, and log it after a restore.
+        command_times = [
+            entry.time
+            for _, _, entry in entries
+            if isinstance(entry, CommandEntry) and not isinstance(entry.parse_command().action, Pause)
+        ]
         return SiteReleases(
             self.frontiers,
             self._release_count,
@@ -156,4 +168,5 @@ class RangeVerifier:
             withdrawals,
             lost_positions=losses,
             erased_positions=frozenset((each.generation, each.index) for each in self.erased_releases),
+            confirmed_time=max([self._release_time, *command_times]),
         )

@@ -16,7 +16,7 @@ PAYLOAD_DIRECTORY_PATTERN = "payloads*"
 # The restore record: the POSIX time of the node's first start after a restore, in seconds. Empty means none.
 RESTORE_TIME_FILE_NAME = "restore-time"
 _MAX_TIME_SIZE_BYTES = 16
-_MAX_TIME_SECONDS = 2**62
+_MAX_TIME_SECONDS = 10**_MAX_TIME_SIZE_BYTES - 1
 
 
 def require_complete_extraction(data_directory: Path) -> None:
@@ -48,10 +48,15 @@ def finish_restore(data_directory: Path, disk: Disk, time_seconds: float) -> Non
 
 
 def read_restore_time(disk: Disk) -> int | None:
-    """Return None unless the node has a restore record. A damaged one has the latest possible time."""
-    if not disk.has_file(RESTORE_TIME_FILE_NAME):
+    """Return None unless the node has a restore record."""
+    return read_time_file(disk, RESTORE_TIME_FILE_NAME)
+
+
+def read_time_file(disk: Disk, file_name: str) -> int | None:
+    """Return None if the file is absent or empty. A damaged one has the latest possible time."""
+    if not disk.has_file(file_name):
         return None
-    with contextlib.closing(disk.open_file(RESTORE_TIME_FILE_NAME)) as file:
+    with contextlib.closing(disk.open_file(file_name)) as file:
         content = file.read_with_zero_fill(0, _MAX_TIME_SIZE_BYTES)
     if not content:
         return None

@@ -125,10 +125,15 @@ class TransferPage(_Message, frozen=True, tag=15):
     derived_state: bytes  # Empty after the first page.
 
 
+class LossTime(_Message, frozen=True, tag=30):
+    time: int | None  # `LossRecord.time_seconds`.
+
+
 # A replica drops a frame that has an unknown message. One that does not know these offers gives them an empty
 # `Answer`, because no origin contains a space.
 DISK_USAGE_REQUEST = Offer("disk usage/1", (), [])
 FEATURES_REQUEST = Offer("peer features/1", (), [])
+LOSS_TIME_REQUEST = Offer("loss time/1", (), [])
 REFILL_STATUS_REQUEST = Offer(
     "refill status/1", (), []
 )  # Refused while the receiver copies its peers' files.
@@ -164,5 +169,6 @@ PeerReply = (
     | MissingFiles
     | RemovalReport
     | TransferPage
+    | LossTime
 )
 Call = tuple[int, PeerRequest | PeerReply]  # A reply repeats the call ID of its request.

@@ -8,13 +8,16 @@ from typing import Any
 
 from egressgate.errors import EgressGateError, UnavailableError
 from egressgate.node.waiting import ChangeSignal
+from egressgate.shard.loss_record import LossRecord
 from egressgate.shard.mirror_transfer import MirrorTransfers
 from egressgate.shard.peer_messages import (
     DISK_USAGE_REQUEST,
     FEATURES_REQUEST,
+    LOSS_TIME_REQUEST,
     OWN_FEATURES,
     Changes,
     ChangesRequest,
+    LossTime,
     PeerFeatures,
     PeerRequest,
     Restart,
@@ -47,6 +50,7 @@ class Repairer:
         changes: ChangeSignal,
         active_keys: set[str],
         transfers: MirrorTransfers,
+        loss_record: LossRecord,
     ) -> None:
         self.differing_keys: dict[str, None] = {}  # In the order of their next exchange.
         self.last_verified_reply_time = -math.inf
@@ -58,6 +62,7 @@ class Repairer:
         self._changes = changes
         self._active_keys = active_keys  # Those that the repairer of any peer is exchanging.
         self._transfers = transfers
+        self._loss_record = loss_record
         self._cursor = _FIRST_CURSOR
         self._unequal_heads: dict[str, Heads] = {}  # The peer's, in its last listing.
         self._call_timeout_seconds = MIN_CALL_TIMEOUT_SECONDS
@@ -120,6 +125,10 @@ class Repairer:
             page: Changes = await self._call_peer(cursor)
             listed_heads |= page.heads_by_key
             cursor, is_last_page = page.cursor, page.is_last_page
+        if not page.is_verified:
+            await self._record_unverified_peer()
+        if is_full_listing:
+            await self._copy_loss_time()
         self._quorum.log.require_loaded()
         self._cursor = cursor
         if page.is_verified:
@@ -138,6 +147,19 @@ class Repairer:
             if not snapshot.has_reached(heads) or (key not in listed_heads and heads != snapshot.heads):
                 self.differing_keys[key] = None
         self._unequal_heads = unequal
+
+    async def _record_unverified_peer(self) -> None:
+        verification = self._verification
+        if verification.record_unverified_peer(self._peer.member_id) and not verification.has_recorded_loss:
+            await self._loss_record.record_loss()
+            verification.has_recorded_loss = True
+
+    async def _copy_loss_time(self) -> None:
+        reply = await self._call_peer(LOSS_TIME_REQUEST)
+        if isinstance(reply, LossTime):
+            await self._loss_record.raise_time(reply.time)
+        elif self._loss_record.has_restore_record():  # A peer of 0.5.0 may have caught up first, unrecorded.
+            await self._record_unverified_peer()
 
     async def _call_peer(self, request: PeerRequest) -> Any:
         try:
@@ -181,7 +203,10 @@ class Repairer:
     async def _exchange_key(self, key: str) -> None:
         """Leave `key` for the next pass unless both replicas end up with the same heads."""
         with contextlib.suppress(EgressGateError):
-            if (await self._quorum.exchanger.agree_with(self._peer, key, [])).diverged_origins:
+            outcome = await self._quorum.exchanger.agree_with(self._peer, key, [])
+            if not outcome.is_peer_verified:
+                await self._record_unverified_peer()
+            if outcome.diverged_origins:
                 self._verification.diverged_keys.add(key)
                 # This drops the replica's own branch, if a majority holds another.
                 await self._quorum.confirm_state(key)

@@ -20,6 +20,7 @@ from egressgate.shard.exchange import Exchanger
 from egressgate.shard.file_forwarding import ChunkForwarder, ForwardedChunks
 from egressgate.shard.file_quorum import FileQuorum
 from egressgate.shard.file_repair import ShardFileRepairer
+from egressgate.shard.loss_record import LossRecord
 from egressgate.shard.migration import migrate_raft_storage
 from egressgate.shard.mirror_transfer import MirrorTransfers
 from egressgate.shard.model_files import ModelFileStager
@@ -28,6 +29,7 @@ from egressgate.shard.peer_messages import (
     DISK_USAGE_REQUEST,
     ERASURE_FEATURE,
     FEATURES_REQUEST,
+    LOSS_TIME_REQUEST,
     OWN_FEATURES,
     REFILL_STATUS_REQUEST,
     Changes,
@@ -35,6 +37,7 @@ from egressgate.shard.peer_messages import (
     CopyRequest,
     Done,
     FilesOffer,
+    LossTime,
     MissingFiles,
     MissingFilesRequest,
     Offer,
@@ -100,6 +103,7 @@ class ShardReplica:
         )
         self.log: RecordLog = RecordLog(environment.disk, environment.random, self.store, self._handle_loss)
         self.environment = environment
+        self.loss_record = LossRecord(environment, self.store)
         self._group = PeerGroup(settings.member_id, settings.member_count, network, environment.random)
         self._changes = ChangeSignal()
         self._repairers: list[Repairer] = []
@@ -141,6 +145,7 @@ class ShardReplica:
 
     async def run(self) -> None:
         await migrate_raft_storage(self.environment.disk)
+        self.loss_record.load_time()
         self.verification = self._create_verification(is_complete=await self.log.open_log())
         self._group.start_receiving(self._handle_request)
         async with asyncio.TaskGroup() as tasks:
@@ -256,7 +261,9 @@ class ShardReplica:
         """Repair from every peer, and write the marker once that has verified this replica."""
         active_keys: set[str] = set()
         self._repairers = [
-            Repairer(peer, self._quorum, verification, self._changes, active_keys, self.transfers)
+            Repairer(
+                peer, self._quorum, verification, self._changes, active_keys, self.transfers, self.loss_record
+            )
             for peer in self._group.peers.values()
         ]
 
@@ -323,6 +330,8 @@ class ShardReplica:
             return self.quota.measure_disk()
         if request == FEATURES_REQUEST:
             return OWN_FEATURES
+        if request == LOSS_TIME_REQUEST:
+            return LossTime(self.loss_record.time_seconds)
         if request == REFILL_STATUS_REQUEST:
             return Done() if self.file_repairer.is_caught_up() else Refusal("it is copying payload files")
         if isinstance(request, Offer):

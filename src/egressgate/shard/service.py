@@ -10,7 +10,6 @@ from egressgate.api.witness import READ_CLOSURE, Closure, LogQuery
 from egressgate.errors import EgressGateError
 from egressgate.ledger.site_ledger import SiteLedger
 from egressgate.node.environment import Environment
-from egressgate.node.restore import read_restore_time
 from egressgate.node.waiting import run_with_background_tasks
 from egressgate.shard.access import ShardAccess
 from egressgate.shard.erasure_endpoints import ErasureEndpoints
@@ -29,7 +28,6 @@ from egressgate.transport.router import Router
 class ShardService:
     def __init__(self, settings: ShardSettings, environment: Environment, peers: PeerNetwork) -> None:
         self.replica = ShardReplica(settings, environment, peers)
-        self._disk = environment.disk
         self._router = Router()
         self._router.add_endpoint(CHECK_STOP, lambda *_: self.replica.check_stop(), ("shard",))
         self._router.add_endpoint(CONFIRM_COPY, lambda *_: self.replica.confirm_copy(), ("shard",))
@@ -58,7 +56,8 @@ class ShardService:
         )
 
     async def _read_restore_time(self, _message: Empty, _: Request) -> RestoreTime:
-        return RestoreTime(time=read_restore_time(self._disk))
+        self.replica.log.require_loaded()
+        return RestoreTime(time=self.replica.loss_record.time_seconds)
 
     async def _read_closure(self, query: LogQuery, _: Request) -> Closure:
         """Answer without a majority, because a closure is final."""

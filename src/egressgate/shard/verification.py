@@ -23,6 +23,8 @@ class Verification:
         self.is_complete = is_complete  # Whether the replica is verified for every key.
         self.unnotified_ids = set(peer_ids)
         self.diverged_keys: set[str] = set()  # Those whose catch-up met a conflicting branch.
+        self.has_recorded_loss = False  # See `LossRecord`.
+        self._unverified_ids: set[int] = set()
         self._peer_count = len(peer_ids)
         self._pending_keys: dict[int, set[str]] = {}  # By the ID of each peer that has listed its heads.
 
@@ -41,6 +43,13 @@ class Verification:
 
     def needs_listing(self, peer_id: int) -> bool:
         return not (self.is_complete or self.unnotified_ids or peer_id in self._pending_keys)
+
+    def record_unverified_peer(self, peer_id: int) -> bool:
+        """Return whether a majority has been unverified during this replica's catch-up."""
+        if self.is_caught_up():
+            return False
+        self._unverified_ids.add(peer_id)
+        return 2 * (1 + len(self._unverified_ids)) > 1 + self._peer_count
 
     def record_listing(self, peer_id: int, differing_keys: Collection[str]) -> None:
         self._pending_keys[peer_id] = set(differing_keys)
