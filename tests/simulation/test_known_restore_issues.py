@@ -44,14 +44,6 @@ def test_restore_of_disk_snapshots_keeps_an_unwitnessed_stop(simulation: Simulat
     require_promise(not list_sent_digests(simulation, "tasks"), "a payload was sent after `policy pause`")
 
 
-@mark_known_issue("no entry lets the owner adopt the tree that a version used")
-@run_check_after(f"backup a; release 0; merge; restore a {SITE_GROUPS} owner; release 1; recover")
-def test_audit_succeeds_after_a_recovery_from_replaced_merged_entries(simulation: Simulation) -> None:
-    assert simulation.counts["successors"] == 1
-    result = actions.audit_site(simulation)
-    require_promise("usage-root" not in str(result.output["violations"]), result)
-
-
 @mark_known_issue("`gate recover` starts no successor on the branch of the owner's archive")
 @run_check_after(
     f"backup a; rotate-owner; backup b; restore a {SITE_GROUPS} model-log owner; "

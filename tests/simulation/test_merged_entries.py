@@ -4,8 +4,10 @@ import pytest
 
 from tests.simulation.admin import actions
 from tests.simulation.admin.command_runner import CommandResult
+from tests.simulation.admin.fixed_sequences import run_check_after
 from tests.simulation.admin.schedule import run_steps
 from tests.simulation.admin.simulation import Simulation
+from tests.simulation.admin.spend_check import check_lifetime_spend, compute_sent_rho
 from tests.simulation.admin.steps import parse_steps
 
 
@@ -50,3 +52,38 @@ def test_merge_compares_a_witnessed_tree_that_precedes_its_cursor(
     steps = steps.format(merged="release 0; release 1; merge; release 2") + "; wait 1; check"
     (result,) = run_with_command(monkeypatch, steps, "operator", "model", "merge", "--label", "checked")
     assert (result.exit_code, "does not confirm" in str(result)) == (exit_code, exit_code == 75)
+
+
+@pytest.mark.parametrize(
+    "steps",
+    [
+        "release 0; merge; {restore} owner; release 1",
+        "release 0; merge; release 2; merge; {restore} owner; release 1",
+        "release 0; merge; {restore} owner; skip-days 100; plan tasks; plan both; plan tasks",
+        "plan both; release 0; merge; {restore}",
+    ],
+    ids=["replaced", "replaced-and-longer", "later-period", "lost-command"],
+)
+def test_successor_names_and_charges_the_merged_entries_that_it_lacks(steps: str) -> None:
+    @run_check_after("backup a; " + steps.format(restore="restore a gate witnesses shard-0"))
+    def check_audit(simulation: Simulation) -> None:
+        sent_rho = compute_sent_rho(simulation)
+        result = simulation.run_as("owner", "gate", "recover")
+        assert result.exit_code == 75 and "--accept-branch" in f"{result} {result.output}"
+        assert actions.recover_gate(simulation).output["successor"]
+        check_lifetime_spend(simulation, sent_rho)
+        result = actions.audit_site(simulation)
+        assert result.exit_code == 0, result.output["violations"]
+        assert "usage-lost" in str(result.output["warnings"])
+
+    check_audit()
+
+
+@run_check_after("deploy node-backup; backup a; release 0; merge; restore a gate witnesses shard-0")
+def test_restored_gate_waits_while_the_auditor_key_is_missing(simulation: Simulation) -> None:
+    (simulation.cluster.site_directory / "auditor/auditor.key").unlink()
+    result = simulation.run_as("owner", "gate", "recover")
+    assert result.exit_code == 75 and "--skip-model-log" in result.output["unfinished_reason"], result
+    assert actions.release_window(simulation, "0").exit_code == 75
+    assert simulation.run_as("owner", "roster", "rotate-key", "auditor").exit_code == 0
+    assert actions.recover_gate(simulation).output["successor"]

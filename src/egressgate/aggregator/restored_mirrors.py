@@ -1,8 +1,8 @@
 """Defers a site whose withdrawal both its shard and the model log may have lost.
 
 A release or an owner's command confirms that the log has every earlier withdrawal: a restored gate admits no
-release before its recovery, and the owner signs no command for a gate that lacks one. Any other entry, such as
-a stop or a roster, can come from a gate that has lost the withdrawal too.
+release before its recovery, and the owner signs no command for a gate that lacks one. Any other entry, such
+as a stop or a roster, can come from a gate that has lost the withdrawal too.
 """
 
 import asyncio

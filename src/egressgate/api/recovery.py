@@ -10,12 +10,14 @@ class TreeQuery(Message, frozen=True, kw_only=True):
     generation: Count
     head: TreeHead
     asks_witnesses: bool = False
+    asks_branch_rho: bool = False
 
 
 class TreeVerdict(Message, frozen=True, kw_only=True):
     is_prefix: bool  # Of the committed log, witnessed or not.
     is_on_shard_branch: bool = False  # A shard's conflicting branch, which the last refill read, has it.
     is_contradicted: bool = False  # With `asks_witnesses`: a member of every quorum has passed it by.
+    branch_rho: Count = 0  # With `asks_branch_rho`: what a branch that begins after `head` can have spent.
 
 
 class RecoveryProgress(Message, frozen=True, kw_only=True):

@@ -22,6 +22,7 @@ from egressgate.ledger.chain import RosterNotes
 from egressgate.ledger.roster import TreeHead, Witness
 from egressgate.tlog.checkpoint import Checkpoint
 from egressgate.tlog.keys import SigningKey, parse_verifier_key
+from egressgate.tlog.merkle import EMPTY_ROOT
 from egressgate.transport.interfaces import HttpClient
 from egressgate.transport.rpc import Call, Endpoint
 from egressgate.transport.signed import Credentials
@@ -52,6 +53,11 @@ class CosignedTree(msgspec.Struct, frozen=True, array_like=True):
     @classmethod
     def from_checkpoint(cls, checkpoint: Checkpoint) -> Self:
         return cls(checkpoint.size, checkpoint.root[:ROOT_PREFIX_BYTES])
+
+
+def build_listed_head(size: int, root: bytes) -> TreeHead:
+    """A witness lists only a prefix of the root, so zero bytes fill the rest."""
+    return TreeHead(size, root[:ROOT_PREFIX_BYTES].ljust(len(EMPTY_ROOT), b"\0").hex())
 
 
 def is_listed_head(head: TreeHead) -> bool:

@@ -20,6 +20,7 @@ from egressgate.gate.deliverable_entries import (
     list_incomplete_generations,
 )
 from egressgate.gate.periods import GateLog
+from egressgate.gate.returned_branches import compute_max_rho
 from egressgate.ledger.abandoned_branches import find_fork_epoch, intersects_every_quorum
 from egressgate.ledger.canonical import MAX_COUNT
 from egressgate.ledger.chain import RosterChain, RosterNotes, verify_chain
@@ -195,12 +196,14 @@ async def compare_tree(log: GateLog, query: TreeQuery) -> TreeVerdict:
             and tree not in report.trees
         ]
         is_contradicted = intersects_every_quorum(chain.get_last_roster(generation), keys)
+    rho = await compute_max_rho(log, generation, head.size) if query.asks_branch_rho else 0
     return TreeVerdict(
         is_prefix=generation <= log.store.generation and has_prefix(log, generation, head),
         is_on_shard_branch=any(
             each.generation == generation and head in each.heads for each in log.refiller.conflicting_branches
         ),
         is_contradicted=is_contradicted,
+        branch_rho=min(rho, MAX_COUNT),
     )
 
 

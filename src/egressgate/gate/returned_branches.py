@@ -8,7 +8,14 @@ from collections.abc import Collection, Iterable, Mapping
 
 from msgspec.structs import replace
 
-from egressgate.api.witness import ROOT_PREFIX_BYTES, RUN_SEPARATOR, CosignedTree, LogReport, is_listed_head
+from egressgate.api.witness import (
+    ROOT_PREFIX_BYTES,
+    RUN_SEPARATOR,
+    CosignedTree,
+    LogReport,
+    build_listed_head,
+    is_listed_head,
+)
 from egressgate.gate.leaf_pages import iterate_leaves
 from egressgate.gate.periods import GateLog
 from egressgate.ledger.abandoned_branches import map_final_heads
@@ -21,12 +28,11 @@ from egressgate.ledger.site_ledger import SiteLedger
 from egressgate.privacy.accounting import compute_rho_cap
 from egressgate.signedlog.replaced_branch import find_lost_tips, find_replaced_branch
 from egressgate.tlog.keys import VerifierKey
-from egressgate.tlog.merkle import EMPTY_ROOT, compute_root
+from egressgate.tlog.merkle import compute_root
 
 
 def build_tree_charge(generation: int, tree: CosignedTree, rho: int) -> BranchCharge:
-    """A witness lists only a prefix of the root, so zero bytes fill the rest."""
-    head = TreeHead(tree.size, tree.root_prefix[:ROOT_PREFIX_BYTES].ljust(len(EMPTY_ROOT), b"\0").hex())
+    head = build_listed_head(tree.size, tree.root_prefix)
     return BranchCharge(generation=generation, head=head, rho=min(rho, MAX_COUNT))
 
 
@@ -41,7 +47,7 @@ async def list_returned_branch_charges(
     roster, size = chain.get_last_roster(generation), log.store.heads[generation].witnessed_size
     earliest_branch = find_replaced_branch(log.store, roster, _remove_counted_trees(reports, (), size))
     while branch := find_replaced_branch(log.store, roster, _remove_counted_trees(reports, counted, size)):
-        rho = await _compute_max_rho(log, generation, (earliest_branch or branch).shared_size)
+        rho = await compute_max_rho(log, generation, (earliest_branch or branch).shared_size)
         # Witnesses can have stopped at different trees of the branch. The first charge covers them all.
         last_trees = {_find_run_end(report, branch.tree) for report in reports.values()}
         for index, tree in enumerate(sorted(last_trees, key=lambda each: (each.size, each.root_prefix))):
@@ -61,9 +67,8 @@ async def list_returned_branch_charges(
             counted.isdisjoint(run[run.index(tip) :]) and forfeited.isdisjoint(run) for run in tip_runs
         ):
             shared_size = max(_find_shared_size(log, generation, run) for run in tip_runs)
-            charges.append(
-                build_tree_charge(generation, tip, await _compute_max_rho(log, generation, shared_size))
-            )
+            rho = await compute_max_rho(log, generation, shared_size)
+            charges.append(build_tree_charge(generation, tip, rho))
     return charges
 
 
@@ -105,7 +110,7 @@ def _remove_counted_trees(
     return remaining_reports
 
 
-async def _compute_max_rho(log: GateLog, fork_generation: int, shared_size: int) -> int:
+async def compute_max_rho(log: GateLog, fork_generation: int, shared_size: int) -> int:
     """Count each period since the last shared entry at the highest cap, and with every length, of the log."""
     start_seconds, rho_cap, lengths = 0, 0, set[PeriodLength]()
     for generation in range(fork_generation, log.store.generation + 1):

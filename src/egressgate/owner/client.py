@@ -2,7 +2,9 @@
 
 import asyncio
 import contextlib
+import dataclasses
 import functools
+import logging
 import math
 import time
 from collections.abc import Awaitable, Callable
@@ -40,9 +42,10 @@ from egressgate.owner.lost_moves import fetch_lost_chains
 from egressgate.owner.lost_rotation import restore_owner_rotation
 from egressgate.owner.lost_witnesses import fetch_witness_checkpoints
 from egressgate.owner.merged_entries import (
+    FindMergedTree,
+    UnreadUsageError,
     describe_merged_tree,
-    describe_unread_usage,
-    get_tree_digest,
+    list_merged_charges,
 )
 from egressgate.owner.overridden_witnesses import send_site_overrides
 from egressgate.owner.policy import Policy, summarize_policy
@@ -79,6 +82,8 @@ from egressgate.transport.config import TlsConfig, load_config
 from egressgate.transport.group_client import GroupClient
 from egressgate.transport.http_client import create_internal_client
 from egressgate.transport.timing import CALL_TIMEOUT_SECONDS, DEFAULT_TIMEOUT_SECONDS
+
+logger = logging.getLogger(__name__)
 
 Result = TypeVar("Result")
 
@@ -241,7 +246,7 @@ class Owner(LogClient):
         accepted_branches: tuple[str, ...] = (),
         replace_key: ReplaceKey = refuse_new_key,
         read_audited_log: Callable[[], Awaitable[AuditedLog]] | None = None,
-        find_merged_tree: Callable[[LogSession, RosterChain], Awaitable[bytes | None]] | None = None,
+        find_merged_tree: FindMergedTree | None = None,
     ) -> Recovery:
         """`replace_key` writes a successor's new key, if it must repeat a rotation of another branch.
 
@@ -250,6 +255,8 @@ class Owner(LogClient):
         `accepted_branches` has the digests of `--accept-branch`.
         """
 
+        find_tree = None if skips_model_log else find_merged_tree
+
         async def recover_stop_and_log(session: LogSession) -> Recovery:
             pending_restore = await fetch_pending_restore(session)
             is_stopped = await restore_stop_before_refill(session)  # A recovered gate admits releases.
@@ -257,7 +264,10 @@ class Owner(LogClient):
             witness_checkpoints = (
                 await fetch_witness_checkpoints(session, self._config_file) if skips_lost_witnesses else ()
             )
-            evidence = Evidence(audited.copies, witness_checkpoints)
+            list_charges = find_tree and functools.partial(
+                list_merged_charges, find_tree, session, audited.copies, accepted_branches
+            )
+            evidence = Evidence(audited.copies, witness_checkpoints, list_charges)
             lost_chains = await self._fetch_lost_chains(
                 session,
                 audited.roster_notes,
@@ -274,20 +284,27 @@ class Owner(LogClient):
                 replace_key=replace_key,
             )
             recovery, merged_reason = await recover_from_evidence(evidence=evidence), None
-            if find_merged_tree and not (skips_model_log or recovery.successor):
-                chain = (await fetch_policy(session)).ledger.chain
+            if find_tree and not recovery.successor:
+                tree = None
                 try:
-                    note = await find_merged_tree(session, chain)
+                    tree = await find_tree(session, (await fetch_policy(session)).ledger.chain)
                 except UnavailableError as error:
-                    note, merged_reason = None, describe_unread_usage(error)
+                    merged_reason = str(error)
+                except UnreadUsageError as error:
+                    if pending_restore is not None and pending_restore.restore_id is not None:
+                        merged_reason = str(error)
+                    else:  # The auditor's key may exist only on another machine.
+                        logger.warning("%s", error)
                 # A successor would turn a false claim into a lost entry, so the owner must confirm it.
-                if note and get_tree_digest(note) in accepted_branches:
-                    evidence = Evidence(audited.copies, (*witness_checkpoints, note))
+                if tree and tree.head.root in accepted_branches:
+                    evidence = dataclasses.replace(
+                        evidence, witness_checkpoints=(*witness_checkpoints, tree.note)
+                    )
                     repeated = await recover_from_evidence(evidence=evidence)
                     refilled_count = recovery.refilled_count + repeated.refilled_count
                     recovery = msgspec.structs.replace(repeated, refilled_count=refilled_count)
-                elif note:
-                    merged_reason = describe_merged_tree(note)
+                elif tree:
+                    merged_reason = describe_merged_tree(tree)
             # The refill may have copied back the resume that ended the pause which the gate showed at first.
             is_stopped = is_stopped or await restore_stop_before_refill(session)
             # The pending stop is read first, because the gate may log it at any time.

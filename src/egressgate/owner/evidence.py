@@ -1,7 +1,7 @@
 """Compares the gate's log, by digest, with the copies that only the owner's machine can read."""
 
 import dataclasses
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Awaitable, Callable, Iterable, Sequence
 
 from egressgate.api.gate import GET_POLICY
 from egressgate.api.log import Empty
@@ -57,6 +57,8 @@ class AuditedLog:
 class Evidence:
     audited_copies: tuple[AuditedCopy, ...] = ()
     witness_checkpoints: tuple[bytes, ...] = ()  # Of witnesses that may refuse the gate's own requests.
+    # Given the rosters and the last witnessed checkpoint of a halted log, returns what versions used of it.
+    list_merged_charges: Callable[[RosterChain, TreeHead], Awaitable[list[BranchCharge]]] | None = None
 
 
 @dataclasses.dataclass(frozen=True, slots=True)
@@ -72,9 +74,16 @@ def read_checkpoint(note: bytes) -> Checkpoint:
 
 
 async def compare_tree(
-    session: LogSession, generation: int, head: TreeHead, *, asks_witnesses: bool = False
+    session: LogSession,
+    generation: int,
+    head: TreeHead,
+    *,
+    asks_witnesses: bool = False,
+    asks_branch_rho: bool = False,
 ) -> TreeVerdict:
-    query = TreeQuery(generation=generation, head=head, asks_witnesses=asks_witnesses)
+    query = TreeQuery(
+        generation=generation, head=head, asks_witnesses=asks_witnesses, asks_branch_rho=asks_branch_rho
+    )
     try:
         return await session.call_endpoint(COMPARE_TREE, query)
     except NotFoundError:  # A leader of 0.5.0 shows only the root of its whole log.

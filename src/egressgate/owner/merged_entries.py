@@ -3,26 +3,35 @@
 import asyncio
 import logging
 import random
+from collections.abc import Awaitable, Callable, Collection, Sequence
 from pathlib import Path
-from typing import Any
+from typing import Any, NamedTuple
 
+from egressgate.api.gate import GET_POLICY
+from egressgate.api.log import Empty
 from egressgate.api.model_log import READ_LINEAGE, READ_MODEL_HEAD, LineageRequest, ModelHeadRequest
 from egressgate.api.rosters import ADD_ROSTER, call_with_chain
-from egressgate.errors import EgressGateError, UnavailableError
+from egressgate.api.witness import build_listed_head
+from egressgate.errors import ActionNeededError, EgressGateError, UnavailableError
 from egressgate.ledger.chain import RosterChain, Trust, TrustAnchor, verify_chain
+from egressgate.ledger.commands import BranchCharge
+from egressgate.ledger.roster import TreeHead
 from egressgate.lineage.site_lineage import SiteLineage
 from egressgate.owner.config import AUDITOR_CONFIG_FILE_NAME
-from egressgate.owner.evidence import find_lost_checkpoint, read_checkpoint
+from egressgate.owner.evidence import AuditedCopy, compare_tree, read_checkpoint
 from egressgate.owner.lost_rotation import AuditorRouteConfig
 from egressgate.owner.session import LogSession
 from egressgate.tlog.checkpoint import Checkpoint
 from egressgate.tlog.keys import SigningKey, parse_verifier_key
+from egressgate.tlog.merkle import EMPTY_ROOT
 from egressgate.tlog.note import Note, sign_text
 from egressgate.transport.config import load_config, load_signing_key
 from egressgate.transport.group_client import GroupClient
 from egressgate.transport.http_client import create_outbound_client
 from egressgate.transport.rpc import Endpoint
 from egressgate.transport.signed import Credentials
+
+_KEY_REMEDY = "give auditor.toml the current auditor's key, which `roster rotate-key auditor` renews"
 
 logger = logging.getLogger(__name__)
 
@@ -34,56 +43,101 @@ class _LineageReaderConfig(AuditorRouteConfig, frozen=True, kw_only=True):
     key_file: Path
 
 
+class UnreadUsageError(EgressGateError):
+    """The auditor's key is missing, or the model log has refused it."""
+
+
+class MergedTree(NamedTuple):
+    """What versions have used of one generation, and the gate lacks."""
+
+    # The tree is only the vendor's claim, so the auditor's key signs this note, and no key of the site's log.
+    note: bytes
+    head: TreeHead
+    first_lost_size: int  # Of the first version's range that is no prefix of the gate's log.
+    shared_head: TreeHead  # Of the range before that.
+
+
+FindMergedTree = Callable[[LogSession, RosterChain], Awaitable[MergedTree | None]]
+
+
 async def find_lost_merged_tree(
     owner_config_file: Path, session: LogSession, chain: RosterChain
-) -> bytes | None:
-    """Return a note of the tree that versions have used, if the gate's generation in `chain` lacks it.
-
-    The tree is only the vendor's claim, so the auditor's key signs the note, and no key of the site's log.
-    """
+) -> MergedTree | None:
+    """Return the tree that versions have used, if the gate lacks it in the newest generation of `chain`."""
     timeout_seconds = max(0.0, session.deadline - asyncio.get_running_loop().time()) / 2
     try:
         config = load_config(owner_config_file.parent / AUDITOR_CONFIG_FILE_NAME, _LineageReaderConfig)
         anchor, key = load_config(config.trust_file, Trust).model_log, load_signing_key(config.key_file)
         async with create_outbound_client(config.outbound) as http:
             client = GroupClient(http, config.model_log_urls)
-            lineage = await _fetch_lineage(client, anchor, chain, key, timeout_seconds)
-    except UnavailableError:
-        raise
-    except EgressGateError as error:  # The auditor's key can be renewed only after the recovery.
-        logger.warning("the model log has not shown whether a restore lost merged releases: %s", error)
+            heads = await _fetch_merged_heads(client, anchor, chain, key, timeout_seconds)
+    except UnavailableError as error:
+        raise UnavailableError(_describe_unread_usage("retry when it answers", error)) from error
+    except EgressGateError as error:
+        raise UnreadUsageError(_describe_unread_usage(_KEY_REMEDY, error)) from error
+    lost_heads = []
+    while heads and not (await compare_tree(session, chain.roster.generation, heads[-1])).is_prefix:
+        lost_heads.append(heads.pop())
+    if not lost_heads:
         return None
-    ranges = (lineage.cursor or ())[chain.roster.generation :]
-    if not ranges or not ranges[0].end:
-        return None
-    text = Checkpoint(chain.roster.origin, ranges[0].end, bytes.fromhex(ranges[0].root)).encode()
-    return await find_lost_checkpoint(session, chain, [Note(text, (sign_text(text, key),)).encode()])
+    head, shared_head = lost_heads[0], heads[-1] if heads else TreeHead(0, EMPTY_ROOT.hex())
+    text = Checkpoint(chain.roster.origin, head.size, bytes.fromhex(head.root)).encode()
+    return MergedTree(Note(text, (sign_text(text, key),)).encode(), head, lost_heads[-1].size, shared_head)
 
 
-def get_tree_digest(note: bytes) -> str:
-    """Return the value of `--accept-branch` for a result of `find_lost_merged_tree`."""
-    return read_checkpoint(note).root.hex()
+async def list_merged_charges(
+    find_merged_tree: FindMergedTree,
+    session: LogSession,
+    audited_copies: Sequence[AuditedCopy],
+    accepted_branches: Collection[str],
+    chain: RosterChain,
+    last_witnessed: TreeHead,
+) -> list[BranchCharge]:
+    """Return the charge with which a successor names a merged tree that audits would otherwise reject."""
+    try:
+        tree = await find_merged_tree(session, chain)
+    except UnreadUsageError as error:  # A halted gate can renew no key, and a successor closes every window.
+        logger.warning("%s", error)
+        return []
+    if tree is None:
+        return []
+    generation, policy = chain.roster.generation, await session.call_endpoint(GET_POLICY, Empty())
+    own_head = policy.last_witnessed if policy.ledger.chain.roster.generation == generation else None
+    is_forked = own_head is not None and tree.first_lost_size <= own_head.size
+    if not is_forked and tree.head.size <= last_witnessed.size:
+        return []
+    is_counted = (await compare_tree(session, generation, tree.head)).is_on_shard_branch or any(
+        each.generation == generation and each.has_prefix(tree.head) for each in audited_copies
+    )
+    if not is_counted and tree.head.root not in accepted_branches:
+        raise ActionNeededError(describe_merged_tree(tree))
+    rho = 0
+    if is_forked and not is_counted:  # The forfeit covers only a continuation of the gate's own entries.
+        rho = (await compare_tree(session, generation, tree.shared_head, asks_branch_rho=True)).branch_rho
+    head = build_listed_head(tree.head.size, bytes.fromhex(tree.head.root))
+    return [BranchCharge(generation=generation, head=head, rho=rho)]
 
 
-def describe_merged_tree(note: bytes) -> str:
+def describe_merged_tree(tree: MergedTree) -> str:
     return (
-        f"a model version has used {read_checkpoint(note).size} entries, which are not those of this log. If "
-        f"the gate was restored, keep the releaser stopped, and pass --accept-branch {get_tree_digest(note)} "
+        f"a model version has used {tree.head.size} entries, which are not those of this log. If "
+        f"the gate was restored, keep the releaser stopped, and pass --accept-branch {tree.head.root} "
         "to start a successor log. Otherwise the vendor's claim is false: export an audit as evidence, and "
         "pass --skip-model-log"
     )
 
 
-def describe_unread_usage(error: UnavailableError) -> str:
+def _describe_unread_usage(remedy: str, error: EgressGateError) -> str:
     return (
-        "the model log has not shown whether a restore lost merged releases; retry when it answers, or pass "
+        f"the model log has not shown whether a restore lost merged releases; {remedy}, or pass "
         f"--skip-model-log. The gate can then noise those releases again: {error}"
     )
 
 
-async def _fetch_lineage(
+async def _fetch_merged_heads(
     client: GroupClient, anchor: TrustAnchor, chain: RosterChain, key: SigningKey, timeout_seconds: float
-) -> SiteLineage:
+) -> list[TreeHead]:
+    """Return the distinct ends of the versions' ranges in the newest generation, oldest first."""
     head_request = ModelHeadRequest(origin=anchor.origin, is_linearizable=True)
     head = await client.call(READ_MODEL_HEAD, head_request, timeout_seconds)
     log_key = parse_verifier_key(verify_chain(head.roster_notes).verify_anchor(anchor).roster.log_key)
@@ -98,6 +152,7 @@ async def _fetch_lineage(
 
     enrolment, size = chain.enrolment, read_checkpoint(head.checkpoint).size
     lineage = SiteLineage(model_log=anchor, site_origin=enrolment.origin, slot=enrolment.slot or 0)
+    heads: dict[TreeHead, None] = {}
     while lineage.size < size:
         request = LineageRequest(roster_notes=chain.notes, start=lineage.size, end=size)
         page = await call_with_chain(call_model_log, READ_LINEAGE, request, 0, stores_links=False)
@@ -105,5 +160,7 @@ async def _fetch_lineage(
             raise UnavailableError(f"the model log has not returned its entry {lineage.size}")
         for item in page.items:
             lineage.apply_item(item)
+            if (ranges := (lineage.cursor or ())[chain.roster.generation :]) and ranges[0].end:
+                heads[TreeHead(ranges[0].end, ranges[0].root)] = None
     lineage.verify_checkpoint(head.checkpoint)
-    return lineage
+    return list(heads)

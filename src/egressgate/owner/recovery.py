@@ -284,6 +284,8 @@ async def _start_successor(
 ) -> Successor:
     halt_reason = (await fetch_policy(session)).halt_reason
     chain = session.archive.extend_chain(refill.roster_notes, witnessed_count=0)
+    list_charges = evidence.list_merged_charges
+    merged_charges = await list_charges(chain, last_witnessed) if list_charges else []
     try:
         predecessor = await session.call_endpoint(GET_PREDECESSOR, Empty())
     except NotFoundError as error:
@@ -291,6 +293,9 @@ async def _start_successor(
             "a successor log needs every replica to be upgraded, and the leader is older than 0.5.0"
         ) from error
     lost_copies = await list_lost_copies(session, evidence, predecessor, chain, last_witnessed)
+    predecessor = msgspec.structs.replace(
+        predecessor, branch_charges=predecessor.branch_charges + merged_charges
+    )
     diverged_sequence = await find_diverged_sequence(session, predecessor.branches[0].ledger)
     roster = _build_successor_roster(chain, last_witnessed)
     roster = supersede_branches(

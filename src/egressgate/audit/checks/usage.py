@@ -5,6 +5,7 @@ from typing import Self
 
 import msgspec
 
+from egressgate.api.witness import build_listed_head
 from egressgate.audit.checks.log_copy import LogCopy, LogHistory, Position, SiteHistory
 from egressgate.audit.checks.periods import find_final_heads
 from egressgate.audit.findings import Assessment, Finding
@@ -124,6 +125,7 @@ def assess_usage(
     """
     assessment = Assessment()
     final_heads, withdrawals = find_final_heads(site), _list_site_withdrawals(site)
+    lost_sizes = _find_accepted_sizes(site, model)
     for usage in list_versions(model):
         if (version := usage.manifest.version) in verified_versions:
             continue
@@ -131,6 +133,11 @@ def assess_usage(
             verified_ranges = {}
             for generation, span in enumerate(usage.ranges):
                 if span.start == span.end:
+                    continue
+                may_be_lost = span.end <= lost_sizes.get(generation, 0)
+                if may_be_lost and not is_range_verified(site, generation, span):
+                    detail = f"version {version} used entries up to size {span.end}, which a restore has lost"
+                    assessment.warnings.append(Finding("usage-lost", detail))
                     continue
                 if span.end <= site.get_size(generation):
                     _verify_range(site, generation, span)
@@ -153,6 +160,19 @@ def assess_usage(
         except VerificationError as error:
             assessment.violations.append(Finding.from_error(error, f"version {version}"))
     return assessment
+
+
+def _find_accepted_sizes(site: SiteHistory, model: ModelHistory) -> dict[int, int]:
+    """Return, by generation, the largest used tree that the copy lacks, and a successor names as lost."""
+    charges = site.newest_copy.state.branch_charges if site.newest_copy else ()
+    heads = {(each.generation, each.head) for each in charges}
+    return {
+        generation: span.end
+        for usage in (list_versions(model) if heads else ())
+        for generation, span in enumerate(usage.ranges)
+        if (generation, build_listed_head(span.end, bytes.fromhex(span.root))) in heads
+        and not is_range_verified(site, generation, span)
+    }
 
 
 def _count_ended_releases(site: SiteHistory, generation: int, span: UsageRange) -> int:
