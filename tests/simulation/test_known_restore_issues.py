@@ -44,17 +44,6 @@ def test_restore_of_disk_snapshots_keeps_an_unwitnessed_stop(simulation: Simulat
     require_promise(not list_sent_digests(simulation, "tasks"), "a payload was sent after `policy pause`")
 
 
-@mark_known_issue("`gate recover` starts no successor on the branch of the owner's archive")
-@run_check_after(
-    f"backup a; rotate-owner; backup b; restore a {SITE_GROUPS} model-log owner; "
-    "revoke-releaser; restore b owner"
-)
-def test_recovery_succeeds_after_a_lost_rotation_of_the_owner_key(simulation: Simulation) -> None:
-    result = actions.recover_gate(simulation)
-    require_promise(result.exit_code != 1, result)
-    assert result.exit_code == 0
-
-
 @mark_known_issue("only the owner can read whether the gate waits for a recovery")
 @run_check_after("deploy node-backup; release 1; backup a; restore a gate")
 def test_dry_run_admits_nothing_while_the_gate_waits_for_a_recovery(simulation: Simulation) -> None:

@@ -6,6 +6,7 @@ import pytest
 from msgspec.structs import replace
 
 from egressgate.aggregator.config import OperatorConfig
+from egressgate.ledger.chain import verify_chain
 from egressgate.transport.config import load_config, write_config
 from tests.simulation.admin import actions
 from tests.simulation.admin.cluster import SITE_NAME
@@ -241,3 +242,28 @@ def test_policy_shows_the_wait_for_a_recovery(simulation: Simulation) -> None:
     assert simulation.run_as("owner", "policy", "show").output["is_awaiting_recovery"]
     assert actions.recover_gate(simulation).exit_code == 0
     assert not simulation.run_as("owner", "policy", "show").output["is_awaiting_recovery"]
+
+
+@pytest.mark.parametrize("lost_step", ["wait 0", "withdraw 2 0"])
+def test_owner_accepts_a_branch_that_lost_the_rotation_of_their_key(lost_step: str) -> None:
+    @run_check_after(
+        f"backup a; rotate-owner; {lost_step}; backup b; restore a {SITE_GROUPS} model-log owner; "
+        "revoke-releaser; restore b owner"
+    )
+    def check_recovery(simulation: Simulation) -> None:
+        archive_file = simulation.cluster.site_directory / "owner/archive/rosters.json"
+
+        def read_owner_key() -> str:
+            return verify_chain(tuple(json.loads(archive_file.read_bytes())["roster_notes"])).roster.owner_key
+
+        new_key = read_owner_key()
+        result = simulation.run_as("owner", "gate", "recover")
+        assert result.exit_code == 1 and "change auditor_keys" in str(result), result
+        assert read_owner_key() == new_key
+        result = actions.recover_gate(simulation)
+        assert result.exit_code == 0 and result.output["abandoned_roster_count"] == 1, result
+        assert bool(result.output["successor"]) == bool(simulation.oracle.list_facts("withdrawal"))
+        assert read_owner_key() == new_key
+        assert actions.resume_releases(simulation).exit_code == 0
+
+    check_recovery()

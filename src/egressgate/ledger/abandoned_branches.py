@@ -108,3 +108,16 @@ def is_abandoned(
     reported_seconds = max(verify_signatures(reported_note, list(replica_keys)).values())
     witnessed_seconds = witnessed_chain.roster.find_reached_time(timestamps)
     return witness_key not in timestamps and reported_seconds < witnessed_seconds
+
+
+def describe_branch(chain: RosterChain, branch: RosterChain) -> str:
+    shared_roster = branch.rosters[(find_fork_epoch(chain.notes, branch.notes) or 1) - 1]
+    changed_names = [
+        name
+        for name in ("owner_key", "log_key", "replicas", "auditor_keys", "witnesses", "enrolment")
+        if getattr(branch.roster, name) != getattr(shared_roster, name)
+    ]
+    return (
+        f"Its epochs {shared_roster.epoch + 1} to {branch.roster.epoch} change "
+        f"{', '.join(changed_names) or 'no key'}, and its last owner key is {branch.roster.owner_key}."
+    )

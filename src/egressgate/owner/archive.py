@@ -6,6 +6,7 @@ and they let a recovery restore a policy change that the gate lost.
 
 import contextlib
 import secrets
+from collections.abc import Collection
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Literal
@@ -14,7 +15,7 @@ import msgspec
 
 from egressgate.api.log import Acknowledgement
 from egressgate.errors import VerificationError
-from egressgate.ledger.abandoned_branches import find_fork_epoch
+from egressgate.ledger.abandoned_branches import describe_branch, find_fork_epoch
 from egressgate.ledger.chain import RosterChain, RosterNotes, TrustAnchor, verify_chain
 from egressgate.ledger.commands import Close, Command, Pause, Resume, StartSuccessor, Withdraw
 from egressgate.ledger.period import convert_to_date
@@ -105,18 +106,30 @@ class Archive:
         copy = read_json_file(self.directory / "rosters.json", _ChainCopy)
         return len(copy.roster_notes) - copy.unconfirmed_count
 
+    def require_owner_branch(self, roster_notes: RosterNotes, accepted_branches: Collection[str]) -> None:
+        """Raise if a key that the stored chain has replaced began `roster_notes`, unless they are accepted.
+
+        Only the owner knows whether that key was stolen (journal/undecidable-owner-rotation.md).
+        """
+        stored_chain = self.find_chain()
+        if stored_chain is None or not (epoch := find_fork_epoch(stored_chain.notes, roster_notes)):
+            return
+        witnessed_rosters = stored_chain.rosters[epoch - 1 : max(epoch, self.count_witnessed_links())]
+        former_key, branch = witnessed_rosters[0].owner_key, verify_chain(roster_notes)
+        if witnessed_rosters[-1].owner_key != former_key and branch.head_sha256 not in accepted_branches:
+            raise VerificationError(
+                "roster-fork",
+                f"the gate's roster {epoch} was signed by the owner key {former_key}, which {self.directory} "
+                f"has replaced. {describe_branch(stored_chain, branch)} If you made those changes after a "
+                "restore, copy that last key from a backup into key_directory, and pass --accept-branch "
+                f"{branch.head_sha256}, which repeats the rotation. Otherwise the replaced key is stolen",
+            )
+
     def discard_abandoned_rosters(self, roster_notes: RosterNotes) -> int:
         """Adopt `roster_notes` if the stored chain diverges from it. Return how many rosters that drops."""
         stored_chain = self.find_chain()
         if stored_chain is None or not (epoch := find_fork_epoch(stored_chain.notes, roster_notes)):
             return 0
-        witnessed_rosters = stored_chain.rosters[epoch - 1 : max(epoch, self.count_witnessed_links())]
-        if witnessed_rosters[-1].owner_key != witnessed_rosters[0].owner_key:
-            raise VerificationError(
-                "roster-fork",
-                f"the gate's roster {epoch} was signed by an owner key that {self.directory} has replaced; "
-                "unless that key is stolen, restore the owner's archive and keys from before that rotation",
-            )
         chain = verify_chain(roster_notes).verify_anchor(self.anchor)
         abandoned_file = self.directory / f"rosters-abandoned-{stored_chain.head_sha256[:16]}.json"
         write_json_file(abandoned_file, _ChainCopy(roster_notes=stored_chain.notes))

@@ -167,6 +167,7 @@ async def _attempt_recovery(
     refill = await _request_refill(session, options, evidence)
     abandoned_roster_count = 0
     for refill_index in range(_MAX_REFILL_COUNT):
+        session.archive.require_owner_branch(refill.roster_notes, options.accepted_branches)
         discarded_count = _archive_selected_chain(session, refill)
         abandoned_roster_count += discarded_count
         is_outgrown = (

@@ -4,7 +4,7 @@ from collections.abc import Collection
 from typing import Any
 
 from egressgate.errors import AuthorizationError, VerificationError
-from egressgate.ledger.abandoned_branches import find_fork_epoch, has_quorum_cosignatures
+from egressgate.ledger.abandoned_branches import describe_branch, find_fork_epoch, has_quorum_cosignatures
 from egressgate.ledger.chain import RosterChain, verify_chain
 from egressgate.ledger.roster import Mirror
 from egressgate.signedlog.outbound import Outbound
@@ -52,7 +52,7 @@ async def verify_branch_provenance(
     raise UnprovenBranchError(
         "roster-fork",
         f"{mirror.shard} holds a roster branch that a former owner key began, and that {reason}. "
-        f"{_describe_branch(chain, branch)} If you made those changes, pass --accept-branch "
+        f"{describe_branch(chain, branch)} If you made those changes, pass --accept-branch "
         f"{branch.head_sha256}, which counts its spend, withdrawals and revocations. Otherwise that "
         "former key is stolen; pass --skip-former-shard",
     )
@@ -60,19 +60,6 @@ async def verify_branch_provenance(
 
 def _has_replica_quorum(chain: RosterChain, note: Note) -> bool:
     return chain.roster.has_replica_quorum(verify_signatures(note, chain.roster.list_replica_keys()))
-
-
-def _describe_branch(chain: RosterChain, branch: RosterChain) -> str:
-    shared_roster = branch.rosters[(find_fork_epoch(chain.notes, branch.notes) or 1) - 1]
-    changed_names = [
-        name
-        for name in ("owner_key", "log_key", "replicas", "auditor_keys", "witnesses", "enrolment")
-        if getattr(branch.roster, name) != getattr(shared_roster, name)
-    ]
-    return (
-        f"Its epochs {shared_roster.epoch + 1} to {branch.roster.epoch} change "
-        f"{', '.join(changed_names) or 'no key'}, and its last owner key is {branch.roster.owner_key}."
-    )
 
 
 async def _fetch_unlogged_checkpoints(

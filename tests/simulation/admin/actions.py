@@ -372,6 +372,9 @@ def recover_gate(simulation: Simulation, option: str = "") -> CommandResult:
         result = simulation.run_as("owner", *(arguments := (*arguments, "--skip-model-log")))
     while (match := re.search(r"--accept-branch (\w+)", _get_advice(result))) and match[1] not in arguments:
         arguments = (*arguments, "--accept-branch", match[1])  # No owner key is stolen here.
+        if "repeats the rotation" in str(result):
+            require(oracle.may_site_fork, "false-accusation", str(result))
+            _copy_former_owner_keys(simulation)
         result = simulation.run_as("owner", *arguments)
     is_waiting = any(text in str(result) for text in ("successor's new keys", "because key_directory"))
     if is_waiting or not key_files.issuperset(simulation.cluster.site_directory.glob("gate-*/keys/*")):
@@ -391,6 +394,13 @@ def recover_gate(simulation: Simulation, option: str = "") -> CommandResult:
             require(simulation.counts["restores of gate"], "needless-successor", f"{result.output}")
             require(recovery.restored_holders or not needs_no_successor, "log-forked", f"{result.output}")
     return result
+
+
+def _copy_former_owner_keys(simulation: Simulation) -> None:
+    for name, backup in simulation.backups.items():
+        keys = (key for path, key in backup.owner_files.items() if path.startswith("owner/keys/"))
+        for index, key in enumerate(keys):
+            write_files(simulation.cluster.site_directory, {f"owner/keys/{name}-{index}.key": key})
 
 
 def _get_advice(result: CommandResult) -> str:

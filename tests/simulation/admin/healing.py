@@ -9,7 +9,6 @@ from collections.abc import Callable
 from tests.simulation.admin import actions
 from tests.simulation.admin.cluster import RECHECK_INTERVAL_SECONDS
 from tests.simulation.admin.command_runner import CommandResult
-from tests.simulation.admin.directories import write_files
 from tests.simulation.admin.facts import Fact
 from tests.simulation.admin.simulation import Simulation
 from tests.simulation.admin.spend_check import check_lifetime_spend, compute_known_rho
@@ -121,7 +120,7 @@ def _override_lost_witnesses(simulation: Simulation) -> None:
     actions.set_witnesses(simulation, "1", "override", "operator")
     _recover_owner_access(simulation)
     if simulation.counts["restores of gate"]:
-        _recover_with_matching_archive(simulation, "skip-lost-witnesses")
+        _recover_with_owner_access(simulation, "skip-lost-witnesses")
     for _ in range(_ATTEMPT_COUNT):
         if actions.set_witnesses(simulation, "1", "override").exit_code != 75:
             break
@@ -139,7 +138,7 @@ def _recover_model_log(simulation: Simulation) -> bool:
 
 def _recover_gate(simulation: Simulation) -> CommandResult:
     """If no shard majority holds either branch of a fork, the vendor empties a replica with the other one."""
-    result, cluster = _recover_with_matching_archive(simulation), simulation.cluster
+    result, cluster = _recover_with_owner_access(simulation), simulation.cluster
     if simulation.oracle.may_site_fork and "replicas hold conflicting branches" in str(result):
         entries = [
             each
@@ -160,21 +159,11 @@ def _recover_gate(simulation: Simulation) -> CommandResult:
     return result
 
 
-def _recover_with_matching_archive(simulation: Simulation, option: str = "") -> CommandResult:
-    result, cluster = actions.recover_gate(simulation, option), simulation.cluster
+def _recover_with_owner_access(simulation: Simulation, option: str = "") -> CommandResult:
+    result = actions.recover_gate(simulation, option)
     if "revoked this owner certificate" in str(result):  # This run's successor has revealed the revocation.
         _recover_owner_access(simulation)
         result = actions.recover_gate(simulation, option)
-    if simulation.oracle.may_site_fork and "archive and keys from before that rotation" in str(result):
-        # No key is stolen here (journal/undecidable-owner-rotation.md).
-        chain_file = cluster.site_directory / "owner/archive/rosters.json"
-        first_notes = json.loads(chain_file.read_bytes())["roster_notes"][:1]
-        chain_file.write_text(json.dumps({"format": 1, "roster_notes": first_notes}))
-        for name, backup in simulation.backups.items():
-            keys = (key for path, key in backup.owner_files.items() if path.startswith("owner/keys/"))
-            for index, key in enumerate(keys):
-                write_files(cluster.site_directory, {f"owner/keys/{name}-{index}.key": key})
-        return actions.recover_gate(simulation, option)
     return result
 
 
