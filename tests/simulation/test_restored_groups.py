@@ -267,3 +267,20 @@ def test_owner_accepts_a_branch_that_lost_the_rotation_of_their_key(lost_step: s
         assert actions.resume_releases(simulation).exit_code == 0
 
     check_recovery()
+
+
+@pytest.mark.parametrize(
+    ("option", "outage_step"), [("", ""), ("node-backup", "partition model-log witnesses")]
+)
+def test_slow_clock_of_a_restored_model_log_does_not_backdate_its_restore(
+    option: str, outage_step: str
+) -> None:
+    @run_check_after(
+        f"deploy {option}; release 0; backup a; withdraw 2 0; down gate; clock model-log -2; {outage_step}; "
+        "restore a shard-0 witnesses model-log; wait 20; clock; reconnect; recover-model"
+    )
+    def check_merge(simulation: Simulation) -> None:
+        result = actions.merge_releases(simulation)
+        assert result.exit_code == 75 and "may have lost a withdrawal" in str(result), result
+
+    check_merge()

@@ -96,7 +96,7 @@ class SignedLog(Generic[State]):
             read_index.catch_up_with_leader,
             read_index.confirm_copy,
         )
-        self.restore_check = RestoreCheck(replica, read_index)
+        self.restore_check = RestoreCheck(replica, read_index, self._get_publisher)
         self.refiller = Refiller(replica, self.features, self._get_publisher, self.get_mirror)
         self.fresh_cosignatures = FreshCosignatures(replica, self._get_publisher)
         self.prove_roster = functools.partial(prove_roster, replica, self._get_publisher)

@@ -8,6 +8,7 @@
 import asyncio
 import contextlib
 import logging
+import statistics
 from collections.abc import Callable
 from typing import Any
 
@@ -23,12 +24,15 @@ from egressgate.errors import (
     NotLeaderError,
     UnavailableError,
 )
+from egressgate.ledger.roster import CLOCK_TOLERANCE_SECONDS
 from egressgate.node.backoff import Backoff
 from egressgate.node.restore import clear_restore_time, read_restore_time
 from egressgate.signedlog.member_calls import UNKNOWN_REQUEST_TEXT
+from egressgate.signedlog.publisher import Publisher
 from egressgate.signedlog.read_index import ReadIndex
 from egressgate.signedlog.records import AppendLeaves, StoreSetting, decode_record
 from egressgate.signedlog.replica import LogReplica
+from egressgate.tlog.note import parse_note
 from egressgate.transport.interfaces import Request
 from egressgate.transport.timing import CALL_TIMEOUT_SECONDS, MAX_BACKOFF_SECONDS, PEER_TIMEOUT_SECONDS
 
@@ -40,12 +44,12 @@ logger = logging.getLogger(__name__)
 
 class Restore(msgspec.Struct, frozen=True, kw_only=True):
     restore_id: bytes
-    time: int  # By the leader's wall clock. Each record that the restore has lost is older.
+    time: int  # Each record that the restore has lost is older.
     is_recovered: bool = False
 
 
 class _CheckResult(msgspec.Struct, frozen=True, kw_only=True):
-    time: int  # By the leader's wall clock. Each record that any election has lost is older.
+    time: int  # Each record that any election has lost is older.
     restore: Restore | None  # The newest.
 
 
@@ -54,7 +58,10 @@ class _RestoreQuery(msgspec.Struct, frozen=True, array_like=True, tag="restore/1
 
 
 class RestoreCheck:
-    def __init__(self, replica: LogReplica[Any], read_index: ReadIndex) -> None:
+    def __init__(
+        self, replica: LogReplica[Any], read_index: ReadIndex, get_publisher: Callable[[], Publisher[Any]]
+    ) -> None:
+        self._get_publisher = get_publisher
         self._replica = replica
         self._read_index = read_index
         self._backoff = Backoff(replica.environment.random)
@@ -93,6 +100,25 @@ class RestoreCheck:
         while is_unchecked and not self.is_checked:
             await self._backoff.run_attempt(self._ask_members)
         self._set_checked()
+        if is_unchecked and self._replica.store.state.chain.enrolment.is_model_log:  # Merges use the time.
+            await self._correct_slow_time()
+
+    async def _correct_slow_time(self) -> None:
+        """Date the check's result again if the witnesses' first cosignatures show that its clock was slow."""
+        loop, publisher = asyncio.get_running_loop(), self._get_publisher()
+        check_time = loop.time()
+        await self._replica.wait_as_leader(lambda: publisher.last_round is not None)
+        if (first_round := publisher.last_round) is None or (result := self._get_result()) is None:
+            return
+        roster = first_round.state.chain.roster
+        timestamps = roster.read_cosignatures(parse_note(first_round.note))
+        witness_times = [timestamps[key] for key in roster.list_witness_keys() if key in timestamps]
+        time_seconds = statistics.median_low(witness_times or [0]) - int(loop.time() - check_time)
+        if time_seconds > result.time + CLOCK_TOLERANCE_SECONDS:
+            restore = result.restore
+            if restore is not None and restore.time == result.time:
+                restore = replace(restore, time=time_seconds)
+            await self._commit_result(time_seconds, restore)
 
     async def read_pending_restore(self, _message: Empty, _: Request) -> PendingRestore:
         await self._replica.node.confirm_leadership()
@@ -118,17 +144,17 @@ class RestoreCheck:
         """Count the newest election that can have lost records as a restore.
 
         An emptied disk or a snapshot has no restore record. Unless `is_halted`, the election may have
-        followed a mere reboot, so `needs_recovery` is unchanged.
+        followed a mere reboot, so `needs_recovery` stays false.
         """
         await self._find_pending_restore()
         result = self._get_result()
-        # That election's clock may have been wrong. A halted log has lost records, so the present is safe.
-        if result is None or is_halted() or result.time > self._replica.environment.get_time_seconds():
+        # That election's clock may have been wrong. After a known loss, the present is safe.
+        is_loss_known = is_halted() or self.needs_recovery
+        if result is None or is_loss_known or result.time > self._replica.environment.get_time_seconds():
             await self.commit_restore()
             return
-        is_recovered, restore = not self.needs_recovery, result.restore
-        if restore is None or (restore.time, restore.is_recovered) != (result.time, is_recovered):
-            await self._commit_result(result.time, self._create_restore(result.time, is_recovered))
+        if result.restore is None or result.restore.time != result.time:
+            await self._commit_result(result.time, self._create_restore(result.time, is_recovered=True))
 
     async def _find_pending_restore(self) -> Restore | None:
         """A member that stays silent counts as restored, so that a recovery can end the wait for it."""
