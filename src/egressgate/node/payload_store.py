@@ -276,6 +276,10 @@ class PayloadStore:
     def _get_lock(self, name: str) -> asyncio.Lock:
         return self._locks.setdefault(name, asyncio.Lock())
 
+    def end_transfer(self, name: str) -> None:
+        """Let `delete_files` delete the file before `TRANSFER_IDLE_SECONDS` have passed."""
+        self._transfer_times.pop(name, None)
+
     def _record_transfer(self, name: str) -> None:
         self._transfer_times.pop(name, None)
         self._transfer_times[name] = asyncio.get_running_loop().time()

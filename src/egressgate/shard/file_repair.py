@@ -218,6 +218,9 @@ class ShardFileRepairer:
             with contextlib.suppress(UnreadableFileError):
                 is_stored = await self._peer_files.fetch_file(store, logged.file, member_ids)
             is_final = is_stored or len(member_ids) == len(peers)
+            self._quorum.log.require_loaded()
+            if is_final and not self._quorum.store.get_snapshot(logged.key).is_file_needed(*position):
+                store.end_transfer(logged.file.name)  # The chunks of a peer's partial file are useless.
         self._file_quorum.record_arrival(logged.key, logged.generation, logged.leaf_index)
         self._searches.pop(logged).set_result(is_final)
 

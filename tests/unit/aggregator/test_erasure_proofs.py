@@ -113,7 +113,11 @@ async def test_site_above_the_rule_limit_stops_no_retention_and_no_merge(vendor:
     def count_rules() -> int:
         return replicas[0].store.erasures.get_facts(site.ledger.chain.enrolment.origin).policy.count_rules()
 
-    await asyncio.gather(*(send_range(each, 2 * each, 2 * each) for each in range(3)))
+    for member_id, replica in enumerate(replicas):  # As after concurrent proofs, each within the limit.
+        day = days[0] - datetime.timedelta(2 * member_id)
+        site.append_command(erasure := Erase(first_window=day, last_window=day))
+        facts = ErasureFacts(ErasurePolicy(ranges=(erasure,)))
+        replica.store_record(StoreErasure(site.ledger.chain.enrolment.origin, facts))
     await asyncio.sleep(10)
     assert count_rules() == MAX_ERASURE_RULE_COUNT + 2
     with pytest.raises(VerificationError, match="erasure-count"):
