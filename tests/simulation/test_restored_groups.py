@@ -1,6 +1,7 @@
 """What a gate, a merge and a recovery do after a restore that no other party can notice."""
 
 import json
+import shutil
 
 import pytest
 from msgspec.structs import replace
@@ -284,3 +285,22 @@ def test_slow_clock_of_a_restored_model_log_does_not_backdate_its_restore(
         assert result.exit_code == 75 and "may have lost a withdrawal" in str(result), result
 
     check_merge()
+
+
+@run_check_after(f"backup a; release 0; release 2; release 3; audit; restore a {SITE_GROUPS}; skip-days 100")
+def test_later_recovery_charges_the_audited_branch_that_a_successor_omitted(simulation: Simulation) -> None:
+    (state_directory,) = simulation.cluster.site_directory.rglob("state")
+    moved_directory = state_directory.rename(state_directory.with_name("moved"))
+    actions.release_window(simulation, "1")
+    actions.take_backup(simulation, "b")
+    actions.approve_plan(simulation, "tasks")
+    actions.restore_backup(simulation, "b", *SITE_GROUPS.split())
+    assert actions.recover_gate(simulation).output["successor"]
+    shutil.rmtree(state_directory, ignore_errors=True)
+    moved_directory.rename(state_directory)
+    sizes = []
+    for _ in range(2):
+        assert actions.recover_gate(simulation).exit_code == 0
+        check_lifetime_spend(simulation, compute_sent_rho(simulation))
+        sizes.append(max(host.program.log.store.state.size for host in simulation.cluster.list_hosts("gate")))
+    assert sizes[0] == sizes[1]

@@ -20,6 +20,11 @@ class TreeVerdict(Message, frozen=True, kw_only=True):
     branch_rho: Count = 0  # With `asks_branch_rho`: what a branch that begins after `head` can have spent.
 
 
+class AuditedBranch(Message, frozen=True, kw_only=True):
+    checkpoint: bytes  # The witnessed note of an ended generation's tree that the gate lacks.
+    rho: Count  # Of its releases that no forfeit or charge covers.
+
+
 class RecoveryProgress(Message, frozen=True, kw_only=True):
     missing_file_count: int  # Of the releases whose file is neither on a replica majority nor logged as lost.
     delay_reason: str | None  # None if nothing remains to be copied.
@@ -31,10 +36,16 @@ class PendingRestore(Message, frozen=True, kw_only=True):
     )  # None unless the group was restored from `node backup`, and not recovered since.
 
 
+RESTORED_REASON = (
+    "the gate was restored from a backup; its owner must run `egressgate gate recover`, "
+    "of version 0.6.0 or later"
+)
+
 # Role owner. Leader only. A leader of 0.5.0 lacks them.
-READ_PENDING_RESTORE = Endpoint("/v1/pending-restore", Empty, PendingRestore)  # It changes nothing.
+READ_PENDING_RESTORE = Endpoint("/v1/pending-restore", Empty, PendingRestore)  # Also role releaser.
 BEGIN_RECOVERY = Endpoint("/v1/begin-recovery", Empty, PendingRestore)
 # It takes the reply of `BEGIN_RECOVERY`. ConflictError if the group was restored since.
 FINISH_RECOVERY = Endpoint("/v1/finish-recovery", PendingRestore, Empty)
 COMPARE_TREE = Endpoint("/v1/compare-tree", TreeQuery, TreeVerdict)
+CHARGE_BRANCH = Endpoint("/v1/charge-branch", AuditedBranch, Empty)  # A repeat changes nothing.
 GET_RECOVERY_PROGRESS = Endpoint("/v1/recovery-progress", Empty, RecoveryProgress)

@@ -5,12 +5,15 @@ once. The ledger lists the tree heads whose releases it counts, so a copy is cha
 prefix. journal/branch-spend.md has the argument.
 """
 
+import contextlib
 import logging
 from collections.abc import Iterable, Mapping, Sequence
 from typing import NamedTuple
 
+from egressgate.api.log import Empty
+from egressgate.api.recovery import AuditedBranch
 from egressgate.api.witness import CosignedTree
-from egressgate.errors import RefusedError
+from egressgate.errors import RefusedError, VerificationError
 from egressgate.gate.deliverable_entries import compare_witness_trees, is_covered_by_forfeit
 from egressgate.gate.leaf_pages import iterate_leaves
 from egressgate.gate.periods import GateLog
@@ -23,11 +26,13 @@ from egressgate.ledger.entries import BranchSpendEntry, ReleaseEntry
 from egressgate.ledger.formats import LogFeature
 from egressgate.ledger.roster import TreeHead
 from egressgate.ledger.site_ledger import SiteLedger
+from egressgate.signedlog.log import refuse_invalid_entry
 from egressgate.signedlog.mirror_copy import Branch
 from egressgate.signedlog.replaced_branch import find_lost_tips, find_replaced_branch
 from egressgate.tlog.checkpoint import Checkpoint
 from egressgate.tlog.keys import VerifierKey
 from egressgate.tlog.merkle import compute_root
+from egressgate.tlog.note import parse_note
 
 logger = logging.getLogger(__name__)
 
@@ -154,6 +159,28 @@ async def log_branch_spend(log: GateLog, branches: Sequence[Branch], *, asks_wit
         await log_branch_spend(log, branches, asks_witnesses=asks_witnesses)
     elif rho := sum(each.rho for each in charges):
         logger.warning("added rho %d to the lifetime spend, for releases that no forfeit covers", rho)
+
+
+async def charge_audited_branch(log: GateLog, branch: AuditedBranch) -> Empty:
+    """Only a witnessed tree counts, so the owner's certificate alone cannot use up a lifetime cap."""
+    await log.confirm_leadership()
+    charge = None
+    for roster in log.store.state.chain.rosters:
+        with contextlib.suppress(VerificationError):
+            head = _convert_to_head(roster.verify_checkpoint(parse_note(branch.checkpoint)))
+            charge = BranchCharge(generation=roster.generation, head=head, rho=branch.rho)
+    if (
+        charge is None
+        or charge.generation >= log.store.generation
+        or has_prefix(log, charge.generation, charge.head)
+    ):
+        raise RefusedError("the checkpoint is not that of a witnessed, lost branch of an ended generation")
+    async with log.open_draft(is_time_required=False) as draft:
+        heads = {(each.generation, each.head) for each in draft.state.branch_charges}
+        if (charge.generation, charge.head) not in heads:
+            with refuse_invalid_entry():
+                draft.add_entry(BranchSpendEntry(time=draft.time_seconds, charge=charge))
+    return Empty()
 
 
 async def _list_late_charges(log: GateLog, ledger: SiteLedger) -> list[BranchCharge]:

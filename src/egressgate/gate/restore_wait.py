@@ -3,12 +3,8 @@
 The witnesses and the shards may have been restored too, and only the owner's archive has an unwitnessed stop.
 """
 
+from egressgate.api.recovery import RESTORED_REASON
 from egressgate.gate.periods import GateLog
-
-_RESTORED_REASON = (
-    "the gate was restored from a backup; its owner must run `egressgate gate recover`, "
-    "of version 0.6.0 or later"
-)
 
 
 def is_restore_settled(log: GateLog) -> bool:
@@ -16,4 +12,4 @@ def is_restore_settled(log: GateLog) -> bool:
 
 
 def describe_restore_delay(log: GateLog) -> str | None:
-    return _RESTORED_REASON if log.restore_check.needs_recovery else log.restore_check.delay_reason
+    return RESTORED_REASON if log.restore_check.needs_recovery else log.restore_check.delay_reason

@@ -23,6 +23,7 @@ from egressgate.api.policy_version import (
 from egressgate.api.proposals import LIST_OUTBOUND_AUTHORITIES, PROBE_PROPOSAL
 from egressgate.api.recovery import (
     BEGIN_RECOVERY,
+    CHARGE_BRANCH,
     COMPARE_TREE,
     FINISH_RECOVERY,
     GET_RECOVERY_PROGRESS,
@@ -37,6 +38,7 @@ from egressgate.api.withdrawals import GET_WITHDRAWN
 from egressgate.errors import InputError, UpgradeNeededError
 from egressgate.gate import recovery, successor
 from egressgate.gate.access import authorize_client, check_client_certificate, get_roster_view
+from egressgate.gate.branch_spend import charge_audited_branch
 from egressgate.gate.commands import (
     FORMAT_FEATURES,
     change_roster,
@@ -167,7 +169,10 @@ class GateService:
             gate.RECOVER_FROM_CHAIN, lambda message, _: recovery.recover_from_chain(log, message), owner
         )
         router.add_endpoint(COMPARE_TREE, lambda message, _: recovery.compare_tree(log, message), owner)
-        router.add_endpoint(READ_PENDING_RESTORE, log.restore_check.read_pending_restore, owner)
+        router.add_endpoint(
+            READ_PENDING_RESTORE, log.restore_check.read_pending_restore, (*owner, "releaser")
+        )
+        router.add_endpoint(CHARGE_BRANCH, lambda message, _: charge_audited_branch(log, message), owner)
         router.add_endpoint(BEGIN_RECOVERY, log.restore_check.begin_recovery, owner)
         router.add_endpoint(FINISH_RECOVERY, log.restore_check.finish_recovery, owner)
         progress_reader = ProgressReader(log)

@@ -1,14 +1,14 @@
 """Compares the gate's log, by digest, with the copies that only the owner's machine can read."""
 
 import dataclasses
-from collections.abc import Awaitable, Callable, Iterable, Sequence
+import logging
+from collections.abc import Awaitable, Callable, Iterable, Mapping, Sequence
 
 from egressgate.api.gate import GET_POLICY
 from egressgate.api.log import Empty
-from egressgate.api.recovery import COMPARE_TREE, TreeQuery, TreeVerdict
-from egressgate.api.successor import Predecessor
+from egressgate.api.recovery import CHARGE_BRANCH, COMPARE_TREE, AuditedBranch, TreeQuery, TreeVerdict
 from egressgate.api.witness import ROOT_PREFIX_BYTES, is_listed_head
-from egressgate.errors import NotFoundError
+from egressgate.errors import NotFoundError, RefusedError
 from egressgate.ledger.abandoned_branches import find_fork_epoch, map_final_heads
 from egressgate.ledger.canonical import MAX_COUNT
 from egressgate.ledger.chain import RosterChain, RosterNotes
@@ -20,6 +20,8 @@ from egressgate.ledger.site_ledger import SiteLedger
 from egressgate.owner.session import LogSession
 from egressgate.tlog.checkpoint import Checkpoint, parse_checkpoint
 from egressgate.tlog.note import parse_note
+
+logger = logging.getLogger(__name__)
 
 
 @dataclasses.dataclass(frozen=True, slots=True)
@@ -151,10 +153,13 @@ def archive_audited_rosters(session: LogSession, selected_notes: RosterNotes, ev
 
 
 async def list_lost_copies(
-    session: LogSession, evidence: Evidence, predecessor: Predecessor, chain: RosterChain, last_head: TreeHead
+    session: LogSession,
+    evidence: Evidence,
+    charges: Sequence[BranchCharge],
+    final_heads: Mapping[int, TreeHead],
 ) -> list[LostCopy]:
-    """Compare each audited copy with a halted log, whose successor follows `chain` and names `last_head`."""
-    final_heads, lost_copies = map_final_heads(chain) | {chain.roster.generation: last_head}, []
+    """Compare the audited copy of each generation in `final_heads` with the gate's, and with `charges`."""
+    lost_copies = []
     for copy in evidence.audited_copies:
         head = copy.compute_head(copy.ledger.size)
         if (
@@ -164,7 +169,7 @@ async def list_lost_copies(
             continue
         verdict = await compare_tree(session, copy.generation, head, asks_witnesses=True)
         shared_size = await _find_shared_size(session, copy)
-        heads = [each.head for each in predecessor.branch_charges if each.generation == copy.generation]
+        heads = [each.head for each in charges if each.generation == copy.generation]
         # The forfeit covers one continuation of the log: that which leads to the final head.
         final_head = final_heads[copy.generation]
         is_continuation = not verdict.is_contradicted and all(
@@ -179,6 +184,28 @@ async def list_lost_copies(
         charge = None if is_counted else BranchCharge(generation=copy.generation, head=head, rho=rho)
         lost_copies.append(LostCopy(copy, charge))
     return lost_copies
+
+
+async def charge_ended_copies(session: LogSession, evidence: Evidence) -> None:
+    """Add the audited releases that an earlier successor has omitted to the lifetime spend."""
+    ledger = (await session.call_endpoint(GET_POLICY, Empty())).ledger
+    if not ledger.branch_charges or ledger.is_closed:  # A successor of 0.4.0 lists no charges.
+        return
+    for lost in await list_lost_copies(
+        session, evidence, ledger.branch_charges, map_final_heads(ledger.chain)
+    ):
+        if lost.charge is not None:
+            branch = AuditedBranch(checkpoint=lost.copy.checkpoint, rho=lost.charge.rho)
+            try:
+                await session.call_endpoint(CHARGE_BRANCH, branch)
+            except (NotFoundError, RefusedError) as error:  # A leader of 0.5.0, or a lost roster's keys.
+                logger.warning(
+                    "the lifetime spend omits rho %d of generation %d, which only the auditor's state has; "
+                    "set any lifetime cap again: %s",
+                    branch.rho,
+                    lost.copy.generation,
+                    error,
+                )
 
 
 async def _find_shared_size(session: LogSession, copy: AuditedCopy) -> int:

@@ -18,7 +18,7 @@ from egressgate.api.recovery import (
 )
 from egressgate.api.successor import GET_PREDECESSOR
 from egressgate.errors import ConflictError, NotFoundError, RefusedError, UnavailableError, UpgradeNeededError
-from egressgate.ledger.abandoned_branches import find_fork_epoch
+from egressgate.ledger.abandoned_branches import find_fork_epoch, map_final_heads
 from egressgate.ledger.chain import RosterChain, RosterNotes, verify_chain
 from egressgate.ledger.commands import SUCCESSOR_START_SEQUENCE, StartSuccessor
 from egressgate.ledger.roster import Roster, TreeHead
@@ -27,6 +27,7 @@ from egressgate.owner.bootstrap import sign_bootstrap
 from egressgate.owner.evidence import (
     Evidence,
     archive_audited_rosters,
+    charge_ended_copies,
     find_lost_checkpoint,
     list_known_checkpoints,
     list_lost_copies,
@@ -200,6 +201,7 @@ async def _attempt_recovery(
         for roster_note in chain.notes[len(refill.roster_notes) :]:
             await session.submit_roster(roster_note)
         await _repeat_lost_revocations(session, chain, replace_key)
+        await charge_ended_copies(session, evidence)
     else:
         started = await _start_successor(session, refill, refill.last_witnessed, evidence, replace_key)
     session.archive.remove_lost_branches()  # After a crash before this, the next run rotates once more.
@@ -293,7 +295,8 @@ async def _start_successor(
         raise UpgradeNeededError(
             "a successor log needs every replica to be upgraded, and the leader is older than 0.5.0"
         ) from error
-    lost_copies = await list_lost_copies(session, evidence, predecessor, chain, last_witnessed)
+    final_heads = map_final_heads(chain) | {chain.roster.generation: last_witnessed}
+    lost_copies = await list_lost_copies(session, evidence, predecessor.branch_charges, final_heads)
     predecessor = msgspec.structs.replace(
         predecessor, branch_charges=predecessor.branch_charges + merged_charges
     )
