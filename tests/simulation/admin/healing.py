@@ -164,6 +164,10 @@ def _recover_with_owner_access(simulation: Simulation, option: str = "") -> Comm
     if "revoked this owner certificate" in str(result):  # This run's successor has revealed the revocation.
         _recover_owner_access(simulation)
         result = actions.recover_gate(simulation, option)
+    if "`roster rotate-key auditor` renews" in result.output.get("unfinished_reason", ""):
+        actions.cancel_roster_change(simulation)
+        actions.rotate_auditor_key(simulation)
+        result = actions.recover_gate(simulation, option)
     return result
 
 
