@@ -129,4 +129,4 @@ async def compute_max_rho(log: GateLog, fork_generation: int, shared_size: int) 
                     rho_cap = max(rho_cap, compute_rho_cap(forfeit.highest_epsilon, forfeit.highest_delta))
                     lengths.update(forfeit.period_lengths)
     end_seconds = max(log.store.state.time, int(log.environment.get_time_seconds()))
-    return rho_cap * len(list_lost_periods(start_seconds, lengths, end_seconds))
+    return rho_cap * len(list_lost_periods(start_seconds, lengths, end_seconds)) if lengths else 0
