@@ -1,10 +1,6 @@
 """Open bugs that follow a restore. Each test asserts the promised behaviour, and is expected to fail."""
 
-import pyarrow as pa
 
-from egressgate.ledger.period import convert_to_date
-from egressgate.privacy.plan import decode_plan
-from egressgate.releaser.client import ReleaseClient
 from tests.simulation.admin import actions
 from tests.simulation.admin.fixed_sequences import run_check_after
 from tests.simulation.admin.simulation import Simulation
@@ -42,22 +38,3 @@ def test_restore_of_disk_snapshots_keeps_an_unwitnessed_stop(simulation: Simulat
     assert simulation.oracle.list_facts("stop")[0].is_confirmed
     actions.release_window(simulation, "0")
     require_promise(not list_sent_digests(simulation, "tasks"), "a payload was sent after `policy pause`")
-
-
-@mark_known_issue("only the owner can read whether the gate waits for a recovery")
-@run_check_after("deploy node-backup; release 1; backup a; restore a gate")
-def test_dry_run_admits_nothing_while_the_gate_waits_for_a_recovery(simulation: Simulation) -> None:
-    async def estimate_statuses() -> set[str]:
-        config_file = simulation.cluster.site_directory / "releaser.toml"
-        async with ReleaseClient.from_config_file(config_file) as client:
-            ledger = await client.fetch_ledger()
-            queries = decode_plan(ledger.plan).queries
-            rows = {ledger.get_schedule().plan.privacy_unit: ["a"]} | {
-                each.column: [None] for each in queries if each.column
-            }
-            report = await client.dry_run(pa.table(rows)[:0], convert_to_date(ledger.time))
-        return {each.status for each in report.estimates}
-
-    assert actions.release_window(simulation, "0").exit_code == 75
-    statuses = simulation.runner.run_coroutine(estimate_statuses())
-    require_promise("admissible" not in statuses, statuses)

@@ -3,11 +3,15 @@
 import json
 import shutil
 
+import pyarrow as pa
 import pytest
 from msgspec.structs import replace
 
 from egressgate.aggregator.config import OperatorConfig
 from egressgate.ledger.chain import verify_chain
+from egressgate.ledger.period import convert_to_date
+from egressgate.privacy.plan import decode_plan
+from egressgate.releaser.client import ReleaseClient
 from egressgate.transport.config import load_config, write_config
 from tests.simulation.admin import actions
 from tests.simulation.admin.cluster import SITE_NAME
@@ -304,3 +308,22 @@ def test_later_recovery_charges_the_audited_branch_that_a_successor_omitted(simu
         check_lifetime_spend(simulation, compute_sent_rho(simulation))
         sizes.append(max(host.program.log.store.state.size for host in simulation.cluster.list_hosts("gate")))
     assert sizes[0] == sizes[1]
+
+
+@run_check_after("deploy node-backup; release 1; backup a; restore a gate")
+def test_dry_run_admits_nothing_while_the_gate_waits_for_a_recovery(simulation: Simulation) -> None:
+    async def estimate_statuses() -> set[str]:
+        config_file = simulation.cluster.site_directory / "releaser.toml"
+        async with ReleaseClient.from_config_file(config_file) as client:
+            ledger = await client.fetch_ledger()
+            queries = decode_plan(ledger.plan).queries
+            rows = {ledger.get_schedule().plan.privacy_unit: ["a"]} | {
+                each.column: [None] for each in queries if each.column
+            }
+            report = await client.dry_run(pa.table(rows)[:0], convert_to_date(ledger.time))
+        return {each.status for each in report.estimates}
+
+    assert actions.release_window(simulation, "0").exit_code == 75
+    assert simulation.runner.run_coroutine(estimate_statuses()) == {"refused"}
+    assert actions.recover_gate(simulation).exit_code == 0
+    assert simulation.runner.run_coroutine(estimate_statuses()) == {"admissible"}

@@ -26,6 +26,7 @@ from egressgate.api.gate import (
 )
 from egressgate.api.log import Empty, RosterView
 from egressgate.api.policy_version import PolicyVersionClient, pin_policy
+from egressgate.api.recovery import READ_PENDING_RESTORE, RESTORED_REASON
 from egressgate.api.replica_serials import ReplicaSerials, get_serials_file
 from egressgate.api.vouching import VouchedGroupClient
 from egressgate.api.withdrawals import GET_WITHDRAWN, WithdrawnRequest
@@ -34,6 +35,7 @@ from egressgate.errors import (
     ConflictError,
     EgressGateError,
     InputError,
+    NotFoundError,
     RefusedError,
     UnavailableError,
 )
@@ -478,6 +480,9 @@ class ReleaseClient:
             )
         queries = map(decode_plan(encoded_plan).get_query, totals.payloads)
         refusals = await self.fetch_withdrawn_queries(window, totals.payloads, timeout_seconds)
+        with contextlib.suppress(NotFoundError):  # A leader of 0.5.0 never waits for a recovery.
+            if (await self._get_gate().call(READ_PENDING_RESTORE, Empty(), timeout_seconds)).restore_id:
+                refusals = dict.fromkeys(totals.payloads, RESTORED_REASON) | refusals
         released_names = await self.fetch_released_queries(ledger, window, timeout_seconds)
         estimates = estimate_charges(ledger, queries, window, time_seconds, refusals, released_names)
         warnings = list_cadence_warnings(encoded_plan, window, (file.table for file in files))
