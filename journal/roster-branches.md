@@ -113,3 +113,12 @@ A second reviewer (a model) found two ways in which a revoked owner key regained
 - A supersession named only the link before the successor, so the former key could copy it into a successor of its own.
 
 The two tests that replace the one of a withdrawal on a forked chain keep its assertions for a stored rotation. In the other order, an honest restore sends the same requests, and deferring is the safe answer.
+
+## Leads that were tried for 0.6.0
+
+| Lead | Result |
+| --- | --- |
+| A successor adopts a thief's keys, or its revocations lock clients out | Refuted by reading: [it generates each key, and bounds the serials](#rotations) |
+| A restored gate gets its unwitnessed tail cosigned before it has read the mirror | Refuted in the simulator for a command and for a rotation. The refill completed both logs |
+| A restored gate logs a move while its shard is down, or an override that ignores the auditor's state | Both fork the log, and audits report it. `gate recover` then started a successor that counted all spend, and no window was noised again. Both must work without the parties that they replace, so recover first |
+| An override ignores a stop that only the archive holds | The gate from `node backup` still waited, and `gate recover` repeated the stop |

@@ -12,5 +12,4 @@
 
 **Cost.** The setting `restore/1`, which no release had, has another value.
 
-**What remains.** A reboot of most replicas looks like a snapshot, so a later `model recover` counts it. A shard's replica cannot tell whether its peers were emptied, so it keeps its record after a restore beside two intact ones.
-With both, a site stays deferred until its next entry, and one whose gate is retired for good. `test_restore_of_one_shard_replica_defers_no_retired_site` is expected to fail.
+**What remains.** A reboot of most replicas looks like a snapshot, so a later `model recover` counts it. [One restored shard replica](shard_snapshot_hides_lost_withdrawal.md) no longer defers a site.

@@ -15,6 +15,6 @@ A confirmation that the model log stored would not do: the shard can be restored
 
 **Cost.** Such a site is deferred until its next entry, usually the next night's release. One whose gate is retired stays deferred until it is removed. A merge makes one more request, and after a restore one to each shard replica.
 
-**What remains.** A shard that was restored from a disk snapshot has no record, so the overridden witnesses are still believed. That case keeps its expected failure.
+**Later changes.** [Fewer entries confirm a mirror](restored_gate_entry_ends_deferral.md), and [a shard records every possible loss](shard_snapshot_hides_lost_withdrawal.md).
 
 **Review.** An independent reviewer (a model) found the converted expected failures as strict as before.

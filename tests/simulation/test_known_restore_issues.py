@@ -1,6 +1,5 @@
 """Open bugs that follow a restore. Each test asserts the promised behaviour, and is expected to fail."""
 
-
 from tests.simulation.admin import actions
 from tests.simulation.admin.fixed_sequences import run_check_after
 from tests.simulation.admin.simulation import Simulation
