@@ -97,7 +97,7 @@ manifests on a cluster, or `OutcomeWriter` on real NFS. The leads on overload an
 - `node backup` replays the whole log, at about 35 MiB/s for small payloads. SIGKILL leaves its `.egressgate-*.tmp`.
 - Not tested: a new authority after the newest one's key is lost, a successor log after a new authority, and the cost to a large merge of the shard's extra majority read.
 - The first shard's key cannot be replaced. Nobody has followed the rows of "A key leaked" for the vendor's nodes as whole procedures.
-- Audits call a release past retention `not-merged` until a version excludes it. An auditor that never saw a retracted statement says `stored` of a payload that a refill lacked.
+- An auditor that never saw a retracted statement says `stored` of a payload that a refill lacked.
 - The vendor cannot sign that it destroyed a retired shard's disks, so `erasure-overdue` stays. At most 896 [removals](site-removal.md) fit, and one command removes one site.
 - The evidence for usage records, the heartbeats during a transfer, and the audit without gates have had no independent tester. A version's exclusions are not checked at submission.
 - `vendor remove-site` is untried with an offline owner key and with many removed sites.
@@ -146,7 +146,7 @@ manifests on a cluster, or `OutcomeWriter` on real NFS. The leads on overload an
 | Recovery | Witnesses that are restored to the middle of a forfeited branch have it charged again |
 | Rosters | [What the confirmation of links leaves open](witnessed-links.md) |
 | Rosters | Offline roster signatures never expire |
-| Clocks | An HTTP client that omits `/v1/prove-roster` gets no check of the gate's clock. A backlog's checkpoints get present timestamps, although earlier releases follow them |
+| Clocks | An HTTP client that omits `/v1/prove-roster` gets no check of the gate's clock |
 | Standard witnesses | One on an abandoned branch never rejoins, and audits would not warn. A successor waits with only "HTTP 403" until they register its origin |
 | Commands | `site close` without its key does not say that it stopped releases. An offline `node move --disk-destroyed` omits `replica-serials.json` from its steps |
 | Merges | A daily release that is merged in mid-week makes that week's later weekly release `stale`. An update between a dry run and its `--pin` ages by one merge |
@@ -164,12 +164,9 @@ manifests on a cluster, or `OutcomeWriter` on real NFS. The leads on overload an
 | Upgrades | No check changes a log's format or covers the shards' new routes, `algorithm = 4`, a pending move, the byte cap or the producers' declarations |
 | Files | The model log's `_wait_for_files` does not confirm its leadership after `replicate_files`. A gate replica that loses only `payloads/`, and has only refilled files, stays verified while it copies them |
 | Commands | `Archive.remove_command` and `remove_stop` do not sync their deletions. `_compute_max_rho` trusts the leader's clock alone |
-| Audits | `erasure-unlogged` for a premature erasure may end once a later statement covers it. An emptied gate briefly caused `roster-unlogged` before it halted (seen twice) |
-| Audits | A gate clock that goes wrong between an entry and its file may misdate the file. After a gate and its shard are restored together, a new auditor may take the repeat for a late first delivery |
-| Audits | A journalled upload that failed may count as delivered if the gate never retries before its retention ends. Beyond a round trip of about 450 ms, one audit may warn `journal-unavailable` |
+| Audits | Beyond a round trip of about 450 ms, one audit may warn `journal-unavailable` |
 | Imports | A catalog's own planning may read a newer snapshot than the import reports. Avro delete files are reported as damaged |
 | Upgrades | A certificate that was renewed after the last write of a replica of 0.5.0 may leave it unverified at the upgrade |
-| Audits | After a refill, a repeated `release` of a delivered and then erased payload says `lost`, and a test pins that. A shard's restore may move a provisional `delivered_at` by days; 2 s were seen. `_precedes_waiver` allows no clock tolerance |
 | Raft | Five replicas with BBR, whose links dropped at once to 2 Mbit/s with a queue of 1.2 s, had one election: in 1 of 1 runs on 0.5.0, and 1 of 2 on 0.6.0. The disk probe writes zeros, which a compressing file system makes fast |
 | Timeouts | A resumed roster that is already logged may get the short witness timeouts. `model recover` never doubles a former shard's timeout. A last attempt with almost no time left may replace the server's reason |
 | Restores | After an abandoned move to a retired shard, every `gate recover` may need `--skip-former-shard` |

@@ -26,7 +26,7 @@ Ten bugs had one cause: reports took a receipt for three facts, that the payload
 | Does a small payload precede a waiver? | The receipt is older and ends before the waiver's entry, or it is over 600 s older, or the journals have the payload and the receipt's own delivery at the receipt's time, and no omission |
 | Does a file? | The journals have every chunk, and one of these holds: the next file's upload began earlier; or the receipt ends before the waiver's entry in the same generation, and no needed file explains that |
 | When did a small payload arrive? | At the receipt's time, if that is within 600 s of the entry, or answers the first journalled delivery |
-| When did a file? | At its last request, once all journals are read. A second complete upload makes that unknown, as does a gap before the next file's upload |
+| When did a file? | At the reply that completed it, once all journals are read. A second complete upload makes that unknown, as do a missing reply and a gap before the next file's upload |
 
 No report says that a payload stayed, because a restore removes journal records without a trace. `is_send_recorded` says what the journals have.
 
@@ -39,10 +39,12 @@ The requests have their own offset in each journal, so an upgraded auditor reads
 ## What remains
 
 - If a gate and its shard are restored together to before a delivery, its repeat looks like a late first one to a new auditor.
-- A restore can remove a file's successful request and no other delivery. An earlier, failed one then dates the file.
-- `vendor_copy` stays `lost` if a shard is restored with the payload.
-- A file's time is the start of its last request, by the clock of the replica that sent it. A slow link adds that request's duration, and a clock that goes wrong between the entry and the file misdates it.
+- In a journal of 0.5.0, a failed upload looks like a successful one, so it can date a file after a restore.
+- A file's time is that of the shard's last reply, by the clock of the replica that sent it. [A clock that goes wrong](bugs/file_is_dated_by_wrong_clock_or_repeat.md) between the entry and the file misdates it.
 - `release` and `fleet status` read no journal, so they [know less than an audit](bugs/erased_payload_is_reported_delivered.md) of an erased file.
+
+Two leads were refuted by reading. A failed upload does not count as delivered when its retention ends, which `test_failed_upload_is_no_delivery_if_no_entry_of_its_log_erases_it` shows.
+A backlog's present timestamps claim nothing false, because an entry leaves only after its own checkpoint is witnessed.
 
 ## Measured
 

@@ -8,7 +8,8 @@
 
 **Fix.** Since 0.5.0, the owner's `start-successor` lists the gate's own copy of each generation as a branch charge without rho. A bundle with fewer entries is
 now `incomplete`, with `unread-entries`. That needs no new format. A successor of 0.4.0 or earlier signed no such size: a true loss and an omission then have
-the same signed records, so no verifier can tell them apart. That case has an expected failure.
+the same signed records, so no verifier can tell them apart. That case has an expected failure, and `verify` now says that the entries are lost or omitted.
+Making such a bundle `incomplete` was rejected: a site with a true loss under 0.4.0 could never export a proven bundle again.
 
 **Test.** `tests/unit/audit/test_bundle_omissions.py`: `test_bundle_needs_every_entry_that_the_recovery_kept`. It failed without the fix.
 

@@ -10,7 +10,7 @@
 depend on a copy that the recovery may replace.
 
 **Test.** `tests/simulation/test_admin_branches.py`: `test_audit_verifies_the_reads_under_a_superseded_branch_of_several_rosters`, which was an expected
-failure.
+failure. So was the one of many rosters: links beyond 32 KiB now precede the record, in copies of it with a `max_send_count` of 0.
 
-**Cost.** A journal record has a further element, which older readers ignore. Beyond 32 KiB of links, or through a relay while a replica runs 0.5.0, the owner
-must still acknowledge the request.
+**Cost.** A journal record has a further element, which older readers ignore. Through a relay while a replica runs 0.5.0, the owner must still acknowledge the
+request. Refusing that relay was rejected: a recovery whose leader is cut off from the shard would then wait.

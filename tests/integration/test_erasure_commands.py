@@ -105,6 +105,9 @@ def test_end_of_retention_takes_no_delivery_back(cluster: RunningCluster) -> Non
     assert read_window_states(cluster, 2) == ({"unconfirmed"}, "erased", 0)
     assert read_window_states(cluster, 1) == ({"delivered"}, "delivered", 2)
     assert [cluster.run_release(age_days)["warnings"] for age_days in (1, 2)] == [[], [ERASED_REASON]]
+    cluster.run_as("owner", "policy", "set-retention", "--days", 30, "--yes")
+    text = run_cli("policy", "show", "--config", cluster.get_config("owner")).stdout
+    assert f"30 days after its window; 3 for windows up to {TODAY + datetime.timedelta(3)}" in text
 
 
 def test_emptied_gate_is_refilled_without_its_erased_payloads(cluster: RunningCluster) -> None:

@@ -21,7 +21,6 @@ from tests.simulation.admin.stale_reader import StaleReader
 from tests.simulation.admin.steps import parse_steps
 from tests.simulation.test_admin import format_fork_steps
 from tests.simulation.test_lost_branches import compute_sent_rho
-from tests.support.known_issues import mark_known_issue, require_promise
 
 SUCCESSOR_STEPS = "backup s; down shard; release 5; restore s gate; up; recover; resume"
 
@@ -187,11 +186,9 @@ def test_audit_verifies_the_reads_under_a_superseded_branch_of_several_rosters(m
     assert "unverifiable-send" not in [each["check"] for each in report["warnings"]]
 
 
-@mark_known_issue("a journal record omits the earlier links of a branch if they exceed 32 KiB")
 def test_audit_verifies_the_reads_under_a_superseded_branch_of_many_rosters(monkeypatch):
     report = audit_superseded_branch(monkeypatch, "; ".join(["rotate-replicas 012"] * 8))
-    checks = [each["check"] for each in report["warnings"]]
-    require_promise("unverifiable-send" not in checks, checks)
+    assert "unverifiable-send" not in [each["check"] for each in report["warnings"]]
 
 
 @pytest.mark.parametrize("holder", ["shard-0", "owner"], ids=["successor", "roster"])

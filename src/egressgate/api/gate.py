@@ -157,6 +157,7 @@ class SendRecord(msgspec.Struct, frozen=True, array_like=True):
     epoch: int | None = None  # A read has it too, because `gate recover` uses rosters that the log lacks.
     checkpoint: bytes | None = None
     # The same body may be sent to `url` this many times, within an hour of `time`, with no further record.
+    # It is 0 in a copy of a record, which only adds evidence.
     max_send_count: int = 1
     wire_size_bytes: int | None = None  # Of the body as it was sent, if that was deflated.
     # Evidence that outlasts a restore of the log. After a start, each is set only when its subject changes.
@@ -172,7 +173,10 @@ class SendRecord(msgspec.Struct, frozen=True, array_like=True):
     # In a delivery of leaves: a little-endian bit set, from `start`, of those sent without their payloads.
     omitted_payloads: bytes | None = None
     # With `roster_note`: the links between it and the replica's own chain, if it is of another branch.
+    # Those that do not fit are in preceding copies of the record.
     earlier_roster_notes: tuple[str, ...] | None = None
+    # In a delivery of chunks: False, or True in the copy that follows a reply which lists no missing chunk.
+    is_file_complete: bool | None = None
 
 
 class JournalRequest(Message, frozen=True, kw_only=True):

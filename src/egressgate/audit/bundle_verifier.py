@@ -22,7 +22,12 @@ from egressgate.audit.checks.fork_evidence import (
     verify_evidence,
 )
 from egressgate.audit.checks.log_copy import Copy, LogHistory, create_site_history
-from egressgate.audit.checks.periods import assess_forfeits, assess_kept_entries, assess_recoveries
+from egressgate.audit.checks.periods import (
+    assess_forfeits,
+    assess_kept_entries,
+    assess_recoveries,
+    find_first_unstated_generation,
+)
 from egressgate.audit.checks.receipts import ReceiptIndex
 from egressgate.audit.checks.usage import assess_usage, convert_to_leaf, create_model_history
 from egressgate.audit.findings import Assessment, Coverage, Finding
@@ -147,7 +152,9 @@ class _BundleVerifier:
         has_files = bundle_format >= records.FILES_BUNDLE_FORMAT
         if has_files and site.chain is not None:
             for record in self._take_group(records.ErasureRecord):
-                add_statement(self._records.erasure_statements, verify_statement(site.chain, record.note))
+                add_statement(
+                    site, self._records.erasure_statements, verify_statement(site.chain, record.note)
+                )
         if bundle_format >= records.OBSERVATIONS_BUNDLE_FORMAT:
             receipts = self._records.receipts
             for record in self._take_group(records.ObservationsRecord):
@@ -166,8 +173,9 @@ class _BundleVerifier:
             raise VerificationError("bundle-verdict", detail)
         verdict = verdicts[0] if verdicts else _create_unknown_verdict()
         assessment = verdict.convert_to_assessment()
-        # `assess_conditions` derives this warning again. Version 0.2.0 wrote that a lifetime cap renews.
-        assessment.warnings = [each for each in assessment.warnings if each.check != "budget-exhausted"]
+        # Step 6 derives these warnings again. Version 0.2.0 wrote that a lifetime cap renews.
+        derived_checks = ("budget-exhausted", "successor-log")
+        assessment.warnings = [each for each in assessment.warnings if each.check not in derived_checks]
         if not model.copies:
             detail = "the bundle has no model log, so it is unknown which versions used the releases"
             assessment.lags.append(Finding("model-log-missing", detail))
@@ -175,7 +183,7 @@ class _BundleVerifier:
         # An unfinished watch of 0.3.0 states that its copy is current beside a version that it has just read.
         is_site_current = verdict.coverage.is_site_log_current and not verdict.lags
         assessment.merge(assess_usage(site, model, is_site_current, set()))
-        assessment.merge(assess_recoveries(site))
+        assessment.merge(assess_recoveries(site, find_first_unstated_generation(site)))
         assessment.merge(assess_kept_entries(site))
         assessment.merge(assess_recoveries(model))
         assessment.merge(assess_forfeits(site, self._records.receipts))

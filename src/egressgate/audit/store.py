@@ -22,6 +22,7 @@ from egressgate.audit.findings import Finding, LogName
 from egressgate.errors import CorruptStateError, InputError, UnavailableError, UpgradeNeededError
 from egressgate.ledger.chain import Trust
 from egressgate.ledger.log_state import Leaf
+from egressgate.ledger.roster import MAX_CLOCK_SKEW_SECONDS
 from egressgate.storage.files import create_directory, sync_directory, write_file
 
 STORE_VERSION = 1
@@ -150,7 +151,8 @@ class AuditStore:
     ) -> None:
         """Durably replace the provisional receipts above `after_size` with the gate's `notes`, by size.
 
-        A gate that was refilled from a refilled shard has later receipts, so its earlier ones are kept.
+        A refilled shard signs again at a later time. So the gate's earlier receipts are kept, and so is a
+        provisional one that precedes the gate's by more than the clocks can differ.
         """
         span = (generation, after_size, max(notes))
         is_stored = notes.items() <= dict(self._read_records("receipt", *span)).items()
@@ -158,8 +160,11 @@ class AuditStore:
             return  # An audit that finds nothing new takes no write lock.
         with self._open_transaction("IMMEDIATE"):
             for size, note in list(self._read_records("provisional-receipt", *span)):
-                for kind in ("receipt", "provisional-receipt"):
-                    self._connection.execute(_DELETE_RECORD, (kind, generation, size))
+                self._connection.execute(_DELETE_RECORD, ("provisional-receipt", generation, size))
+                covering_note = notes[min(each for each in notes if each >= size)]
+                if read_time(note) + MAX_CLOCK_SKEW_SECONDS < read_time(covering_note):
+                    continue
+                self._connection.execute(_DELETE_RECORD, ("receipt", generation, size))
                 if notes.get(size) != note:
                     self._connection.execute(_ADD_RECORD, ("superseded-receipt", generation, size, note))
             stored = dict(self._read_records("receipt", *span))

@@ -48,8 +48,8 @@ def set_retention(
     build_retention(days)
     owner = Owner(config, timeout_seconds)
     sentences = [
-        f"The vendor will delete each payload of {owner.config.site}, including the earlier ones, once its "
-        f"window is more than {days:,} days old.",
+        f"The vendor will delete each payload of {owner.config.site} once its window is more than {days:,} "
+        "days old. That includes the windows up to today, unless they already have a shorter period.",
         "A release that no version has merged by then is never used, and its budget is not refunded.",
     ]
     confirm_change(owner, sentences, is_confirmed, "set this retention period")

@@ -124,6 +124,8 @@ def format_policy(policy: Policy, proposal_lines: Sequence[str] = ()) -> str:
         rows["Lifetime"] = f"epsilon {cap.epsilon} at delta {cap.delta}; {1 - remaining_ratio:.1%} spent"
     if policy.retention_days is not None:
         rows["Retention"] = f"the vendor deletes each payload {policy.retention_days:,} days after its window"
+        for rule in reversed(policy.ledger.erasure_policy.retention_rules[:-1]):
+            rows["Retention"] += f"; {rule.days:,} for windows up to {rule.last_window}"
     if policy.erasures:
         rows["Erased"] = ", ".join(
             f"{each.first_window or 'up'} to {each.last_window}" for each in policy.erasures

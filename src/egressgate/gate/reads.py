@@ -95,6 +95,7 @@ class ReadEndpoints:
     async def _read_journal(self, message: gate.JournalRequest, request: Request) -> gate.JournalReply:
         page = self._log.read_send_journal(message.offset)
         require_known_records(self._log.store.state, page, request)
+        await self._log.sync_send_journal()  # An auditor takes the loss of what it has read for a gap.
         return page
 
     async def _read_tiled_log(self, request: Request) -> Response:

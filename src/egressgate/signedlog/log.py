@@ -351,6 +351,9 @@ class SignedLog(Generic[State]):
     def read_send_journal(self, offset: int) -> JournalReply:
         return self._replica.outbound.journal.read_page(offset)
 
+    async def sync_send_journal(self) -> None:
+        await self._replica.outbound.journal.sync_records()
+
     async def commit_setting(self, name: str, value: bytes | None) -> None:
         """Replace a replicated value outside the tree. None removes it."""
         await self._replica.commit_record(StoreSetting(name, self.store.settings.get(name), value))

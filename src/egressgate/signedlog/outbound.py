@@ -24,6 +24,7 @@ from egressgate.api.usage_evidence import CONFIRM_MODEL_USAGE, ModelClaimsReques
 from egressgate.errors import (
     AuthorizationError,
     EgressGateError,
+    FormatError,
     NotFoundError,
     UnavailableError,
     VerificationError,
@@ -53,7 +54,7 @@ from egressgate.transport.coding_negotiation import CodingNegotiator
 from egressgate.transport.content_coding import inflate_body
 from egressgate.transport.group_client import ShardClient
 from egressgate.transport.interfaces import HttpClient, Request, Response
-from egressgate.transport.rpc import Call, Endpoint, Reply, call_endpoint
+from egressgate.transport.rpc import Call, Endpoint, Reply, call_endpoint, decode_body
 from egressgate.transport.signed import SIGNER_HEADER, Credentials
 from egressgate.transport.timing import CALL_TIMEOUT_SECONDS, MAX_CALL_SECONDS, MAX_SYNC_SECONDS
 
@@ -130,7 +131,18 @@ class _JournalledClient:
         await asyncio.sleep(0)  # The requests of one round then share one sync.
         await self._journal.sync_records()  # A power loss would remove an unsynced record without a trace.
         exchange = self._environment.http.send_request(base_url, request, timeout_seconds)
-        return await self._awaited_servers.track_request(base_url, request.path, exchange)
+        response = await self._awaited_servers.track_request(base_url, request.path, exchange)
+        if record.chunk_digests and _is_file_complete(response):
+            self._journal.record_completion(record, int(self._environment.get_time_seconds()))
+        return response
+
+
+def _is_file_complete(response: Response) -> bool:
+    """It checks no signature, because a relay passes the reply on unverified."""
+    with contextlib.suppress(FormatError):
+        if response.status == 200:
+            return not decode_body(response.body, shard.ChunkDeliveryReply, is_json=False).indexes
+    return False
 
 
 class Outbound:

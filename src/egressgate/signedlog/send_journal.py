@@ -19,6 +19,7 @@ from collections.abc import Iterator
 from dataclasses import dataclass
 
 import msgspec
+from msgspec.structs import replace
 
 from egressgate.api.gate import MAX_RECORD_AGE_SECONDS, JournalReply, SendRecord
 from egressgate.api.log import PAGE_SIZE_BYTES
@@ -28,7 +29,7 @@ from egressgate.storage.interfaces import Disk
 JOURNAL_FILE_NAME = "send-journal"
 _HEADER_PATTERN = re.compile(rb"(egressgate-send-journal/v([0-9]+) ([0-9a-f]{32})) ([0-9a-f]{8})\n")
 _EDGE_SIZE_BYTES = 64 * 1024  # More than the longest line, so that opening reads a bounded amount.
-_MAX_EARLIER_NOTES_LENGTH = _EDGE_SIZE_BYTES // 2  # Without them, the owner must acknowledge the request.
+_MAX_EARLIER_NOTES_LENGTH = _EDGE_SIZE_BYTES // 2  # In one record.
 _ZEROED_BLOCK = bytes(4096)  # `dd bs=4096 conv=noerror,sync` writes it for an unreadable block.
 MAX_SEND_COUNT = 1024
 _MAX_OPEN_RECORD_COUNT = 64
@@ -56,7 +57,7 @@ class SendJournal:
         self._errors: list[OSError] = []
         self._has_failed = asyncio.Event()
         self._sync_lock = asyncio.Lock()
-        self._synced_sequence = 0  # Every record before it is durable.
+        self._synced_sequence = -1  # From 0 on, the header and every record before it are durable.
         self.sync_seconds = 0.0  # Of the last complete sync, or of a later cancelled one that took longer.
 
     def _resume_writing(self) -> int:
@@ -82,7 +83,7 @@ class SendJournal:
     def record_request(self, record: SendRecord) -> None:
         """Append `record`, unless an earlier record still covers the request that it describes."""
         if record.chunk_digests:  # An audit dates a file's delivery by its last request.
-            self._append_record(record)
+            self._append_record(replace(record, is_file_complete=False))
             return
         key, max_send_count = (record.url, record.sha256, record.wire_size_bytes), 1
         if (previous := self._open_records.get(key)) is not None:
@@ -93,13 +94,34 @@ class SendJournal:
             # The next maximum follows the observed rate, which keeps the overstatement small.
             max_send_count = min(previous.send_count * (2 if is_recent else 1), MAX_SEND_COUNT)
             del self._open_records[key]
-        self._append_record(msgspec.structs.replace(record, max_send_count=max_send_count))
+        self._append_record(replace(record, max_send_count=max_send_count))
         self._open_records[key] = _OpenRecord(record.time, max_send_count)
         if len(self._open_records) > _MAX_OPEN_RECORD_COUNT:
             del self._open_records[next(iter(self._open_records))]
 
+    def record_completion(self, record: SendRecord, time_seconds: int) -> None:
+        """Append that the shard had the whole file after the request of `record`."""
+        self._append_record(
+            replace(
+                record,
+                sequence=self.next_sequence,
+                time=time_seconds,
+                max_send_count=0,
+                roster_note=self._last_roster_note,
+                is_file_complete=True,
+            )
+        )
+
     def _append_record(self, record: SendRecord) -> None:
-        body = msgspec.json.encode(self._omit_repeated_evidence(record))
+        record = self._omit_repeated_evidence(record)
+        *pages, last_page = _split_notes(record.earlier_roster_notes or ())
+        for page in pages:
+            self._append_line(replace(record, max_send_count=0, earlier_roster_notes=page))
+            record = replace(record, sequence=self.next_sequence)
+        self._append_line(replace(record, earlier_roster_notes=last_page or None))
+
+    def _append_line(self, record: SendRecord) -> None:
+        body = msgspec.json.encode(record)
         with self._guard_write():
             self._file.append(b"%08x %s\n" % (zlib.crc32(body), body))
         self.next_sequence = record.sequence + 1
@@ -111,9 +133,7 @@ class SendJournal:
         if record.signed_tree is not None and record.root != self._last_signed_root:
             signed_tree, self._last_signed_root = record.signed_tree, record.root
         earlier_notes = record.earlier_roster_notes if roster_note else None
-        if sum(map(len, earlier_notes or ())) > _MAX_EARLIER_NOTES_LENGTH:
-            earlier_notes = None
-        return msgspec.structs.replace(
+        return replace(
             record, roster_note=roster_note, signed_tree=signed_tree, earlier_roster_notes=earlier_notes
         )
 
@@ -174,6 +194,16 @@ class SendJournal:
         start = max(0, offset - _EDGE_SIZE_BYTES)
         prefix = self._file.read_with_zero_fill(start, offset - start).rpartition(b"\n")[2]
         return bool(prefix and _parse_lines(prefix + data.partition(b"\n")[0]))
+
+
+def _split_notes(notes: tuple[str, ...]) -> list[tuple[str, ...]]:
+    """Return at least one page. Only a single note can exceed `_MAX_EARLIER_NOTES_LENGTH`."""
+    pages: list[tuple[str, ...]] = [()]
+    for note in notes:
+        if pages[-1] and sum(map(len, (*pages[-1], note))) > _MAX_EARLIER_NOTES_LENGTH:
+            pages.append(())
+        pages[-1] += (note,)
+    return pages
 
 
 def find_damaged_line(lines: Iterator[bytes]) -> int | None:

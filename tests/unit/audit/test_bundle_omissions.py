@@ -24,10 +24,10 @@ from tests.support.successor import begin_successor, build_start
 from tests.unit.audit.test_bundle import export_lines, verify_lines
 
 
-def start_successor(site: FakeSite, *, lists_kept_head: bool = True) -> None:
+def start_successor(site: FakeSite) -> None:
     head = TreeHead(site.log.tree.size, site.log.tree.compute_root().hex())
     start = build_start(site.log.ledger)
-    charges = (BranchCharge(generation=0, head=head, rho=0),) * lists_kept_head
+    charges = (BranchCharge(generation=0, head=head, rho=0),)
     begin_successor(site.log, replace(start, forfeit=replace(start.forfeit, branch_charges=charges)))
     site.publish_checkpoint()
 
@@ -47,9 +47,10 @@ def test_bundle_needs_every_entry_that_the_recovery_kept(site: FakeSite, night_c
 
 @mark_known_issue("a successor log of 0.4.0 or earlier does not state how many entries its recovery kept")
 def test_bundle_cannot_omit_a_generation_that_ended_before_0_5_0(site: FakeSite) -> None:
-    start_successor(site, lists_kept_head=False)
+    site.start_successor()
     del site.gate[0], site.mirror[0]
     report = verify_lines(site, export_lines(site))
+    assert "are lost or omitted from this bundle" in report.warnings[0].detail
     require_promise(not report.ok, report.warnings)
 
 

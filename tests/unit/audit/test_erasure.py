@@ -237,3 +237,13 @@ def test_audit_finishes_after_a_successor_lost_leaves_without_payloads(site: Era
     site.start_successor()
     del site.gate[0].leaves[-3:]
     assert "unavailable" not in list_checks(site.run_audit().warnings)
+
+
+def test_premature_erasure_stays_reported_after_the_retention_has_ended(site: ErasingSite) -> None:
+    site.deliver_command(SetRetention(days=10))
+    site.sign_statement(windows=ErasedWindows(ended_through=site.today))
+    expected = site.run_audit().warnings
+    site.advance_time(20 * SECONDS_PER_DAY)
+    site.sign_statement()
+    assert list_checks(expected) == ["erasure-unlogged"]
+    assert [site.run_audit().warnings for _ in range(2)] == [expected] * 2

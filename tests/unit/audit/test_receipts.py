@@ -8,6 +8,7 @@ import pytest
 from egressgate.audit.bundle_verifier import verify_file
 from egressgate.audit.store import AuditStore
 from egressgate.ledger.commands import Pause
+from egressgate.ledger.period import SECONDS_PER_DAY
 from tests.support.audit_site import GATE_URLS, TIMEOUT_SECONDS, LogView
 
 
@@ -49,3 +50,18 @@ def test_later_receipt_of_a_refilled_gate_does_not_replace_its_original(site):
     expected = site.run_audit().releases
     site.gate[0].receipts = site.mirror[0].receipts = [sign_receipt(site, 3600)]
     assert site.run_audit().releases == expected
+
+
+@pytest.mark.parametrize("has_same_size", [False, True])
+def test_repeat_to_a_restored_shard_does_not_replace_a_provisional_time(site, has_same_size):
+    site.log_night()
+    site.journal_delivery()
+    site.mirror[0] = LogView.capture(site.log, [*site.gate[0].receipts, site.log.sign_receipt()])
+    expected = site.run_audit().releases
+    site.log.time_seconds += 3 * SECONDS_PER_DAY
+    if not has_same_size:
+        site.log.append_command(Pause())
+    site.publish_checkpoint()
+    site.gate[0].receipts.append(site.log.sign_receipt())
+    site.mirror[0] = LogView.capture(site.log, site.gate[0].receipts)
+    assert expected[-1].delivered_at and site.run_audit().releases == expected

@@ -11,11 +11,13 @@ from msgspec.structs import replace
 
 from egressgate.api import shard
 from egressgate.api.erasure import READ_ERASURE, READ_MIRROR_SIZES, ErasureReply, MirrorSizes
+from egressgate.api.payloads import Chunks
 from egressgate.audit.bundle_verifier import verify_file
 from egressgate.audit.events import EventStream
 from egressgate.audit.reports.report import AuditReport, ReleaseFilter, ReleaseRow, convert_to_datetime
 from egressgate.audit.watch import Watcher
 from egressgate.cli.audit_text import format_report
+from egressgate.errors import NotFoundError
 from egressgate.ledger.commands import Erase, Receipt, SetRetention
 from egressgate.ledger.erasure import ErasedWindows, ErasureStatement
 from egressgate.ledger.log_state import Leaf
@@ -27,7 +29,7 @@ from egressgate.transport.router import Router
 from tests.simulation.runtime.loop import run_simulation
 from tests.support.audit_site import GATE_URLS, SHARD_URL, FakeSite, LogView, list_checks
 from tests.support.known_issues import mark_known_issue, require_promise
-from tests.support.site_log import SHARD_KEY, VENDOR_KEY, derive_key
+from tests.support.site_log import SHARD_KEY, VENDOR_KEY, SiteLogBuilder, derive_key
 from tests.unit.audit.test_erasure import ErasingSite
 from tests.unit.audit.test_events import read_events, write_events
 from tests.unit.audit.test_payload_files import TIMEOUT_SECONDS, FileSite
@@ -395,17 +397,87 @@ def test_upload_before_a_journal_gap_dates_no_file(file_site: FileSite, lost_req
     assert (rows[1].delivered_at, rows[3].delivered_at) == (rows[1].logged_at, None)
 
 
-@mark_known_issue("a restore removes journal records without a trace, unless they delivered an entry")
-def test_failed_upload_dates_no_file_after_a_restore_that_loses_no_entry(file_site: FileSite) -> None:
+@pytest.mark.parametrize("has_completed", [False, True])
+def test_failed_upload_dates_no_file_after_a_restore_that_loses_no_entry(
+    file_site: FileSite, has_completed: bool
+) -> None:
     site, receipt = file_site, file_site.log.sign_receipt()
-    site.journal_chunks(site.file_indexes[-1])  # It fails.
+    site.journal_chunks(site.file_indexes[-1], is_file_complete=False)
+    if has_completed:
+        site.journal_chunks(site.file_indexes[-1], is_file_complete=True, max_send_count=0)
     backup = list(site.journals[0])
     site.log.time_seconds += 3 * SECONDS_PER_DAY
     site.journal_chunks(site.file_indexes[-1])
     site.journals[0] = backup
     add_receipt(site, receipt)
     row = find_last_release(site)
-    require_promise(row.delivered_at != row.logged_at, row)
+    assert (row.delivery, row.delivered_at) == ("delivered", row.logged_at if has_completed else None)
+
+
+def test_erased_file_may_have_been_sent_until_every_journal_is_read(file_site: FileSite) -> None:
+    site = file_site
+    site.log.append_command(Erase())
+    site.publish_checkpoint()
+    site.deliver_log()
+    for stopped_urls, expected in (({GATE_URLS[2]}, None), (set(), False)):
+        site.stopped_urls = stopped_urls
+        assert (report := run_audit(site)).releases[-1].is_send_recorded is expected
+        assert ("no record of" in format_report(report, ReleaseFilter(), False)) == (expected is False)
+
+
+@mark_known_issue("a journal has only its replica's clock, and a restore removes its records without a trace")
+@pytest.mark.parametrize("cause", ["wrong clock", "restore of the gate and the shard"])
+def test_file_has_the_time_of_its_first_delivery_or_none(file_site: FileSite, cause: str) -> None:
+    site, receipt, later_seconds = file_site, file_site.log.sign_receipt(), 3 * SECONDS_PER_DAY
+    if cause == "wrong clock":
+        site.journal_chunks(site.file_indexes[-1], time=site.log.time_seconds + later_seconds)
+    else:
+        backup = list(site.journals[0])
+        site.journal_chunks(site.file_indexes[-1])
+        site.journals[0] = backup
+        site.log.time_seconds += later_seconds
+        site.journal_chunks(site.file_indexes[-1])
+    add_receipt(site, receipt)
+    row = find_last_release(site)
+    require_promise(row.delivered_at in (None, row.logged_at), row)
+
+
+def test_upload_by_a_slow_clock_confirms_no_earlier_file_past_its_retention(file_site: FileSite) -> None:
+    site, index, receipt = file_site, file_site.file_indexes[-1], file_site.log.sign_receipt()
+    site.log.append_command(SetRetention(days=1))
+    site.journal_chunks(index)  # It fails.
+    site.log_night()
+    deliver_entries(site)
+    site.log.time_seconds += SECONDS_PER_DAY - site.log.time_seconds % SECONDS_PER_DAY
+    site.publish_checkpoint()
+    site.journal_chunks(site.file_indexes[-1], time=site.log.time_seconds - 100)
+    add_receipt(site, receipt)
+    assert run_audit(site).releases[3].delivery == "unconfirmed"
+
+
+def test_lost_payload_is_stored_while_a_restored_shard_serves_it(tmp_path: Path) -> None:
+    site, replies = FileSite(tmp_path).run_nights(), []
+
+    async def read_chunks(*_: object) -> Chunks:
+        if (data := replies[-1]) is None:
+            raise NotFoundError("this replica cannot tell")
+        return Chunks(data=data)
+
+    site.routers[SHARD_URL].add_signed(shard.READ_MIRROR_CHUNKS, read_chunks, "shard-0", SHARD_KEY)
+    site.deliver_loss(site.file_indexes[0])
+    for reply, expected in ((b"", "lost"), (b"chunk", "stored"), (None, "stored"), (b"", "lost")):
+        replies.append(reply)
+        assert find_last_release(site).vendor_copy == expected
+
+
+def test_emptied_gate_that_has_not_halted_yet_causes_no_unlogged_roster(site: FakeSite) -> None:
+    site.log.append_roster()
+    site.log.append_handover()
+    site.publish_checkpoint()
+    site.deliver_log()
+    site.run_audit()
+    site.log = SiteLogBuilder()  # `/v1/policy` now has only the first roster.
+    assert "roster-unlogged" not in list_checks(site.run_audit().warnings)
 
 
 @pytest.mark.parametrize("is_journal_lost", [False, True])

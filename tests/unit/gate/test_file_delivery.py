@@ -72,7 +72,7 @@ def list_journalled_chunks(hosts, file):
     indexes = []
     for host in hosts:
         for record in host.program.log._replica.outbound.journal.read_page(0).records:
-            if record.chunk_digests:
+            if record.chunk_digests and record.max_send_count:
                 indexes += (chunks := range(record.chunk_start, record.chunk_end))
                 assert record.chunk_digests == file.get_chunk_digests(chunks)
     return sorted(indexes)
@@ -87,6 +87,11 @@ async def test_uplink_carries_one_journalled_copy(site):
     assert max(sizes) < MAX_CHUNK_REQUEST_BYTES and sum(sizes) < 1.05 * PAYLOAD_SIZE_BYTES
     assert not has_extra_request(sizes)
     assert list_journalled_chunks(site.gates, file) == list(range(file.chunk_count))
+    records = [
+        each for each in site.find_leader().program.log.read_send_journal(0).records if each.chunk_digests
+    ]
+    assert [(each.is_file_complete, each.max_send_count) for each in records[-2:]] == [(False, 1), (True, 0)]
+    assert records[0].is_file_complete is False
 
 
 @pytest.mark.parametrize("peer_delay_seconds", [0, 0.7])

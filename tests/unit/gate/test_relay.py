@@ -13,6 +13,7 @@ from egressgate.errors import UnavailableError
 from egressgate.transport.interfaces import Request, Response
 from tests.history.events import inflate_body
 from tests.simulation.path_faults import inject_faults, list_path_faults
+from tests.support.known_issues import mark_known_issue, require_promise
 from tests.support.site_log import PLAN_TOML
 from tests.unit.gate.site import SimulatedSite, list_statuses, simulate_site
 
@@ -192,3 +193,16 @@ async def test_relay_journals_every_link_of_a_chain_that_the_log_lacks(site):
     await client.send_request(site.shards[0].url, Request("POST", shard.READ_MIRROR_HEAD.path, b"body"), 5)
     record = site.gates[1].program.log.read_send_journal(0).records[-1]
     assert (record.earlier_roster_notes, record.roster_note) == (("first link",), "second link")
+
+
+@mark_known_issue("a relay of 0.5.0 rejects the earlier links, so its journal has only the last")
+@simulate_site()
+async def test_relay_journals_every_link_while_a_replica_is_not_upgraded(site):
+    await site.release_window()
+    outbound = (log := site.gates[0].program.log)._replica.outbound
+    outbound.can_relay_branches = lambda: False
+    branch = mock.Mock(notes=(*log.store.state.chain.notes, "first link", "second link"))
+    client = outbound._create_client(1, branch, generation=0)
+    await client.send_request(site.shards[0].url, Request("POST", shard.READ_MIRROR_HEAD.path, b"body"), 5)
+    record = site.gates[1].program.log.read_send_journal(0).records[-1]
+    require_promise(record.earlier_roster_notes == ("first link",), record)

@@ -164,3 +164,21 @@ async def test_each_record_is_durable_before_its_request_is_sent(site: Simulated
     await site.release_window()
     assert results >= {(DELIVER.path, True), ("/add-checkpoint", True)}
     assert all(is_durable for _, is_durable in results)
+
+
+@simulate_site()
+async def test_journal_is_durable_before_an_auditor_reads_it(site: SimulatedSite) -> None:
+    await site.release_window()
+    for host in site.gates:
+        page = await site.call_member(host, "auditor", READ_JOURNAL, JournalRequest(offset=0))
+        assert len(host.drive.files[JOURNAL_FILE_NAME].durable) >= page.next_offset > 0
+
+
+def test_long_roster_branch_precedes_its_request_in_several_records() -> None:
+    drive, notes = Drive(generator := random.Random(0)), tuple(f"{epoch:02000}" for epoch in range(100))
+    journal = SendJournal(drive.attach_disk(), generator)
+    journal.record_request(SendRecord(0, 0, "url", 1, b"", 0, roster_note="last", earlier_roster_notes=notes))
+    records = journal.read_page(0).records
+    assert tuple(note for each in records for note in each.earlier_roster_notes) == notes
+    assert [(each.sequence, each.max_send_count) for each in records] == list(enumerate([0] * 6 + [1]))
+    assert SendJournal(drive.attach_disk(), generator).next_sequence == len(records)

@@ -143,9 +143,11 @@ class ArrivalRules:
         if not self._list_complete_uploads(index, entry, receipt):
             return False
         # A gate uploads files in order, each after the shard has accepted the previous one.
+        # It skips one whose retention has ended by the agreed time, which its own clock may precede.
+        max_time = waiver.time - (0 if waiver.position else MAX_CLOCK_SKEW_SECONDS)
         for next_index, _ in itertools.islice(self._iterate_files(index + 1, self._log.size), 1):
             if any(
-                send.chunk_ranges and send.mirror_key == receipt.mirror_key and send.first_time < waiver.time
+                send.chunk_ranges and send.mirror_key == receipt.mirror_key and send.first_time < max_time
                 for send in self._sends_by_index.get(next_index, ())
             ):
                 return True
@@ -186,7 +188,7 @@ class ArrivalRules:
             chunk_ranges, last_time = chunk_ranges + send.chunk_ranges, max(last_time, send.last_time)
         if not uploads or any(send.may_repeat and send.last_time == last_time for send in uploads):
             return None
-        if self._is_followed_by_gap(index):
+        if all(send.is_file_complete is False for send in uploads) or self._is_followed_by_gap(index):
             return None  # The upload may have failed, and a lost record may have its repeat.
         return (
             max(receipt.time, last_time)

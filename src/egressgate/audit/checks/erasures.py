@@ -38,7 +38,7 @@ class VerifiedStatement(NamedTuple):
     note: str
     retracted: tuple[
         "VerifiedStatement", ...
-    ] = ()  # The shard's earlier ones that stated more, oldest first.
+    ] = ()  # The shard's earlier ones that stated more, or too early. Oldest first.
 
 
 Statements = dict[str, VerifiedStatement]  # The newest of each shard, by `Mirror.key`.
@@ -77,14 +77,26 @@ def verify_statement(chain: RosterChain, note: str) -> VerifiedStatement:
     raise VerificationError("erasure-signature", "no shard of this site signed the statement for it")
 
 
-def add_statement(statements: Statements, statement: VerifiedStatement) -> VerifiedStatement:
+def add_statement(
+    site: SiteHistory, statements: Statements, statement: VerifiedStatement
+) -> VerifiedStatement:
     """Make `statement` its shard's newest, and return it with the earlier ones that it retracts."""
     if (previous := statements.get(statement.mirror.key)) is not None:
         earlier = (*previous.retracted, previous._replace(retracted=()))
-        retracted = tuple(each for each in earlier if not _covers_statement(statement.body, each.body))
+        retracted = tuple(
+            each
+            for each in earlier
+            if not _covers_statement(statement.body, each.body)
+            or _is_premature(site, each.body, statement.body)
+        )
         statement = statement._replace(retracted=retracted[:MAX_RETRACTED_STATEMENT_COUNT])
     statements[statement.mirror.key] = statement
     return statement
+
+
+def _is_premature(site: SiteHistory, statement: ErasureStatement, newer: ErasureStatement) -> bool:
+    """Return whether only the passing of time has justified an erasure of `statement`."""
+    return bool(find_unlogged_windows(site, statement)) and not find_unlogged_windows(site, newer)
 
 
 def _covers_statement(statement: ErasureStatement, other: ErasureStatement) -> bool:

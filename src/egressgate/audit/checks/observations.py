@@ -18,6 +18,7 @@ class MirrorSize(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_d
     held_size: Count  # It had the payloads below this index.
     signed_size: Count  # Of its largest receipt before that read.
     final_size: Count | None = None  # Of all its entries, if the site had left it.
+    held_lost_indexes: tuple[Count, ...] = ()  # It served these files, although their loss is logged.
 
 
 class Observations(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):

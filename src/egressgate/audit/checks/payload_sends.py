@@ -23,6 +23,8 @@ class PayloadSend(msgspec.Struct, array_like=True):
     first_time: int
     last_time: int
     may_repeat: bool  # The last record also covers requests of the following hour.
+    # Whether a reply showed the whole file on the shard. None if a gate up to 0.5.0 wrote a record.
+    is_file_complete: bool | None = None
 
     def omits_payload(self, index: int) -> bool:
         byte_index, bit_index = divmod(index - self.start, 8)
@@ -63,6 +65,8 @@ class JournalSends(msgspec.Struct, kw_only=True):
                 earlier.chunk_ranges = merge_ranges(earlier.chunk_ranges + send.chunk_ranges)
                 earlier.last_time = send.last_time
                 earlier.may_repeat |= send.may_repeat
+                if send.is_file_complete or earlier.is_file_complete is False:
+                    earlier.is_file_complete = send.is_file_complete
                 return
         self.sends.append(send)
 
@@ -90,4 +94,5 @@ def _convert_record(record: SendRecord, mirror_keys: dict[str, str]) -> PayloadS
         record.time,
         record.time,
         record.max_send_count > 1,
+        record.is_file_complete,
     )

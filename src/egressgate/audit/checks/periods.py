@@ -202,12 +202,22 @@ def list_lost_generations(history: SiteHistory) -> list[int]:
     ]
 
 
-def assess_recoveries(history: LogHistory[Copy]) -> Assessment:
-    """Flag each successor log and each override, and check the checkpoint that it names."""
+def find_first_unstated_generation(history: SiteHistory) -> int:
+    """Return the first generation whose kept entries no successor lists. One up to 0.4.0 listed none."""
+    return max((generation for generation, log in history.copies.items() if log.state.forfeit), default=0)
+
+
+def assess_recoveries(history: LogHistory[Copy], first_unstated_generation: int | None = None) -> Assessment:
+    """Flag each successor log and each override, and check the checkpoint that it names.
+
+    From `first_unstated_generation` on, a bundle's missing entries need not be lost.
+    """
     assessment = Assessment()
     for generation, head in find_final_heads(history).items():
         size = history.get_size(generation)
         lost = f"; its last {head.size - size} entries are lost" if size < head.size else ""
+        if lost and first_unstated_generation is not None and generation >= first_unstated_generation:
+            lost += " or omitted from this bundle, which only an audit can tell apart"
         detail = f"the owner ended generation {generation} of the {history.name} log at size {head.size}"
         assessment.warnings.append(Finding("successor-log", detail + lost))
         if size > head.size or (size == head.size and not _has_final_head(history, generation, head)):

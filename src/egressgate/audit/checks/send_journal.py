@@ -234,10 +234,14 @@ class SendChecker:
 
     def _apply_new_record(self, state: JournalState, record: SendRecord) -> None:
         """Also accept what the replica's own chain justifies, because the log may have lost that."""
-        for note in filter(None, (*(record.earlier_roster_notes or ()), record.roster_note)):
+        is_request = record.max_send_count != 0
+        last_note = record.roster_note if is_request else None
+        for note in filter(None, (*(record.earlier_roster_notes or ()), last_note)):
             notes = self._link_roster(state, note)
             self._set_replica_notes(state, notes or ())
             state.may_lack_roster = notes is None
+        if not is_request:
+            return
         if record.signed_tree:
             state.may_lack_tree = False
         is_checkpoint = record.url.endswith(witness.ADD_CHECKPOINT_PATH)

@@ -57,7 +57,7 @@ def describe_verdict(report: AuditReport, warning_count: int | None = None) -> t
 
 def describe_delivery(row: ReleaseRow) -> str:
     if row.delivery == "unconfirmed":
-        sending = "possibly sent" if row.is_send_recorded else "no record of sending"
+        sending = "no record of sending" if row.is_send_recorded is False else "possibly sent"
         return f"{DELIVERY_DESCRIPTIONS[row.delivery]}, {sending}"
     return DELIVERY_DESCRIPTIONS[row.delivery]
 
@@ -68,7 +68,7 @@ def describe_copy(row: ReleaseRow) -> str:
         return "payload erased"
     if row.is_erasure_due:
         return "erasure unconfirmed"
-    if row.delivery != "delivered":
+    if row.delivery != "delivered" and row.vendor_copy != "stored":
         return ""
     return {"stored": "payload held", "lost": "payload lost later", None: "copy unconfirmed"}[row.vendor_copy]
 
@@ -99,7 +99,9 @@ def list_undelivered_counts(releases: list[ReleaseRow]) -> list[str]:
     }
     texts = [f"{counts[name]:,} more {text}" for name, text in descriptions.items() if counts[name]]
     if counts["unconfirmed"]:
-        sent_count = sum(row.delivery == "unconfirmed" and row.is_send_recorded for row in releases)
+        sent_count = sum(
+            row.delivery == "unconfirmed" and row.is_send_recorded is not False for row in releases
+        )
         sends = f"{sent_count:,} of them possibly sent" if sent_count else "with no record of their sending"
         texts.append(f"{counts['unconfirmed']:,} more erased without a confirmed delivery, {sends}")
     lost_count = sum(row.delivery == "delivered" and row.vendor_copy == "lost" for row in releases)

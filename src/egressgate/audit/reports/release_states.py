@@ -158,6 +158,10 @@ class ReleaseStates:
                 row.discard_late_delivery_time(self._convert_time(read.time))
             return
         row.is_send_recorded = contains_position(self._observations.sent_ranges, row.generation, row.index)
+        if arrival.receipt is not None and row.index >= self._observations.decided_sizes.get(
+            row.generation, 0
+        ):
+            row.is_send_recorded = row.is_send_recorded or None
         if row.index in self._lost_indexes:
             row.delivery = "lost"
         elif arrival.receipt is not None:
@@ -174,7 +178,13 @@ class ReleaseStates:
         if is_erased:
             row.vendor_copy = "erased"
         elif row.index in self._lost_indexes:
-            row.vendor_copy = "lost"
+            sizes = (
+                self._observations.get_mirror_size(each.mirror.key, row.generation) for each in self._holders
+            )
+            if not any(size and row.index in size.held_lost_indexes for size in sizes):
+                row.vendor_copy = "lost"
+            elif not (has_statement or row.is_erasure_due):
+                row.vendor_copy = "stored"
         elif row.delivery == "delivered" and not (
             has_statement or row.is_erasure_due or self.is_declined(row.index)
         ):

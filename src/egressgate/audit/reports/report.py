@@ -47,7 +47,9 @@ class ReleaseRow(msgspec.Struct, gc=False):
     first_window: datetime.date | None = None  # The Monday of a weekly release.
     vendor_copy: VendorCopy | None = None  # None if it is unknown or not delivered.
     is_payload_verified: bool = False  # False if the payload was not downloaded, or a bundle omits it.
-    is_send_recorded: bool = False  # It is delivered, or a send journal has recorded bytes of its payload.
+    # It is delivered, or a send journal has recorded bytes of its payload. None if a receipt covers it, and
+    # no audit has read every journal since.
+    is_send_recorded: bool | None = False
     is_erasure_due: bool = False  # By a command, the end of its retention, or the site's removal.
 
     def discard_late_delivery_time(self, read_at: datetime.datetime) -> None:

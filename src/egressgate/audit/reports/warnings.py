@@ -71,7 +71,10 @@ def _list_overdue_erasures(records: VerifiedRecords) -> list[Finding]:
 def _list_unlogged_erasures(records: VerifiedRecords) -> list[Finding]:
     findings = []
     for statement in records.erasure_statements.values():
-        if windows := find_unlogged_windows(records.site, statement.body):
+        unlogged = (
+            find_unlogged_windows(records.site, each.body) for each in (statement, *statement.retracted)
+        )
+        if windows := next(filter(None, unlogged), None):
             ranges = [f"{each.first_window or 'the first'} to {each.last_window}" for each in windows.ranges]
             ranges += [f"up to {windows.ended_through}, as past retention"] * bool(windows.ended_through)
             detail = (

@@ -60,7 +60,7 @@ class ErasureReader:
                     statement = verify_statement(log.state.chain, note.decode(errors="replace"))
                 except VerificationError as error:
                     raise self._store.create_corruption_error(error) from error
-                add_statement(self.statements, statement)
+                add_statement(self._history, self.statements, statement)
 
     async def read_statements(self, timeout_seconds: float, *, is_removed: bool = False) -> Assessment:
         """A missing statement is no finding here: the erasure stays pending, and then becomes overdue."""
@@ -105,8 +105,9 @@ class ErasureReader:
             earlier = self._receipts.observations.get_mirror_size(key, generation)
             is_behind = earlier is not None and earlier.held_size < earlier.signed_size
             held_size = min(size, earlier.held_size if earlier and is_behind else signed_size)
+            held_indexes = tuple(each for each in earlier.held_lost_indexes if each < size) if earlier else ()
             self._receipts.store_mirror_size(
-                self._store, key, generation, MirrorSize(held_size, signed_size, size)
+                self._store, key, generation, MirrorSize(held_size, signed_size, size, held_indexes)
             )
 
     async def _read_statement(
@@ -127,7 +128,7 @@ class ErasureReader:
                 return
             if stored is None or replace(statement.body, time=stored.body.time) != stored.body:
                 number = [each.key for each in chain.list_mirrors()].index(key)
-                statement = add_statement(self.statements, statement)
+                statement = add_statement(self._history, self.statements, statement)
                 for age, each in enumerate(reversed(statement.retracted), 1):
                     self._store.replace_record("erasure", age, number, each.note.encode())
                 self._store.replace_record("erasure", 0, number, statement.note.encode())

@@ -14,6 +14,7 @@ from egressgate.audit.checks.receipts import ReceiptIndex
 from egressgate.audit.findings import Assessment, Finding, View
 from egressgate.audit.reports.report import convert_to_datetime
 from egressgate.audit.sources.log_reader import LogReader
+from egressgate.audit.sources.lost_files import probe_lost_files
 from egressgate.audit.sources.peers import Peers, await_reply, record_failure
 from egressgate.audit.sources.site_calls import call_as_site
 from egressgate.audit.store import AuditStore
@@ -108,7 +109,9 @@ class SiteReader(LogReader[SiteCopy, gate.HeadReply]):
     def _find_unlogged_roster(self, committed_notes: RosterNotes) -> Finding | None:
         """The vendor acts on a link that the witnesses hold, and anyone with the owner's key can post one."""
         notes = self.history.chain.notes if self.history.chain else ()
-        if (epoch := count_shared_links(notes, committed_notes)) == len(notes):
+        # An emptied or restored gate lacks verified entries, also before it has halted.
+        verified_count = len(log.state.roster_notes) if (log := self.history.newest_copy) else 0
+        if (epoch := max(count_shared_links(notes, committed_notes), verified_count)) >= len(notes):
             return None
         return Finding("roster-unlogged", f"witnesses hold a roster {epoch} that the gate has not logged")
 
@@ -151,8 +154,15 @@ class SiteReader(LogReader[SiteCopy, gate.HeadReply]):
                 signed_size = self.receipts.get_signed_size(generation, mirror.key)
                 size, head = await self._follow_mirror(client, chain, generation, timeout_seconds)
                 held_size = size if head.receipted_size is None else min(size, head.receipted_size)
+                earlier = self.receipts.observations.get_mirror_size(mirror.key, generation)
+                held_indexes = await probe_lost_files(
+                    self.history, client, chain, generation, earlier.held_lost_indexes if earlier else ()
+                )
                 self.receipts.store_mirror_size(
-                    self._store, mirror.key, generation, MirrorSize(held_size, signed_size)
+                    self._store,
+                    mirror.key,
+                    generation,
+                    MirrorSize(held_size, signed_size, None, held_indexes),
                 )
                 if held_size < signed_size:
                     held = (
