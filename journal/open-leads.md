@@ -159,7 +159,7 @@ manifests on a cluster, or `OutcomeWriter` on real NFS. The leads on overload an
 | Merges | After `model recover`, merges without a report excuse every site's staleness. Repeating a label waits 20 s for a shard that is down |
 | Cadence | A weekly plan that is approved just before Sunday's release sends one day as the week. A successor cannot know a weekly plan whose approval is in no surviving entry. A day that waits for the next period may get one attempt |
 | Policy | Without `budget-steps.json`, a kept byte cap counts as explicit, and a stale copy of that file may bring back a cancelled budget. `release --dry-run` may use the releaser's clock |
-| Sealing | A writer of 0.5.0 may finish a failed `outcomes seal --files-from` with every file. A dry run does not show that the scheduler needs `field_quoting` |
+| Sealing | A dry run does not show that the scheduler needs `field_quoting` |
 | Sealing | If a declared day has a table that no query reads, an undeclared table's only row may decide whether the day leaves |
 | Upgrades | No check changes a log's format or covers the shards' new routes, `algorithm = 4`, a pending move, the byte cap or the producers' declarations |
 | Files | The model log's `_wait_for_files` does not confirm its leadership after `replicate_files`. A gate replica that loses only `payloads/`, and has only refilled files, stays verified while it copies them |

@@ -7,8 +7,22 @@
 **Cause.** Equal rows may be real outcomes, and one unit can make two files equal, so no check of content may hold a day back.
 
 **Fix.** A setting decides instead. Files that neither `OutcomeWriter` nor an import wrote are held back until the site sets `row_id_column`, which makes the total right, or `equal_rows`.
-With `"never"`, no honest row can make two files equal, so those hold the day back. With `"count"`, they give an alert, as before. Under either, a repetition in other files still doubles the total, which is an expected failure: under `"count"` nothing can show it, and under `"never"` only a pass over every column could.
+With `"never"`, no honest row can make two files equal, so those hold the day back. With `"count"`, they give an alert, as before.
 One flag for both was tried first, and still sent detected copies. Holding back only large equal files was rejected: with hourly snapshots of the same units, one unit's row would decide.
+
+**A repetition in other files.** Under `"count"`, no fix is possible: the day has the bytes of one on which each task ran twice. Under `"never"`, each file of a repetition starts with a row of the original,
+so a further pass over every column looks for the first row of each file, and a second occurrence holds the day back. Hashing every row was rejected, because its memory grows with the day.
+The pass compares CSV, JSON Lines and Parquet files of one format and partition. It omits Arrow files, and Parquet row groups over a quarter of the memory limit, because the readers stay within that limit
+only for the plan's columns. It omits the writer's parts too. The Arrow case is an expected failure of `test_repetition_in_other_files_holds_back_a_day_of_distinct_rows`.
+With 200,000 rows of 64 values on one thread of a busy machine, three alternating runs took these CPU seconds:
+
+| Format | Without the pass | With it |
+| --- | --- | --- |
+| Parquet | 0.18 to 0.20 | 0.66 to 0.70 |
+| CSV | 1.12 to 1.33 | 2.35 to 2.48 |
+| JSON Lines | 1.43 to 1.53 | 3.74 to 4.47 |
+
+In an object store, the day is downloaded again without prefetching, which was not timed.
 
 **Test.** `test_exported_day_is_held_back_until_the_site_rules_out_repeated_rows`. The other tests of the scheduler declare `"count"`.
 

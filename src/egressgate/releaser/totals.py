@@ -22,6 +22,7 @@ from egressgate.releaser.options import (
     UnitType,
 )
 from egressgate.releaser.readers.cell_reader import CellReader
+from egressgate.releaser.readers.repeated_rows import refuse_repeated_rows
 from egressgate.releaser.readers.segments import list_segments, read_segments
 from egressgate.releaser.results import Diagnostics, QueryDiagnostics, RowStatus, Totals
 from egressgate.releaser.sources.checksums import count_hashing_threads, verify_while_reading
@@ -258,7 +259,8 @@ def _compute_table_totals(
                     )
                     causes.add_anomalies(batch.anomalies + anomalies, path)
                     counts.add_batch(batch, sources)
-                    nested_units.add_units(batch.units, sources[0][0].format == "csv")
+                    if not anomalies:
+                        nested_units.add_units(batch.units, sources[0][0].format == "csv")
                 yield batch
 
     def read_units() -> Iterator[EncodedBatch]:
@@ -303,6 +305,8 @@ def _compute_table_totals(
         keys = counts.boundary_unit_hashes, counts.unit_checksums
         with convert_file_errors("cannot compare the outcome files"):
             causes.add_anomalies(find_copies(files, counts.by_file, *keys, column_names))
+        if options.has_distinct_rows:
+            refuse_repeated_rows(files, layout, cancellation)
     causes.add_anomalies(nested_units.list_anomalies())
     query_diagnostics = {query.name: sums.results[query.name][1] for query in layout.queries}
     causes.add_anomalies(_list_table_anomalies(layout, sums, query_diagnostics))

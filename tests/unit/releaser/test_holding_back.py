@@ -438,12 +438,53 @@ def is_held_back(plan: Plan, day: Path, **options: Any) -> bool:
     return False
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="open bug: only the plan's columns are read")
-def test_repetition_in_other_files_holds_back_a_day_of_distinct_rows(day: Path) -> None:
-    for name, units in (("first", range(200)), ("retry-0", range(90)), ("retry-1", range(90, 200))):
-        write_table(day / f"{name}.csv", {"unit": units})
+UNCOMPARED_FORMAT = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="open bug: an Arrow batch may not fit in memory"
+)
+
+
+@pytest.mark.parametrize(
+    "suffix", ["csv", "jsonl", "parquet", pytest.param("arrow", marks=UNCOMPARED_FORMAT)]
+)
+@pytest.mark.parametrize(
+    "unit_lists",
+    [
+        [range(200), range(90), range(90, 200)],
+        [range(200), range(199, 150, -1)],
+        [[*range(200), *range(200)]],
+    ],
+)
+def test_repetition_in_other_files_holds_back_a_day_of_distinct_rows(
+    day: Path, suffix: str, unit_lists: list[list[int]]
+) -> None:
+    for index, units in enumerate(unit_lists):
+        write_table(day / f"{index}.{suffix}", {"unit": units})
     seal_outcomes(day)
     assert is_held_back(COUNT_PLAN, day, has_distinct_rows=True)
+    assert not is_held_back(COUNT_PLAN, day)
+
+
+@pytest.mark.parametrize("suffix", ["csv", "jsonl", "parquet"])
+def test_rows_that_differ_only_in_an_unread_column_or_a_partition_are_distinct(
+    day: Path, suffix: str
+) -> None:
+    notes = ["", "a\nb", "a\nc", 'x\n"u",""\ny', "A\nb", None]
+    for index, note in enumerate(notes):
+        write_table(day / f"{index}.{suffix}", {"unit": ["u"], "note": pa.array([note], pa.string())})
+    (day / "k=1").mkdir()
+    write_table(day / f"k=1/a.{suffix}", {"unit": ["u", "v"], "note": ["", ""]})
+    write_table(day / f"empty.{suffix}", {"unit": pa.array([], pa.string())})
+    seal_outcomes(day)
+    assert read_scheduled_day(COUNT_PLAN, day, has_distinct_rows=True) == ([len(notes) + 2], [])
+
+
+def test_no_unread_parquet_cell_holds_back_a_day_of_distinct_rows(day: Path) -> None:
+    texts = pa.array([b"\xff", b"\xfe"]).view(pa.string())
+    times = pa.array([2**62, 2**62 + 1], pa.timestamp("us"))
+    for index, cells in enumerate((texts, times, pa.ListArray.from_arrays([0, 1, 2], times))):
+        write_table(day / f"{index}.parquet", {"unit": ["u", "u"], "other": cells})
+    seal_outcomes(day)
+    assert read_scheduled_day(COUNT_PLAN, day, has_distinct_rows=True) == ([6], [])
 
 
 # By default, a site with OutcomeWriter's parts alone declares nothing.

@@ -269,6 +269,8 @@ def test_writer_does_not_finish_a_seal_that_failed(tmp_path: Path, day: Path, ne
         url, is_failing = template.format(f"bucket/{day.name}"), True
         with pytest.raises(InputError):
             seal_outcomes(url, ["new.csv"])
+        # A writer of 0.5.0 finishes any pending marker of format 1, with every file.
+        assert b'"egressgate_format":2' in (day / "._SUCCESS.pending").read_bytes()
         writer, is_failing = OutcomeWriter(template.format("bucket"), datetime.date(2027, 2, 10)), False
         with pytest.raises(ConflictError):
             writer.write_rows([{"unit": "c"}])

@@ -357,6 +357,7 @@ def test_nested_unit_beside_another_notation_in_csv_is_refused(
     with pytest.raises(InputError, match="nested unit"):
         compute_totals(COUNT_PLAN, tmp_path)
     assert count_units(tmp_path, unit_pattern=r'[{[]".*') == (1, {"unmatched_unit": 1})
+    assert count_units(tmp_path, unit_pattern=".*") == (2, {"mixed_format_unit": 2})
     write_table(tmp_path / "a.csv", {"unit": [unit]})
     assert count_units(tmp_path, unit_matching="normalized") == (1, {})
 

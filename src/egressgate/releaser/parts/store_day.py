@@ -26,6 +26,8 @@ from contextlib import suppress
 from pathlib import PurePosixPath
 from typing import TYPE_CHECKING, BinaryIO, NamedTuple
 
+from msgspec.structs import replace
+
 from egressgate.errors import FileChangedError
 from egressgate.releaser.parts.completion import (
     PENDING_MARKER_FILE_NAME,
@@ -38,6 +40,7 @@ from egressgate.releaser.parts.part_spool import PartData, add_nonce, download_p
 from egressgate.releaser.sources.concurrency import map_requests
 from egressgate.releaser.sources.marker import (
     MARKER_FILE_NAME,
+    PENDING_MANIFEST_FORMAT,
     Marker,
     encode_marker,
     parse_marker,
@@ -174,14 +177,17 @@ class StoreDay:
             with suppress(FileChangedError):
                 if (entry := store.find_file(path)) is not None:
                     stored_data = read_list_file(store, entry)
-                    if stored_data == data or parse_marker(stored_data, path).parts is None:
+                    if (
+                        stored_data == data
+                        or parse_marker(stored_data, path, PENDING_MANIFEST_FORMAT).parts is None
+                    ):
                         return
         raise OSError(f"the store refused {_MAX_ATTEMPT_COUNT} conditional writes")
 
     def replace_marker(self, manifest: Marker, confirm_manifest: Callable[[], Marker]) -> None:
         """Complete the day with `confirm_manifest` as step 2. If it raises, completion stays pending."""
         store, path = self._store, self._marker_path
-        self._create_pending_marker(manifest)
+        self._create_pending_marker(replace(manifest, egressgate_format=PENDING_MANIFEST_FORMAT))
         replaced_entry = store.find_file(path)  # A later marker may confirm a part that step 2 did not list.
         marker = confirm_manifest()
         try:
@@ -203,7 +209,7 @@ class StoreDay:
     def _read_pending_marker(self) -> Marker | None:
         for _ in range(_MAX_ATTEMPT_COUNT):
             with suppress(FileChangedError):  # Another call has removed or replaced it.
-                return read_marker(self._store, self._pending_path)
+                return read_marker(self._store, self._pending_path, PENDING_MANIFEST_FORMAT)
         raise build_change_error(self._pending_path)
 
     def _finish_completion(self, accepts_pending_manifest: bool = True) -> Marker | None:

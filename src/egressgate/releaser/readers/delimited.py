@@ -58,6 +58,10 @@ def read_small_file(file: OutcomeFile, layout: Layout, anomalies: list[Anomaly])
         yield table
 
 
+def read_all_columns(file: OutcomeFile, layout: Layout) -> Iterator[pa.Table]:
+    return (parse_block(block) for block, parse_block in _split_file(file, layout, reads_all_columns=True))
+
+
 def encode_table(
     table: pa.Table, file: OutcomeFile, layout: Layout, anomalies: list[Anomaly]
 ) -> EncodedBatch:
@@ -74,7 +78,9 @@ def _read_batches(file: OutcomeFile, layout: Layout, workers: Workers) -> Batche
     return workers.map_items(encode_block, _split_file(file, layout))
 
 
-def _split_file(file: OutcomeFile, layout: Layout) -> Iterator[tuple[Block, _BlockParser]]:
+def _split_file(
+    file: OutcomeFile, layout: Layout, reads_all_columns: bool = False
+) -> Iterator[tuple[Block, _BlockParser]]:
     with file.open_stream() as stream:
         pieces = (divide_lines(chunk, 1, len(layout.column_names)) for chunk in read_chunks(stream))
         splitter = RowSplitter(text for text, _ in chain.from_iterable(pieces))
@@ -91,6 +97,8 @@ def _split_file(file: OutcomeFile, layout: Layout) -> Iterator[tuple[Block, _Blo
         marks: str = layout.options.decimal_mark or (".," if delimiter == ";" else ".")
         value_names = {column.name for column in layout.value_columns}
         fields = {name: (index, "" if name in value_names else marks) for name, index in indexes.items()}
+        if reads_all_columns:  # The names of the other columns need not be distinct.
+            fields |= {f" {index} {name}": (index, "") for index, name in enumerate(names)}
         parse_block = partial(_parse_block, dialect=dialect, fields=fields, decimal_marks=marks)
         blocks = splitter.read_blocks(_get_row_dialect(dialect), names, indexes.get(layout.unit_column))
         yield from ((block, parse_block) for block in blocks)

@@ -59,6 +59,16 @@ def read_small_file(file: OutcomeFile, layout: Layout, anomalies: list[Anomaly])
     anomalies += scanner.list_file_anomalies()
 
 
+def read_lines(file: OutcomeFile) -> Iterator[pa.Table]:
+    """Yield the text of each row that is not oversized, as the only column."""
+    with file.open_stream() as stream:
+        for text in _join_lines(read_chunks(stream)):
+            lines = [
+                line for line in map(bytes.strip, text.splitlines()) if 0 < len(line) < MAX_ROW_SIZE_BYTES
+            ]
+            yield pa.table([pa.array(lines, pa.large_binary())], [""])
+
+
 def encode_table(
     table: pa.Table, file: OutcomeFile, layout: Layout, anomalies: list[Anomaly]
 ) -> EncodedBatch:

@@ -14,6 +14,8 @@ from egressgate.releaser.sources.table_paths import TABLES_DIRECTORY_NAME
 
 MARKER_FILE_NAME = "_SUCCESS"  # The name that Hadoop and Spark write, too.
 MARKER_FORMAT = 1
+# Of the pending marker of `outcomes seal`. A writer of 0.5.0 refuses it, and would otherwise list every file.
+PENDING_MANIFEST_FORMAT = 2
 MAX_LIST_SIZE_BYTES = 2**28  # Of a marker, or of any other list of files.
 # OutcomeWriter 0.3.0 and 0.4.0 stored a marker of more than this size after a padded head without the list.
 _HEAD_SIZE_BYTES, _HEAD_PREFIX = 2**20, b'{"egressgate_continued"'
@@ -114,7 +116,7 @@ def encode_marker(marker: Marker) -> bytes:
     return data
 
 
-def parse_marker(data: bytes, path: str = MARKER_FILE_NAME) -> Marker:
+def parse_marker(data: bytes, path: str = MARKER_FILE_NAME, max_format: int = MARKER_FORMAT) -> Marker:
     try:
         if data.startswith(_HEAD_PREFIX):
             marker = msgspec.json.decode(data[_HEAD_SIZE_BYTES:], type=_StoredMarker)
@@ -126,14 +128,14 @@ def parse_marker(data: bytes, path: str = MARKER_FILE_NAME) -> Marker:
             f"{path} must be empty, or JSON such as {example}, in UTF-8; correct it, "
             "or remove it and run `egressgate outcomes seal`"
         ) from None
-    if marker.egressgate_format > MARKER_FORMAT:
+    if marker.egressgate_format > max_format:
         raise UpgradeNeededError(f"upgrade needed: {path} has format {marker.egressgate_format}")
     return _merge_table_parts(marker)
 
 
-def read_marker(store: Store, path: str) -> Marker | None:
+def read_marker(store: Store, path: str, max_format: int = MARKER_FORMAT) -> Marker | None:
     entry = store.find_file(path)
-    return None if entry is None else parse_marker(read_list_file(store, entry), path)
+    return None if entry is None else parse_marker(read_list_file(store, entry), path, max_format)
 
 
 def read_list_file(store: Store, entry: FileEntry) -> bytes:

@@ -148,7 +148,9 @@ class NestedUnitTracker:
     def __init__(self, file_formats: Collection[str], layout: Layout) -> None:
         options, self._location = layout.options, f"column {layout.unit_column!r}"
         has_form = options.unit_type != "string" or options.unit_pattern or options.unit_register
-        self._is_active = "csv" in file_formats and len(file_formats) > 1 and not has_form
+        # A form may admit both on purpose, so then they only raise an alert.
+        is_mixed = "csv" in file_formats and len(file_formats) > 1
+        self._is_active = is_mixed and (options.is_unattended or not has_form)
         self._nested_row_count, self._has_other_csv_label = 0, False
 
     def add_units(self, units: Units, is_csv: bool) -> None:
