@@ -16,3 +16,10 @@ from `operator.toml`, is asked for 5 s and named in a warning. A site that joine
 failure of the revocation.
 
 **Cost.** Each of these commands reads every shard's inventory and chains. A retired shard that a roster names adds 10 s.
+
+## A shard whose sites no version has merged
+
+The model log now keeps one vendor-signed enrolment for each shard, in the setting `used-shards/1`. `vendor enrol` and `vendor propose` record it before a site can learn of that shard, and each rebuild of the registry records the shards of earlier releases.
+The commands read those shards too. The signature keeps a stolen operator's certificate from inventing a shard, which would block its own revocation.
+
+**Test.** The former expected failure in `simulation/test_logged_groups.py`, and the test after it. **Cost.** One new endpoint, `/v1/used-shards`, and one request in each of those commands. A model log of 0.5.0 records nothing.

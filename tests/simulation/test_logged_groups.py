@@ -1,5 +1,6 @@
 """The vendor's commands take their shards and witnesses from the logs, and not only from its directory."""
 
+import json
 import shutil
 
 import pytest
@@ -12,8 +13,6 @@ from tests.simulation.admin import vendor_credentials
 from tests.simulation.admin.cluster import NODES_BY_GROUP, SITE_NAME
 from tests.simulation.admin.fixed_sequences import run_check_after
 from tests.simulation.admin.simulation import Simulation
-from tests.simulation.outcome import ViolationError
-from tests.support.known_issues import BrokenPromiseError, mark_known_issue
 
 MOVE_STEPS = "propose shard-1; accept; release 0; merge"
 COMMANDS = {
@@ -42,7 +41,7 @@ def revoke_from_restored_directory(simulation: Simulation, *, is_site_unknown: b
     directory = simulation.cluster.vendor_directory
     shards = load_config(directory / "operator.toml", OperatorConfig).shards
     remove_second_shard(simulation)
-    if is_site_unknown:  # As for a site that joined the newer shard. Only a version can name it.
+    if is_site_unknown:  # As for a site that joined the newer shard. Only the model log can name it.
         kill_hosts(simulation, "gate")
         shutil.rmtree(directory / "registry")
         (directory / "registry").mkdir()
@@ -62,14 +61,20 @@ def test_operator_revocation_from_a_restored_directory_reaches_a_newer_shard(is_
     check_revocation()
 
 
-@mark_known_issue("neither the directory, a listed shard nor a version names the site or its shard")
 @run_check_after("propose shard-1; accept; release 0; restore empty shard-0; wait 5; recover-model")
 def test_operator_revocation_reaches_the_newer_shard_of_an_unmerged_site(simulation: Simulation) -> None:
-    try:
-        revoke_from_restored_directory(simulation, is_site_unknown=True)
-    except ViolationError as error:
-        assert "revoked-operator-served" in str(error)
-        raise BrokenPromiseError(error) from error
+    revoke_from_restored_directory(simulation, is_site_unknown=True)
+
+
+@run_check_after("release 0; propose shard-0")  # It changes nothing, but shard-1 then runs.
+def test_operator_revocation_reaches_the_newer_shard_of_a_new_site(simulation: Simulation) -> None:
+    request = json.loads((simulation.cluster.site_directory / "enrolment-request.json").read_bytes())
+    (request_file := simulation.cluster.directory / "request.json").write_text(
+        json.dumps(request | {"site": "other"})
+    )
+    options = "--shard", "shard-1", "--output", request_file.with_name("response.txt")
+    assert simulation.run_as("operator", "vendor", "enrol", request_file, *options).exit_code == 0
+    revoke_from_restored_directory(simulation, is_site_unknown=True)
 
 
 @run_check_after(MOVE_STEPS)

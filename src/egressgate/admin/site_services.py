@@ -12,11 +12,12 @@ from msgspec.structs import replace
 from egressgate.aggregator.config import OperatorConfig
 from egressgate.aggregator.inventory import fetch_chains, fetch_inventory
 from egressgate.aggregator.session import Session
+from egressgate.aggregator.used_shards import record_used_shards
 from egressgate.api.witness import READ_KNOWN_CHECKPOINTS, LogQuery
 from egressgate.errors import EgressGateError, VerificationError
 from egressgate.ledger.chain import RosterChain, verify_chain
 from egressgate.ledger.roster import Enrolment, Mirror
-from egressgate.ledger.statement import verify_any_signer
+from egressgate.ledger.statement import parse_statement, verify_any_signer
 from egressgate.provision.organisation import Organisation
 from egressgate.provision.vendor import load_vendor_record
 from egressgate.transport.config import load_config
@@ -38,6 +39,7 @@ class SiteServices:
     enrolments: dict[str, Enrolment]  # The newest, which names the site's present shard.
     chains: dict[str, RosterChain] = field(default_factory=dict)  # The longest that a shard has mirrored.
     failures: dict[str, str] = field(default_factory=dict)  # By the key of each shard that did not answer.
+    used_shards: list[Mirror] = field(default_factory=list)  # The model log has them, and `config` does not.
     _epochs: dict[str, int] = field(default_factory=dict)
 
     def add_enrolment(self, note: str, epoch: int) -> str | None:
@@ -81,16 +83,31 @@ async def fetch_site_services(config_file: Path, timeout_seconds: float, session
             services.add_chain(chain)
 
     await asyncio.gather(*(read_shard(each, timeout_seconds) for each in config.shards))
-    await _locate_merged_sites(session, services)
-    asked_keys = {each.key for each in config.shards}
+    notes, _ = await asyncio.gather(_fetch_used_shards(session), _locate_merged_sites(session, services))
+    asked_keys, revocations = {each.key for each in config.shards}, vendor.read_revocations()
+    for note in notes:
+        enrolment = parse_statement(note, Enrolment).body
+        is_enrolled = revocations.is_enrolled(enrolment, config.vendor_keys[0])
+        if is_enrolled and enrolment.mirror and enrolment.mirror.key not in asked_keys:
+            services.add_enrolment(note, -1)  # It may be only a proposal, so it replaces no other.
+            services.used_shards.append(enrolment.mirror)
     while mirrors := {
         mirror.key: mirror
-        for each in services.enrolments.values()
-        if (mirror := each.mirror) and mirror.key not in asked_keys
+        for mirror in (*services.used_shards, *(each.mirror for each in services.enrolments.values()))
+        if mirror and mirror.key not in asked_keys
     }:
         asked_keys |= mirrors.keys()
         await asyncio.gather(*(read_shard(each, CALL_TIMEOUT_SECONDS) for each in mirrors.values()))
     return services
+
+
+async def _fetch_used_shards(session: Session) -> list[str]:
+    try:
+        async with asyncio.timeout(2 * CALL_TIMEOUT_SECONDS):
+            return await record_used_shards(session, ())
+    except (EgressGateError, TimeoutError) as error:
+        logger.warning("the model log has not listed the shards in use: %s", error)
+        return []
 
 
 async def _locate_merged_sites(session: Session, services: SiteServices) -> None:
@@ -127,16 +144,18 @@ async def confirm_unlisted_shards(
     origins: Iterable[str],
     served_origins: Collection[str],
     confirm_shard: ConfirmShard,
+    other_shards: Iterable[Mirror] = (),
 ) -> list[str]:
-    """Run `confirm_shard` for each shard of `origins` that `operator.toml` lacks. Return the failures.
+    """Run `confirm_shard` for `other_shards` and those of `origins`, unless `operator.toml` lists them.
 
-    Only the present shard of one of `served_origins` can fail, and only if the layout lacks it too: deleting
-    a shard from `operator.toml` retires it. Any other that does not confirm gets a warning.
+    Return the failures. Only the present shard of one of `served_origins` can fail, and only if the layout
+    lacks it too: deleting a shard from `operator.toml` retires it. Any other silent one gets a warning.
     """
     listed_keys = {each.key for each in services.config.shards}
     present_keys = {mirror.key for each in served_origins if (mirror := services.enrolments[each].mirror)}
     retired_names = {node.group for node in services.vendor.layout.list_nodes()}
-    mirrors = {mirror.key: mirror for origin in origins for mirror in services.list_mirrors(origin)}
+    mirrors = {mirror.key: mirror for mirror in other_shards}
+    mirrors |= {mirror.key: mirror for origin in origins for mirror in services.list_mirrors(origin)}
 
     async def list_failures(mirror: Mirror) -> list[str]:
         is_present = mirror.key in present_keys and mirror.shard not in retired_names

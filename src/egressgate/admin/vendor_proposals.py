@@ -19,6 +19,7 @@ from egressgate.aggregator.proposals import (
 from egressgate.aggregator.registry_repair import rebuild_registry
 from egressgate.aggregator.removed_sites import select_removed_sites
 from egressgate.aggregator.session import Session, run_operation
+from egressgate.aggregator.used_shards import record_used_shards
 from egressgate.api.rosters import ADD_FIRST_LINK, ChainRequest
 from egressgate.errors import InputError, NotFoundError, RefusedError
 from egressgate.ledger.canonical import compute_digest
@@ -111,7 +112,7 @@ class _ServiceProposer:
         enrolments = {slot: each for slot, each in enrolments.items() if each.site not in removed_sites}
         chains = await fetch_site_chains(session, enrolments)
         previous_records = await fetch_service_proposals(session, chains)
-        result, records = PublishedProposals(), {}
+        result, records, moved_enrolments = PublishedProposals(), {}, []
         for slot, enrolment in enrolments.items():
             if (chain := chains.get(slot)) is None:
                 result.skipped_sites.append(enrolment.site)
@@ -119,11 +120,13 @@ class _ServiceProposer:
             record = self._build_record(chain, previous_records.get(slot))
             if (mirror := (proposal := record.parse_proposal()).parse_mirror()) != chain.enrolment.mirror:
                 await _store_first_link(session, mirror, chain)
+                moved_enrolments.append(proposal.enrolment)
             if describe_roster_changes(proposal, chain):
                 result.pending_sites[enrolment.site] = proposal.compute_sha256()
             # Without a serial, the registry may hold another proposal, which this one must replace.
             if record != previous_records.get(slot) or not record.serial:
                 records[slot] = record
+        await record_used_shards(session, moved_enrolments)
         await publish_service_proposals(session, records)
         return result
 

@@ -49,7 +49,7 @@ async def confirm_vendor_roster(
         services = await fetch_site_services(config_file, timeout_seconds, session)
         served = [origin for origin in services.enrolments if not find_removal(chain, origin)]
         failures = await confirm_unlisted_shards(
-            session, services, services.enrolments, served, confirm_shard
+            session, services, services.enrolments, served, confirm_shard, services.used_shards
         )
         if asks_witnesses:
             failures += await _confirm_witnesses(session, chain, services, served)

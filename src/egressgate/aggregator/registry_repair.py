@@ -17,6 +17,7 @@ from egressgate.aggregator.inventory import (
 from egressgate.aggregator.proposal_archive import ProposalArchive
 from egressgate.aggregator.registry import get_enrolment_path, get_rejected_path, read_verified_files
 from egressgate.aggregator.session import Session
+from egressgate.aggregator.used_shards import record_used_shards
 from egressgate.api import vendor
 from egressgate.errors import UnavailableError
 from egressgate.ledger.roster import Enrolment, Mirror
@@ -98,6 +99,7 @@ async def rebuild_registry(
     slots = [*(enrolment.slot or 0 for enrolment in candidates), *(usage.slot for usage in usages)]
     assigned = vendor.AssignedSlots(next_slot=max(slots, default=-1) + 1)
     await session.model_log_client.call_leader(vendor.RECORD_SLOTS, assigned)
+    await record_used_shards(session, sorted(notes.values()))
     return RegistryRepair(
         restored_sites=sorted(enrolment.site for enrolment in restored),
         moved_sites=sorted(enrolment.site for enrolment in moved),

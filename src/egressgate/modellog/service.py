@@ -23,6 +23,7 @@ from egressgate.api.proposals import CONFIRM_PROPOSALS, RAISE_PROPOSAL_SERIALS, 
 from egressgate.api.rosters import ADD_ROSTER, ADD_VENDOR_ROSTER
 from egressgate.api.serial_reports import REPORT_SERIALS
 from egressgate.api.site_removal import CHECK_REMOVAL_SUPPORT
+from egressgate.api.used_shards import RECORD_USED_SHARDS
 from egressgate.api.witness import READ_KNOWN_CHECKPOINTS
 from egressgate.errors import NotFoundError, UnavailableError, UpgradeNeededError
 from egressgate.ledger.canonical import encode_canonical
@@ -42,6 +43,7 @@ from egressgate.modellog.restores import RestoreEndpoints, record_restore
 from egressgate.modellog.roster_entries import read_roster_entries
 from egressgate.modellog.site_rosters import SITE_ROSTERS_FEATURE, SiteRosters
 from egressgate.modellog.slots import record_slots, reserve_slot
+from egressgate.modellog.used_shards import record_used_shards
 from egressgate.modellog.version_reader import VersionReader
 from egressgate.modellog.version_writer import VERSION_FORMAT_FEATURE, VersionWriter
 from egressgate.modellog.withdrawals import WITHDRAWAL_FEATURE, WithdrawalRegistry
@@ -172,6 +174,9 @@ class ModelLogService:
         router.add_endpoint(vendor.READ_VERSION_CHUNKS, self._read_version_chunks, roles)
         router.add_endpoint(vendor.RESERVE_SLOT, lambda message, _: reserve_slot(self.log, message), roles)
         router.add_endpoint(vendor.RECORD_SLOTS, lambda message, _: record_slots(self.log, message), roles)
+        router.add_endpoint(
+            RECORD_USED_SHARDS, lambda message, _: record_used_shards(self.log, message), roles
+        )
         router.add_endpoint(CHECK_REMOVAL_SUPPORT, self._check_removal_support, roles)
         router.add_endpoint(GET_AWAITED_SERVERS, lambda *_: self.log.read_awaited_servers(), roles)
         router.add_endpoint(vendor.RECOVER_MODEL_LOG, self._recover_log, roles)

@@ -16,12 +16,14 @@ from egressgate.aggregator.credential_checks import require_newest_credentials
 from egressgate.aggregator.registry import get_enrolment_path, list_rejected_owner_keys, load_enrolments
 from egressgate.aggregator.registry_repair import RegistryRepair, rebuild_registry
 from egressgate.aggregator.session import Session, run_operation
+from egressgate.aggregator.used_shards import record_used_shards
 from egressgate.aggregator.vacated_shards import list_vacated_shards
 from egressgate.api.log import Bootstrap
 from egressgate.api.witness import FIND_LONGER_LOGS, LogSizes
 from egressgate.errors import ConflictError, EgressGateError, InputError, NotFoundError
 from egressgate.ledger.chain import TrustAnchor
 from egressgate.ledger.roster import Enrolment, Mirror, Witness
+from egressgate.ledger.statement import parse_statement
 from egressgate.lineage.version_payload import MAX_SLOT_COUNT
 from egressgate.owner.archive import Archive
 from egressgate.owner.files import hold_lock, read_json_file, write_json_file
@@ -222,6 +224,8 @@ def enrol_site(
     responses = enrol_sites(
         config_file, [request], shard, reserve_slot, repair.unreachable_shards, groups, vacated_shards
     )
+    note = parse_statement(responses[0], EnrolmentResponse).body.enrolment
+    run_operation(config_file, lambda session: record_used_shards(session, [note]), timeout_seconds)
     return responses[0], repair
 
 
