@@ -61,6 +61,7 @@ from egressgate.ledger.revocation import (
 )
 from egressgate.ledger.roster import Roster, TreeHead, Witness
 from egressgate.ledger.site_removal import map_removals
+from egressgate.node.revocations import Revocations
 from egressgate.owner.archive import Archive
 from egressgate.owner.client import LogClient, Owner
 from egressgate.owner.evidence import find_lost_checkpoint, read_checkpoint
@@ -525,7 +526,10 @@ class RosterEditor:
         install_auditor_key(organisation, chain)
         organisation.write_policy_file(chain)
         serial, removals = compute_minimum_serials(chain.notes).get("operator", 0), map_removals(chain.notes)
-        if serial or removals:
+        if not chain.enrolment.is_model_log:
+            if owner_serial := compute_minimum_serials(chain.notes).get("owner", 0):
+                organisation.write_revocations(Revocations(minimum_operator_serial=owner_serial))
+        elif serial or removals:
             if (revocations := organisation.read_revocations()).has_newest_key(chain):
                 organisation.write_revocations(
                     replace(revocations, minimum_operator_serial=serial, removed_sites=dict(removals))

@@ -160,7 +160,7 @@ def revoke_certificate(
     instruction = f" Copy {directory} to each machine that runs the {role}."
     if role == "auditor":
         instruction += " If its directory leaked, also run `roster rotate-key auditor`."
-    elif role == "operator":
+    elif role in ("owner", "operator"):
         instruction += (
             " Copy each node's tls/revocations.json to its machine, so that no restore undoes this."
         )

@@ -59,4 +59,6 @@ def check_client_certificate(log: GateLog, roster_notes: RosterNotes, request: R
         return
     if peer.role == "gate":
         check_replica_serial(roster_notes, peer)
-    check_client_serial(roster_notes, peer.role, peer.serial)
+    # Only the owner is served without a check for missed revocations, so the file has no other role.
+    file_serial = log.environment.get_revocations().minimum_operator_serial if peer.role == "owner" else 0
+    check_client_serial(roster_notes, peer.role, peer.serial, file_serial)

@@ -1,4 +1,4 @@
-"""`revocations.json`: what the vendor has revoked, outside a node's data, so that no restore undoes it."""
+"""`revocations.json`: the revocations, outside a node's data, so that no restore undoes it."""
 
 import logging
 import time
@@ -25,7 +25,7 @@ logger = logging.getLogger(__name__)
 
 class Revocations(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     format: Literal[1] = 1
-    minimum_operator_serial: int = 0
+    minimum_operator_serial: int = 0  # In a site, that of the owner's certificate.
     vendor_keys: tuple[str, ...] = ()  # After a rotation, from the first to the present one.
     earlier_enrolments: frozenset[str] = frozenset()  # Digests of those that stay valid under a former key.
     removed_sites: dict[str, SiteRemoval] = {}  # By origin digest.

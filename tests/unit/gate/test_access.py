@@ -109,7 +109,7 @@ def test_restored_gate_does_not_serve_a_revoked_releaser_but_accepts_a_stop(reac
     run_scenario()
 
 
-@mark_known_issue("a stop must work without the vendor, and the restored disks lack the revocation")
+@mark_known_issue("a stop must work without the vendor, and these machines lack revocations.json")
 @simulate_site()
 async def test_restored_gate_without_the_vendor_refuses_a_revoked_owner(site: SimulatedSite) -> None:
     backups = [host.drive.take_backup() for host in site.gates]
