@@ -36,9 +36,10 @@ A gate that had fallen back on an earlier key kept it after the shard had stored
 
 ## What remains
 
-- If every witness of a group and the shard have lost their disks, nothing at the vendor knows the log, and the first chain that arrives is accepted. They then hold nothing to read or erase. No rule can do better, because the vendor has no fact left to compare.
-- With a gate of 0.5.0, a thief can delay a roster change until the upgrade, by sending a second link. It can win that exchange if the gate's own link is lost at that moment, or replay a checkpoint whose only holder has just gone silent.
-- The shard does not show the model log's chain. If that log has lost its witnesses and rotated every key, it must override them with a group that has never stored it.
+- If every witness of a group and the shard have lost their disks, [the first chain that arrives is accepted](bugs/owner_key_claims_lost_log.md).
+- With a gate of 0.5.0, a thief can [delay a roster change](bugs/owner_key_contests_unsigned_link.md) until the upgrade, by sending a second link. It can win that exchange if the gate's own link is lost at that moment, or replay a checkpoint whose only holder has just gone silent.
+
+Later, [revoked keys](bugs/revoked_replica_key_endorses_successor.md) stopped counting as a second credential.
 
 **Cost.** A site needs `vendor confirm-rosters` if the vendor has lost a rotation of every replica key, and the gate has lost those entries and deleted the earlier keys.
 An emptied first shard needs `model recover` if the model log has rotated every key and retired its first witnesses.

@@ -37,7 +37,18 @@ The shard's call to the witnesses also let the model log ask it too early, and r
 ## What remains
 
 - A site's audit cannot tell a link that only the model log's witnesses hold from one that this log has yet to witness, so it reports neither.
-- A stolen first owner key can claim a shard that has lost every disk, with another link 0, before the gate refills it.
+- A stolen first owner key can [claim a shard that has lost every disk](bugs/owner_key_claims_lost_log.md#what-stays-open), with another link 0, before the gate refills it.
 - A site's roster chooses the URLs to which a shard and the model log open a TLS connection. No request follows unless the certificate verifies, and no reply reaches the site.
+
+## Leads that were tried
+
+The tests are in `tests/unit/aggregator/test_stolen_keys.py`.
+
+| Lead | Result |
+| --- | --- |
+| A rotated owner key regains a shard that refuses the site for its quota | Refuted. Links need no quota, and a diverging chain needs the newest owner key: `test_rotated_owner_key_replaces_no_link_that_precedes_its_entry` |
+| After an override, a site over its quota cannot confirm a revocation | It fails closed, and names `vendor confirm-rosters`, which ends the wait: `test_revocation_after_an_undelivered_override_names_its_remedy` |
+| A rotated owner key claims a proposed shard once the first witnesses and shard are retired | Refuted. That shard has link 0, and silence confirms no later one: `test_owner_key_alone_claims_no_empty_shard_while_the_witnesses_are_silent` |
+| Offline roster signatures never expire | True, from reading: a roster has no time, and its format is fixed. It names its predecessor, so any other logged roster voids it, which the manual now says |
 
 **Cost.** Shards need a route to the witnesses and to each other. A link that precedes its entry costs one round trip to the witnesses, or 2 s if they hang. A night without a roster change sends nothing more. Speed: not measured.

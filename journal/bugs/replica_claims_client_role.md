@@ -11,3 +11,9 @@
 **Test.** `tests/unit/gate/test_leaked_replica.py` shows the ability, and that the revocation ends it.
 
 **Cost.** None.
+
+## A second attempt
+
+With the owner's requests no longer forwarded, 3 of the 47 tests of `test_forwarding.py` and `test_stop.py` failed, because a stop must work through any replica. That attempt also closed nothing:
+one `AppendRequest` that claims the next term makes the other two replicas commit an invented stop, without a vote, a key or a forwarded request. The expected failure now has both variants.
+Signed client requests would close only the first, and clients of 0.5.0 send none. Closing both needs every follower to verify a client's signature on every record, which is Byzantine fault tolerance and another log format.

@@ -1,7 +1,10 @@
 """Each kind of revoked credential, at each node that accepted it, after a restart, a restore and a move."""
 
 import asyncio
+import contextlib
 import dataclasses
+import functools
+import json
 import random
 import secrets
 import shutil
@@ -20,10 +23,12 @@ from egressgate.api.model_log import READ_LINEAGE, LineageRequest
 from egressgate.api.node_status import CONFIRM_COPY
 from egressgate.api.rosters import ADD_ROSTER, ChainRequest
 from egressgate.api.shard import READ_MIRROR, MirrorReadRequest
+from egressgate.api.stop import STOP
 from egressgate.audit.config import AuditorConfig
 from egressgate.cluster.topology import Node
-from egressgate.errors import AuthorizationError, NotFoundError, UnavailableError
+from egressgate.errors import AuthorizationError, NotFoundError, UnavailableError, VerificationError
 from egressgate.ledger.commands import SetRetention
+from egressgate.ledger.service_proposal import get_key_name
 from egressgate.owner.client import Owner
 from egressgate.tlog.keys import SigningKey, parse_verifier_key
 from egressgate.transport.certificates import build_tls_config
@@ -33,7 +38,6 @@ from egressgate.transport.http_client import create_internal_client, create_outb
 from egressgate.transport.rpc import Call, Endpoint, call_endpoint
 from egressgate.transport.signed import Credentials
 from tests.support.cluster import SITE, RunningCluster, wait_until
-from tests.support.known_issues import BrokenPromiseError, mark_known_issue
 
 GATE = f"{SITE}-gate"
 TIMEOUT_SECONDS = 60
@@ -54,6 +58,9 @@ class Thief:
         await call_with_certificate(
             build_tls_config(self._site / role / "tls"), node, READ_RELEASE_CHUNKS, request
         )
+
+    async def stop_releases(self, node: Node) -> None:
+        await call_with_certificate(build_tls_config(self._site / "owner/tls"), node, STOP, Empty())
 
     async def use_replica_certificate(self, node: Node) -> None:
         await call_with_certificate(
@@ -76,6 +83,23 @@ class Thief:
         if node.role == "model-log":
             request = (READ_LINEAGE, LineageRequest(roster_notes=notes, start=0, end=1))
         await self._call_vendor(node, *request, load_signing_key(self._site / key_path))
+
+    async def use_model_log_key(self, node: Node) -> None:
+        replica_directory = self._vendor / "model-log-1"
+        notes = tuple(json.loads((replica_directory / "bootstrap.json").read_bytes())["roster_notes"])
+        request = MirrorReadRequest(roster_notes=notes, generation=0, start=0)
+        await self._call_vendor(
+            node, READ_MIRROR, request, load_signing_key(replica_directory / "keys/replica-0.key")
+        )
+
+    async def use_endorsing_key(self, key_path: str, node: Node) -> None:
+        """Sign for another first link. A witness that accepts the key reports the fork."""
+        link = replace(self._chain.rosters[0], auditor_keys=()).sign_note(
+            load_signing_key(self._site / "owner/keys/owner-0.key")
+        )
+        with contextlib.suppress(VerificationError):
+            key = load_signing_key(self._site / key_path)
+            await self._call_vendor(node, ADD_ROSTER, ChainRequest(roster_notes=(link,)), key)
 
     async def use_owner_key(self, node: Node) -> None:
         """The certificate is the present one, so that only the key can be refused."""
@@ -103,6 +127,10 @@ class Thief:
     ) -> None:
         model_log = load_config(self._vendor / "operator.toml", OperatorConfig).model_log
         audience = node.group if node.role == "aggregator" else model_log.origin
+        if node.role == "witness":
+            audience = next(
+                get_key_name(each) for each in self._chain.roster.witnesses if each.url == node.url
+            )
         # No reply is verified, so any key serves as the reply key.
         credentials = key and Credentials(key, audience, key.verifier, random.SystemRandom())
         outbound = load_config(self._site / "auditor.toml", AuditorConfig).outbound
@@ -121,8 +149,8 @@ async def call_with_certificate(tls: TlsConfig, node: Node, endpoint: Endpoint, 
 @dataclasses.dataclass(frozen=True)
 class Credential:
     name: str
-    revocation: str  # The administrator's role, and the command.
-    node_roles: tuple[str, ...]
+    revocation: str  # The administrator's role, and the command. Empty if the previous one revokes it.
+    node_roles: tuple[str, ...]  # Or groups.
     use_credential: Callable[[Thief, Node], Awaitable[None]]
 
 
@@ -151,7 +179,26 @@ CREDENTIALS = (
         ("aggregator", "model-log"),
         lambda thief, node: thief.use_reader_key("gate-2/keys/replica-0.key", node),
     ),
+    Credential(
+        "replica key as an endorsement",
+        "",
+        ("witness",),
+        lambda thief, node: thief.use_endorsing_key("gate-2/keys/replica-0.key", node),
+    ),
+    Credential(
+        "log key",
+        "owner roster rotate-key log",
+        ("witness",),
+        lambda thief, node: thief.use_endorsing_key("gate-2/keys/log-0.key", node),
+    ),
     Credential("owner key", "owner roster rotate-key owner", ("gate",), Thief.use_owner_key),
+    Credential(
+        "model log replica certificate",
+        "operator roster replace-replica 1",
+        ("model-log",),
+        Thief.use_model_log_certificate,
+    ),
+    Credential("model log replica key", "", ("shard-0",), Thief.use_model_log_key),
     Credential(
         "operator certificate",
         "operator roster revoke-certificate operator",
@@ -189,8 +236,17 @@ def map_decisions(thief: Thief, nodes: list[Node], skipped_name: str = "") -> di
         )
         for credential in CREDENTIALS
         for node in nodes
-        if node.role in credential.node_roles and credential.name != skipped_name
+        if {node.role, node.group} & {*credential.node_roles} and credential.name != skipped_name
     }
+
+
+def is_stop_refused(thief: Thief, node: Node) -> bool:
+    """Return False while `node` is starting."""
+    try:
+        asyncio.run(thief.stop_releases(node))
+    except (AuthorizationError, UnavailableError) as error:
+        return isinstance(error, AuthorizationError)
+    raise AssertionError(f"{node.name} accepted a revoked owner's stop")
 
 
 def test_no_node_accepts_a_revoked_credential_again(create_cluster, tmp_path: Path) -> None:
@@ -198,10 +254,11 @@ def test_no_node_accepts_a_revoked_credential_again(create_cluster, tmp_path: Pa
     cluster.run_release(1)
     cluster.run_as("operator", "model", "merge", "--label", "first")
     thief, gates = Thief(cluster, tmp_path / "stolen"), cluster.list_members(GATE)
+    model_logs = cluster.list_members("model-log")
     first_nodes = [node for node in cluster.nodes if node.group != "shard-1"]
     decisions = map_decisions(thief, first_nodes)
     assert not [name for name, is_accepted in decisions.items() if not is_accepted]
-    assert {role for each in CREDENTIALS for role in each.node_roles} == {node.role for node in first_nodes}
+    assert {role for each in CREDENTIALS for role in each.node_roles} >= {node.role for node in first_nodes}
     cluster.stop_nodes()
     for node in cluster.nodes:
         shutil.copytree(cluster.directory / node.data_directory, tmp_path / "backup" / node.name)
@@ -221,13 +278,19 @@ def test_no_node_accepts_a_revoked_credential_again(create_cluster, tmp_path: Pa
     for credential in CREDENTIALS:
         if credential.name == "replica certificate":
             cluster.kill_nodes(gates[1])
-        cluster.run_as(*credential.revocation.split())
-        cluster.start_nodes(gates)
+        elif credential.name == "model log replica certificate":
+            cluster.kill_nodes(model_logs[1])
+        if credential.revocation:
+            cluster.run_as(*credential.revocation.split())
+        cluster.start_nodes(gates + model_logs)
         cluster.wait_until_ready()
     require_refusals("the revocation")
 
     cluster.restart_nodes()
     require_refusals("a restart")
+
+    restore_nodes(names := [node.name for node in cluster.nodes if node.role == "witness"])
+    require_refusals("a restore of the witnesses", names)
 
     restore_nodes(gates)
     require_refusals("a restore of the gate", gates, "owner key")  # A halted gate takes no command at all.
@@ -238,20 +301,30 @@ def test_no_node_accepts_a_revoked_credential_again(create_cluster, tmp_path: Pa
     cluster.run_as("owner", "roster", "accept-proposal", proposal["pending_sites"][SITE])
     cluster.run_release()
     require_refusals("a move")
+    cluster.run_as("operator", "model", "merge", "--label", "second")  # The witnesses regain its rosters.
 
     cluster.kill_nodes(*gates)  # It would send its rosters again.
     restore_nodes(names := cluster.list_members("shard-0"))
     require_refusals("a restore of the former shard", names)
 
     restore_nodes(names := [*cluster.list_members("shard-1"), *cluster.list_members("model-log")])
-    require_refusals("a restore of the present shard and the model log", names)
+    # A halted model log answers no request of that role.
+    require_refusals(
+        "a restore of the present shard and the model log", names, "model log replica certificate"
+    )
 
     cluster.kill_nodes(*(node.name for node in cluster.nodes if node.role == "witness"))
     restore_nodes(names := cluster.list_members("shard-0"))
     wait_until(lambda: all(cluster.read_metrics(name)["ready"] for name in names))
     for node in cluster.topology.select_by_name(names):
-        with pytest.raises(UnavailableError, match="may have missed a revocation"):
-            asyncio.run(thief.use_reader_key("auditor/auditor.key", node))
+        for key_path in ("auditor/auditor.key", "gate-2/keys/replica-0.key"):
+            with pytest.raises(UnavailableError, match="may have missed a revocation"):
+                asyncio.run(thief.use_reader_key(key_path, node))
+
+    cluster.kill_nodes(*cluster.list_members("shard-0"), *cluster.list_members("shard-1"))
+    restore_nodes(gates)
+    for node in cluster.topology.select_by_name(gates):
+        wait_until(functools.partial(is_stop_refused, thief, node))
 
 
 def test_model_log_refuses_the_certificate_of_a_replaced_replica(create_cluster, tmp_path: Path) -> None:
@@ -264,7 +337,6 @@ def test_model_log_refuses_the_certificate_of_a_replaced_replica(create_cluster,
             asyncio.run(thief.use_model_log_certificate(node))
 
 
-@mark_known_issue("only the silent witnesses hold the revocation, and a recovery must read without them")
 @pytest.mark.parametrize(
     ("rotation", "key_path", "group"),
     [
@@ -297,6 +369,6 @@ def test_restored_vendor_refuses_a_revoked_key_while_the_witnesses_are_silent(
             asyncio.run(thief.use_reader_key(key_path, node))
         except (AuthorizationError, UnavailableError) as error:
             return isinstance(error, AuthorizationError) or "missed a revocation" in str(error)
-        raise BrokenPromiseError(f"{node.name} served {key_path}")
+        raise AssertionError(f"{node.name} served {key_path}")
 
     wait_until(is_refused)

@@ -1,6 +1,9 @@
 """`vendor confirm-rosters`: the operator's certificate as the second credential for a site's roster chain."""
 
+import asyncio
 import contextlib
+import logging
+from collections.abc import Sequence
 from pathlib import Path
 
 import msgspec
@@ -15,6 +18,9 @@ from egressgate.ledger.chain import RosterChain, verify_chain
 from egressgate.ledger.roster import Mirror
 from egressgate.owner.archive import Archive, read_chain_file
 from egressgate.transport.group_client import ShardClient
+from egressgate.transport.timing import CALL_TIMEOUT_SECONDS
+
+logger = logging.getLogger(__name__)
 
 
 class ConfirmedRosters(msgspec.Struct, frozen=True, kw_only=True):
@@ -34,12 +40,14 @@ async def store_chain(session: Session, chain: RosterChain) -> ConfirmedRosters:
     registered = session.load_enrolments().get(enrolment.slot or 0)
     if enrolment.mirror is None or registered is None or registered.origin != enrolment.origin:
         raise InputError(f"the registry has no site with the origin {enrolment.origin}")
-    await _send_chain(session, chain, enrolment.mirror)
+    await _send_chain(session, chain, session.get_shard_urls(enrolment.mirror), session.shard_timeout_seconds)
+    # A recovery also reads former shards, and that of a lost move.
+    await _notify_replicas(session, chain, session.config.shards if session.config else [enrolment.mirror])
     return ConfirmedRosters(site=enrolment.site, epoch=chain.roster.epoch, shard=enrolment.mirror.shard)
 
 
 async def confirm_model_rosters(session: Session, archive: Archive) -> None:
-    """An emptied first shard cannot confirm the model log's rosters whose witnesses are retired.
+    """An emptied first shard cannot confirm the model log's rosters whose witnesses are retired or lost.
 
     Only witnessed links that the log has are sent, because the shard then refuses any other branch, and the
     keys that they replace. A failure is ignored, because the recovery then reports its delayed mirror.
@@ -48,12 +56,28 @@ async def confirm_model_rosters(session: Session, archive: Archive) -> None:
         view = await session.model_log_client.call_leader(READ_COMMITTED_CHAIN, Empty())
         notes = archive.read_chain().notes[: archive.count_witnessed_links()]
         chain = verify_chain(notes[: count_shared_links(notes, view.roster_notes)])
-        if chain.roster.epoch and chain.enrolment.mirror is not None:
-            await _send_chain(session, chain, chain.enrolment.mirror)
+        if (mirror := chain.enrolment.mirror) is not None:
+            if chain.roster.epoch:
+                await _send_chain(
+                    session, chain, session.get_shard_urls(mirror), session.shard_timeout_seconds
+                )
+            await _notify_replicas(session, chain, [mirror])
 
 
-async def _send_chain(session: Session, chain: RosterChain, mirror: Mirror) -> None:
-    client = ShardClient(session.http, session.get_shard_urls(mirror))
-    await add_rosters(
-        lambda page: client.call(CONFIRM_ROSTERS, page, session.shard_timeout_seconds), chain.notes, 0
-    )
+async def _notify_replicas(session: Session, chain: RosterChain, shards: Sequence[Mirror]) -> None:
+    """A replica that has started since the witnesses were lost serves no entry until it gets `chain`."""
+
+    async def notify_replica(url: str) -> None:
+        try:
+            await _send_chain(session, chain, [url], CALL_TIMEOUT_SECONDS)
+        except EgressGateError as error:
+            logger.warning("%s has not confirmed the rosters: %s", url, error)
+
+    await asyncio.gather(*(notify_replica(url) for each in shards for url in session.get_shard_urls(each)))
+
+
+async def _send_chain(
+    session: Session, chain: RosterChain, urls: Sequence[str], timeout_seconds: float
+) -> None:
+    client = ShardClient(session.http, urls)
+    await add_rosters(lambda page: client.call(CONFIRM_ROSTERS, page, timeout_seconds), chain.notes, 0)

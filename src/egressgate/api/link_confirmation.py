@@ -44,11 +44,14 @@ class Confirmation(NamedTuple):
                 command = "model recover" if chain.enrolment.is_model_log else "gate recover"
                 detail += f"; if it overrode them, run `egressgate {command}` of version 0.6.0 or later"
             return AuthorizationError(detail)
-        advice = "run `egressgate model recover`" if chain.enrolment.is_model_log else CONFIRMATION_ADVICE
         return UnavailableError(
             f"{subject} is not confirmed: no delivered entry has it, and too few witnesses of its "
-            f"predecessor have answered this service; {advice}"
+            f"predecessor have answered this service; {get_confirmation_advice(chain)}"
         )
+
+
+def get_confirmation_advice(chain: RosterChain) -> str:
+    return "run `egressgate model recover`" if chain.enrolment.is_model_log else CONFIRMATION_ADVICE
 
 
 class LinkConfirmer:

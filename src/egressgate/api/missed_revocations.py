@@ -5,7 +5,7 @@ Nothing on their disks shows that, so each process asks the site's witnesses bef
 
 import asyncio
 import math
-from typing import Literal
+from typing import Literal, TypeGuard
 
 from egressgate.api.link_confirmation import LinkConfirmer, is_queried
 from egressgate.errors import AuthorizationError, UnavailableError
@@ -19,7 +19,8 @@ from egressgate.transport.call_history import CallHistory, Candidate
 from egressgate.transport.calls import Answers, Attempt, run_call
 from egressgate.transport.timing import MAX_PAUSE_SECONDS, MIN_PAUSE_SECONDS
 
-_Status = Literal["current", "revoked", "unknown"]
+# With "lost", the witnesses have answered, but too few of them know the log.
+_Status = Literal["current", "revoked", "lost", "unknown"]
 _TIMEOUT_SECONDS = 1.0  # A request can wait for this and for a confirmation of links.
 
 
@@ -30,10 +31,21 @@ class MissedRevocations:
         # By origin and key, which a confirmed roster has listed: the status, and its expiry in loop time.
         self._statuses: dict[tuple[str, VerifierKey], tuple[_Status, float]] = {}
 
-    async def check_reader(self, chain: RosterChain, signer: VerifierKey, *, fails_closed: bool) -> None:
+    async def check_reader(
+        self,
+        chain: RosterChain,
+        signer: VerifierKey,
+        advice: str,
+        *,
+        fails_closed: bool,
+        recovery_chain: RosterChain | None = None,
+    ) -> None:
         """Raise if the witnesses of `chain`, which admits `signer`, hold a later roster that does not.
 
         With `fails_closed`, also raise while they are silent, if the vendor runs enough of them to decide.
+        `advice` then names the way out.
+        `recovery_chain` is that of a replica's request, which may have overridden them. A recovery also reads
+        once they answer that they have lost the log, because no later answer could show a revocation.
         """
         witnesses = _list_queried_witnesses(chain)
         vendor_witnesses = [each for each in witnesses if is_vendor_witness(each, chain.enrolment)]
@@ -42,16 +54,18 @@ class MissedRevocations:
         status, expiry_time = self._statuses.get(key, ("unknown", -math.inf))
         if loop.time() >= expiry_time and _can_decide(chain, witnesses):
             status = await self._fetch_status(chain, signer)
+            if status == "unknown" and fails_closed and _has_other_witnesses(recovery_chain, chain, signer):
+                status = await self._fetch_status(recovery_chain, signer)
             lifetime_seconds = MIN_PAUSE_SECONDS if fails_closed or status == "revoked" else MAX_PAUSE_SECONDS
             self._statuses[key] = status, math.inf if status == "current" else loop.time() + lifetime_seconds
         if status == "revoked":
             raise AuthorizationError(
                 f"{signer.name} is not a current key of {chain.enrolment.site}, as its witnesses show"
             )
-        if status == "unknown" and fails_closed:
+        if fails_closed and (status == "unknown" or (status == "lost" and recovery_chain is None)):
             raise UnavailableError(
                 f"this replica may have missed a revocation of {chain.enrolment.site}, whose witnesses have "
-                "not answered it since its start"
+                f"not answered it since its start; {advice}"
             )
 
     async def _fetch_status(self, chain: RosterChain, signer: VerifierKey) -> _Status:
@@ -62,7 +76,7 @@ class MissedRevocations:
             witness = attempt.target
             notes = await self._confirmer.fetch_witness_notes(attempt, witness.url, witness.key, chain)
             if not notes:
-                return "unknown"
+                return "lost"
             if notes[: len(chain.notes)] != chain.notes:
                 return "current"
             if not (later_chain := verify_chain(notes)).roster.lists_reader(signer):
@@ -74,7 +88,8 @@ class MissedRevocations:
             for status in ("revoked", "current"):
                 if _can_decide(chain, [each for each, reply in answers.replies.items() if reply == status]):
                     return status
-            return "unknown"
+            is_lost = "revoked" not in answers.replies.values() and _can_decide(chain, list(answers.replies))
+            return "lost" if is_lost else "unknown"
 
         answers = await run_call(
             self._history,
@@ -82,7 +97,7 @@ class MissedRevocations:
             ask_witness,
             _TIMEOUT_SECONDS,
             is_enough=lambda answers: (
-                len(answers.replies) == len(witnesses) or decide_status(answers) != "unknown"
+                len(answers.replies) == len(witnesses) or decide_status(answers) in ("current", "revoked")
             ),
             fan_out="all",
             fails_fast=True,
@@ -92,6 +107,15 @@ class MissedRevocations:
         if status == "current" and next_witnesses != witnesses and _can_decide(newest, next_witnesses):
             return await self._fetch_status(newest, signer)
         return status
+
+
+def _has_other_witnesses(
+    later_chain: RosterChain | None, chain: RosterChain, signer: VerifierKey
+) -> TypeGuard[RosterChain]:
+    if later_chain is None or not later_chain.roster.lists_reader(signer):
+        return False
+    witnesses = _list_queried_witnesses(later_chain)
+    return witnesses != _list_queried_witnesses(chain) and _can_decide(later_chain, witnesses)
 
 
 def _list_queried_witnesses(chain: RosterChain) -> list[Witness]:

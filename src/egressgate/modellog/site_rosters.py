@@ -50,6 +50,7 @@ class SiteRosters:
         self._mirrored_chains = MirroredChains(log.environment)
         self._confirmer = LinkConfirmer(log.environment)
         self._missed_revocations = MissedRevocations(log.environment)
+        self._start_time_seconds = int(log.environment.get_time_seconds())
         self._share = FairShare()
         self._commit_lock = asyncio.Lock()
 
@@ -121,7 +122,13 @@ class SiteRosters:
         if signer.encode() in self._list_revoked_keys(chain):
             raise AuthorizationError(f"another branch of the roster chain has revoked {signer.name}")
         is_shard_silent = not self._mirrored_chains.is_answering(chain.enrolment.origin)
-        await self._missed_revocations.check_reader(chain, signer, fails_closed=is_shard_silent)
+        # A log that is older than this process may be from a backup, and so may the shard that has answered.
+        versions = self._log.store.state.versions
+        may_be_restored = bool(versions) and versions[0].entry.time < self._start_time_seconds
+        fails_closed = is_shard_silent or may_be_restored
+        await self._missed_revocations.check_reader(
+            chain, signer, "override them if they are lost", fails_closed=fails_closed
+        )
         return slot
 
     async def confirm_checkpoint(self, chain: RosterChain, confirmed_count: int, note: Note) -> None:

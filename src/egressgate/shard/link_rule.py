@@ -7,12 +7,13 @@ from egressgate.api.link_confirmation import Confirmation, LinkConfirmer
 from egressgate.api.rosters import CONFIRMATION_ADVICE
 from egressgate.api.shard import Delivery
 from egressgate.errors import AuthorizationError
-from egressgate.ledger.abandoned_branches import count_shared_links, find_fork_epoch
+from egressgate.ledger.abandoned_branches import count_shared_links, find_fork_epoch, list_revoked_readers
 from egressgate.ledger.chain import RosterChain, verify_chain
 from egressgate.ledger.endorsement import list_gate_signers
 from egressgate.ledger.log_state import HandoverEntry, LogState, RosterEntry
 from egressgate.ledger.roster import Roster
 from egressgate.ledger.statement import parse_statement
+from egressgate.shard.operator_links import ConfirmedChains
 from egressgate.shard.replica import ShardReplica
 from egressgate.shard.snapshot import Snapshot
 from egressgate.tlog.keys import VerifierKey
@@ -33,6 +34,7 @@ class LinkRule:
         self._confirmer = LinkConfirmer(replica.environment, replica.settings.shard)
         self._witness_confirmer = LinkConfirmer(replica.environment)
         self._unconfirmed_chains: dict[str, RosterChain] = {}  # By `Enrolment.origin`.
+        self.confirmed_chains = ConfirmedChains(replica)
 
     def keep_unconfirmed_chain(self, chain: RosterChain) -> None:
         """Let later requests name these links, which are too many for one. That gives them no authority."""
@@ -52,7 +54,7 @@ class LinkRule:
         self, chain: RosterChain, snapshot: Snapshot, proven_count: int = 0
     ) -> Confirmation:
         """It sends no request if `snapshot` has all of `chain`."""
-        trusted_count = max(proven_count, _count_stored_links(chain, snapshot))
+        trusted_count = max(proven_count, self._count_trusted_links(chain, snapshot))
         return await self._confirmer.confirm_links(chain, trusted_count)
 
     async def confirm_signer(
@@ -65,10 +67,10 @@ class LinkRule:
         if snapshot.chain is not None and snapshot.chain.roster.lists_reader(signer):
             return
         is_replica = signer in chain.roster.list_replica_keys()
-        replica_key, stored_count = signer if is_replica else None, _count_stored_links(chain, snapshot)
+        replica_key = signer if is_replica else None
         confirmation = await self._confirmer.confirm_links(
             chain,
-            stored_count,
+            self._count_trusted_links(chain, snapshot),
             skips_silent_rosters=not snapshot.mirrors,  # Such a shard has nothing to read.
             replica_key=replica_key,
         )
@@ -79,13 +81,29 @@ class LinkRule:
                     f"{error}; {CONFIRMATION_ADVICE}" if confirmation.is_denied else str(error)
                 )
             raise error
-        # Another branch can begin at a roster whose witnesses the site has left, and no audit asks those.
-        stored = snapshot.chain
-        is_fork = stored is not None and find_fork_epoch(stored.notes, chain.notes) is not None
-        if stored and is_fork and not chain.rosters[max(1, stored_count) - 1].lists_reader(signer):
+        if stored := self._find_contradicted_chain(chain, snapshot):
             held_count = await self._confirmer.count_witness_links(chain, stored.roster, replica_key)
-            if held_count and not chain.rosters[held_count - 1].lists_reader(signer):
+            is_listed = bool(held_count) and chain.rosters[held_count - 1].lists_reader(signer)
+            if signer.encode() in list_revoked_readers(stored):
+                if not is_listed or held_count <= count_shared_links(chain.notes, stored.notes):
+                    raise AuthorizationError(
+                        f"another branch of the roster chain has revoked {signer.name}; {CONFIRMATION_ADVICE}"
+                    )
+            elif held_count and not is_listed:
                 raise Confirmation(held_count, is_denied=True).build_error(chain)
+
+    def _count_trusted_links(self, chain: RosterChain, snapshot: Snapshot) -> int:
+        sources = filter(None, (snapshot.chain, self.confirmed_chains.find_branch(snapshot)))
+        return max((count_shared_links(chain.notes, each.notes) for each in sources), default=0)
+
+    def _find_contradicted_chain(self, chain: RosterChain, snapshot: Snapshot) -> RosterChain | None:
+        """Return the stored chain if `chain` diverges from it with a link that the operator has not sent.
+
+        Such a branch can begin at a roster whose keys are revoked, and whose witnesses no audit asks.
+        """
+        stored = snapshot.chain
+        epoch = find_fork_epoch(stored.notes, chain.notes) if stored else None
+        return stored if epoch is not None and self._count_trusted_links(chain, snapshot) <= epoch else None
 
     async def select_confirmed_chain(self, chain: RosterChain, snapshot: Snapshot) -> RosterChain:
         return verify_chain(chain.notes[: (await self.confirm_links(chain, snapshot)).link_count])
@@ -101,8 +119,16 @@ class LinkRule:
         its own witnesses, so a replica majority of the last proven roster must sign a tree that has it.
         """
         link_count = len((chain if chain.enrolment.is_model_log else logged_chain).notes)
-        if (proven_count := max(1, _count_stored_links(chain, snapshot))) >= link_count:
+        if (proven_count := max(1, self._count_trusted_links(chain, snapshot))) >= link_count:
             return
+        stored = self._find_contradicted_chain(chain, snapshot)
+        if stored and not list_gate_signers(parse_note(delivery.checkpoint), [stored.roster]):
+            held_count = await self._confirmer.count_witness_links(chain, stored.roster)
+            if held_count <= count_shared_links(chain.notes, stored.notes):
+                raise AuthorizationError(
+                    f"no key or witness of the stored roster {stored.roster.epoch} of {chain.enrolment.site} "
+                    f"confirms this branch; {CONFIRMATION_ADVICE}"
+                )
         for signed in (
             *_iterate_handovers(chain, delivery),
             _SignedChain(link_count, parse_note(delivery.checkpoint)),
@@ -140,10 +166,6 @@ def select_authority(chain: RosterChain, snapshot: Snapshot, signer: VerifierKey
     ):
         return stored
     return chain
-
-
-def _count_stored_links(chain: RosterChain, snapshot: Snapshot) -> int:
-    return count_shared_links(chain.notes, snapshot.chain.notes) if snapshot.chain else 0
 
 
 def _is_proven(chain: RosterChain, snapshot: Snapshot, proven_count: int, signed: _SignedChain) -> bool:

@@ -9,6 +9,7 @@ from msgspec.structs import replace
 
 from egressgate.api import shard
 from egressgate.api.admission import SiteAdmission
+from egressgate.api.link_confirmation import get_confirmation_advice
 from egressgate.api.log import PAGE_SIZE_BYTES, Empty
 from egressgate.api.missed_revocations import MissedRevocations
 from egressgate.api.payloads import Chunks, MissingChunks
@@ -35,6 +36,7 @@ from egressgate.ledger.chain import RosterChain, RosterNotes, verify_chain
 from egressgate.ledger.commands import Receipt
 from egressgate.ledger.formats import LOG_FORMAT, LogFeature
 from egressgate.ledger.log_state import Leaf, LogState
+from egressgate.ledger.roster import CLOCK_TOLERANCE_SECONDS
 from egressgate.ledger.site_ledger import SiteLedger
 from egressgate.ledger.statement import select_signature
 from egressgate.ledger.vendor_trust import list_vendor_keys
@@ -103,9 +105,8 @@ class SiteEndpoints:
         )
         self.links = LinkRule(replica)
         self._missed_revocations = MissedRevocations(replica.environment)
-        self._restorable_keys: set[str] = (
-            set()
-        )  # The sites on the disk at a start after a reboot or a restore.
+        self._start_time_seconds = replica.get_time_seconds()
+        self._loaded_keys: set[str] = set()  # Of the sites that were on the disk at the start.
         self._query_share = FairShare()  # By the site that an unsigned query names.
         self._roster_share = FairShare()
 
@@ -116,8 +117,7 @@ class SiteEndpoints:
         for snapshot in self._store.list_changed_snapshots(0):
             if snapshot.chain is not None:
                 self.admission.add_signers(snapshot.chain.roster.list_replica_keys(), snapshot.key)
-                if not self._replica.verification.is_complete:
-                    self._restorable_keys.add(snapshot.key)
+                self._loaded_keys.add(snapshot.key)
 
     def add_routes(self, router: Router) -> None:
         settings = self._replica.settings
@@ -132,6 +132,7 @@ class SiteEndpoints:
         router.add_signed(shard.RAISE_PROPOSAL_REVISION, self._raise_revision, *options)
         router.add_signed(shard.READ_LOG_FORMAT, self._read_log_format, settings.shard, settings.key)
         router.add_signed(ADD_ROSTER, self._add_rosters, settings.shard, settings.key)
+        self.links.confirmed_chains.add_routes(router)
         router.add_endpoint(READ_KNOWN_CHECKPOINTS, self._read_known_checkpoints, None)
         router.add_endpoint(READ_KNOWN_CHECKPOINTS_BATCH, self._read_known_batch, None)
 
@@ -419,11 +420,11 @@ class SiteEndpoints:
         """Answer without a majority: the witness that asks verifies each checkpoint."""
         self._replica.log.require_loaded()
         mirror = self._store.find_mirror(query.origin)
-        chain = self._store.get_snapshot(
-            mirror.ledger.chain.enrolment.origin if mirror else query.origin
-        ).chain
+        snapshot = self._store.get_snapshot(mirror.ledger.chain.enrolment.origin if mirror else query.origin)
+        branch = self.links.confirmed_chains.find_branch(snapshot)  # The witnesses then accept its successor.
+        chain = branch if branch and not branch.ends_with_read_grant else snapshot.chain
         if chain is not None and chain.enrolment.is_model_log:
-            chain = mirror = None  # Its checkpoints are not witnessed, and any site could ask.
+            mirror = None  # Its checkpoints are not witnessed, and any site could ask.
         reply = KnownCheckpoints(
             roster_notes=chain.notes if chain else (), checkpoints=[mirror.checkpoint] if mirror else []
         )
@@ -462,13 +463,41 @@ class SiteEndpoints:
         authorize_reader(authority, signer)
         if confirms_signer:
             await self.links.confirm_signer(authority, snapshot, signer, is_refill=accepts_former_site)
-        if reads_payloads and snapshot.mirrors and not chain.enrolment.is_model_log:
-            # A recovery, which reads with a replica's key, may have lost the witnesses.
-            fails_closed = not is_replica and snapshot.key in self._restorable_keys
-            await self._missed_revocations.check_reader(authority, signer, fails_closed=fails_closed)
         mirror = snapshot.find_mirror(chain.enrolment.format_origin(request.generation))
+        if reads_payloads and snapshot.mirrors:
+            # A gate reads the rosters with an empty page, and must not overlook a branch that it cannot read.
+            size = mirror.ledger.size if mirror else 0
+            is_probe = is_replica and isinstance(request, shard.MirrorReadRequest) and request.start >= size
+            await self._missed_revocations.check_reader(
+                authority,
+                signer,
+                get_confirmation_advice(chain),
+                fails_closed=not is_probe and self._may_lack_revocation(snapshot, signer),
+                recovery_chain=chain if is_replica else None,
+            )
         later_notes = chain.notes[len(request_chain.notes) :] if request.roster_base else ()
         return _AuthorizedRead(snapshot, mirror, request_chain, later_notes, is_replica)
+
+    def _may_lack_revocation(self, snapshot: Snapshot, signer: VerifierKey) -> bool:
+        """Return whether the site's mirror may be from a backup, and nobody has confirmed it since the start.
+
+        A checkpoint covers every roster that precedes its cosignatures. The operator confirms a recovery that
+        has lost the witnesses.
+        """
+        if self.links.confirmed_chains.is_unrevoked(snapshot.key, signer):
+            return False
+        start_time, segments = self._start_time_seconds, self._store.segments
+        mirror = snapshot.mirrors[-1]
+        roster = mirror.ledger.chain.roster
+        witnessed_time = roster.find_reached_time(roster.read_cosignatures(parse_note(mirror.checkpoint)))
+        if witnessed_time > start_time + CLOCK_TOLERANCE_SECONDS:
+            return False
+        if snapshot.key in self._loaded_keys:
+            return True
+        # An emptied replica may have copied the mirror from a restored one.
+        return (
+            segments.read_segment(next(segments.iterate_segments(snapshot.mirrors[0], 0))).time < start_time
+        )
 
     def _find_chain(self, key: str) -> RosterChain | None:
         self._replica.require_service(key)

@@ -1,8 +1,9 @@
 """Decides which roster links a witness stores (journal/second-credential.md).
 
 A shard and the model log act on the links that witnesses hold, so the owner's signature must not suffice.
-A new link is **endorsed** if a replica key or the log key of the stored chain has signed for it: the
-request, or, from a gate of 0.5.0, a checkpoint that nobody else can have read yet.
+A new link is **endorsed** if a replica key or the log key of the last stored roster has signed for it: the
+request, or, from a gate of 0.5.0, a checkpoint that nobody else can have read yet. A key of an earlier
+roster endorses nothing, not even a branch from that roster, because it may have been revoked as stolen.
 """
 
 import asyncio
@@ -12,7 +13,7 @@ from collections.abc import Collection
 from dataclasses import dataclass
 
 from egressgate.api.link_confirmation import LinkConfirmer
-from egressgate.api.rosters import CONFIRMATION_ADVICE, MAX_SUFFIX_LINK_COUNT
+from egressgate.api.rosters import CONFIRMATION_ADVICE
 from egressgate.api.witness import KnownCheckpoints
 from egressgate.errors import AuthorizationError, UnavailableError, VerificationError
 from egressgate.ledger.abandoned_branches import count_shared_links
@@ -49,6 +50,9 @@ class LinkAdmission:
     async def add_chain(self, chain: RosterChain, signer: VerifierKey | None) -> None:
         """Store `chain`, or keep it for `answer_challenge`, or raise `AuthorizationError`."""
         signers = [signer] if signer else []
+        stored = self._find_stored_chain(origin := chain.enrolment.origin)
+        if stored is not None and chain.notes[-1] not in stored.notes:
+            await self._logs.wait_until_caught_up(origin)  # An old disk may lack the revocation of `signer`.
         held_count = 0
         for count_links in (self._count_held_links, self._count_confirmed_links):
             if self._is_endorsed(chain, signers) or held_count == len(chain.notes):
@@ -68,7 +72,7 @@ class LinkAdmission:
         challenge = self._find_challenge(stored.enrolment.origin)
         if challenge and (challenge.checkpoint == checkpoint or challenge.checkpoint.size > checkpoint.size):
             return
-        if list_gate_signers(note, stored.rosters[-MAX_SUFFIX_LINK_COUNT:]):
+        if list_gate_signers(note, [stored.roster]):
             expiry_time = asyncio.get_running_loop().time() + CHALLENGE_SECONDS
             self._challenges[stored.enrolment.origin] = _Challenge(checkpoint, expiry_time)
 
@@ -79,12 +83,12 @@ class LinkAdmission:
         challenge = self._find_challenge(stored.enrolment.origin)
         if challenge is None or challenge.checkpoint != checkpoint or (chain := challenge.chain) is None:
             return
-        signers = list_gate_signers(note, rosters := _list_endorsing_rosters(stored, chain))
+        signers = list_gate_signers(note, [stored.roster])
         if epoch != chain.roster.epoch or not signers or not _has_replica_signatures(note, chain.roster):
             return
         replies = await self._logs.fetch_other_copies(checkpoint.origin, stored)
         other_replies = [reply for reply in replies.values() if chain.notes[-1] not in reply.roster_notes]
-        if challenge.is_contested or any(_is_published(note, rosters, reply) for reply in other_replies):
+        if challenge.is_contested or any(_is_published(note, stored.roster, each) for each in other_replies):
             return
         if not self._is_cosigned(checkpoint) and self._is_endorsed(chain, signers):
             challenge.expiry_time = 0
@@ -107,7 +111,8 @@ class LinkAdmission:
     async def _count_held_links(self, chain: RosterChain) -> int:
         """Return how many links of `chain` need no endorsement, because a peer or a shard has admitted them.
 
-        If none knows the log, that is the first link, or all of them once the shard has answered too.
+        If none knows the log, that is all of them, but only once the shard has answered too. A silent shard
+        may hold another first link, so this witness may have lost the log.
         """
         stored = self._find_stored_chain(chain.enrolment.origin)
         if stored is not None and stored.notes[0] != chain.notes[0]:
@@ -124,7 +129,16 @@ class LinkAdmission:
         shard_urls = chain.enrolment.mirror.urls if chain.enrolment.mirror else ()
         if any(copies):
             return max(count_shared_links(chain.notes, notes) for notes in copies)
-        return len(chain.notes) if 2 * sum(url in replies for url in shard_urls) >= len(shard_urls) else 1
+        if 2 * sum(url in replies for url in shard_urls) >= len(shard_urls):
+            return len(chain.notes)
+        if not self._logs.has_peers:  # It may have no outside route, and a roster tolerates one such witness.
+            return 1
+        is_joining = self._own_key not in chain.roster.signer_keys
+        if is_joining and (held_count := await self._confirmer.count_witness_links(chain, chain.roster)):
+            return held_count
+        raise UnavailableError(
+            f"neither this witness nor its peers know {chain.enrolment.site}, so its shard must answer first"
+        )
 
     async def _count_confirmed_links(self, chain: RosterChain) -> int:
         """A witness that is about to join the log asks those of its stored roster, as a shard does."""
@@ -140,8 +154,7 @@ class LinkAdmission:
     def _is_endorsed(self, chain: RosterChain, signers: Collection[VerifierKey]) -> bool:
         if (stored := self._find_stored_chain(chain.enrolment.origin)) is None:
             return False
-        rosters = _list_endorsing_rosters(stored, chain)
-        keys = {key.public_key for roster in rosters for key in roster.internal_keys}
+        keys = {key.public_key for key in stored.roster.internal_keys}
         is_stored = stored.notes[: len(chain.notes)] == chain.notes
         return is_stored or any(signer.public_key in keys for signer in signers)
 
@@ -162,11 +175,6 @@ class LinkAdmission:
         return checkpoint.size <= rules.read_checkpoint(checkpoint.origin, cosigned).size
 
 
-def _list_endorsing_rosters(stored: RosterChain, chain: RosterChain) -> list[Roster]:
-    """A restored gate on another branch may have only the keys of the last shared link."""
-    return [stored.roster, *stored.rosters[: count_shared_links(stored.notes, chain.notes)][-1:]]
-
-
 def _has_replica_signatures(note: Note, roster: Roster) -> bool:
     try:
         roster.verify_replica_signatures(note)
@@ -175,13 +183,13 @@ def _has_replica_signatures(note: Note, roster: Roster) -> bool:
     return True
 
 
-def _is_published(note: Note, rosters: list[Roster], reply: KnownCheckpoints) -> bool:
+def _is_published(note: Note, roster: Roster, reply: KnownCheckpoints) -> bool:
     """Return whether the source of `reply` may have shown `note` to anyone.
 
     A larger tree without a witness quorum that the replicas signed before `note` is on a branch that a
-    restore has abandoned. Only the keys of the stored `rosters` date a tree: a new link can list any others.
+    restore has abandoned. Only the keys of the stored `roster` date a tree: a new link can list any others.
     """
-    keys = {key for roster in rosters for key in roster.list_replica_keys()}
+    keys = roster.list_replica_keys()
     size = parse_checkpoint(note.text).size
     signing_time = min(verify_signatures(note, keys).values(), default=-math.inf)
     for data in reply.checkpoints[:MAX_NOTES_PER_REPLY]:
@@ -189,10 +197,7 @@ def _is_published(note: Note, rosters: list[Roster], reply: KnownCheckpoints) ->
             if (held := parse_note(data)).text == note.text:
                 return True
             held_time = max(verify_signatures(held, keys).values(), default=math.inf)
-            is_witnessed = any(
-                roster.has_witness_quorum(verify_signatures(held, roster.list_witness_keys()))
-                for roster in rosters
-            )
+            is_witnessed = roster.has_witness_quorum(verify_signatures(held, roster.list_witness_keys()))
             if parse_checkpoint(held.text).size >= size and (is_witnessed or held_time >= signing_time):
                 return True
     return False

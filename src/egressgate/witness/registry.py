@@ -51,6 +51,10 @@ class LogRegistry:
         self.origins_by_hash: dict[str, str] = {}
         self.records: dict[str, LogRecord] = {}
 
+    @property
+    def has_peers(self) -> bool:
+        return bool(self._config.peer_urls)
+
     async def load_state(self) -> None:
         for record in await self.store.load_records():
             if isinstance(record, ChainRecord):
@@ -249,13 +253,16 @@ class LogRegistry:
             roster_notes=known_notes, checkpoints=[cosigned.encode()] if cosigned else []
         )
         peer_replies = [replies[url] for url in peer_urls if url in replies]
-        # A shard holds only witnessed rosters, so its chain precedes those of the peers.
+        # A shard holds only witnessed rosters of a site, so its chain precedes those of the peers.
         for url in sorted(replies, key=lambda url: url not in shard_urls):
             reply = replies[url]
             if reply.roster_notes != known_notes:
                 with contextlib.suppress(EgressGateError):
+                    chain = self.verify_admitted_chain(reply.roster_notes)
+                    if url in shard_urls and chain.enrolment.is_model_log:
+                        continue
                     # A successor's entries have another origin, so no checkpoint here can overtake them.
-                    is_successor = self.verify_admitted_chain(reply.roster_notes).roster.origin != origin
+                    is_successor = chain.roster.origin != origin
                     if (
                         url in shard_urls
                         or is_successor

@@ -370,6 +370,11 @@ def recover_gate(simulation: Simulation, option: str = "") -> CommandResult:
     may_skip = oracle.is_model_log_lost or not oracle.list_facts("move")
     if may_skip and "retry when it answers, or pass --skip-model-log" in _get_advice(result):
         result = simulation.run_as("owner", *(arguments := (*arguments, "--skip-model-log")))
+    # The runbook's step for a shard that has started since the witnesses were lost.
+    if not simulation.cluster.groups["witnesses-0"] and "may have missed a revocation" in str(result):
+        chain_file = simulation.cluster.site_directory / "owner/archive/rosters.json"
+        simulation.run_as("operator", "vendor", "confirm-rosters", chain_file)
+        result = simulation.run_as("owner", *arguments)
     while (match := re.search(r"--accept-branch (\w+)", _get_advice(result))) and match[1] not in arguments:
         arguments = (*arguments, "--accept-branch", match[1])  # No owner key is stolen here.
         if "repeats the rotation" in str(result):

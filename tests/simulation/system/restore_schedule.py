@@ -25,6 +25,7 @@ from egressgate.owner.signer import Signer, write_key_file
 from egressgate.owner.stop import submit_resume
 from egressgate.privacy.accounting import compute_rho_cap
 from egressgate.signedlog.log import SignedLog
+from egressgate.witness.registry import LogRegistry
 from tests.simulation.outcome import RunSummary
 from tests.simulation.runtime.disk import EMPTY_BACKUP
 from tests.simulation.runtime.loop import get_loop_seconds
@@ -108,7 +109,11 @@ class RestoreSchedule(SystemSchedule):
     async def _run_healed_phase(self) -> RunSummary:
         await self._recover_and_check()
         skipped_check = mock.patch.object(SignedLog, "mirror_delay_reason", None)
-        with skipped_check if self._logs_before_mirror_check else contextlib.nullcontext():
+        with (
+            skipped_check if self._logs_before_mirror_check else contextlib.nullcontext(),
+            # An emptied witness of 0.5.0 accepts the log without its shard, as one without peers still does.
+            mock.patch.object(LogRegistry, "has_peers", False),
+        ):
             await self._restore_without_witnesses()
         await self._recover_and_check()
         counts = self._history.counts + Counter(faults=self._nemesis.fault_count)

@@ -4,6 +4,7 @@ Each forgery is tried at each endpoint that acts on a roster chain. The thief ha
 """
 
 import asyncio
+import contextlib
 import copy
 import functools
 from collections.abc import Awaitable, Callable
@@ -18,16 +19,20 @@ from egressgate.api import shard
 from egressgate.api.erasure import ADD_ERASURE, READ_ERASURE, ErasureNotice
 from egressgate.api.rosters import ADD_ROSTER, ChainRequest, call_with_chain
 from egressgate.errors import AuthorizationError, EgressGateError, UnavailableError, VerificationError
+from egressgate.ledger.chain import RosterNotes
 from egressgate.ledger.commands import Erase
-from egressgate.ledger.roster import Replica, Supersession, TreeHead, Witness
+from egressgate.ledger.roster import Replica, Roster, Supersession, TreeHead, Witness
 from egressgate.owner.recovery import build_next_roster
 from egressgate.shard.retention import RetentionClock
 from egressgate.tlog.keys import KeyType
 from egressgate.transport.group_client import GroupClient
 from egressgate.transport.rpc import call_endpoint
 from egressgate.witness.registry import LogRegistry
+from tests.simulation.runtime.disk import EMPTY_BACKUP
 from tests.simulation.runtime.host import Host
+from tests.support.known_issues import BrokenPromiseError, mark_known_issue
 from tests.support.site_log import VENDOR_KEY, SiteLogBuilder, derive_key
+from tests.support.witness_links import send_endorsed_chain
 from tests.unit.aggregator.test_withdrawal_positions import prove_last_entry, register_proof
 from tests.unit.aggregator.vendor import (
     TIMEOUT_SECONDS,
@@ -226,6 +231,67 @@ async def test_model_logs_owner_key_alone_claims_no_empty_shard(vendor: Simulate
         await vendor.call_shard(log, ADD_ROSTER, ChainRequest(roster_notes=log.ledger.roster_notes))
 
 
+@simulate_vendor()
+async def test_model_logs_owner_key_alone_claims_no_witness_that_lacks_the_log(
+    vendor: SimulatedVendor,
+) -> None:
+    await vendor.deliver_log(
+        log := change_enrolment(SiteLogBuilder("other"), slot=None, mirror=vendor.mirrors[0])
+    )
+    link = replace(log.ledger.chain.roster, auditor_keys=()).sign_note(log.owner_key)
+    http, url = vendor.world.create_client("thief"), vendor.witnesses[0].url
+    with pytest.raises(AuthorizationError, match="not endorsed"):
+        await call_endpoint(http, url, ADD_ROSTER, ChainRequest(roster_notes=(link,)), TIMEOUT_SECONDS)
+
+
+@mark_known_issue("the first request of a new site is the same, and an empty shard knows no witness")
+@simulate_vendor()
+async def test_first_owner_key_claims_no_emptied_shard(vendor: SimulatedVendor) -> None:
+    await vendor.witness_log(site := vendor.sites[0], 4)
+    await vendor.deliver_log(site)
+    for host in vendor.shards[0]:
+        host.restore_backup(EMPTY_BACKUP)
+    await vendor.start_hosts(vendor.shards[0])
+    roster = replace(site.ledger.chain.roster, **replace_witnesses(forged := copy_log(site), "thief"))
+    request = ChainRequest(roster_notes=(roster.sign_note(site.owner_key),))
+    with contextlib.suppress(EgressGateError):
+        await vendor.call_shard(forged, ADD_ROSTER, request, site.owner_key)
+    try:
+        await vendor.deliver_log(site)
+    except VerificationError as error:
+        raise BrokenPromiseError(error) from error
+
+
+@simulate_vendor()
+async def test_rotated_owner_key_replaces_no_link_that_precedes_its_entry(vendor: SimulatedVendor) -> None:
+    """A shard stores only such links while it refuses the site's entries for its quota."""
+    await vendor.deliver_log(site := vendor.sites[0].activate_format())
+    forged = copy_log(site)
+    site.append_roster(owner_key=derive_key("next/owner").verifier.encode())
+    await vendor.witness_log(site, 4)
+    assert await send_revocation(vendor, site) == []
+    forged.append_roster(auditor_keys=(derive_key("thief").verifier.encode(),))
+    notes = forged.ledger.roster_notes
+    for endpoint, request in (
+        (ADD_ROSTER, ChainRequest(roster_notes=notes)),
+        (shard.READ_MIRROR, shard.MirrorReadRequest(roster_notes=notes, generation=0, start=0)),
+    ):
+        with pytest.raises(VerificationError, match="roster-fork"):
+            await vendor.call_shard(forged, endpoint, request, derive_key("thief"))
+
+
+@simulate_vendor()
+async def test_revocation_after_an_undelivered_override_names_its_remedy(vendor: SimulatedVendor) -> None:
+    await vendor.deliver_log(site := vendor.sites[0].activate_format())
+    for host in vendor.witnesses:
+        host.kill_process()
+    append_override(site, **replace_witnesses(site, "next"))
+    site.append_roster(auditor_keys=())
+    assert "vendor confirm-rosters" in (await send_revocation(vendor, site))[0]
+    await store_chain(vendor.session, site.ledger.chain)
+    assert await send_revocation(vendor, site) == []
+
+
 @pytest.mark.parametrize("credential", ["log key", "operator"])
 def test_successor_with_lost_witnesses_and_replica_keys_needs_a_second_credential(credential: str) -> None:
     async def start_successor(vendor: SimulatedVendor) -> None:
@@ -266,6 +332,75 @@ def test_branch_from_a_roster_with_former_witnesses_reads_nothing(are_former_wit
             AuthorizationError, match="is not logged" if are_former_witnesses_up else "not confirmed"
         ):
             await vendor.call_shard(forged, shard.READ_MIRROR, request)
+
+    run_scenario(read_mirror)
+
+
+@pytest.mark.parametrize("are_witnesses_up", [True, False])
+def test_revoked_keys_read_and_replace_no_branch_until_the_operator_confirms_it(
+    are_witnesses_up: bool,
+) -> None:
+    async def use_revoked_keys(vendor: SimulatedVendor) -> None:
+        forged = copy_log(site := vendor.sites[0].activate_format())
+        await vendor.witness_log(site, 4)
+        await vendor.deliver_log(site)
+        site.append_roster(**replace_keys(copy_log(site)))
+        for host in vendor.witnesses:
+            await send_endorsed_chain(vendor.world.create_client("site"), host.url, site.ledger.roster_notes)
+        assert await send_revocation(vendor, site) == []
+        roster = build_next_roster(first := forged.ledger.chain)
+
+        def add_supersession(roster: Roster) -> RosterNotes:
+            statement = Supersession(
+                superseded_sha256=site.ledger.chain.head_sha256,
+                successor_sha256=roster.compute_successor_digest(),
+            )
+            roster = replace(roster, supersessions=(statement.sign_note(site.owner_key),))
+            return (*first.notes, roster.sign_note(site.owner_key))
+
+        for host in () if are_witnesses_up else vendor.witnesses:
+            host.kill_process()
+        grant_notes = add_supersession(roster)
+        forged.log_key = forged.log_key.rename_key(first.enrolment.format_origin(1))
+        head = TreeHead(forged.tree.size, forged.tree.compute_root().hex())
+        roster = replace(roster, generation=1, last_witnessed=head, log_key=forged.log_key.verifier.encode())
+        forged.start_log(add_supersession(roster))
+        for notes, key in (
+            (grant_notes, forged.replica_keys[0]),
+            (forged.ledger.roster_notes, forged.replica_keys[0]),
+            (forged.ledger.roster_notes, forged.auditor_key),
+        ):
+            request = shard.MirrorReadRequest(roster_notes=notes, generation=0, start=0)
+            with pytest.raises(EgressGateError, match=f"has revoked|{REFUSAL_PATTERN}"):
+                await vendor.call_shard(forged, shard.READ_MIRROR, request, key)
+        with pytest.raises(AuthorizationError, match="vendor confirm-rosters"):
+            await vendor.deliver_log(forged.activate_format())
+
+        await store_chain(vendor.session, forged.ledger.chain)
+        if are_witnesses_up:
+            await vendor.witness_log(forged, 4)
+        assert (await vendor.deliver_log(forged)).size == forged.tree.size
+
+    run_scenario(use_revoked_keys)
+
+
+@pytest.mark.parametrize("fault", ["restart", "empty disk"])
+def test_replica_key_reads_an_old_mirror_without_witnesses_only_after_a_confirmation(fault: str) -> None:
+    async def read_mirror(vendor: SimulatedVendor) -> None:
+        site = vendor.sites[0].activate_format()
+        append_override(site, **replace_witnesses(site, "egressgate/witness"))  # The vendor's, and silent.
+        await vendor.deliver_log(site)
+        await asyncio.sleep(5)
+        for host in vendor.shards[0]:
+            host.kill_process()
+        for host in vendor.shards[0][1:] if fault == "empty disk" else ():
+            host.restore_backup(EMPTY_BACKUP)
+        await vendor.start_hosts(vendor.shards[0])
+        request = shard.MirrorReadRequest(roster_notes=site.ledger.roster_notes, generation=0, start=0)
+        with pytest.raises(UnavailableError, match=r"may have missed a revocation.*vendor confirm-rosters"):
+            await vendor.call_shard(site, shard.READ_MIRROR, request)
+        await store_chain(vendor.session, site.ledger.chain)
+        assert (await vendor.call_shard(site, shard.READ_MIRROR, request)).leaves
 
     run_scenario(read_mirror)
 

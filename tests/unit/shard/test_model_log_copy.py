@@ -66,6 +66,6 @@ async def test_only_the_replicas_of_the_model_log_read_its_copy(vendor: Simulate
                 await vendor.call_shard(log, endpoint, request, key)
     group = GroupClient(vendor.session.http, vendor.mirrors[0].urls)
     known = await group.call(READ_KNOWN_CHECKPOINTS, LogQuery(origin=origin), 5)
-    assert (known.roster_notes, known.checkpoints) == ((), [])
+    assert (known.roster_notes, known.checkpoints) == (notes, [])  # Each site knows those rosters.
     request = vendor_messages.SitesRequest(origins=[origin])
     assert (await group.call(vendor_messages.READ_MIRRORED_LOGS, request, 5)).logs == []

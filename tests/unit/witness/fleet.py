@@ -30,6 +30,7 @@ from tests.support.witness_links import send_endorsed_chain
 
 WITNESS_URLS = [f"https://witness-{index}.example" for index in range(4)]
 SHARD_URL = "https://shard-0.example"
+EMPTY_REPLY = messages.KnownCheckpoints(roster_notes=(), checkpoints=[])
 
 
 class MemoryFile:
@@ -141,6 +142,7 @@ class Fleet:
         self.urls_without_batches: set[str] = set()  # Like servers of 0.2.0.
         self.error_statuses: dict[str, int] = {}  # By URL, as a proxy's replies.
         self.request_paths: list[str] = []
+        self._running_roster_count = 0
 
     async def start_witness(self, index: int, **settings: Any) -> None:
         config = WitnessConfig(
@@ -176,24 +178,31 @@ class Fleet:
 
     async def send_request(self, base_url: str, request: Request, timeout_seconds: float = 1) -> Response:
         self.request_paths.append(request.path)
+        empty_replies = {SHARD_URL: EMPTY_REPLY} if self._running_roster_count else {}
+        fixed_replies = empty_replies | self.fixed_replies
         if base_url in self.paused_urls:
             await asyncio.sleep(timeout_seconds)
         elif base_url in self.urls_without_batches and request.path.endswith("-batch"):
             return encode_error(NotFoundError("no endpoint has this method and path"))
         elif base_url in self.error_statuses:
             return Response(self.error_statuses[base_url])
-        elif base_url in self.fixed_replies and request.path.endswith("-batch"):
+        elif base_url in fixed_replies and request.path.endswith("-batch"):
             queries = msgspec.msgpack.decode(request.body, type=messages.LogQueryBatch).queries
-            batch = messages.build_reply_batch(self.fixed_replies[base_url] for _ in queries)
+            batch = messages.build_reply_batch(fixed_replies[base_url] for _ in queries)
             return Response(200, msgspec.msgpack.encode(batch))
-        elif base_url in self.fixed_replies:
-            return Response(200, msgspec.msgpack.encode(self.fixed_replies[base_url]))
+        elif base_url in fixed_replies:
+            return Response(200, msgspec.msgpack.encode(fixed_replies[base_url]))
         elif base_url in WITNESS_URLS and (service := self.services.get(WITNESS_URLS.index(base_url))):
             return await service.handle_request(request)
         raise UnavailableError(f"{base_url} is unreachable")
 
     async def add_roster(self, index: int, roster_notes: tuple[str, ...]) -> None:
-        await send_endorsed_chain(self, WITNESS_URLS[index], roster_notes)
+        """A witness accepts a new log only once the shard has answered, so the shard runs meanwhile."""
+        self._running_roster_count += 1
+        try:
+            await send_endorsed_chain(self, WITNESS_URLS[index], roster_notes)
+        finally:
+            self._running_roster_count -= 1
 
     async def submit_checkpoint(self, index: int, submission: AddCheckpoint, epoch: int = 0) -> Response:
         headers = {messages.ROSTER_EPOCH_HEADER: str(epoch)}

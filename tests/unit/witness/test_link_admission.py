@@ -7,8 +7,8 @@ import pytest
 from msgspec.structs import replace
 
 from egressgate.api import witness as messages
-from egressgate.errors import AuthorizationError
-from egressgate.ledger.chain import RosterNotes, verify_chain
+from egressgate.errors import AuthorizationError, UnavailableError
+from egressgate.ledger.chain import RosterChain, RosterNotes, verify_chain
 from egressgate.ledger.roster import Replica, Supersession, TreeHead
 from egressgate.owner.recovery import build_next_roster
 from egressgate.tlog.keys import KeyType
@@ -16,7 +16,7 @@ from egressgate.tlog.note import cosign_text, parse_note
 from egressgate.transport.rpc import call_endpoint
 from tests.support.known_issues import mark_known_issue, require_promise
 from tests.support.site_log import START_TIME_SECONDS, derive_key
-from tests.unit.witness.fleet import WITNESS_URLS, Fleet, SubmittingLog, with_fleet
+from tests.unit.witness.fleet import EMPTY_REPLY, SHARD_URL, WITNESS_URLS, Fleet, SubmittingLog, with_fleet
 
 THIEF_KEY = derive_key("thief", KeyType.COSIGNATURE)
 
@@ -147,40 +147,112 @@ async def test_abandoned_larger_tree_blocks_no_gate_of_0_5_0(fleet: Fleet, log: 
     assert (await fleet.submit_checkpoint(0, submission, epoch=1)).status == 200
 
 
-@mark_known_issue("a gate that is restored with its owner's directory sends the same request")
-@with_fleet
-async def test_replaced_replica_key_endorses_no_successor(fleet: Fleet, log: SubmittingLog) -> None:
+async def replace_first_replica(fleet: Fleet, log: SubmittingLog) -> RosterChain:
+    """Return the chain that witness 0 then holds. It has also rotated the log key, as the manual says."""
     await fleet.cosign_tree(log, range(4), 0, 5)
-    builder, first = log.builder, log.builder.ledger.chain
+    first = log.builder.ledger.chain
     replacement = Replica(derive_key("replacement", KeyType.COSIGNATURE).verifier.encode(), serial=1)
-    link = builder.sign_roster(replicas=(replacement, *first.roster.replicas[1:]))
+    link = log.builder.sign_roster(
+        replicas=(replacement, *first.roster.replicas[1:]),
+        log_key=derive_key("next-log").rename_key(log.origin).verifier.encode(),
+    )
     await fleet.add_roster(0, (chain := verify_chain((*first.notes, link))).notes)
+    return chain
+
+
+def sign_successor(log: SubmittingLog, superseded: RosterChain) -> RosterNotes:
+    """Return a successor of the first link, with the first log key."""
+    builder, first = log.builder, log.builder.ledger.chain
+    builder.log_key = builder.log_key.rename_key(first.enrolment.format_origin(1))
+    head = TreeHead(5, log.tree.compute_root(5).hex())
     roster = build_next_roster(
-        first,
-        generation=1,
-        last_witnessed=TreeHead(5, log.tree.compute_root(5).hex()),
-        log_key=derive_key("thief").rename_key(first.enrolment.format_origin(1)).verifier.encode(),
+        first, generation=1, last_witnessed=head, log_key=builder.log_key.verifier.encode()
     )
     supersession = Supersession(
-        superseded_sha256=chain.head_sha256, successor_sha256=roster.compute_successor_digest()
+        superseded_sha256=superseded.head_sha256, successor_sha256=roster.compute_successor_digest()
     )
     roster = replace(roster, supersessions=(supersession.sign_note(builder.owner_key),))
-    page = messages.AddRoster(roster_notes=(*first.notes, roster.sign_note(builder.owner_key)))
-    witness = replace(first.roster.witnesses[0], url=WITNESS_URLS[0])
-    with contextlib.suppress(AuthorizationError):
-        await messages.send_endorsed_links(
-            fleet, witness, page, builder.replica_keys[:1], random.Random(0), 1
-        )
-    require_promise(await read_notes(fleet, 0, log) == chain.notes, "the witness stored the successor")
+    return (*first.notes, roster.sign_note(builder.owner_key))
 
 
-@mark_known_issue("no witness or shard has a chain to compare")
 @with_fleet
-async def test_owner_key_claims_no_log_that_every_witness_has_lost(fleet: Fleet, log: SubmittingLog) -> None:
+async def test_replaced_replica_key_endorses_no_successor(fleet: Fleet, log: SubmittingLog) -> None:
+    chain, builder = await replace_first_replica(fleet, log), log.builder
+    page = messages.AddRoster(roster_notes=sign_successor(log, chain))
+    witness = replace(chain.roster.witnesses[0], url=WITNESS_URLS[0])
+    keys = [builder.replica_keys[0], builder.log_key]
+    with pytest.raises(AuthorizationError, match="not endorsed"):
+        await messages.send_endorsed_links(fleet, witness, page, keys, random.Random(0), 1)
+    assert await read_notes(fleet, 0, log) == chain.notes
+    await messages.send_endorsed_links(fleet, witness, page, builder.replica_keys[1:], random.Random(0), 1)
+    assert await read_notes(fleet, 0, log) == page.roster_notes
+
+
+@with_fleet
+async def test_rebooted_witness_learns_of_a_revocation_first(fleet: Fleet, log: SubmittingLog) -> None:
+    chain = await replace_first_replica(fleet, log)
+    for index in (1, 2):
+        await fleet.add_roster(index, chain.notes)
+    await fleet.restart_witness(3, fleet.disks[3].lose_power)
+    page, witness = messages.AddRoster(roster_notes=sign_next_link(log, "thief")), chain.roster.witnesses[3]
+    with pytest.raises(AuthorizationError, match="not endorsed"):
+        await messages.send_endorsed_links(
+            fleet, witness, page, log.builder.replica_keys[:1], random.Random(0), 1
+        )
+    assert await read_notes(fleet, 3, log) == chain.notes
+
+
+@with_fleet
+async def test_other_replicas_endorse_the_successor_of_a_leader_with_revoked_keys(
+    fleet: Fleet, log: SubmittingLog
+) -> None:
+    log.roster_notes = sign_successor(log, await replace_first_replica(fleet, log))
+    submission = log.build_submission(0, 1)
+    assert (await fleet.submit_checkpoint(0, submission, epoch=1)).status == 404
+    await fleet.add_roster(0, log.roster_notes)
+    assert (await fleet.submit_checkpoint(0, submission, epoch=1)).status == 200
+
+
+async def erase_all_witnesses(fleet: Fleet, log: SubmittingLog) -> RosterNotes:
+    """Return another first link, which only the owner's key has signed."""
     await fleet.cosign_tree(log, range(4), 0, 5)
     for index in range(4):
         await fleet.erase_witness(index)
-    notes = (replace(log.builder.ledger.chain.roster, auditor_keys=()).sign_note(log.builder.owner_key),)
+    return (replace(log.builder.ledger.chain.roster, auditor_keys=()).sign_note(log.builder.owner_key),)
+
+
+@with_fleet
+async def test_owner_key_claims_no_lost_log_while_its_shard_is_down(fleet: Fleet, log: SubmittingLog) -> None:
+    notes = await erase_all_witnesses(fleet, log)
+    with pytest.raises(UnavailableError, match="its shard must answer first"):
+        await post_unsigned(fleet, 0, notes)
+    fleet.fixed_replies[SHARD_URL] = replace(EMPTY_REPLY, roster_notes=log.roster_notes)
+    with pytest.raises(AuthorizationError, match="not endorsed"):
+        await post_unsigned(fleet, 0, notes)
+    await post_unsigned(fleet, 0, log.roster_notes)
+    assert await read_notes(fleet, 0, log) == log.roster_notes
+
+
+@mark_known_issue("the first request of a new site is the same, and no server has a chain to compare")
+@with_fleet
+async def test_owner_key_claims_no_log_that_its_witnesses_and_shard_have_lost(
+    fleet: Fleet, log: SubmittingLog
+) -> None:
+    notes = await erase_all_witnesses(fleet, log)
+    fleet.fixed_replies[SHARD_URL] = EMPTY_REPLY
     with contextlib.suppress(AuthorizationError):
         await post_unsigned(fleet, 0, notes)
     require_promise(await read_notes(fleet, 0, log) != notes, "the witness stored another first link")
+
+
+@mark_known_issue("a gate of 0.5.0 signs no link, and its checkpoint names none")
+@with_fleet
+async def test_owner_key_delays_no_roster_change_of_a_gate_of_0_5_0(fleet: Fleet, log: SubmittingLog) -> None:
+    await fleet.cosign_tree(log, range(4), 0, 5)
+    submission = log.build_submission(5, 6)
+    assert (await fleet.submit_checkpoint(0, submission, epoch=1)).status == 403
+    for auditor_name in ("thief", "auditor"):
+        with contextlib.suppress(AuthorizationError):
+            await post_unsigned(fleet, 0, sign_next_link(log, auditor_name))
+    response = await fleet.submit_checkpoint(0, submission, epoch=1)
+    require_promise(response.status == 200, response)

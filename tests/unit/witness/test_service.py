@@ -188,7 +188,9 @@ async def test_newest_roster_revokes_replaced_replica_keys(fleet: Fleet, log: Su
     revoked_submission = log.build_submission(5, 6)
     keys = log.builder.replica_keys
     keys[0] = derive_key("replacement", KeyType.COSIGNATURE)
-    link = log.builder.sign_roster(replicas=tuple(Replica(key.verifier.encode()) for key in keys))
+    link = log.builder.sign_roster(
+        replicas=(replicas := tuple(Replica(key.verifier.encode()) for key in keys))
+    )
     assert (await fleet.submit_checkpoint(0, revoked_submission, epoch=1)).status == 403
 
     await fleet.add_roster(0, (*log.roster_notes, link))
@@ -196,8 +198,9 @@ async def test_newest_roster_revokes_replaced_replica_keys(fleet: Fleet, log: Su
     await fleet.restart_witness(0, fleet.disks[0].lose_power)
     assert (await fleet.submit_checkpoint(0, revoked_submission)).status == 403
     assert (await fleet.submit_checkpoint(0, log.build_submission(5, 6), epoch=1)).status == 200
+    other_link = log.builder.sign_roster(replicas=replicas, auditor_keys=())  # The new key endorses it.
     with pytest.raises(VerificationError, match="roster-fork"):
-        await fleet.add_roster(0, (*log.roster_notes, log.builder.sign_roster(auditor_keys=())))
+        await fleet.add_roster(0, (*log.roster_notes, other_link))
 
 
 @with_fleet
