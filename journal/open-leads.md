@@ -8,7 +8,6 @@ Independent testers (models) read these in the code, or saw them once, and had n
 | `node check-stop` | It does not test links between peers, their clocks or their disks. A witness queries one log for each distinct quorum, and after a lost disk covers only the logs that it has learned again. Groups of five, a peer without its key and a real load balancer were not run |
 | Releaser | A releaser of 0.3.0 that has no request at the gate at any time during a pause may send its old totals afterwards, as with gates of 0.3.0 |
 | Keys | The hint to copy a key also appears if `key_file` wrongly names another role's key |
-| Shards | A revoked owner key may regain access to a shard that refuses the site for its quota, by signing a diverging chain |
 | Audits | `replica_notes` may be stale after a downgrade |
 | Witnesses | A proxy that holds token exchanges without a reply may block a catch-up |
 | Raft | The repair of a damaged entry is untried with five replicas, and after EIO |
@@ -145,7 +144,7 @@ manifests on a cluster, or `OutcomeWriter` on real NFS. The leads on overload an
 | --- | --- |
 | Recovery | Witnesses that are restored to the middle of a forfeited branch have it charged again |
 | Rosters | [What the confirmation of links leaves open](witnessed-links.md) |
-| Rosters | Offline roster signatures never expire |
+| Rosters | A group that is restored to before a replacement may accept the replaced certificate on its peer port, until the new replica connects or the log is recovered |
 | Clocks | An HTTP client that omits `/v1/prove-roster` gets no check of the gate's clock |
 | Standard witnesses | One on an abandoned branch never rejoins, and audits would not warn. A successor waits with only "HTTP 403" until they register its origin |
 | Commands | `site close` without its key does not say that it stopped releases. An offline `node move --disk-destroyed` omits `replica-serials.json` from its steps |
@@ -154,7 +153,7 @@ manifests on a cluster, or `OutcomeWriter` on real NFS. The leads on overload an
 | Shards | `/v1/ranges` of a replica that has just caught up may serve a payload past its retention for about 1 s |
 | Stores | A large file on a network mount relies on the page cache to give its hasher and its reader the same bytes. A damaged download of a marker could change `base_version` |
 | Imports | An import's origin omits `PGHOST`, `PGDATABASE` and an endpoint from the environment. Two unsealed imports into an object store are not serialised. A reload behind a foreign table is not detected |
-| Rosters | After an override, a site over its quota may be unable to confirm a revocation. A rotated owner key may claim a proposed shard once the first witnesses and shard are retired. Audits miss a link that only the model log's witnesses hold |
+| Rosters | Audits miss a link that only the model log's witnesses hold |
 | Backups | A roster change that exits with 75 and is never resumed leaves no `roster-entries.json`. Zeros in a send journal after a power loss may keep a replica's backups incomplete. Archives are compared by size, not by root |
 | Merges | After `model recover`, merges without a report excuse every site's staleness. Repeating a label waits 20 s for a shard that is down |
 | Cadence | A weekly plan that is approved just before Sunday's release sends one day as the week. A successor cannot know a weekly plan whose approval is in no surviving entry. A day that waits for the next period may get one attempt |
@@ -170,6 +169,5 @@ manifests on a cluster, or `OutcomeWriter` on real NFS. The leads on overload an
 | Raft | Five replicas with BBR, whose links dropped at once to 2 Mbit/s with a queue of 1.2 s, had one election: in 1 of 1 runs on 0.5.0, and 1 of 2 on 0.6.0. The disk probe writes zeros, which a compressing file system makes fast |
 | Timeouts | A resumed roster that is already logged may get the short witness timeouts. `model recover` never doubles a former shard's timeout. A last attempt with almost no time left may replace the server's reason |
 | Restores | After an abandoned move to a retired shard, every `gate recover` may need `--skip-former-shard` |
-| Rosters | An owner's key alone may claim a witness group that never knew the log. `vendor confirm-rosters` cannot replace a forked chain on a shard. Under a gate of 0.5.0, a thief can [delay a roster change](second-credential.md) |
 | Space | A refused merge leaves staged files on the shard. The model log counts files that its followers already hold. Logs without a slot bypass the quota |
 | Releaser | A catch-up's reduced memory limit may hold a valid day back for one attempt, and an old day that cannot be sent may delay newer ones. A `char(n)` window column may lose PostgreSQL's partition pruning |
