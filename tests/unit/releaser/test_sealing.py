@@ -22,7 +22,7 @@ from egressgate.releaser.sources.local_store import LocalStore
 from egressgate.releaser.sources.marker import Marker, encode_marker
 from egressgate.releaser.sources.object_store import ObjectStore
 from egressgate.releaser.sources.store import FileEntry
-from tests.support.object_store import StoreRequest, StoreResponse, serve_object_store
+from tests.support.object_store import StoreRequest, StoreResponse, answer_request, serve_object_store
 from tests.unit.releaser.outcomes import FORMATS, write_table
 from tests.unit.releaser.test_discovery import PLAN, write_files
 
@@ -375,3 +375,48 @@ def test_replacement_that_overlaps_sealing_leaves_a_readable_day(
             is_sealed.set()
         assert isinstance(replacements[0].exception(), ConflictError)
         assert count_rows(url) == 1
+
+
+@pytest.mark.parametrize("retry_units", ["ab", "abc"])
+def test_refused_write_keeps_the_part_that_its_concurrent_retry_confirmed(
+    tmp_path: Path, day: Path, retry_units: str
+) -> None:
+    def delay_reply(request: StoreRequest) -> StoreResponse | None:
+        if request.method != "PUT" or not request.path.endswith("/a.egrows") or requests:
+            return None
+        requests.append(request)
+        response = answer_request(tmp_path / request.path, request)
+        writer.write_rows([{"unit": unit} for unit in retry_units], "a")
+        (day / "._SUCCESS.pending").write_bytes(encode_marker(Marker(parts=())))  # From an earlier listing.
+        return response
+
+    requests: list[StoreRequest] = []
+    with serve_object_store(tmp_path, delay_reply) as template:
+        writer = OutcomeWriter(template.format("bucket"), datetime.date(2027, 2, 10))
+        with pytest.raises(InputError) as error:
+            writer.write_rows([{"unit": "a"}, {"unit": "b"}], "a")
+        assert (day / "a.egrows").exists() and not isinstance(error.value, ConflictError)
+        seal_outcomes(url := template.format(f"bucket/{day.name}"))
+        assert count_rows(url) == len(retry_units)
+
+
+def test_refused_replacement_restores_a_part_that_the_failed_seal_did_not_list(
+    tmp_path: Path, day: Path
+) -> None:
+    def delay_upload(request: StoreRequest) -> None:
+        if request.method == "PUT" and request.path.endswith("/a.egrows") and manifests:
+            (day / "._SUCCESS.pending").write_bytes(manifests.pop())
+
+    manifests: list[bytes] = []
+    with serve_object_store(tmp_path, delay_upload) as template:
+        writer = OutcomeWriter(template.format("bucket"), datetime.date(2027, 2, 10))
+        writer.write_rows([{"unit": "a"}], "a")
+        seal_outcomes(url := template.format(f"bucket/{day.name}"))
+        manifest = (day / "_SUCCESS").read_bytes()
+        (day / "_SUCCESS").unlink()
+        writer.write_rows([{"unit": unit} for unit in "ab"], "a")
+        manifests.append(manifest)
+        with pytest.raises(ConflictError):
+            writer.write_rows([{"unit": unit} for unit in "abc"], "a")
+        seal_outcomes(url)
+        assert count_rows(url) == 2

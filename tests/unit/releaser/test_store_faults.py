@@ -321,7 +321,11 @@ def test_upload_is_repeated_after_a_connection_reset(root: Path) -> None:
         writer = OutcomeWriter(template.format("bucket"), WINDOW)
         writer.write_rows([], "a")
         writer.mark_complete()
-    assert {path.name for path in (root / writer.directory).iterdir()} == {"a.egrows", "_SUCCESS"}
+    assert {path.name for path in (root / writer.directory).iterdir()} == {
+        "a.egrows",
+        "._a.egrows.replaced",
+        "_SUCCESS",
+    }
 
 
 def test_short_listing_that_is_truncated_after_an_empty_marker_is_continued(root: Path) -> None:

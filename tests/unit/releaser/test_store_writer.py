@@ -78,7 +78,7 @@ def test_parts_are_read_back_from_the_store(url: str, tmp_path: Path) -> None:
     assert str(path) == "bucket/days/2027-02-10/first.egrows"
     assert compute_values(PLAN, url) == {"q": [11, 22]}
     names = {each.name for each in (tmp_path / writer.directory).iterdir()}
-    assert names == {"_SUCCESS", "first.egrows", "second.egtable"}
+    assert names == {"_SUCCESS", "first.egrows", "._first.egrows.replaced", "second.egtable"}
 
 
 @pytest.mark.parametrize("interrupted_call", ["write_rows", "mark_complete", "crashed_mark_complete"])

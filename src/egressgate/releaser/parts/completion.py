@@ -19,7 +19,7 @@ PENDING_MARKER_FILE_NAME = "._SUCCESS.pending"
 
 
 def get_replacement_flag_path(directory: str, name: str) -> str:
-    """Return the path of the empty object that precedes any replacement of the part `name` in a store."""
+    """Return the path of the empty object that precedes any repeated write of the part `name` in a store."""
     parent, _, file_name = f"{directory}/{name}".rpartition("/")
     return f"{parent}/._{file_name}.replaced"
 

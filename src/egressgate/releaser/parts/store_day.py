@@ -17,6 +17,9 @@ fail and be repeated, so that writer is refused only once it has undone its uplo
 Every upload names the version that it replaces, so a delayed copy of a request undoes no later write. A
 replacement can still arrive after step 2. Its writer therefore first flags the part, and step 2 also records
 the digest that it has once restored. The writer then restores those rows, and the releaser accepts no others.
+
+A deletion has no condition. A call that finds its part stored, even with equal content, flags it before it
+looks for the markers. The part's creator looks for that flag after them, and so deletes no confirmed part.
 """
 
 import hashlib
@@ -65,7 +68,6 @@ class _Upload(NamedTuple):
     entry: FileEntry
     data: PartData
     replaced_data: PartData | None
-    is_written: bool = True  # False if the object already had this content.
 
 
 class StoreDay:
@@ -99,29 +101,27 @@ class StoreDay:
                 return
             if marker == read_marker(self._store, self._marker_path):
                 with suppress(OSError):  # Without this, the releaser leaves the part out, or refuses the day.
-                    self._undo_upload(name, upload, marker)
-            elif not self._withdraw_from_pending_seal(name, upload, marker):
+                    if upload.replaced_data is not None or name not in marker.sha256_digests:
+                        self._undo_upload(name, upload)
+            elif not self._withdraw_from_pending_seal(name, upload):
                 return
         raise build_completion_error(self.directory)
 
-    def _undo_upload(self, name: str, upload: _Upload, marker: Marker) -> FileEntry | None:
+    def _undo_upload(self, name: str, upload: _Upload) -> FileEntry | None:
         """Return the entry of the restored part, if the upload had replaced one."""
-        path, replaced_data = f"{self.directory}/{name}", upload.replaced_data
-        if replaced_data is None and name not in marker.sha256_digests:
-            self._store.delete_file(path)
-        elif replaced_data is not None and (
-            name not in marker.sha256_digests or _includes_part(marker, name, replaced_data)
-        ):
-            return self._store.write_file(path, build_restored_part(name, replaced_data), upload.entry)
-        return None
-
-    def _withdraw_from_pending_seal(self, name: str, upload: _Upload, manifest: Marker) -> bool:
-        """Return False if a later seal has taken the part. Any error leaves the outcome unknown."""
-        if not upload.is_written and upload.replaced_data is None:  # An earlier call may have returned.
-            raise OSError(
+        path = f"{self.directory}/{name}"
+        if upload.replaced_data is not None:
+            return self._store.write_file(path, build_restored_part(name, upload.replaced_data), upload.entry)
+        if self._store.find_file(get_replacement_flag_path(str(self.directory), name)):
+            raise OSError(  # Another call with this name may have returned.
                 "`outcomes seal` is running or has failed, and may take this part; seal the day again"
             )
-        restored_entry = self._undo_upload(name, upload, manifest)
+        self._store.delete_file(path)
+        return None
+
+    def _withdraw_from_pending_seal(self, name: str, upload: _Upload) -> bool:
+        """Return False if a later seal has taken the part. Any error leaves the outcome unknown."""
+        restored_entry = self._undo_upload(name, upload)
         if (marker := self._finish_completion()) is None or not _includes_part(marker, name, upload.data):
             return True
         self._store.write_file(f"{self.directory}/{name}", upload.data, restored_entry)
@@ -138,11 +138,11 @@ class StoreDay:
                         download_part(self._store, entry),
                         bool(self._store.find_file(flag_path)),
                     )
-                    # With a flag, the upload of an earlier call that failed may still replace equal content.
-                    if stored_data == data and (replaced_data is not None or not has_flag):
-                        return _Upload(entry, data, replaced_data, is_written=False)
                     if not has_flag:
                         self._store.write_file(flag_path, b"")
+                    # With a flag, the upload of an earlier call that failed may still replace equal content.
+                    if stored_data == data and (replaced_data is not None or not has_flag):
+                        return _Upload(entry, data, replaced_data)
                     if self._finish_completion() is not None:
                         raise build_completion_error(self.directory)
                     replaced_data = stored_data
