@@ -26,7 +26,7 @@ from adbc_driver_postgresql.dbapi import connect
 from deltalake import DeltaTable, write_deltalake
 from pyiceberg.catalog import load_catalog
 from pyiceberg.conversions import to_bytes
-from pyiceberg.manifest import DataFileContent
+from pyiceberg.manifest import DataFileContent, FileFormat
 from pyiceberg.table import DataScan
 from pyiceberg.typedef import Record
 from pyiceberg.types import DateType, LongType
@@ -38,7 +38,12 @@ from egressgate.releaser.importing import day_import, extras
 from egressgate.releaser.importing import iceberg as iceberg_source
 from egressgate.releaser.importing.day_import import import_outcomes
 from tests.support.cluster import TODAY, run_cli, wait_until
-from tests.support.lakehouse import commit_data_file, commit_delete_file, commit_deletion_vector
+from tests.support.lakehouse import (
+    commit_data_file,
+    commit_delete_file,
+    commit_deletion_vector,
+    commit_orc_file,
+)
 from tests.support.object_store import StoreResponse, serve_object_store
 from tests.support.postgres_server import (
     PASSWORD,
@@ -623,6 +628,11 @@ POSTGRES_CELLS = [  # An SQL expression, the same cell in a clean file, and a qu
     ("'7.25'::jsonb", 7.25, SUM),
     ("'{0.5, 2}'::real[]", [0.5, 2.0], VECTOR_SUM),
     ("'{{0.5}, {2}}'::float8[]", [0.5, 2.0], VECTOR_SUM),
+    ("'[2:3]={0.5, 2}'::float8[]", [0.5, 2.0], VECTOR_SUM),
+    ("'[1:2][-1:-1]={{0.25}, {2}}'::amount[]", [Decimal("0.25"), Decimal("2.00")], VECTOR_SUM),
+    ("'[2:2]={10.0.0.1}'::inet[]", ["10.0.0.1"], None),
+    ("'1 2'::int2vector", [1, 2], VECTOR_SUM),
+    ("'{}'::int[]", [], None),
     ("'{0.5, 2}'::numeric[]", [0.5, 2.0], VECTOR_SUM),
     ("'{0.25, 2}'::amount[]", [Decimal("0.25"), Decimal("2.00")], VECTOR_SUM),
     ("'[0.5, 2]'::jsonb", [0.5, 2.0], VECTOR_SUM),
@@ -796,13 +806,17 @@ def test_iceberg_equality_deletes_with_bounds_of_another_day_are_refused(iceberg
         import_day(iceberg.create_source())
 
 
-def test_iceberg_null_list_or_map_of_structs_stays_null(iceberg, import_day, day_directory):
+@pytest.mark.parametrize("file_format", [FileFormat.PARQUET, FileFormat.ORC])
+def test_iceberg_null_list_or_map_of_structs_stays_null(iceberg, file_format, import_day, day_directory):
     element, map_type = {"name": "a"}, pa.map_(pa.string(), pa.struct({"name": pa.string()}))
     rows = build_rows([1, 2, 3]).append_column("list", pa.array([[element], None, []]))
     rows = rows.append_column("map", pa.array([None, [("key", element)], []], map_type))
     iceberg.append_rows(rows.slice(0, 0))
     pq.write_table(rows, path := iceberg.path / "added.parquet")
     iceberg.table.add_files([str(path)])
+    if file_format == FileFormat.ORC:  # `add_files` has stored the name mapping.
+        iceberg.table.delete()
+        commit_orc_file(iceberg.table, rows)
     import_day(iceberg.create_source())
     assert pq.read_table(day_directory / "import.parquet").to_pylist() == rows.to_pylist()
 
@@ -817,6 +831,51 @@ def test_delta_file_with_another_letter_case_is_refused(delta, columns, import_d
     pq.write_table(pa.table(cells | columns), path)
     with pytest.raises(InputError, match="spells the column"):
         import_day(delta.create_source())
+
+
+@pytest.mark.parametrize(
+    ("mode", "has_field_ids"), [("name", False), ("name", True), ("id", False), ("id", True)]
+)
+@pytest.mark.parametrize("stored_names", [("c1", "c3"), ("C1", "c3"), ("c1", "C3")])
+def test_delta_column_mapping_loses_no_cell_to_letter_case(
+    delta, mode, has_field_ids, stored_names, import_day, day_directory
+):
+    def build_field(name, data_type, field_id):
+        metadata = {"delta.columnMapping.id": field_id, "delta.columnMapping.physicalName": f"c{field_id}"}
+        return {"name": name, "type": data_type, "nullable": True, "metadata": metadata}
+
+    def build_file_field(name, data_type, field_id):
+        return pa.field(
+            name, data_type, metadata={"PARQUET:field_id": str(field_id)} if has_field_ids else None
+        )
+
+    day_name, member_name = stored_names
+    unit_field = build_file_field("c2", pa.struct([build_file_field(member_name, pa.int64(), 3)]), 2)
+    schema = pa.schema([build_file_field(day_name, pa.date32(), 1), unit_field])
+    (log_directory := delta.path / "_delta_log").mkdir(parents=True)
+    pq.write_table(pa.table([[WINDOW], [{member_name: 7}]], schema=schema), path := delta.path / "a.parquet")
+    unit_type = {"type": "struct", "fields": [build_field("number", "long", 3)]}
+    fields = [build_field("day", "date", 1), build_field("unit", unit_type, 2)]
+    metadata = {
+        "id": str(UUID),
+        "format": {"provider": "parquet", "options": {}},
+        "schemaString": json.dumps({"type": "struct", "fields": fields}),
+        "partitionColumns": [],
+        "configuration": {"delta.columnMapping.mode": mode, "delta.columnMapping.maxColumnId": "3"},
+    }
+    file = {"path": path.name, "size": path.stat().st_size, "partitionValues": {}}
+    actions = [
+        {"protocol": {"minReaderVersion": 2, "minWriterVersion": 5}},
+        {"metaData": metadata},
+        {"add": file | {"modificationTime": 0, "dataChange": True}},
+    ]
+    (log_directory / f"{0:020}.json").write_text("\n".join(map(json.dumps, actions)))
+    if has_field_ids or stored_names == ("c1", "c3"):
+        import_day(delta.create_source())
+        assert read_units(day_directory) == [{"number": 7}]
+    else:
+        with pytest.raises(InputError, match="spells the column"):
+            import_day(delta.create_source())
 
 
 @pytest.mark.parametrize("is_clone", [False, True])
@@ -963,3 +1022,21 @@ def test_url_with_a_private_authority_is_imported(iceberg, tmp_path):
             ("second", extras.create_iceberg_source(url.format("bucket/v1.metadata.json"))),
         ):
             assert import_outcomes(source, WINDOW, "day", str(tmp_path / name)).row_count == 2
+
+
+def test_iceberg_avro_delete_file_is_refused_by_name(iceberg, import_day):
+    iceberg.append_rows(build_rows([1]))
+    (task,) = iceberg.table.scan().plan_files()
+    rows = pa.table({"file_path": [task.file.file_path], "pos": [0]})
+    commit_delete_file(iceberg.table, rows, DataFileContent.POSITION_DELETES, file_format=FileFormat.AVRO)
+    with pytest.raises(InputError, match="files in the Avro format"):
+        import_day(iceberg.create_source())
+
+
+def test_end_of_a_day_is_the_start_of_the_next(delta, import_day, day_directory):
+    days = [
+        f"{day}T24:00{suffix}" for suffix in ("", ":00.0Z", "+00:00") for day in (WINDOW - ONE_DAY, WINDOW)
+    ]
+    delta.append_rows(pa.table({"unit": range(len(days)), "day": days}))
+    import_day(delta.create_source())
+    assert read_units(day_directory) == [0, 2, 4]

@@ -9,6 +9,7 @@ from unittest import mock
 
 import pyarrow as pa
 import pyarrow.parquet as pq
+from pyarrow import orc
 from pyiceberg.manifest import DataFile, DataFileContent, FileFormat, ManifestContent, ManifestWriterV2
 from pyiceberg.table import Table
 from pyiceberg.typedef import Record
@@ -48,12 +49,24 @@ def commit_data_file(table: Table, rows: pa.Table, partition: Record) -> None:
         each.with_metadata({"PARQUET:field_id": str(number)}) for number, each in enumerate(rows.schema, 1)
     ]
     pq.write_table(rows.cast(pa.schema(fields)), path)
+    _append_data_file(table, path, FileFormat.PARQUET, len(rows), partition)
+
+
+def commit_orc_file(table: Table, rows: pa.Table) -> None:
+    """Add a file without field IDs to an unpartitioned table that has a name mapping."""
+    orc.write_table(rows, path := Path(table.location().removeprefix("file://"), f"{uuid.uuid4()}.orc"))
+    _append_data_file(table, path, FileFormat.ORC, len(rows), Record())
+
+
+def _append_data_file(
+    table: Table, path: Path, file_format: FileFormat, row_count: int, partition: Record
+) -> None:
     data_file = DataFile.from_args(
         content=DataFileContent.DATA,
         file_path=str(path),
-        file_format=FileFormat.PARQUET,
+        file_format=file_format,
         partition=partition,
-        record_count=len(rows),
+        record_count=row_count,
         file_size_in_bytes=path.stat().st_size,
     )
     with table.transaction() as transaction, transaction.update_snapshot().fast_append() as append:
@@ -67,11 +80,10 @@ def commit_delete_file(table: Table, rows: pa.Table, content: DataFileContent, *
     delete_file = DataFile.from_args(
         content=content,
         file_path=str(path),
-        file_format=FileFormat.PARQUET,
         record_count=len(rows),
         file_size_in_bytes=path.stat().st_size,
         equality_ids=[1] if content == DataFileContent.EQUALITY_DELETES else None,
-        **{"partition": Record(), **fields},
+        **{"partition": Record(), "file_format": FileFormat.PARQUET, **fields},
     )
     with (
         mock.patch.object(ManifestWriterV2, "content", return_value=ManifestContent.DELETES),

@@ -22,6 +22,8 @@ from egressgate.releaser.importing.source import (
 )
 from egressgate.releaser.importing.store_options import hide_overridden_variables, open_store_options
 
+_PHYSICAL_NAME_KEY, _FIELD_ID_KEY = b"delta.columnMapping.physicalName", b"PARQUET:field_id"
+
 
 @contextmanager
 def open_snapshot(uri: str) -> Iterator[TableSnapshot]:
@@ -62,13 +64,12 @@ def _check_letter_case(
     table: DeltaTable, files: DeltaStorageHandler, columns: list[str], predicate: str
 ) -> None:
     """Delta Lake's names ignore letter case, but `scan` reads a file's column of another case as null."""
-    if table.metadata().configuration.get("delta.columnMapping.mode", "none") != "none":
-        return  # The files have physical names, which are exact.
+    is_mapped = table.metadata().configuration.get("delta.columnMapping.mode", "none") != "none"
     stored_columns = set(columns) - set(table.metadata().partition_columns)
     fields = [field for field in pa.schema(table.schema().to_arrow()) if field.name in stored_columns]
     for path in _list_file_paths(table, predicate):
         with files.open_input_file(path) as file:
-            _compare_names(fields, list(pq.read_schema(file)))
+            _compare_names(fields, list(pq.read_schema(file)), is_mapped)
 
 
 def _list_file_paths(table: DeltaTable, predicate: str) -> Iterator[str]:
@@ -96,24 +97,28 @@ def _remove_escapes(text: str) -> str:
     return text if (decoded := unquote(text)) == text else _remove_escapes(decoded)
 
 
-def _compare_names(fields: list[pa.Field], file_fields: list[pa.Field]) -> None:
+def _compare_names(fields: list[pa.Field], file_fields: list[pa.Field], is_mapped: bool) -> None:
+    """With column mapping, a column is found by its ID, or by its physical name in a file without IDs."""
     stored_fields = {each.name.lower(): each for each in file_fields}
     for field in fields:
-        if (stored := stored_fields.get(field.name.lower())) is None:
+        name = field.name
+        if is_mapped:
+            name = (field.metadata or {}).get(_PHYSICAL_NAME_KEY, name.encode()).decode()
+        if (stored := stored_fields.get(name.lower())) is None:
             continue
-        if stored.name != field.name:
+        if stored.name != name and not (is_mapped and _FIELD_ID_KEY in (stored.metadata or {})):
             raise InputError(
-                f"a file of the table spells the column {field.name!r} as {stored.name!r}, which deltalake "
+                f"a file of the table spells the column {name!r} as {stored.name!r}, which deltalake "
                 "reads as null; rewrite the table's files, as with Spark's OPTIMIZE"
             )
-        children = (
+        children, stored_children = (
             [each.field(index) for index in range(each.num_fields)] for each in (field.type, stored.type)
         )
         if pa.types.is_struct(field.type):
-            _compare_names(*children)
+            _compare_names(children, stored_children, is_mapped)
         else:  # The names of a list's or a map's children have no meaning.
-            for child, stored_child in zip(*children, strict=False):
-                _compare_names([child], [stored_child.with_name(child.name)])
+            for child, stored_child in zip(children, stored_children, strict=False):
+                _compare_names([child], [stored_child.with_name(child.name)], is_mapped)
 
 
 def _estimate_row_size_bytes(table: DeltaTable) -> float:

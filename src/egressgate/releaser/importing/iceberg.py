@@ -8,18 +8,20 @@ import threading
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import Future
 from contextlib import contextmanager
+from functools import partial
 from pathlib import Path
-from typing import TypeVar
+from typing import NamedTuple, TypeVar
 
 import numpy as np
 import pyarrow as pa
+import pyarrow.dataset as ds
 import pyarrow.parquet as pq
 from pyiceberg import expressions
 from pyiceberg.catalog import load_catalog
+from pyiceberg.io import InputStream
 from pyiceberg.io.pyarrow import (
     ArrowAccessor,
     ArrowProjectionVisitor,
-    ArrowScan,
     _get_column_projection_values,
     _read_all_delete_files,
     pyarrow_to_schema,
@@ -122,23 +124,37 @@ def _load_static_table(location: str, options: dict[str, str]) -> Table:
     return load_hadoop_table(location, properties)
 
 
+class _DataFile(NamedTuple):
+    schema: pa.Schema
+    row_count: int
+    read_batches: Callable[[list[str]], Iterator[pa.RecordBatch]]
+
+
+def _open_parquet_file(stream: InputStream) -> _DataFile:
+    file = pq.ParquetFile(
+        stream,
+        buffer_size=_READ_BUFFER_SIZE_BYTES,
+        pre_buffer=False,
+        page_checksum_verification=True,
+        coerce_int96_timestamp_unit="us",  # Nanoseconds overflow after the year 2262.
+    )
+    return _DataFile(file.schema_arrow, file.metadata.num_rows, partial(_read_row_groups, file))
+
+
+def _open_orc_file(stream: InputStream) -> _DataFile:
+    file = ds.OrcFileFormat().make_fragment(stream)
+    return _DataFile(file.physical_schema, file.count_rows(), lambda names: file.to_batches(columns=names))
+
+
 def _read_file(table: Table, schema: Schema, task: FileScanTask) -> Iterator[pa.RecordBatch]:
-    if task.file.file_format != FileFormat.PARQUET:
-        yield from ArrowScan(table.metadata, table.io, schema, expressions.AlwaysTrue()).to_record_batches(
-            [task]
-        )
-        return
+    if any(file.file_format == FileFormat.AVRO for file in (task.file, *task.delete_files)):
+        raise InputError("pyiceberg cannot read files in the Avro format; rewrite the table's as Parquet")
     has_microseconds = table.format_version <= 2
     with table.io.new_input(task.file.file_path).open() as stream:
-        file = pq.ParquetFile(
-            stream,
-            buffer_size=_READ_BUFFER_SIZE_BYTES,
-            pre_buffer=False,
-            page_checksum_verification=True,
-            coerce_int96_timestamp_unit="us",  # Nanoseconds overflow after the year 2262.
-        )
+        open_file = _open_orc_file if task.file.file_format == FileFormat.ORC else _open_parquet_file
+        file = open_file(stream)
         file_schema = pyarrow_to_schema(
-            file.schema_arrow, table.name_mapping(), has_microseconds, table.format_version
+            file.schema, table.name_mapping(), has_microseconds, table.format_version
         )
         partition_values = _get_column_projection_values(
             task.file, schema, table.schema(), table.specs()[task.file.spec_id], file_schema.field_ids
@@ -151,7 +167,7 @@ def _read_file(table: Table, schema: Schema, task: FileScanTask) -> Iterator[pa.
             )
         )
         file_schema = Schema(*(field for field in file_schema.fields if field.field_id in schema.field_ids))
-        batches = _read_row_groups(file, [field.name for field in file_schema.fields])
+        batches = file.read_batches([field.name for field in file_schema.fields])
         deletes = _read_all_delete_files(table.io, [task]).get(task.file.file_path)
         visitor = _NullPreservingVisitor(
             file_schema,
@@ -159,7 +175,7 @@ def _read_file(table: Table, schema: Schema, task: FileScanTask) -> Iterator[pa.
             projected_missing_fields=partition_values,
             allow_timestamp_tz_mismatch=True,
         )
-        for batch in _remove_deleted_rows(batches, deletes, file.metadata.num_rows) if deletes else batches:
+        for batch in _remove_deleted_rows(batches, deletes, file.row_count) if deletes else batches:
             rows = visit_with_partner(schema, batch, visitor, ArrowAccessor(file_schema))
             yield pa.RecordBatch.from_struct_array(rows)
 

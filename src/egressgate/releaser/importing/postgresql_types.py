@@ -57,6 +57,8 @@ class PostgresColumn(NamedTuple):
             expression = f"nullif(format('%s', {name}), '')::text{brackets}"
         else:
             expression = f"{name}::text{brackets}"
+        if self.is_array and self.type_name != "record":  # ADBC rejects most lower bounds. A slice's are 1.
+            expression = f"({expression})[:]"
         return f"{expression} AS {name}"
 
     def convert_values(self, values: pa.Array) -> pa.Array:

@@ -20,6 +20,7 @@ _UTC_PATTERN = (
     r"(?i)^.{10}(-\d\d([-.]\d\d[-.]\d\d[.\d]*)?|[T_,/\s]*(\d\d-\d\d-\d\d)?[:.,\d]*)"
     r"( ?[AP]M)? ?(Z|Z\[.*\]|(Etc/)?(UTC|GMT))?\s*$"
 )
+_DAY_END_PATTERN = r"^.{10}[Tt ]24:?00(:?00([.,]0+)?)?([^:.,\d]|$)"  # In ISO 8601, it starts the next day.
 _DATE_LENGTH = len("YYYY-MM-DD")
 _MINUTES_PER_DAY = 24 * 60
 
@@ -93,11 +94,12 @@ class WindowFilter:
 
         has_offset = pc.match_substring_regex(texts, _OFFSET_PATTERN)
         self._check_time_zones(texts.filter(pc.invert(has_offset)))
-        if not has_offset.true_count:
+        is_day_end = pc.match_substring_regex(texts, _DAY_END_PATTERN)
+        if not (has_offset.true_count or is_day_end.true_count):
             return match_day(0)
         fields = pc.extract_regex(texts, _OFFSET_PATTERN)
         signs = pc.if_else(pc.equal(pc.struct_field(fields, "sign"), "+"), 1, -1)
         utc_minutes = pc.subtract(parse_minutes(""), pc.multiply(signs, parse_minutes("offset_")))
-        utc_minutes = utc_minutes.fill_null(0)
+        utc_minutes = pc.coalesce(utc_minutes, pc.if_else(is_day_end, _MINUTES_PER_DAY, 0)).fill_null(0)
         mask = pc.if_else(pc.less(utc_minutes, 0), match_day(1), match_day(0))
         return pc.if_else(pc.less(utc_minutes, _MINUTES_PER_DAY), mask, match_day(-1))
