@@ -320,3 +320,37 @@ def test_publish_ignores_the_plan_of_a_removed_site(create_cluster) -> None:
     cluster.run_as(*publish, expected_exit_code=2)
     cluster.run_as("operator", "vendor", "remove-site", SITE, "--yes")
     cluster.run_as(*publish)
+
+
+def test_pull_returns_no_superseded_definition(adam_cluster: RunningCluster) -> None:
+    def approve_plan(text: str) -> None:
+        plan_file.write_text(text)
+        adam_cluster.run_as("owner", "policy", "approve-plan", plan_file, "--yes")
+        adam_cluster.run_as("auditor", "audit")  # It waits until the shard has the approval.
+
+    def check_refusal(role: str) -> None:
+        pull = role, "model", "pull", "--query", "adapter", "--output", adam_cluster.directory / "absent"
+        assert "--plan" in adam_cluster.run_as(*pull, expected_exit_code=2)["error"]["message"]
+
+    plan_file, first_file = adam_cluster.directory / "next.toml", adam_cluster.directory / "first.toml"
+    first_file.write_text(PLAN_TOML)
+    approve_plan(second_toml := PLAN_TOML.replace("clip_norm = 1.0\ntensors", "clip_norm = 2.0\ntensors"))
+    release_gradient(adam_cluster, -GRADIENT, TODAY, base_version=2)
+    adam_cluster.run_as("operator", "model", "merge", "--label", "second")
+    approve_plan(second_toml.replace("2.0", "3.0"))
+    check_refusal("operator")
+    approve_plan(second_toml.replace('"adapter"', '"lora"'))
+    for role in ("operator", "auditor"):
+        check_refusal(role)
+        check_adam_steps(pull_query(adam_cluster, role, "adapter", "--plan", first_file), 1)
+        check_adam_steps(pull_query(adam_cluster, role, "adapter", "--version", 2), 1)
+
+
+def test_pull_does_not_ignore_that_a_name_moved_to_another_recorded_definition(create_cluster) -> None:
+    second_toml = RENAMED_PLAN_TOML.replace('"gradient"', '"other"')
+    cluster, _, second_file = start_with_second_definition(create_cluster, second_toml)
+    second_file.write_text(second_toml.replace('"lora"', '"adapter"'))
+    cluster.run_as("owner", "policy", "approve-plan", second_file, "--yes")
+    cluster.run_as("auditor", "audit")  # It waits until the shard has the approval.
+    pull = "operator", "model", "pull", "--query", "adapter", "--output", cluster.directory / "absent"
+    assert "--plan" in cluster.run_as(*pull, expected_exit_code=2)["error"]["message"]

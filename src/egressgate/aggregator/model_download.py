@@ -7,14 +7,14 @@ from egressgate.aggregator.inventory import locate_sites
 from egressgate.aggregator.mirror_heads import batch_by_shard
 from egressgate.aggregator.removed_sites import select_removed_sites
 from egressgate.aggregator.session import Session
-from egressgate.errors import InputError, UnavailableError
+from egressgate.errors import UnavailableError
 from egressgate.lineage.model_ledger import LoggedVersion
 from egressgate.lineage.model_metadata import (
     QueryLayout,
     find_layout,
     list_definition_digests,
-    list_layouts,
     read_model_metadata,
+    resolve_layout,
 )
 from egressgate.privacy.plan import Plan
 
@@ -49,22 +49,14 @@ async def fetch_plans_for_names(session: Session, model: bytes, parent_model: by
 
 
 async def _resolve_layout(session: Session, model: bytes, query_name: str, plan: Plan | None) -> QueryLayout:
-    """Without `plan`, use the model's metadata, and the sites' plans if it does not name every definition."""
-    digests, recorded = list_definition_digests(model), read_model_metadata(model).queries
-    is_complete = digests <= {layout.definition_sha256 for layout in recorded.values()}
-    if plan is not None or (is_complete and query_name in recorded):
-        return find_layout(model, query_name, plan)
-    candidates = {
-        layout.definition_sha256: layout
-        for layouts in (recorded, *map(list_layouts, await _fetch_approved_plans(session)))
-        if (layout := layouts.get(query_name)) is not None and layout.definition_sha256 in digests
-    }
-    if len(candidates) > 1:
-        raise InputError(
-            f"the model has {len(candidates)} definitions that some plan calls {query_name!r}; "
-            "select one with --plan"
-        )
-    return next(iter(candidates.values()), None) or find_layout(model, query_name, None)
+    """Without `plan`, the sites' plans are needed unless the metadata names the model's only definition."""
+    is_only_definition = len(list_definition_digests(model)) == 1
+    needs_plans = plan is None and not (
+        is_only_definition and query_name in read_model_metadata(model).queries
+    )
+    if needs_plans and (approved_plans := await _fetch_approved_plans(session)):
+        return resolve_layout(model, query_name, approved_plans)
+    return find_layout(model, query_name, plan)
 
 
 async def _fetch_approved_plans(session: Session, *, is_for_publishing: bool = False) -> list[Plan]:

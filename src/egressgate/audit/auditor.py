@@ -46,7 +46,7 @@ from egressgate.ledger.chain import Trust
 from egressgate.ledger.statement import Statement
 from egressgate.ledger.vendor_trust import find_accepted_authority
 from egressgate.lineage.manifest import Manifest
-from egressgate.lineage.model_metadata import find_layout
+from egressgate.lineage.model_metadata import find_layout, resolve_layout
 from egressgate.privacy.plan import Plan, decode_plan
 from egressgate.storage.files import open_output_file
 from egressgate.transport.config import load_config, load_signing_key
@@ -275,6 +275,7 @@ class Auditor:
             if not self._records.site.copies:
                 _raise_first_finding(self._site.assess_view(), is_lag_fatal=True)
             self._trust_accepted_authority()
+            site_plan = None
             if query_name is not None and plan is None:
                 site_plan = await self._fetch_release_plan(timeout_seconds)
                 plan = site_plan if site_plan and query_name in site_plan.queries_by_name else None
@@ -299,7 +300,11 @@ class Auditor:
                 return manifest, model
             from egressgate.lineage.model_file import extract_query  # It imports NumPy.
 
-            return manifest, extract_query(model, query_name, find_layout(model, query_name, plan))
+            if plan is None:
+                layout = resolve_layout(model, query_name, filter(None, [site_plan]))
+            else:
+                layout = find_layout(model, query_name, plan)
+            return manifest, extract_query(model, query_name, layout)
 
     async def _fetch_release_plan(self, timeout_seconds: float) -> Plan | None:
         """Return the plan of the site's next release. A stored copy of the log may lack an approval."""

@@ -2,11 +2,12 @@
 
 import json
 import re
+from collections.abc import Iterable
 from typing import Literal
 
 import msgspec
 
-from egressgate.errors import FormatError, NotFoundError, VerificationError
+from egressgate.errors import FormatError, InputError, NotFoundError, VerificationError
 from egressgate.ledger.canonical import Digest
 from egressgate.lineage.recipe import OptimizerSettings
 from egressgate.privacy.plan import Plan
@@ -72,6 +73,33 @@ def find_layout(logged_model: bytes, query_name: str, plan: Plan | None) -> Quer
         f"this version has no weights that its metadata or an approved plan calls {query_name[:80]!r}; "
         "check the name, or pass --plan"
     )
+
+
+def resolve_layout(logged_model: bytes, query_name: str, approved_plans: Iterable[Plan]) -> QueryLayout:
+    """Look `query_name` up in the metadata and in `approved_plans`. Raise InputError if it is ambiguous.
+
+    A merge records no name, so the metadata's definition may have been superseded by any other in the model.
+    """
+    digests, recorded = list_definition_digests(logged_model), read_model_metadata(logged_model).queries
+    approved = [item for plan in approved_plans for item in list_layouts(plan).items()]
+    named = {layout.definition_sha256: layout for name, layout in approved if name == query_name}
+    candidates = {digest: layout for digest, layout in named.items() if digest in digests}
+    if not candidates or query_name in recorded:
+        layout = find_layout(logged_model, query_name, None)
+        candidates.setdefault(digest := layout.definition_sha256, layout)
+        current_digests = named.keys() or {each.definition_sha256 for _, each in approved}
+        unnamed_digests = digests - {each.definition_sha256 for each in recorded.values()}
+        if len(candidates) == 1 and digest not in current_digests and unnamed_digests:
+            raise InputError(
+                f"no approved plan has the definition that the model's metadata calls {query_name!r}, and "
+                "another of the model's definitions may have superseded it; select one with --plan"
+            )
+    if len(candidates) > 1:
+        raise InputError(
+            f"the model has {len(candidates)} definitions that some plan calls {query_name!r}; "
+            "select one with --plan"
+        )
+    return next(iter(candidates.values()))
 
 
 def read_model_metadata(logged_model: bytes) -> ModelMetadata:
