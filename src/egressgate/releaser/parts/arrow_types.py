@@ -1,13 +1,12 @@
 """The Arrow types that OutcomeWriter accepts. It does not know which columns the plan reads."""
 
-import datetime
-import json
 from collections.abc import Mapping
 from typing import Any
 
 import pyarrow as pa
 
 from egressgate.errors import InputError
+from egressgate.releaser.parts.python_cells import prepare_cells
 
 LIST_TYPES = (pa.ListType, pa.LargeListType, pa.FixedSizeListType, pa.ListViewType, pa.LargeListViewType)
 TEXT_TYPES = (pa.string(), pa.large_string(), pa.string_view())
@@ -84,7 +83,7 @@ def build_arrow_table(columns: Mapping[str, Any]) -> pa.Table:
                 arrays[str(name)] = column.to_arrow() if is_polars else column
             else:
                 arrays[str(name)] = _convert_column(column)
-        except (pa.ArrowException, TypeError, ValueError, OverflowError) as error:
+        except (pa.ArrowException, TypeError, ValueError, OverflowError, RecursionError) as error:
             raise InputError(
                 f"column {name!r} of table needs one Arrow type, because another column has one "
                 f"({type(error).__name__}); convert it with pyarrow.array, or pass rows to write_rows"
@@ -104,14 +103,4 @@ def _convert_column(column: Any) -> pa.Array | pa.ChunkedArray:
         "U",
     ):
         return pa.array(column)
-    cells = list(map(_convert_cell, column))
-    dates = (cell for cell in cells if isinstance(cell, datetime.date) and cell == cell)
-    if len({(hasattr(cell, "tzinfo"), getattr(cell, "tzinfo", None) is None) for cell in dates}) > 1:
-        raise TypeError("dates beside timestamps, or timestamps with and without a time zone")
-    return pa.array(cells, from_pandas=is_pandas)
-
-
-def _convert_cell(cell: Any) -> Any:
-    if isinstance(cell, set | frozenset):
-        return sorted(cell, key=lambda item: json.dumps(item, default=str))
-    return cell.tolist() if type(cell).__name__ in ("MaskedArray", "MaskedConstant") else cell
+    return pa.array(prepare_cells(column), from_pandas=is_pandas)

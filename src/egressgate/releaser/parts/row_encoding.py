@@ -61,6 +61,11 @@ def encode_row(row: Mapping[str, Any]) -> bytes:
     return _encode_value(_convert_cells(row))
 
 
+def sort_set_items(items: Iterable[Any]) -> list[Any]:
+    """Return the items of a set in the order that they have in an encoded row."""
+    return sorted(items, key=lambda item: _encode_irregular_value(item, set()))
+
+
 def _convert_cells(row: Mapping[str, Any]) -> dict[str, Any]:
     return {key: cell if is_plain_json(cell) else _convert_cell(cell) for key, cell in row.items()}
 

@@ -1,5 +1,7 @@
 """Accepts a table through the Arrow C stream interface, and presents it as an Arrow file in memory."""
 
+import operator
+import sys
 from collections.abc import Callable, Iterator, Sequence, Sized
 from contextlib import contextmanager
 from dataclasses import dataclass
@@ -8,6 +10,7 @@ from typing import Any, Protocol, TypeGuard, cast
 import pyarrow as pa
 
 from egressgate.errors import InputError
+from egressgate.releaser.parts.python_cells import LossyTimeError, prepare_cells
 from egressgate.releaser.sources.lengths import find_length
 from egressgate.releaser.sources.outcome_file import OutcomeFile
 from egressgate.releaser.sources.store import FileEntry, Store
@@ -79,7 +82,8 @@ def _open_batches(
     is_relation = type(table).__name__ == "DuckDBPyRelation"
     try:
         # DuckDB 1 exports only what `fetchone` left. A projection has every row, but renames equal columns.
-        with pa.RecordBatchReader.from_stream(table.project("*") if is_relation else table) as reader:
+        exporter = table.project("*") if is_relation else _convert_pandas_frame(table, parameter_name)
+        with pa.RecordBatchReader.from_stream(exporter) as reader:
             _refuse_python_objects(table, reader.schema, parameter_name)
             names = table.columns if is_relation else reader.schema.names
             fields = map(pa.Field.with_name, reader.schema, names)
@@ -98,6 +102,31 @@ def _open_batches(
             f"{parameter_name}: the {type(table).__name__} lacks rows, and may already be consumed; "
             "open a new stream, or pass an empty pyarrow.Table if there are no rows"
         )
+
+
+def _convert_pandas_frame(table: Any, parameter_name: str) -> Any:
+    """Return any other table as it is. pandas exports a set in any order, and a timestamp as a date."""
+    frame: Any = table.to_native() if hasattr(type(table), "to_native") else table  # Narwhals may wrap it.
+    if getattr(sys.modules.get("pandas"), "DataFrame", None) not in type(frame).__mro__:
+        return table
+    result = pa.Table.from_pandas(frame)
+    columns = [column for _, column in frame.items()]
+    columns += map(frame.index.get_level_values, range(frame.index.nlevels))
+    # Only a RangeIndex has no field.
+    for index, (field, column) in enumerate(zip(result.schema, columns, strict=False)):
+        data_type = field.type.value_type if pa.types.is_dictionary(field.type) else field.type
+        has_objects = getattr(column.dtype, "categories", column).dtype == object
+        if has_objects and (pa.types.is_nested(data_type) or pa.types.is_temporal(data_type)):
+            try:
+                cells = prepare_cells(original_cells := list(column))
+            except LossyTimeError as error:
+                raise InputError(
+                    f"column {field.name!r} of {parameter_name} needs one Arrow type, but has {error}; "
+                    "convert it to text, or drop it"
+                ) from None
+            if any(map(operator.is_not, cells, original_cells)):
+                result = result.set_column(index, field.name, pa.array(cells, from_pandas=True))
+    return result
 
 
 def _check_exporter(table: Any, parameter_name: str, is_opened_here: bool) -> None:
