@@ -3,6 +3,7 @@
 import math
 from collections import defaultdict
 
+from tests.history.erasure_checks import is_erased
 from tests.history.events import ReleaseCall, ReleaseRow, ScheduledDay
 from tests.history.site_history import Key, SiteHistory
 from tests.history.site_log import GRID_BOUND, LoggedRelease
@@ -54,6 +55,8 @@ def _check_acknowledged_row(history: SiteHistory, key: Key, row: ReleaseRow) -> 
         history.violations.add(
             Kind.WRONG_REPORT, f"{key} has rho {row.rho}, sigma {row.sigma}: {release.entry}"
         )
+    elif row.status == "unconfirmed" and not is_erased(history, release.generation, release.index):
+        history.violations.add(Kind.WRONG_REPORT, f"{key} is unconfirmed, but nothing has erased its payload")
 
 
 def _has_logged_values(row: ReleaseRow, release: LoggedRelease) -> bool:

@@ -258,7 +258,8 @@ def test_no_node_accepts_a_revoked_credential_again(create_cluster, tmp_path: Pa
     first_nodes = [node for node in cluster.nodes if node.group != "shard-1"]
     decisions = map_decisions(thief, first_nodes)
     assert not [name for name, is_accepted in decisions.items() if not is_accepted]
-    assert {role for each in CREDENTIALS for role in each.node_roles} >= {node.role for node in first_nodes}
+    tested_roles = {role for each in CREDENTIALS for role in each.node_roles}
+    assert tested_roles == {node.role for node in first_nodes} | {"shard-0"}
     cluster.stop_nodes()
     for node in cluster.nodes:
         shutil.copytree(cluster.directory / node.data_directory, tmp_path / "backup" / node.name)

@@ -414,6 +414,16 @@ def test_failed_upload_dates_no_file_after_a_restore_that_loses_no_entry(
     assert (row.delivery, row.delivered_at) == ("delivered", row.logged_at if has_completed else None)
 
 
+@mark_known_issue("a journal of 0.5.0 does not record whether an upload completed")
+def test_failed_upload_by_a_gate_of_0_5_0_dates_no_file_after_a_restore(file_site: FileSite) -> None:
+    site, receipt = file_site, file_site.log.sign_receipt()
+    site.journal_chunks(site.file_indexes[-1])  # It fails, and a restore removes the record of its repeat.
+    site.log.time_seconds += 3 * SECONDS_PER_DAY
+    add_receipt(site, receipt)
+    row = find_last_release(site)
+    require_promise(row.delivered_at != row.logged_at, row)
+
+
 def test_erased_file_may_have_been_sent_until_every_journal_is_read(file_site: FileSite) -> None:
     site = file_site
     site.log.append_command(Erase())

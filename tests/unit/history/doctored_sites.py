@@ -255,6 +255,11 @@ def report_another_charge(site: SyntheticSite) -> None:
     site.record_result([get_first_row(site, duplicate=True, rho=1)])
 
 
+@expect_violation(Kind.WRONG_REPORT, "is unconfirmed")
+def report_unerased_payload_as_unconfirmed(site: SyntheticSite) -> None:
+    site.record_result([get_first_row(site, duplicate=True, status="unconfirmed")])
+
+
 @expect_violation(Kind.WRONG_REPORT, "was refused")
 def refuse_retry(site: SyntheticSite) -> None:
     site.record_result([events.ReleaseRow("query-0", "refused")])

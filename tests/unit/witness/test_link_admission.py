@@ -147,14 +147,17 @@ async def test_abandoned_larger_tree_blocks_no_gate_of_0_5_0(fleet: Fleet, log: 
     assert (await fleet.submit_checkpoint(0, submission, epoch=1)).status == 200
 
 
-async def replace_first_replica(fleet: Fleet, log: SubmittingLog) -> RosterChain:
-    """Return the chain that witness 0 then holds. It has also rotated the log key, as the manual says."""
+async def replace_first_replica(
+    fleet: Fleet, log: SubmittingLog, *, rotates_log_key: bool = True
+) -> RosterChain:
+    """Return the chain that witness 0 then holds."""
     await fleet.cosign_tree(log, range(4), 0, 5)
     first = log.builder.ledger.chain
     replacement = Replica(derive_key("replacement", KeyType.COSIGNATURE).verifier.encode(), serial=1)
+    next_log_key = derive_key("next-log").rename_key(log.origin).verifier.encode()
     link = log.builder.sign_roster(
         replicas=(replacement, *first.roster.replicas[1:]),
-        log_key=derive_key("next-log").rename_key(log.origin).verifier.encode(),
+        log_key=next_log_key if rotates_log_key else first.roster.log_key,
     )
     await fleet.add_roster(0, (chain := verify_chain((*first.notes, link))).notes)
     return chain
@@ -186,6 +189,18 @@ async def test_replaced_replica_key_endorses_no_successor(fleet: Fleet, log: Sub
     assert await read_notes(fleet, 0, log) == chain.notes
     await messages.send_endorsed_links(fleet, witness, page, builder.replica_keys[1:], random.Random(0), 1)
     assert await read_notes(fleet, 0, log) == page.roster_notes
+
+
+@with_fleet
+async def test_replaced_replica_key_endorses_no_successor_before_the_log_key_is_rotated(
+    fleet: Fleet, log: SubmittingLog
+) -> None:
+    chain = await replace_first_replica(fleet, log, rotates_log_key=False)
+    page = messages.AddRoster(roster_notes=sign_successor(log, chain))
+    witness, keys = replace(chain.roster.witnesses[0], url=WITNESS_URLS[0]), log.builder.replica_keys[:1]
+    with pytest.raises(AuthorizationError, match="not endorsed"):
+        await messages.send_endorsed_links(fleet, witness, page, keys, random.Random(0), 1)
+    assert await read_notes(fleet, 0, log) == chain.notes
 
 
 @with_fleet
