@@ -55,6 +55,8 @@ CSV_HEADER = (
 TOTAL_DIGIT_COUNT = 6
 RATIO_DIGIT_COUNT = 4
 
+DIGEST_DIGIT_COUNT = 8
+
 app = create_app("Export the statistics that model versions merged.")
 
 
@@ -193,7 +195,13 @@ def _list_csv_rows(result: "StatisticsExport", is_by_base_version: bool) -> Iter
             yield shared | bounds | {"label": label, "ratio": value}
 
 
-def _format_name(name: str, cadence: str) -> str:
+def _format_name(name: str, digests: Sequence[str], cadence: str, result: "StatisticsExport") -> str:
+    """Add `digests` if a query in `name` has several definitions in `result`, as during a rollout."""
+    if any(
+        item.query.name in name.split("/") and item.definition_sha256 not in digests
+        for item in result.statistics
+    ):
+        name += f" [{'/'.join(digest[:DIGEST_DIGIT_COUNT] for digest in digests)}]"
     return f"{name} (weekly)" if cadence == "week" else name
 
 
@@ -236,7 +244,12 @@ def _format_export(result: "StatisticsExport") -> str:
     if result.ratios:
         rows = [
             (
-                _format_name(f"{ratio.numerator}/{ratio.denominator}", ratio.cadence),
+                _format_name(
+                    f"{ratio.numerator}/{ratio.denominator}",
+                    (ratio.numerator_sha256, ratio.denominator_sha256),
+                    ratio.cadence,
+                    result,
+                ),
                 label if len(ratio.labels) > 1 else None,
                 None if value is None else f"{value:.{_count_digits(interval, RATIO_DIGIT_COUNT)}g}",
                 _format_interval(interval, RATIO_DIGIT_COUNT) if interval else "the denominator may be 0",
@@ -255,7 +268,7 @@ def _format_export(result: "StatisticsExport") -> str:
 def _list_text_rows(result: "StatisticsExport") -> Iterator[tuple[object, ...]]:
     for item, base_version in _list_statistics(result, is_by_base_version=True):
         error = f"{item.total_standard_error:.4g}"
-        name = _format_name(item.query.name, item.cadence)
+        name = _format_name(item.query.name, [item.definition_sha256], item.cadence, result)
         coverage = (f"{item.site_count}/{result.enrolled_site_count}", item.release_count, base_version)
         if item.query.kind == "vector_sum":
             yield name, None, f"{item.query.size} values", error, None, *coverage

@@ -130,6 +130,11 @@ def test_empty_object_is_a_directory_if_its_metadata_says_so(root: Path, is_dire
             count_rows(root, add_metadata)
 
 
+def test_root_without_objects_is_reported_as_empty(root: Path) -> None:
+    with serve_object_store(root) as template, pytest.raises(InputError, match="has no object yet"):
+        DayDirectories(template.format("bucket/absent")).check_root()
+
+
 def test_invalid_key_of_one_day_does_not_fail_the_root_directory(root: Path) -> None:
     with serve_object_store(root, replace_listing({"day/2020-01-01//a.csv": DATA})) as template:
         DayDirectories(template.format("bucket/day")).check_root()

@@ -42,7 +42,7 @@ class DayDirectories:
         self._store, self._root = resolve_location(self._location, calls=self._calls)
         with convert_file_errors(self._root):
             if not self._store.is_directory(self._root):
-                raise InputError(f"{self._root} is not a directory")
+                raise InputError(f"{self._root} is not a directory, or is a prefix that has no object yet")
 
     def has_day(self, window: datetime.date) -> bool:
         with convert_file_errors(path := self._get_day_path(window)):
