@@ -6,7 +6,7 @@
 
 **Cause.** Only `model init` and `model publish` record a name, so the metadata still named the first definition. It was used whenever no approved plan had that name with a tensor in the model, and also, without reading any plan, if it named every tensor.
 
-**Fix.** The operator and the auditor share one rule. The metadata's definition is refused, with a request for `--plan`, if no approved plan has it and the model has a definition that the metadata does not name. The operator reads the sites' plans unless the model has one definition.
+**Fix.** The operator and the auditor share one rule. The metadata's definition is refused, with a request for `--plan`, if no approved plan has it and the model has a definition that the metadata does not name, and for which no approved plan has other tensor names. The operator reads the sites' plans unless the model has one definition.
 
 **Test.** `test_pull_returns_no_superseded_definition` and `test_pull_does_not_ignore_that_a_name_moved_to_another_recorded_definition`.
 

@@ -78,7 +78,8 @@ def find_layout(logged_model: bytes, query_name: str, plan: Plan | None) -> Quer
 def resolve_layout(logged_model: bytes, query_name: str, approved_plans: Iterable[Plan]) -> QueryLayout:
     """Look `query_name` up in the metadata and in `approved_plans`. Raise InputError if it is ambiguous.
 
-    A merge records no name, so the metadata's definition may have been superseded by any other in the model.
+    A merge records no name, so any unnamed definition may have superseded that of the metadata, unless a
+    plan shows that it has other tensors.
     """
     digests, recorded = list_definition_digests(logged_model), read_model_metadata(logged_model).queries
     approved = [item for plan in approved_plans for item in list_layouts(plan).items()]
@@ -88,8 +89,9 @@ def resolve_layout(logged_model: bytes, query_name: str, approved_plans: Iterabl
         layout = find_layout(logged_model, query_name, None)
         candidates.setdefault(digest := layout.definition_sha256, layout)
         current_digests = named.keys() or {each.definition_sha256 for _, each in approved}
-        unnamed_digests = digests - {each.definition_sha256 for each in recorded.values()}
-        if len(candidates) == 1 and digest not in current_digests and unnamed_digests:
+        unrelated = [each for _, each in approved if each.tensors.keys().isdisjoint(layout.tensors)]
+        successors = digests - {each.definition_sha256 for each in (*recorded.values(), *unrelated)}
+        if len(candidates) == 1 and digest not in current_digests and successors:
             raise InputError(
                 f"no approved plan has the definition that the model's metadata calls {query_name!r}, and "
                 "another of the model's definitions may have superseded it; select one with --plan"
