@@ -10,6 +10,7 @@ from unittest.mock import patch
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from egressgate.aggregator.inspection import fetch_model, recompute_version
 from egressgate.aggregator.results import VersionResult
@@ -303,6 +304,7 @@ async def test_files_reach_the_mirror_through_a_follower(deployment: Deployment,
 async def test_large_merge_report_moves_in_chunks(deployment: Deployment, _: SiteClients) -> None:
     client = (await start_with_large_version(deployment)).open_session(60).model_log_client
     version, traffic = (await client.fetch_history()).get_version(1), Traffic(deployment)
+    version = replace(version, entry=replace(version.entry, manifest_sha256="0" * 64))  # It is not logged.
     report = MergeReport(
         manifest_sha256=version.entry.manifest_sha256,
         requested_recipe=Recipe().manifest_recipe,

@@ -69,6 +69,7 @@ class History:
     versions: list[LoggedVersion]  # From version 1.
     witness_urls: tuple[str, ...]  # Of the model log's egressgate witnesses.
     former_witness_urls: tuple[str, ...] = ()  # Of its earlier rosters. Sites may still use them.
+    roster_counts: tuple[int, ...] = ()  # For each version, the number of rosters that precede it.
 
     @property
     def manifests(self) -> dict[int, Manifest]:
@@ -141,7 +142,11 @@ class ModelLogClient:
         reply = await self._fetch_version_list()
         # The operator verifies like a site whose slot is outside every usage tree.
         lineage = SiteLineage(model_log=self._anchor, site_origin="", slot=MAX_SLOT_COUNT)
-        usages = [usage for item in reply.items if (usage := lineage.apply_item(item)) is not None]
+        usages, roster_counts = [], []
+        for item in reply.items:
+            if (usage := lineage.apply_item(item)) is not None:
+                usages.append(usage)
+                roster_counts.append(len(lineage.roster_notes))
         lineage.verify_checkpoint(reply.checkpoint)
         if len(reply.release_counts) != len(usages):
             raise VerificationError(
@@ -166,6 +171,7 @@ class ModelLogClient:
                 for witness in roster.witnesses
                 if not witness.is_standard
             ),
+            tuple(roster_counts),
         )
 
     async def fetch_stored_version(self, version: LoggedVersion) -> StoredVersion:

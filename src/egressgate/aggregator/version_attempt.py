@@ -18,8 +18,10 @@ from egressgate.aggregator.usage_evidence import collect_evidence
 from egressgate.api.merge_state import MergeReport
 from egressgate.errors import ConflictError, EgressGateError, InputError, UnavailableError
 from egressgate.ledger.canonical import compute_digest
+from egressgate.ledger.chain import RosterChain
+from egressgate.ledger.revocation import compute_minimum_serials
 from egressgate.ledger.roster import Enrolment
-from egressgate.lineage.manifest import LABEL_PATTERN
+from egressgate.lineage.manifest import LABEL_PATTERN, Manifest, find_reverting_version
 from egressgate.lineage.merge import ParentFiles
 from egressgate.lineage.model_file import EMPTY_MODEL_FILES
 from egressgate.lineage.model_ledger import LoggedVersion
@@ -88,10 +90,10 @@ async def add_version(
                     session, attempt.previous_sites, unreachable_shards, located_enrolments
                 )
                 raise
-            if own_report is not None:
-                await client.store_merge_report(own_report)
             claims = list_claims(own_payload.sites, attempt.previous_sites)
             try:
+                if own_report is not None:
+                    await client.store_merge_report(own_report)
                 evidence = await collect_evidence(session, claims, located_enrolments)
                 # The model, records and cursors commit together. After a crash, the label finds them.
                 await client.submit_version(own_payload, evidence)
@@ -114,6 +116,8 @@ async def add_version(
         )
     if not is_same_request(logged, payload, report):
         raise ConflictError(f"version {logged.manifest.version} has the label {label!r} and other parameters")
+    if payload is not own_payload:
+        _refuse_revoked_label(history, client.history_chain, logged.manifest)
     if is_merge:
         await report_merged_heads(session, payload.sites, unreachable_shards, located_enrolments)
     return VersionResult(
@@ -123,6 +127,18 @@ async def add_version(
         deferred_sites=report.deferred_sites if report else None if is_merge else {},
         unchecked_sites=report.unchecked_sites if report else None if is_merge else [],
     )
+
+
+def _refuse_revoked_label(history: History, chain: RosterChain | None, manifest: Manifest) -> None:
+    """A leaked certificate can use a future label, whose merge would then succeed without a new version."""
+    if chain is None or find_reverting_version(history.manifests, manifest.version) is None:
+        return
+    earlier_notes = chain.notes[: history.roster_counts[manifest.version - 1]]
+    if compute_minimum_serials(earlier_notes) != compute_minimum_serials(chain.notes):
+        raise ConflictError(
+            f"version {manifest.version} has the label {manifest.label!r}, but it is reverted and precedes "
+            "a revocation of the operator's certificate; use another label"
+        )
 
 
 async def start_attempt(session: Session, history: History) -> VersionAttempt:

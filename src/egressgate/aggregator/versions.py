@@ -437,6 +437,12 @@ async def _inherit_recipe(session: Session, history: History) -> Recipe:
 
 
 async def _read_requested_recipe(session: Session, merge: LoggedVersion) -> Recipe:
-    report = await session.model_log_client.fetch_merge_report(merge)
-    recipe = report.requested_recipe if report else merge.manifest.recipe or Recipe().manifest_recipe
-    return replace(recipe.add_optimizer(merge.optimizer), algorithm=MERGE_ALGORITHM)
+    """The witnessed manifest decides. The unsigned report only undoes a `max_staleness` that was raised."""
+    recipe = merge.recipe or Recipe()
+    if recipe.rules.counts_published_versions and (
+        report := await session.model_log_client.fetch_merge_report(merge)
+    ):
+        recipe = replace(
+            recipe, max_staleness=min(recipe.max_staleness, report.requested_recipe.max_staleness)
+        )
+    return replace(recipe, algorithm=MERGE_ALGORITHM)

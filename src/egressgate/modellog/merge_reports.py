@@ -17,7 +17,7 @@ from egressgate.api.merge_state import (
     MergeReportRequest,
 )
 from egressgate.api.vendor import OPERATOR_ROLES
-from egressgate.errors import FormatError, InputError, NotFoundError
+from egressgate.errors import ConflictError, FormatError, InputError, NotFoundError
 from egressgate.limits import CHUNK_SIZE_BYTES, MAX_RANGE_CHUNK_COUNT
 from egressgate.lineage.model_ledger import ModelLedger
 from egressgate.signedlog.log import SignedLog
@@ -35,7 +35,12 @@ def add_report_routes(router: Router, log: SignedLog[ModelLedger]) -> None:
 
 
 async def _store_report(log: SignedLog[ModelLedger], report: MergeReport) -> Empty:
+    """A logged version's report is final, because later merges read its deferrals."""
     await log.confirm_leadership()
+    if any(each.entry.manifest_sha256 == report.manifest_sha256 for each in log.store.state.versions):
+        if report == find_report(log, report.manifest_sha256):
+            return Empty()
+        raise ConflictError(f"the manifest {report.manifest_sha256} is logged, so its report cannot change")
     value = zlib.compress(msgspec.msgpack.encode(report))
     await log.commit_setting(_REPORT_SETTING.format(report.manifest_sha256), value)
     return Empty()
