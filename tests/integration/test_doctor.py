@@ -170,6 +170,20 @@ def test_replica_lists_the_current_witnesses(cluster: RunningCluster, tmp_path: 
     assert f"{removed_url}/" in urls and removed_url not in urls
 
 
+def test_witness_that_the_roster_has_removed_is_not_checked(tmp_path: Path) -> None:
+    cluster, witness_file = provision_site(tmp_path / "cluster"), tmp_path / "witnesses.toml"
+    try:
+        cluster.restart_nodes()
+        owner_config = cluster.get_config("owner")
+        witnesses = run_cli("roster", "show", "--witnesses", "--config", owner_config).stdout
+        witness_file.write_text(witnesses.rpartition("[[witness]]")[0])
+        cluster.run_as("owner", "roster", "set-witnesses", witness_file)
+        cluster.kill_nodes(f"{SITE}-witness")
+        assert "failed" not in {status for status, _, _ in list_problems(run_doctor(owner_config))}
+    finally:
+        cluster.stop_nodes()
+
+
 @pytest.fixture
 def blocking_proxy_port(site: RunningCluster, tmp_path: Path) -> Iterator[int]:
     """A proxy that inspects TLS, and answers every request with a page of its own."""

@@ -191,7 +191,9 @@ def _examine_site(owner_config_file: Path) -> _Findings:
     for source in ("replicas", "auditor", "owner"):  # The owner confirms withdrawals and revocations itself.
         findings.add_roster_destinations(source, chain)
     asyncio.run(_examine_model_log(findings, auditor, ("auditor", "owner")))
-    nodes = list(load_site_record(directory).layout.list_nodes())
+    roster_urls = {each.url for each in chain.roster.witnesses}
+    layout_nodes = load_site_record(directory).layout.list_nodes()
+    nodes = [node for node in layout_nodes if node.role == "gate" or node.url in roster_urls]
     findings.add_versions(owner.config.tls, [node.address.url for node in nodes])
     for node in nodes:
         config_name = f"{node.directory_name}/{NODE_CONFIG_FILE_NAME}"
