@@ -194,3 +194,11 @@ def test_end_of_the_overlap_cuts_off_neither_an_auditor_nor_an_own_witness(tmp_p
         install_files(cluster)
         cluster.run_as("auditor", "model", "pull", "--output", tmp_path / "model")
         assert cluster.run_as("auditor", "audit")["verdict"] == "proven"
+
+
+def test_overlap_does_not_end_unnoticed_for_a_removed_site(cluster):
+    cluster.run_release(1)
+    cluster.run_as("operator", "vendor", "remove-site", SITE)
+    sha256 = cluster.run_as(*NEW_AUTHORITY)["authority_sha256"]
+    assert SITE in str(cluster.run_as("operator", "vendor", "end-overlap", expected_exit_code=3))
+    assert list_proposals(cluster)["authority"]["sha256"] == sha256

@@ -24,7 +24,6 @@ from egressgate.errors import (
     RefusedError,
     UnavailableError,
 )
-from egressgate.ledger.site_removal import find_removal
 from egressgate.ledger.vendor_trust import AuthorityAnnouncement, list_authorities
 from egressgate.owner.signer import SignatureNeededError
 from egressgate.provision.organisation import OUTBOUND_CA_FILE_NAME
@@ -194,7 +193,7 @@ def _reissue_certificate(authority: certificates.Authority, tls: TlsConfig) -> N
 
 
 async def _list_dependent_sites(authority: certificates.Authority, session: Session) -> list[str]:
-    """Return the sites that may trust only a predecessor of `authority`."""
+    """Return the sites that may trust only a predecessor of `authority`. A removed one still erases."""
     model_chain = await session.model_log_client.fetch_chain()
     announced = [each.certificate for each in list_authorities(model_chain)[-1:]]
     if announced != [authority.certificate.public_bytes(Encoding.DER)]:
@@ -205,5 +204,4 @@ async def _list_dependent_sites(authority: certificates.Authority, session: Sess
         enrolment.site
         for slot, enrolment in locations.enrolments.items()
         if judge_authority(model_chain, slot, chains.get(slot)) != "accepted"
-        and find_removal(model_chain, enrolment.origin) is None
     ]
