@@ -18,10 +18,9 @@ from egressgate.api.restores import (
 from egressgate.api.vendor import OPERATOR_ROLES
 from egressgate.api.witness import LogQuery
 from egressgate.errors import UnavailableError
-from egressgate.ledger.roster import Enrolment
-from egressgate.ledger.statement import parse_statement
 from egressgate.lineage.model_ledger import ModelLedger
-from egressgate.signedlog.log import SignedLog, refuse_invalid_entry
+from egressgate.modellog.enrolments import select_enrolments
+from egressgate.signedlog.log import SignedLog
 from egressgate.transport.interfaces import Request
 from egressgate.transport.router import Router
 from egressgate.transport.timing import PEER_TIMEOUT_SECONDS
@@ -56,10 +55,8 @@ class RestoreEndpoints:
         await record_restore(log)
         stored = _decode_moves(log.store.settings.get(_MOVES_SETTING))
         moves = dict(stored)
-        for note in message.enrolments:
-            with refuse_invalid_entry():
-                origin = parse_statement(note, Enrolment).body.origin
-            moves[origin] = sorted({*moves.get(origin, ()), note})
+        for note, enrolment in select_enrolments(log, message.enrolments).items():
+            moves[enrolment.origin] = sorted({*moves.get(enrolment.origin, ()), note})
         if moves != stored:
             await log.commit_setting(_MOVES_SETTING, msgspec.msgpack.encode(moves))
         await log.restore_check.commit_recovery()

@@ -4,27 +4,40 @@ from egressgate.api.used_shards import MAX_USED_SHARD_COUNT, UsedShards
 from egressgate.errors import InputError
 from egressgate.ledger.canonical import compute_digest
 from egressgate.ledger.roster import Enrolment
-from egressgate.ledger.statement import verify_any_signer
-from egressgate.ledger.vendor_trust import list_vendor_keys
+from egressgate.ledger.statement import parse_statement
 from egressgate.lineage.model_ledger import ModelLedger
+from egressgate.modellog.enrolments import is_admitted, select_enrolments
+from egressgate.modellog.operator_settings import list_setting_names
 from egressgate.signedlog.log import SignedLog
 
-_SETTING_PREFIX = "used-shards/1/"  # The digest of the shard's key follows. The value is an enrolment.
+_LIST_NAME = "used-shards/1"  # A slash and the digest of the shard's key follow. The value is an enrolment.
 
 
 async def record_used_shards(log: SignedLog[ModelLedger], request: UsedShards) -> UsedShards:
+    """Neither a revoked certificate's records nor a former key's sites count towards the limit."""
     await log.confirm_leadership()
-    for note in request.enrolments:
-        enrolment = verify_any_signer(note, Enrolment, list_vendor_keys(log.store.state.chain))
+    list_names = list_setting_names(log, _LIST_NAME)
+    notes = _read_notes(log, list_names[0])
+    for note, enrolment in select_enrolments(log, request.enrolments).items():
         if enrolment.mirror is None:
             raise InputError(f"the enrolment of {enrolment.site} names no shard")
-        name = _SETTING_PREFIX + compute_digest(enrolment.mirror.key.encode())
-        if name not in log.store.settings and len(_list_notes(log)) >= MAX_USED_SHARD_COUNT:
+        digest = compute_digest(enrolment.mirror.key.encode())
+        if digest not in notes and len(notes) >= MAX_USED_SHARD_COUNT:
             raise InputError(f"the model log lists at most {MAX_USED_SHARD_COUNT} shards")
-        if log.store.settings.get(name) != note.encode():
-            await log.commit_setting(name, note.encode())
-    return UsedShards(enrolments=_list_notes(log))
+        if notes.get(digest) != note:
+            await log.commit_setting(f"{list_names[0]}/{digest}", note.encode())
+            notes[digest] = note
+    for list_name in list_names[1:]:
+        for digest, note in _read_notes(log, list_name).items():
+            notes.setdefault(digest, note)
+    return UsedShards(enrolments=list(notes.values())[:MAX_USED_SHARD_COUNT])
 
 
-def _list_notes(log: SignedLog[ModelLedger]) -> list[str]:
-    return [value.decode() for name, value in log.store.settings.items() if name.startswith(_SETTING_PREFIX)]
+def _read_notes(log: SignedLog[ModelLedger], list_name: str) -> dict[str, str]:
+    """Return the admitted enrolments of one list, by the digest of the shard's key."""
+    return {
+        name.rpartition("/")[2]: value.decode()
+        for name, value in log.store.settings.items()
+        if name.rpartition("/")[0] == list_name
+        and is_admitted(log, parse_statement(value.decode(), Enrolment).body)
+    }

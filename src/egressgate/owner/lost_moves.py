@@ -7,6 +7,8 @@ from collections.abc import AsyncIterator
 from pathlib import Path
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
 from egressgate.api.proposals import READ_SERVICE_PROPOSAL, SiteProposalRequest
 from egressgate.api.restores import READ_SITE_MOVES
 from egressgate.api.witness import READ_KNOWN_CHECKPOINTS, LogQuery
@@ -117,13 +119,20 @@ async def _iterate_vendor_mirrors(
         for move_note in (
             await client.call(READ_SITE_MOVES, LogQuery(origin=origin), timeout_seconds)
         ).enrolments:
-            enrolment = parse_statement(move_note, Enrolment).verify_signer(chain.enrolment.vendor_key)
-            if enrolment.origin == origin and enrolment.mirror is not None:
+            try:
+                enrolment = parse_statement(move_note, Enrolment).verify_signer(chain.enrolment.vendor_key)
+            except EgressGateError as error:  # No roster of the site can have it.
+                logger.warning("the model log lists an invalid move, which is ignored: %s", error)
+                continue
+            if enrolment.mirror and enrolment == replace(chain.enrolment, mirror=enrolment.mirror):
                 yield _NamedMirror(enrolment.mirror, is_used=True)
     request = SiteProposalRequest(slot=chain.enrolment.slot or 0, origin=origin)
     note = (await client.call(READ_SERVICE_PROPOSAL, request, timeout_seconds)).proposal
-    if note and (note := select_signature(note, list_vendor_keys(chain)[-1])):
-        yield _NamedMirror(verify_service_proposal(note, chain).parse_mirror(), is_used=False)
+    try:
+        if note and (note := select_signature(note, list_vendor_keys(chain)[-1])):
+            yield _NamedMirror(verify_service_proposal(note, chain).parse_mirror(), is_used=False)
+    except EgressGateError as error:  # The owner cannot have accepted it.
+        logger.warning("the model log holds an invalid service proposal, which is ignored: %s", error)
 
 
 async def _fetch_shard_notes(
