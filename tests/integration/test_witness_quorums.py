@@ -1,5 +1,6 @@
 """Merges under the witness quorum of a site's own roster, and after the model log has lost its quorum."""
 
+import contextlib
 import shutil
 
 import pytest
@@ -8,7 +9,7 @@ from msgspec.structs import replace
 from egressgate.admin.roster_changes import RosterEditor
 from egressgate.aggregator.config import OperatorConfig
 from egressgate.aggregator.session import run_operation
-from egressgate.errors import UnavailableError
+from egressgate.errors import RefusedError, UnavailableError
 from egressgate.transport.config import load_config, write_config
 from tests.integration import test_deployment_changes as deployment
 from tests.support.cluster import wait_until
@@ -92,3 +93,23 @@ def test_model_log_recovers_without_a_roster_that_was_never_mirrored(cluster):
     cluster.run_as("operator", "model", "recover")
     assert cluster.run_as("operator", "model", "merge", "--label", "second")["version"] == 2
     assert cluster.run_as(*rotation)["roster"]["epoch"] == epoch
+
+
+@pytest.mark.parametrize("rotates_key", [False, True])
+def test_model_log_is_refilled_without_witnesses_from_a_restarted_shard(cluster, rotates_key):
+    cluster.run_as("operator", "model", "merge", "--label", "first")
+    if rotates_key:
+        cluster.run_as("operator", "roster", "rotate-key", "replica", "--member", 1)
+    witnesses, members = deployment.get_spare_witnesses(cluster), cluster.list_members("model-log")
+    cluster.kill_nodes("witness-0", "witness-1", "witness-2", *(shard := cluster.list_members("shard-0")))
+    cluster.erase_disks(*members)
+    cluster.start_nodes([*shard, *members])
+
+    def override_after_refill() -> bool:
+        cluster.run_as("operator", "model", "recover", "--timeout", 5, expected_exit_code=None)
+        with contextlib.suppress(RefusedError):
+            return bool(RosterEditor(cluster.operator_config).set_witnesses(witnesses, is_override=True))
+        return False
+
+    wait_until(override_after_refill)
+    assert cluster.run_as("operator", "model", "recover")["version_count"] == 1

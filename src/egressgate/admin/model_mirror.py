@@ -49,7 +49,7 @@ def recover_model_log(
         group = GroupClient(session.http, session.model_log_urls)
         with open_task_scope() as spawn:
             if archive is not None:
-                spawn(confirm_model_rosters(session, archive))
+                spawn(confirm_model_rosters(session, group, archive))
             result = await refill_model_log(group, notes, timeout_seconds, entries)
         await restore_service_proposals(session)
         await _restore_reservations(session, config := load_config(config_file, OperatorConfig))

@@ -13,12 +13,12 @@ from egressgate.api.log import Empty
 from egressgate.api.rosters import CONFIRM_ROSTERS, add_rosters
 from egressgate.api.vendor import READ_COMMITTED_CHAIN
 from egressgate.errors import EgressGateError, InputError
-from egressgate.ledger.abandoned_branches import count_shared_links
-from egressgate.ledger.chain import RosterChain, verify_chain
+from egressgate.ledger.abandoned_branches import count_shared_links, list_revoked_readers
+from egressgate.ledger.chain import RosterChain, RosterNotes, verify_chain
 from egressgate.ledger.roster import Mirror
 from egressgate.owner.archive import Archive, read_chain_file
-from egressgate.transport.group_client import ShardClient
-from egressgate.transport.timing import CALL_TIMEOUT_SECONDS
+from egressgate.transport.group_client import GroupClient, ShardClient
+from egressgate.transport.timing import CALL_TIMEOUT_SECONDS, MIN_PAUSE_SECONDS
 
 logger = logging.getLogger(__name__)
 
@@ -46,22 +46,35 @@ async def store_chain(session: Session, chain: RosterChain) -> ConfirmedRosters:
     return ConfirmedRosters(site=enrolment.site, epoch=chain.roster.epoch, shard=enrolment.mirror.shard)
 
 
-async def confirm_model_rosters(session: Session, archive: Archive) -> None:
-    """An emptied first shard cannot confirm the model log's rosters whose witnesses are retired or lost.
+async def confirm_model_rosters(session: Session, group: GroupClient, archive: Archive) -> None:
+    """An emptied or restarted first shard cannot confirm the model log's rosters without their witnesses.
 
-    Only witnessed links that the log has are sent, because the shard then refuses any other branch, and the
-    keys that they replace. A failure is ignored, because the recovery then reports its delayed mirror.
+    It runs until it is cancelled, because a refill extends the log's chain. `group` needs no vouchers, which
+    a halted log cannot give. A failure is ignored, because the recovery then reports its delayed mirror.
     """
-    with contextlib.suppress(EgressGateError):
-        view = await session.model_log_client.call_leader(READ_COMMITTED_CHAIN, Empty())
-        notes = archive.read_chain().notes[: archive.count_witnessed_links()]
-        chain = verify_chain(notes[: count_shared_links(notes, view.roster_notes)])
-        if (mirror := chain.enrolment.mirror) is not None:
-            if chain.roster.epoch:
-                await _send_chain(
-                    session, chain, session.get_shard_urls(mirror), session.shard_timeout_seconds
-                )
-            await _notify_replicas(session, chain, [mirror])
+    sent_notes: RosterNotes = ()
+    while True:
+        with contextlib.suppress(EgressGateError):
+            view = await group.call(READ_COMMITTED_CHAIN, Empty(), session.timeout_seconds)
+            chain = _select_model_chain(archive, view.roster_notes)
+            if chain.notes != sent_notes and (mirror := chain.enrolment.mirror) is not None:
+                if chain.roster.epoch:
+                    await _send_chain(
+                        session, chain, session.get_shard_urls(mirror), session.shard_timeout_seconds
+                    )
+                await _notify_replicas(session, chain, [mirror])
+                sent_notes = chain.notes
+        await asyncio.sleep(MIN_PAUSE_SECONDS)
+
+
+def _select_model_chain(archive: Archive, committed_notes: RosterNotes) -> RosterChain:
+    """Return the witnessed links that the log has, because the shard then refuses any other branch.
+
+    If a later witnessed link revokes one of their keys, return all, so that no revoked key is confirmed.
+    """
+    witnessed = verify_chain(archive.read_chain().notes[: archive.count_witnessed_links()])
+    shared = verify_chain(witnessed.notes[: count_shared_links(witnessed.notes, committed_notes)])
+    return shared if list_revoked_readers(witnessed) <= list_revoked_readers(shared) else witnessed
 
 
 async def _notify_replicas(session: Session, chain: RosterChain, shards: Sequence[Mirror]) -> None:
