@@ -5,24 +5,41 @@ from collections.abc import Iterator
 from pathlib import Path
 
 import pytest
+from msgspec.structs import replace
 
 from egressgate.aggregator.config import OperatorConfig
 from egressgate.aggregator.inventory import publish_proposal
 from egressgate.aggregator.registry import load_enrolments
-from egressgate.aggregator.session import run_operation
+from egressgate.aggregator.session import Session, run_operation
+from egressgate.aggregator.used_shards import record_used_shards
+from egressgate.api.proposals import (
+    READ_PROPOSAL_PAGE,
+    UPDATE_PROPOSAL_PAGE,
+    ProposalPage,
+    ProposalPageRequest,
+)
+from egressgate.api.used_shards import MAX_USED_SHARD_COUNT
 from egressgate.api.vendor import ProposalRequest
 from egressgate.cluster.local import DEFAULT_PLAN
 from egressgate.errors import VerificationError
 from egressgate.ledger.canonical import compute_digest
 from egressgate.ledger.commands import PlanProposal
 from egressgate.ledger.roster import Enrolment
+from egressgate.ledger.service_proposal import ServiceProposal
 from egressgate.owner.files import hold_lock
 from egressgate.privacy.plan import encode_plan
 from egressgate.provision import vendor
 from egressgate.provision.layout import SiteLayout
 from egressgate.provision.site import initialize_site
 from egressgate.transport.config import load_config
-from tests.integration.test_proposals import PLAN_TEXT, accept_proposal, add_shard, propose_services
+from tests.integration.test_proposals import (
+    PLAN_TEXT,
+    accept_proposal,
+    add_shard,
+    list_proposals,
+    propose_services,
+    read_chain,
+)
 from tests.integration.test_vendor_authority import install_files
 from tests.support.cluster import SITE
 from tests.support.machines import MachineCluster, allocate_addresses, provision_machines
@@ -86,3 +103,69 @@ def test_former_vendor_key_proposes_no_plan(cluster: MachineCluster, tmp_path: P
         )
     add_shard(cluster)  # It refuses the earlier proposal, which must not fail the enrolment.
     assert enrol_site(cluster, "late").mirror.shard == "shard-1"
+
+
+def revoke_operator(cluster: MachineCluster) -> None:
+    cluster.run_as("operator", "roster", "revoke-certificate", "operator")
+
+
+def store_proposal(cluster: MachineCluster, note: str) -> None:
+    page = ProposalPage(index=0, proposals={0: note})
+    run_operation(
+        cluster.operator_config,
+        lambda session: session.model_log_client.call_leader(UPDATE_PROPOSAL_PAGE, page),
+    )
+
+
+def test_former_vendor_key_does_not_fill_the_list_of_shards(cluster: MachineCluster) -> None:
+    """The vendor's own commands record the shards that the thief's sites name."""
+    key = vendor.load_vendor_key(load_config(cluster.operator_config, OperatorConfig))
+    enrolment = replace(read_chain(cluster).enrolment, slot=1)
+    notes = [
+        replace(enrolment, mirror=replace(enrolment.mirror, key=f"forged-{index}")).sign_note(key)
+        for index in range(MAX_USED_SHARD_COUNT)
+    ]
+    run_operation(cluster.operator_config, lambda session: record_used_shards(session, notes), 600)
+    rotate_vendor_key(cluster)
+    add_shard(cluster)
+    propose_services(cluster, "--site", SITE, "--shard", "shard-1")
+    assert accept_proposal(cluster)["changes"]
+
+
+def test_former_vendor_keys_service_proposal_blocks_nothing(cluster: MachineCluster) -> None:
+    config = load_config(cluster.operator_config, OperatorConfig)
+    key, chain = vendor.load_vendor_key(config), read_chain(cluster)
+    enrolment = replace(chain.enrolment, mirror=replace(chain.enrolment.mirror, shard="forged"))
+    note = replace(enrolment, owner_key=chain.roster.log_key).sign_note(key)
+    store_proposal(
+        cluster,
+        ServiceProposal(enrolment=note, witnesses=(), model_log_urls=config.model_log_urls).sign_note(key),
+    )
+    rotate_vendor_key(cluster)
+    cluster.run_as("owner", "gate", "recover")
+    assert propose_services(cluster) == {}
+    assert list(list_proposals(cluster)) == ["vendor-key"]
+
+
+def test_repeated_propose_cancels_a_move_that_a_revoked_operator_replayed(cluster: MachineCluster) -> None:
+    async def read_note(session: Session) -> str:
+        page = await session.model_log_client.call_leader(READ_PROPOSAL_PAGE, ProposalPageRequest(index=0))
+        return page.proposals[0]
+
+    add_shard(cluster)
+    propose_services(cluster, "--site", SITE, "--shard", "shard-1")
+    note = run_operation(cluster.operator_config, read_note)
+    propose_services(cluster, "--site", SITE, "--shard", "shard-0")
+    store_proposal(cluster, note)
+    revoke_operator(cluster)
+    assert propose_services(cluster) == list_proposals(cluster) == {}
+
+
+def test_merge_is_no_repeat_of_a_revoked_operators_reverted_version(cluster: MachineCluster) -> None:
+    for label in ("good", "next-week"):
+        cluster.run_as("operator", "model", "merge", "--label", label)
+    revoke_operator(cluster)
+    cluster.run_as("operator", "model", "revert", 1, "--label", "revert")
+    assert cluster.run_as("operator", "model", "merge", "--label", "good")["duplicate"]
+    result = cluster.run_as("operator", "model", "merge", "--label", "next-week", expected_exit_code=2)
+    assert "another label" in result["error"]["message"]

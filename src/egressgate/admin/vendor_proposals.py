@@ -25,7 +25,12 @@ from egressgate.errors import InputError, NotFoundError, RefusedError
 from egressgate.ledger.canonical import compute_digest
 from egressgate.ledger.chain import RosterChain
 from egressgate.ledger.roster import Mirror, Witness
-from egressgate.ledger.service_proposal import ServiceProposal, describe_roster_changes, get_key_name
+from egressgate.ledger.service_proposal import (
+    ServiceProposal,
+    describe_roster_changes,
+    get_key_name,
+    list_retired_witnesses,
+)
 from egressgate.ledger.statement import select_signature
 from egressgate.ledger.vendor_trust import list_vendor_keys
 from egressgate.owner.files import hold_lock
@@ -94,7 +99,7 @@ class _ServiceProposer:
         self._group_sizes = {witness: len(group) for group in groups for witness in group}
 
     async def publish_proposals(self, session: Session, sites: Collection[str]) -> PublishedProposals:
-        await require_newest_credentials(self._config, session)
+        await require_newest_credentials(self._config, session, self._witnesses.values())
         # This records earlier moves, and gives a new shard the plan proposal.
         await rebuild_registry(session, self._config)
         enrolments = {
@@ -111,7 +116,8 @@ class _ServiceProposer:
             )
         enrolments = {slot: each for slot, each in enrolments.items() if each.site not in removed_sites}
         chains = await fetch_site_chains(session, enrolments)
-        previous_records = await fetch_service_proposals(session, chains)
+        # A leaked certificate may have repeated a proposal that the vendor had replaced.
+        previous_records = await fetch_service_proposals(session, chains, repairs_page=True)
         result, records, moved_enrolments = PublishedProposals(), {}, []
         for slot, enrolment in enrolments.items():
             if (chain := chains.get(slot)) is None:
@@ -133,21 +139,24 @@ class _ServiceProposer:
     def _build_record(
         self, chain: RosterChain, previous: ArchivedServiceProposal | None
     ) -> ArchivedServiceProposal:
+        digests = {*previous.replaced_digests, compute_digest(previous.note.encode())} if previous else set()
+        # Without a serial it is not the registry's copy, so a leaked former key may have signed it.
+        if previous and not previous.serial and not select_signature(previous.note, self._config.vendor_key):
+            previous = None
         previous_proposal = previous.parse_proposal() if previous else None
         proposal = self._build_proposal(chain, previous_proposal)
         # An owner can log any key, and that must not stop the proposals to other sites.
         known_keys = [key for key in list_vendor_keys(chain) if key in self._config.vendor_keys]
         note = (
             select_signature(previous.note, known_keys[-1])
-            if previous and proposal == previous_proposal
+            if previous and previous.serial and proposal == previous_proposal
             else None
         )
         note = note or proposal.sign_note(self._load_key(known_keys[-1]))
-        known_urls, digests = self._first_model_log_urls, set[str]()
+        known_urls: tuple[str, ...] | None = self._first_model_log_urls
         if previous is not None:
             is_known = previous.site_has_model_log_urls or judge_services(previous, chain) == "accepted"
             known_urls = previous.parse_proposal().model_log_urls if is_known else None
-            digests = {*previous.replaced_digests, compute_digest(previous.note.encode())}
         return ArchivedServiceProposal(
             note=note,
             replaced_digests=tuple(sorted(digests - {compute_digest(note.encode())})),
@@ -169,9 +178,22 @@ class _ServiceProposer:
                     f"the group has {len(self._group)} witnesses, and that of {site} has another size; "
                     "a proposal cannot change a quorum"
                 )
+            if retired := list_retired_witnesses(chain, self._group):
+                raise RefusedError(
+                    f"{site} has removed {get_key_name(retired[0])} from its roster; only its owner's "
+                    "`roster set-witnesses` adds it again"
+                )
             witnesses = self._group
-        elif previous is not None and len(previous.witnesses) >= len(witnesses):
+        elif (
+            previous is not None
+            and len(previous.witnesses) >= len(witnesses)
+            and not list_retired_witnesses(chain, previous.witnesses)
+        ):
             witnesses = self._find_live_witnesses(previous.witnesses)
+        if list_retired_witnesses(chain, witnesses):  # This directory predates a replacement.
+            witnesses = tuple(
+                each for each in chain.roster.witnesses if get_key_name(each) in self._witnesses
+            )
         enrolment = replace(chain.enrolment, mirror=self._mirrors[shard])
         return ServiceProposal(
             enrolment=chain.roster.enrolment

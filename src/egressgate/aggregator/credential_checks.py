@@ -1,8 +1,9 @@
-"""Detects a copy of the vendor's directory from before a change of its key or certificate authority."""
+"""Detects a copy of the vendor's directory from before a change of a key or its certificate authority."""
 
 import asyncio
 import contextlib
 import ssl
+from collections.abc import Iterable
 from urllib.parse import urlsplit
 
 from cryptography import x509
@@ -11,6 +12,8 @@ from cryptography.exceptions import InvalidSignature
 from egressgate.aggregator.config import OperatorConfig
 from egressgate.aggregator.session import Session
 from egressgate.errors import AuthorizationError, ConflictError, UnavailableError
+from egressgate.ledger.roster import Witness
+from egressgate.ledger.service_proposal import get_key_name, list_retired_witnesses
 from egressgate.ledger.vendor_trust import list_authorities, list_vendor_keys
 from egressgate.transport.certificates import load_certificates
 from egressgate.transport.timing import CALL_TIMEOUT_SECONDS
@@ -18,9 +21,14 @@ from egressgate.transport.timing import CALL_TIMEOUT_SECONDS
 _RESTORE_ADVICE = "restore a newer copy of this directory"
 
 
-async def require_newest_credentials(config: OperatorConfig, session: Session) -> None:
-    """Raise `ConflictError` if the model log announces a key or an authority that `config` predates."""
+async def require_newest_credentials(
+    config: OperatorConfig, session: Session, witnesses: Iterable[Witness] = ()
+) -> None:
+    """Raise `ConflictError` if `config` or `witnesses` predate a key or an authority in the model log."""
     chain = await session.model_log_client.fetch_chain()
+    names = set(map(get_key_name, chain.roster.witnesses))
+    if replaced_names := names.intersection(map(get_key_name, list_retired_witnesses(chain, witnesses))):
+        raise ConflictError(f"this directory has a replaced key of {min(replaced_names)}; {_RESTORE_ADVICE}")
     if list_vendor_keys(chain)[-1] not in config.vendor_keys:
         raise ConflictError(f"operator.toml lacks the newest vendor key; {_RESTORE_ADVICE}")
     for announcement in list_authorities(chain)[-1:]:

@@ -71,13 +71,13 @@ async def fetch_site_chains(session: Session, enrolments: Mapping[int, Enrolment
 
 
 async def fetch_service_proposals(
-    session: Session, slots: Iterable[int], *, reads_archive: bool = True
+    session: Session, slots: Iterable[int], *, reads_archive: bool = True, repairs_page: bool = False
 ) -> dict[int, ArchivedServiceProposal]:
     """Return, by slot, the proposals on the pages of `slots`. A slot without one gets its archived copy."""
     archive = ProposalArchive(session.config if reads_archive else None)
     records: dict[int, ArchivedServiceProposal] = {}
     for index in sorted({slot // proposals.PAGE_SLOT_COUNT for slot in slots}):
-        records |= await _reconcile_page(session, archive, index, is_recovery=False)
+        records |= await _reconcile_page(session, archive, index, repairs_page=repairs_page)
     return records
 
 
@@ -85,7 +85,7 @@ async def restore_service_proposals(session: Session) -> None:
     """Publish the archived proposals that the model log has lost. It then serves proposals again."""
     archive, lost_revision = ProposalArchive(session.config), await _confirm_proposals(session, 0)
     for index in archive.list_page_indexes():
-        await _reconcile_page(session, archive, index, is_recovery=True)
+        await _reconcile_page(session, archive, index, repairs_page=True, accepts_loss=True)
     if await _confirm_proposals(session, lost_revision):
         raise UnavailableError("the model log has lost proposals again; repeat `egressgate model recover`")
 
@@ -96,22 +96,22 @@ async def _confirm_proposals(session: Session, lost_revision: int) -> int:
 
 
 async def _reconcile_page(
-    session: Session, archive: ProposalArchive, index: int, *, is_recovery: bool
+    session: Session, archive: ProposalArchive, index: int, *, repairs_page: bool, accepts_loss: bool = False
 ) -> dict[int, ArchivedServiceProposal]:
-    """Overwrite a replaced note only if `is_recovery`, and if it was not proposed again after a backup."""
+    """Overwrite a replaced note only if `repairs_page`, and if it was not proposed again after a backup."""
     client = session.model_log_client
-    request = proposals.ProposalPageRequest(index=index, accepts_loss=is_recovery)
+    request = proposals.ProposalPageRequest(index=index, accepts_loss=accepts_loss)
     notes = (await client.call_leader(proposals.READ_PROPOSAL_PAGE, request)).proposals
     records = archive.read_page(index)
     serials: Mapping[int, int] = {}
-    if is_recovery:
+    if repairs_page:
         serials = await _raise_serials(client, index, {slot: each.serial for slot, each in records.items()})
     lost_notes = {
         slot: record.note
         for slot, record in records.items()
         if slot not in notes
         or (
-            is_recovery
+            repairs_page
             and serials.get(slot, 0) <= record.serial
             and compute_digest(notes[slot].encode()) in record.replaced_digests
         )

@@ -1,7 +1,7 @@
 """The vendor's proposal of another shard, other witnesses or other URLs, and its effect on a roster."""
 
 import re
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from typing import Annotated
 
 import msgspec
@@ -65,11 +65,19 @@ def is_vendor_witness(witness: Witness, enrolment: Enrolment) -> bool:
     return re.fullmatch(pattern, get_key_name(witness)) is not None
 
 
+def list_retired_witnesses(chain: RosterChain, witnesses: Iterable[Witness]) -> list[Witness]:
+    """Return each of `witnesses` whose key is in an earlier roster of `chain`, and not in the newest."""
+    keys = {each.key for roster in chain.rosters for each in roster.witnesses}
+    keys -= {each.key for each in chain.roster.witnesses}
+    return [each for each in witnesses if each.key in keys]
+
+
 def substitute_witnesses(chain: RosterChain, proposed: Sequence[Witness]) -> tuple[Witness, ...]:
     """Return the roster's witnesses, with the key and URL of one of `proposed` for each of the vendor's.
 
     Nothing is added or removed, and every flag stays, so the vendor's share of each quorum cannot change.
-    Witnesses are paired by name, and otherwise in order.
+    Witnesses are paired by name, and otherwise in order. If that would bring back a retired key, `proposed`
+    predates the roster, and no witness changes.
     """
     witnesses, enrolment = chain.roster.witnesses, chain.enrolment
     names = [get_key_name(witness) for witness in witnesses if is_vendor_witness(witness, enrolment)]
@@ -85,10 +93,11 @@ def substitute_witnesses(chain: RosterChain, proposed: Sequence[Witness]) -> tup
             )
         return replace(witness, key=successor.key, url=successor.url)
 
-    return tuple(
+    result = tuple(
         substitute_witness(witness) if is_vendor_witness(witness, enrolment) else witness
         for witness in witnesses
     )
+    return witnesses if list_retired_witnesses(chain, result) else result
 
 
 def describe_changes(

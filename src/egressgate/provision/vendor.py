@@ -203,7 +203,10 @@ def enrol_site(
     """
     groups = load_vendor_record(config_file.parent).witness_groups
     config = load_config(config_file, OperatorConfig)
-    run_operation(config_file, functools.partial(require_newest_credentials, config), timeout_seconds)
+    witnesses = [witness for group in groups for witness in group]
+    run_operation(
+        config_file, lambda session: require_newest_credentials(config, session, witnesses), timeout_seconds
+    )
     repair = repair_registry(config_file, timeout_seconds, requires_unused_shards=False)
 
     def reserve_slot(origin: str, min_slot: int) -> int:

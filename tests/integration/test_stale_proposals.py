@@ -1,0 +1,66 @@
+"""A proposal brings back no witness key that has left a site's roster."""
+
+import shutil
+from pathlib import Path
+
+from egressgate.provision.layout import SiteLayout
+from egressgate.provision.site import REQUEST_FILE_NAME, initialize_site
+from egressgate.provision.vendor import VENDOR_FILE_NAME, load_vendor_record
+from tests.integration.test_leak_responses import cluster  # noqa: F401
+from tests.integration.test_proposals import (
+    accept_proposal,
+    add_shard,
+    add_witness_group,
+    format_addresses,
+    list_acceptances,
+    list_proposals,
+    propose_services,
+    read_chain,
+    start_vendor_nodes,
+)
+from tests.support.cluster import SITE, run_cli
+from tests.support.machines import MachineCluster, allocate_addresses
+
+
+def test_proposal_does_not_undo_the_owners_change_of_witnesses(
+    cluster: MachineCluster,  # noqa: F811
+    tmp_path: Path,
+) -> None:
+    add_shard(cluster)
+    sha256 = propose_services(cluster, "--site", SITE, "--shard", "shard-1")[SITE]
+    accept_proposal(cluster)
+    add_witness_group(cluster)
+    text = run_cli("roster", "show", "--witnesses", "--config", cluster.get_config("owner")).stdout
+    for old, new in zip(*load_vendor_record(tmp_path / "vendor").witness_groups, strict=True):
+        text = text.replace(old.key, new.key).replace(old.url, new.url)
+    (witness_file := tmp_path / "witnesses.toml").write_text(text)
+    cluster.run_as("owner", "roster", "set-witnesses", witness_file)
+    witnesses = read_chain(cluster).roster.witnesses
+
+    assert cluster.run_as("owner", "roster", "accept-proposal", sha256)["changes"] == []
+    assert (list_proposals(cluster), list_acceptances(cluster)) == ({}, ["accepted"])
+    propose_services(cluster, "--site", SITE, "--shard", "shard-0")
+    accept_proposal(cluster)
+    assert read_chain(cluster).roster.witnesses == witnesses
+    arguments = ("operator", "vendor", "propose", "--site", SITE, "--witness-group", 0)
+    assert "roster set-witnesses" in str(cluster.run_as(*arguments, expected_exit_code=3))
+
+
+def test_restored_directory_does_not_use_a_replaced_witness_key(
+    cluster: MachineCluster,  # noqa: F811
+    tmp_path: Path,
+) -> None:
+    backup = shutil.copy(record_file := tmp_path / "vendor" / VENDOR_FILE_NAME, tmp_path / "backup")
+    cluster.erase_disks("witness-1")
+    cluster.run_as("operator", "vendor", "replace-witness", "witness-1", format_addresses(19))
+    start_vendor_nodes(cluster, "witness-1")
+    cluster.run_as("operator", "node", "update-roster")
+    propose_services(cluster)
+    accept_proposal(cluster)
+
+    shutil.copy(backup, record_file)
+    initialize_site(tmp_path / "late", SiteLayout(name="late", replicas=allocate_addresses(21, 22, 23)))
+    enrolment = ("enrol", tmp_path / "late" / REQUEST_FILE_NAME, "--output", tmp_path / "response")
+    for arguments in (("propose",), enrolment):
+        result = cluster.run_as("operator", "vendor", *arguments, expected_exit_code=2)
+        assert "a replaced key of vendor.example/witness-1" in result["error"]["message"]
