@@ -168,6 +168,8 @@ manifests on a cluster, or `OutcomeWriter` on real NFS. The leads on overload an
 | Upgrades | A certificate that was renewed after the last write of a replica of 0.5.0 may leave it unverified at the upgrade |
 | Raft | Five replicas with BBR, whose links dropped at once to 2 Mbit/s with a queue of 1.2 s, had one election: in 1 of 1 runs on 0.5.0, and 1 of 2 on 0.6.0. The disk probe writes zeros, which a compressing file system makes fast |
 | Timeouts | A resumed roster that is already logged may get the short witness timeouts. `model recover` never doubles a former shard's timeout. A last attempt with almost no time left may replace the server's reason |
+| Proposals | `vendor propose` skips a removed site, so after two witness replacements its owner may need `roster set-witnesses --override` to withdraw or erase |
+| Policy | A change is judged in the open period. One that commits just after the boundary may wait for the next period, although it was meant to apply at once |
 | Restores | After an abandoned move to a retired shard, every `gate recover` may need `--skip-former-shard` |
 | Space | A refused merge leaves staged files on the shard. The model log counts files that its followers already hold. Logs without a slot bypass the quota |
 | Releaser | A catch-up's reduced memory limit may hold a valid day back for one attempt, and an old day that cannot be sent may delay newer ones. A `char(n)` window column may lose PostgreSQL's partition pruning |
