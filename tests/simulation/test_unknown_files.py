@@ -37,6 +37,7 @@ from tests.simulation.unknown_states import (
 )
 from tests.unit.gate.site import SimulatedSite
 from tests.unit.gate.test_file_delivery import count_holders, wait_for_receipt
+from tests.unit.gate.test_file_failover import limit_bulk_rate
 from tests.unit.gate.test_owner_recovery import move_to_new_shard, open_session
 from tests.unit.gate.test_payload_replication import commit_release, simulate_wide_site
 from tests.unit.gate.test_stop import stop_releases
@@ -331,3 +332,81 @@ def test_former_shard_expects_no_file_that_the_move_preceded(tmp_path) -> None:
         assert (await replica.confirm_copy()).undelivered_ranges
 
     move_site()
+
+
+@simulate_wide_site
+async def test_shard_replica_that_restarts_during_its_refill_is_not_ready(site: SimulatedSite) -> None:
+    file, (emptied, holder, _) = await deliver_file(site), site.shards
+    site.world.network.faults.bytes_per_second = 1e5
+    restore_hosts([emptied], [EMPTY_BACKUP])
+    await asyncio.sleep(10)
+    assert emptied.program.replica.verification.is_caught_up()
+    for host in (*site.gates, holder):
+        host.kill_process()
+    delete_copies(site.shards[2:], file.name)
+    emptied.start_process()
+    await asyncio.sleep(60)
+    assert count_holders([emptied], file) == 0 and not emptied.program.is_ready()
+    holder.start_process()
+    await wait_until(emptied.program.is_ready)
+    assert count_holders([emptied], file) == 1
+    holder.kill_process()  # After the refill, a restart needs only a majority again.
+    await wait_until(emptied.start_process().is_ready)
+
+
+@pytest.mark.parametrize("is_loss_expected", [False, True])
+def test_only_holder_of_a_file_in_a_shard_may_not_stop(is_loss_expected: bool) -> None:
+    @simulate_wide_site
+    async def run_scenario(site: SimulatedSite) -> None:
+        file, (holder, *others) = await deliver_file(site), site.shards
+        stored_file = holder.drive.files[path := list_paths(holder, file.name)[0]]
+        if is_loss_expected:
+            delete_copies([*site.gates, *site.shards], file.name)
+            await wait_until(lambda: is_loss_logged(site))
+            await asyncio.sleep(60)
+        for host in (*site.gates, holder):
+            host.kill_process()
+        delete_copies(others, file.name)
+        await wait_until(lambda: all(host.program.is_ready() for host in others))
+        site.world.network.faults.bytes_per_second = 1e5
+        holder.drive.link_file(path, stored_file)
+        await wait_until(holder.start_process().is_ready)
+        verdict = await holder.program.replica.check_stop()
+        assert count_holders(others, file) == 0 and not verdict.is_safe
+        assert "lacks a payload file of entry" in verdict.peers[0].unavailable_reason
+        await wait_until(lambda: count_holders(others, file) == 2, 600)
+        assert (await holder.program.replica.check_stop()).is_safe
+
+    run_scenario()
+
+
+@simulate_wide_site
+async def test_file_that_every_replica_lacks_prevents_no_stop(site: SimulatedSite) -> None:
+    file = await deliver_file(site)
+    for host in site.gates:
+        host.kill_process()
+    delete_copies(site.shards, file.name)
+    await wait_until(lambda: all(host.program.is_ready() for host in site.shards))
+    assert (await site.shards[0].program.replica.check_stop()).is_safe
+
+
+@simulate_deployment
+async def test_model_recovery_does_not_succeed_on_a_deposed_leader(deployment, _clients) -> None:
+    operator, network = await start_with_large_version(deployment), deployment.world.network
+    file = operator.hosts[0].program.log.store.files.leaves[0].files[1]
+    restore_hosts(operator.hosts)
+    names = [host.name for host in operator.hosts]
+
+    async def recover_and_count_holders() -> int:
+        await operator.recover_log(600)
+        return count_holders(operator.hosts, file)
+
+    recovery = asyncio.create_task(recover_and_count_holders())
+    with limit_bulk_rate(lambda source, destination: source in names and destination in names):
+        await wait_until(lambda: count_holders(operator.hosts, file) == 1)
+        (leader,) = [host for host in operator.hosts if count_holders([host], file)]
+        await asyncio.sleep(0.5)
+        network.block_links([leader.name], names)
+        await asyncio.sleep(10)
+    network.heal_links()
+    assert await recovery >= 2

@@ -179,6 +179,7 @@ class ModelMirror:
                 log.require_complete_log()
                 await log.wait_as_leader(lambda: False, POLL_INTERVAL_SECONDS)
             await log.replicate_files(list(filter(log.payloads.has_file, leaf.files)))
+            log.require_leadership()  # `replicate_files` also returns when the leadership ends.
         # The error advises a restore of the shard, so it waits until no other file is only there.
         if lost_indexes:
             self._lost_indexes.clear()  # A later call waits for a later search.

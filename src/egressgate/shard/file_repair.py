@@ -8,10 +8,10 @@ from collections.abc import Callable, Iterator
 from egressgate.errors import EgressGateError, NotFoundError, UnavailableError
 from egressgate.node.payload_store import UnreadableFileError
 from egressgate.node.peer_files import PeerFiles
-from egressgate.node.waiting import Spawn
+from egressgate.node.waiting import ChangeSignal, Spawn
 from egressgate.shard.file_forwarding import ForwardedChunks
 from egressgate.shard.file_quorum import COPY_WAIT_SECONDS, FileQuorum
-from egressgate.shard.peer_messages import FILES_FEATURE, MissingFiles, MissingFilesRequest
+from egressgate.shard.peer_messages import FILES_FEATURE, AbsentFiles, MissingFiles, MissingFilesRequest
 from egressgate.shard.peers import Peer
 from egressgate.shard.quorum import CONFIRM_TIMEOUT_SECONDS, Quorum
 from egressgate.shard.record_log import SCRUB_INTERVAL_SECONDS
@@ -25,6 +25,8 @@ SCRUB_BYTES_PER_SECOND = 4e6
 class ShardFileRepairer:
     def __init__(self, quorum: Quorum, file_quorum: FileQuorum, peer_files: PeerFiles, spawn: Spawn) -> None:
         self._has_copied_files = False  # Whether this incarnation has had every file that its peers had.
+        self._is_search_requested = False
+        self._search_requests = ChangeSignal()
         self._quorum = quorum
         self._files = quorum.store.files
         self._file_quorum = file_quorum
@@ -73,18 +75,40 @@ class ShardFileRepairer:
     def is_caught_up(self) -> bool:
         return self._has_copied_files or not self._files.keys
 
-    async def repair_forever(self, has_all_entries: Callable[[], bool]) -> None:
-        """Run for one incarnation."""
+    def report_absent_files(self) -> AbsentFiles:
+        """Answer `REFILL_STATUS_REQUEST`. Its sender waits for these files, so they precede the scrub."""
+        self._quorum.log.require_loaded()
+        if not self.is_caught_up():
+            raise UnavailableError("it is copying payload files")
+        reply = AbsentFiles({})
+        for key in list(self._files.keys):
+            for mirror in self._quorum.store.get_snapshot(key).mirrors:
+                if ranges := self._files.list_absent_ranges(key, mirror):
+                    reply.ranges.setdefault(key, {})[mirror.generation] = ranges
+        self._is_search_requested |= bool(reply.ranges)
+        self._search_requests.notify_waiters()
+        return reply
+
+    async def search_on_request_forever(self) -> None:
+        while await self._search_requests.wait_until(lambda: self._is_search_requested):
+            self._is_search_requested = False
+            for key in list(self._files.keys):
+                with contextlib.suppress(EgressGateError):
+                    await self.search_missing_files(key)
+
+    async def repair_forever(self, has_all_entries: Callable[[], bool], changes: ChangeSignal) -> None:
+        """Run for one incarnation. `changes` signals that `is_caught_up` has become true."""
         self._has_copied_files, is_refill = False, not has_all_entries()
         while True:
             had_all_entries = has_all_entries()
             if await self.repair_files(is_refill=is_refill) and had_all_entries:
-                # A restart may have interrupted a refill, so every start searches. Only a refill must finish.
+                # The marker covers no file, so every start searches. Only a refill must finish.
                 with contextlib.suppress(EgressGateError):
                     for key in () if self._has_copied_files else list(self._files.keys):
                         await self.search_missing_files(key)
                     self._has_copied_files = True
                 self._has_copied_files |= not is_refill
+                changes.notify_waiters()
             with contextlib.suppress(EgressGateError):
                 await self._files.recheck_unreadable_files()
                 self._quorum.log.require_loaded()

@@ -164,11 +164,19 @@ class MirrorFiles:
 
     def list_missing_ranges(self, key: str, mirror: Mirror) -> list[tuple[int, int]]:
         """Return the first and last index of each run of leaves that lack a file."""
-        missing_indexes = {row.leaf_index for row in self.list_missing_rows(key, mirror.generation)}
+        return self._group_rows(mirror, self.list_missing_rows(key, mirror.generation))
+
+    def list_absent_ranges(self, key: str, mirror: Mirror) -> list[tuple[int, int]]:
+        """Like `list_missing_ranges`, with the leaves whose loss is logged."""
+        return self._group_rows(mirror, self.list_absent_rows(key, mirror))
+
+    def _group_rows(self, mirror: Mirror, rows: list[FileRow]) -> list[tuple[int, int]]:
+        if not (selected_indexes := {row.leaf_index for row in rows}):
+            return []
         groups = itertools.groupby(
-            (row.leaf_index for row in self.iterate_rows(mirror)), missing_indexes.__contains__
+            (row.leaf_index for row in self.iterate_rows(mirror)), selected_indexes.__contains__
         )
-        runs = (list(indexes) for is_missing, indexes in groups if is_missing)
+        runs = (list(indexes) for is_selected, indexes in groups if is_selected)
         return [(run[0], run[-1]) for run in runs]
 
     def count_missing_leaves(self, shard_name: str) -> int:

@@ -129,14 +129,18 @@ class LossTime(_Message, frozen=True, tag=30):
     time: int | None  # `LossRecord.time_seconds`.
 
 
+class AbsentFiles(_Message, frozen=True, tag=31):
+    # By key and generation: the first and last index of each run of leaves that lack an unerased file.
+    ranges: dict[str, dict[int, list[tuple[int, int]]]]
+
+
 # A replica drops a frame that has an unknown message. One that does not know these offers gives them an empty
 # `Answer`, because no origin contains a space.
 DISK_USAGE_REQUEST = Offer("disk usage/1", (), [])
 FEATURES_REQUEST = Offer("peer features/1", (), [])
 LOSS_TIME_REQUEST = Offer("loss time/1", (), [])
-REFILL_STATUS_REQUEST = Offer(
-    "refill status/1", (), []
-)  # Refused while the receiver copies its peers' files.
+# Refused during the receiver's refill. Otherwise the reply is `AbsentFiles`, and a search for them starts.
+REFILL_STATUS_REQUEST = Offer("refill status/1", (), [])
 
 ROSTERS_FEATURE = "rosters"  # The record `StoreRosters`.
 REVISION_FEATURE = "proposal-revision"  # The record `StoreProposalRevision`.
@@ -170,5 +174,6 @@ PeerReply = (
     | RemovalReport
     | TransferPage
     | LossTime
+    | AbsentFiles
 )
 Call = tuple[int, PeerRequest | PeerReply]  # A reply repeats the call ID of its request.

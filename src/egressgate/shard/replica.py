@@ -43,7 +43,6 @@ from egressgate.shard.peer_messages import (
     Offer,
     PeerReply,
     PeerRequest,
-    Refusal,
     RemovalReport,
     RemovalRequest,
     TransferPageRequest,
@@ -155,6 +154,7 @@ class ShardReplica:
             tasks.create_task(self.remover.remove_forever())
             tasks.create_task(self.model_file_stager.delete_orphans_forever(self.confirm_state))
             tasks.create_task(self.file_repairer.scrub_forever(self.environment.random))
+            tasks.create_task(self.file_repairer.search_on_request_forever())
             tasks.create_task(self._exchanger.send_answers_forever())
             tasks.create_task(self._exchanger.store_costly_records_forever())
             tasks.create_task(self._quorum.finish_rounds_forever())
@@ -215,7 +215,7 @@ class ShardReplica:
         return self.verification.is_caught_up() and member_count >= self._group.majority
 
     async def check_stop(self) -> StopVerdict:
-        return await check_stop(self._group)
+        return await check_stop(self._quorum)
 
     async def confirm_copy(self) -> ConfirmedCopy:
         self.log.require_loaded()
@@ -258,7 +258,7 @@ class ShardReplica:
         }
 
     async def _run_incarnation(self, verification: Verification) -> None:
-        """Repair from every peer, and write the marker once that has verified this replica."""
+        """Repair from every peer, and write the marker once this replica is verified and has its files."""
         active_keys: set[str] = set()
         self._repairers = [
             Repairer(
@@ -273,7 +273,9 @@ class ShardReplica:
         async with asyncio.TaskGroup() as tasks:
             repairs = [tasks.create_task(repairer.repair_forever()) for repairer in self._repairers]
             repairs.append(tasks.create_task(self._compute_schedules()))
-            repairs.append(tasks.create_task(self.file_repairer.repair_forever(verification.is_caught_up)))
+            repairs.append(
+                tasks.create_task(self.file_repairer.repair_forever(verification.is_caught_up, self._changes))
+            )
             if not verification.is_complete:
                 # A peer can also send a lost record unasked, which no repairer signals.
                 while not await self._changes.wait_until(
@@ -281,6 +283,8 @@ class ShardReplica:
                     URGENT_INTERVAL_SECONDS if self.log.undamaged_snapshots else None,
                 ):
                     pass
+                # With the marker, a restart would end the refill of the files.
+                await self._changes.wait_until(lambda: has_ended() or self.file_repairer.is_caught_up())
                 await self.log.wait_until_synced()
                 if not has_ended():
                     self.log.start_marker()
@@ -333,7 +337,7 @@ class ShardReplica:
         if request == LOSS_TIME_REQUEST:
             return LossTime(self.loss_record.time_seconds)
         if request == REFILL_STATUS_REQUEST:
-            return Done() if self.file_repairer.is_caught_up() else Refusal("it is copying payload files")
+            return self.file_repairer.report_absent_files()
         if isinstance(request, Offer):
             return self._exchanger.answer_offer(peer, call_id, request)
         if isinstance(request, FilesOffer):

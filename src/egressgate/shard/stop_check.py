@@ -1,27 +1,45 @@
-"""Whether a shard keeps a verified majority without this replica."""
+"""Whether a shard keeps a verified majority, with this replica's payload files, without this replica."""
 
 import asyncio
 
 from egressgate.api.node_status import StopVerdict, build_replica_verdict
 from egressgate.errors import UnavailableError
-from egressgate.shard.peer_messages import REFILL_STATUS_REQUEST, Changes, ChangesRequest
-from egressgate.shard.peers import Peer, PeerGroup
+from egressgate.shard.peer_messages import REFILL_STATUS_REQUEST, AbsentFiles, Changes, ChangesRequest
+from egressgate.shard.peers import Peer
+from egressgate.shard.quorum import Quorum
 from egressgate.transport.timing import CALL_TIMEOUT_SECONDS
 
 
-async def check_stop(group: PeerGroup) -> StopVerdict:
-    reasons = await asyncio.gather(*map(_fetch_unavailable_reason, group.peers.values()))
-    return build_replica_verdict(dict(zip(group.peers, reasons, strict=True)))
+async def check_stop(quorum: Quorum) -> StopVerdict:
+    peers = quorum.group.peers
+    reasons = await asyncio.gather(*(_fetch_unavailable_reason(quorum, peer) for peer in peers.values()))
+    return build_replica_verdict(dict(zip(peers, reasons, strict=True)))
 
 
-async def _fetch_unavailable_reason(peer: Peer) -> str | None:
+async def _fetch_unavailable_reason(quorum: Quorum, peer: Peer) -> str | None:
     try:
         async with asyncio.timeout(CALL_TIMEOUT_SECONDS):
             page: Changes = await peer.call(ChangesRequest(incarnation=0, change_count=0))
-            if page.is_verified:  # An emptied replica is verified before it has its payload files.
-                await peer.call(REFILL_STATUS_REQUEST)
+            if not page.is_verified:
+                return "unverified"
+            reply = await peer.call(REFILL_STATUS_REQUEST)
     except TimeoutError:
         return f"no reply within {CALL_TIMEOUT_SECONDS:g} s"
     except UnavailableError as error:
         return str(error)
-    return None if page.is_verified else "unverified"
+    # A peer of 0.5.0 gives an empty `Answer`.
+    return _describe_uncopied_file(quorum, reply) if isinstance(reply, AbsentFiles) else None
+
+
+def _describe_uncopied_file(quorum: Quorum, absent: AbsentFiles) -> str | None:
+    """Name a file that a peer lacks and this replica has."""
+    files = quorum.store.files
+    for key, ranges_by_generation in absent.ranges.items():
+        quorum.log.require_loaded()
+        for mirror in quorum.store.get_snapshot(key).mirrors:
+            ranges = ranges_by_generation.get(mirror.generation, [])
+            for row in files.iterate_rows(mirror) if ranges else ():
+                is_absent = any(first <= row.leaf_index <= last for first, last in ranges)
+                if is_absent and all(map(files.open_store(key).has_file, row.files)):
+                    return f"it lacks a payload file of entry {row.leaf_index} of {mirror.origin}"
+    return None

@@ -6,6 +6,8 @@ import functools
 from collections.abc import Awaitable, Callable, Iterator
 from typing import Any
 
+import msgspec
+
 from egressgate.errors import (
     CorruptStateError,
     EgressGateError,
@@ -16,10 +18,16 @@ from egressgate.errors import (
 from egressgate.ledger.payload_file import PayloadFile
 from egressgate.node.backoff import Backoff
 from egressgate.signedlog.file_index import LeafFiles
+from egressgate.signedlog.member_calls import UNKNOWN_REQUEST_TEXT
 from egressgate.signedlog.replica import LogReplica
+from egressgate.transport.timing import CALL_TIMEOUT_SECONDS
 
 SCRUB_BYTES_PER_SECOND = 100e3
 MIN_SCRUB_INTERVAL_SECONDS = 10.0
+
+
+class _MissingFilesRequest(msgspec.Struct, frozen=True, array_like=True, tag="missing-files/1"):
+    """The reply lists the digests of the files that the member lacks, and whose loss is not logged."""
 
 
 class FileRepairer:
@@ -33,6 +41,7 @@ class FileRepairer:
         # By generation and index, why the leader's last search for a file was inconclusive.
         self.search_failures: dict[tuple[int, int], str] = {}
         self._payloads.on_damage = self._handle_damage
+        replica.calls.add_handler(_MissingFilesRequest, self._report_missing_files)
 
     @contextlib.contextmanager
     def watch_read(self, file: PayloadFile) -> Iterator[None]:
@@ -48,6 +57,26 @@ class FileRepairer:
         if not (is_present := self._payloads.has_file(file)):
             self._report_missing_file(file)
         return is_present
+
+    async def require_member_files(self, member_id: int) -> None:
+        """Raise `UnavailableError` unless the member has each committed file that this replica has."""
+        request = msgspec.msgpack.encode(_MissingFilesRequest())
+        try:
+            reply = await self._replica.node.call_member(member_id, request, CALL_TIMEOUT_SECONDS)
+        except UnavailableError as error:
+            if UNKNOWN_REQUEST_TEXT in str(error):  # The member runs 0.5.0.
+                return
+            raise
+        digests = msgspec.msgpack.decode(reply, type=set[str])
+        for leaf in self._store.files.leaves:
+            if any(file.sha256 in digests and self._payloads.has_file(file) for file in leaf.files):
+                raise UnavailableError(f"it lacks a payload file of entry {leaf.leaf_index}")
+
+    async def _report_missing_files(self, _sender_id: int, _request: _MissingFilesRequest) -> bytes:
+        if not self._replica.node.is_loaded:
+            raise UnavailableError("it is loading its log")
+        files = self._store.files.list_applied_files(includes_refills=True)
+        return msgspec.msgpack.encode([file.sha256 for file in files if not self.check_presence(file)])
 
     async def copy_from_peers_forever(self) -> None:
         """A task of every replica. Raft itself copies the files on which its acknowledgements depend."""

@@ -2,7 +2,7 @@
 
 import asyncio
 import logging
-from collections.abc import Sequence
+from collections.abc import Awaitable, Callable, Sequence
 from contextlib import suppress
 from typing import Any
 
@@ -68,13 +68,15 @@ class KeyCheck:
         own_keys = {roster.replicas[self._node.member_id].key for roster in rosters}
         return vkey is not None and (vkey not in own_keys or any(map(self._keyring.find_key, own_keys)))
 
-    async def check_stop(self) -> StopVerdict:
-        """Return whether the other members that are verified, and have keys and space, are a majority."""
+    async def check_stop(self, require_member_files: Callable[[int], Awaitable[None]]) -> StopVerdict:
+        """Return whether the other members that are verified, with keys, space and files, are a majority."""
         node, request = self._node, msgspec.msgpack.encode(_MissingKeyRequest())
 
         async def fetch_unavailable_reason(member_id: int) -> str | None:
             try:
                 reply = await node.call_member(member_id, request, CALL_TIMEOUT_SECONDS)
+                if not reply:
+                    await require_member_files(member_id)
             except UnavailableError as error:
                 return str(error)
             if reply in _UNAVAILABLE_REASONS:

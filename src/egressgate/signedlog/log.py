@@ -100,7 +100,9 @@ class SignedLog(Generic[State]):
         self.refiller = Refiller(replica, self.features, self._get_publisher, self.get_mirror)
         self.fresh_cosignatures = FreshCosignatures(replica, self._get_publisher)
         self.prove_roster = functools.partial(prove_roster, replica, self._get_publisher)
-        self.check_stop = replica.key_check.check_stop
+        self.check_stop = functools.partial(
+            replica.key_check.check_stop, self.file_repairer.require_member_files
+        )
         self.create_forwarder = functools.partial(Forwarder, replica)
         self._bootstrap = settings.bootstrap
         self._publisher: Publisher[State] | None = None

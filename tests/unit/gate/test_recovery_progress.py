@@ -62,3 +62,29 @@ def test_replica_that_lost_a_refilled_file_is_verified_only_with_it(tmp_path, ke
             assert has_durable_file(host, file)
 
     replace_disks_in_turn()
+
+
+def test_only_holder_of_a_refilled_file_may_not_stop(tmp_path):
+    @simulate_wide_site
+    async def delete_two_copies(site):
+        await commit_release(site)
+        file = await wait_for_receipt(site)
+        restore_hosts(site.gates)
+        await recover_site(site, open_session(site, tmp_path))
+        await wait_until(lambda: count_holders(site.gates, file) == 3)
+        await asyncio.sleep(5)
+        holder, *others = site.gates
+        site.world.network.faults.bytes_per_second = 1e5
+        kill_hosts(others + site.shards)
+        for host in others:
+            delete_files(host)
+        start_hosts(others)
+        await wait_until(lambda: all(host.program.log.is_loaded for host in others))
+        await asyncio.sleep(5)
+        verdict = await holder.program.log.check_stop()
+        assert count_holders(others, file) == 0 and not verdict.is_safe
+        assert "lacks a payload file of entry" in verdict.peers[0].unavailable_reason
+        await wait_until(lambda: count_holders(others, file) == 2, 600)
+        assert (await holder.program.log.check_stop()).is_safe
+
+    delete_two_copies()
