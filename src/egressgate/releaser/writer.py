@@ -5,7 +5,7 @@ import os
 import re
 import uuid
 from collections.abc import Callable, Hashable, Iterable, Iterator, Mapping
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from functools import partial
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, BinaryIO, cast
@@ -22,6 +22,7 @@ from egressgate.releaser.parts.part_format import (
     TABLE_PART_SUFFIX,
     write_frames,
 )
+from egressgate.releaser.parts.part_spool import PartData
 from egressgate.releaser.parts.row_encoding import encode_row, encode_row_frames
 from egressgate.releaser.parts.store_day import StoreDay
 from egressgate.releaser.parts.table_input import (
@@ -57,6 +58,9 @@ _PART_SUFFIXES = frozenset((ROW_PART_SUFFIX, TABLE_PART_SUFFIX, ".jsonl", ".parq
 # A retry may use a new OutcomeWriter. No list is longer than the number of concurrent writes.
 _UNCONFIRMED_PART_NAMES: dict[Hashable, list[str]] = {}
 os.register_at_fork(after_in_child=_UNCONFIRMED_PART_NAMES.clear)  # Two processes must not take one name.
+# Those of them whose write had an unknown outcome. A name stays here while another write uses it.
+_FAILED_PART_NAMES: dict[Hashable, set[str]] = {}
+os.register_at_fork(after_in_child=_FAILED_PART_NAMES.clear)
 
 OutcomePath = Path | Any  # In an object store, a PurePosixPath of the form BUCKET/KEY.
 
@@ -204,10 +208,28 @@ class OutcomeWriter:
                     )
             self._store_declaration()  # Only now, so that a write that is refused leaves none.
 
-        prefix = _get_table_prefix(table_name)
-        with _choose_part_name(name, (self.directory / prefix, suffix)) as part_name:
-            self._day.publish_part(file_name := prefix + part_name + suffix, write_content, check_conflicts)
-        return self.directory / file_name
+        def find_earlier_attempt(data: PartData) -> None:
+            """After a ConflictError, the agent would write rows that the day already has to a later one."""
+            failed_names = _FAILED_PART_NAMES.get(location, set())
+            for each in [name] if name else failed_names.copy():
+                if self._day.has_sealed_part(prefix + each + suffix, data):
+                    with suppress(KeyError):  # A failed write confirms only one retry.
+                        if name is None:
+                            failed_names.remove(each)
+                        sealed_names.append(each)
+                        return
+
+        prefix, sealed_names = _get_table_prefix(table_name), list[str]()
+        try:
+            with _choose_part_name(name, location := (self.directory / prefix, suffix)) as part_name:
+                self._day.publish_part(
+                    prefix + part_name + suffix, write_content, check_conflicts, find_earlier_attempt
+                )
+        except ConflictError:
+            if not sealed_names:
+                raise
+            part_name = sealed_names[0]
+        return self.directory / (prefix + part_name + suffix)
 
 
 @contextmanager
@@ -226,9 +248,12 @@ def _choose_part_name(name: str | None, location: Hashable) -> Iterator[str]:
         name = uuid.uuid4().hex
     try:
         yield name
-    except BaseException:
+    except BaseException as error:
+        if not isinstance(error, ConflictError):
+            _FAILED_PART_NAMES.setdefault(location, set()).add(name)
         _UNCONFIRMED_PART_NAMES.setdefault(location, []).append(name)
         raise
+    _FAILED_PART_NAMES.get(location, set()).discard(name)
 
 
 def _check_part_name(name: str | None) -> None:

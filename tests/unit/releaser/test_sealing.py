@@ -10,6 +10,8 @@ from collections.abc import Callable, Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import suppress
 from pathlib import Path
+from typing import Any
+from unittest import mock
 
 import pyarrow as pa
 import pytest
@@ -299,8 +301,9 @@ def test_write_after_a_failed_seal_changes_no_part(tmp_path: Path, day: Path, is
         )
         with pytest.raises(InputError, match="changed while it was read"):
             seal_outcomes(url)
-        with pytest.raises(ConflictError):
+        with pytest.raises(InputError) as error:
             writer.write_rows([{"unit": "a"}], "a" if is_repeat else "b")
+        assert isinstance(error.value, ConflictError) != is_repeat  # The next seal takes the repeated rows.
         seal_outcomes(url)
         assert count_rows(url) == 2
 
@@ -420,3 +423,35 @@ def test_refused_replacement_restores_a_part_that_the_failed_seal_did_not_list(
             writer.write_rows([{"unit": unit} for unit in "abc"], "a")
         seal_outcomes(url)
         assert count_rows(url) == 2
+
+
+@pytest.mark.parametrize("name", [None, "a"])
+@pytest.mark.parametrize("is_local", [True, False])
+def test_retry_of_a_failed_write_returns_if_the_sealed_day_has_its_rows(
+    tmp_path: Path, day: Path, name: str | None, is_local: bool
+) -> None:
+    def publish_and_fail(*arguments: Any) -> None:
+        publish_part(*arguments)
+        raise OSError("the reply was lost")
+
+    day_class = local_day.LocalDay if is_local else store_day.StoreDay
+    publish_part = day_class.publish_part
+    with serve_object_store(tmp_path) as template:
+        root = str(day.parent) if is_local else template.format("bucket")
+        writer = OutcomeWriter(root, datetime.date(2027, 2, 10))
+        with mock.patch.object(day_class, "publish_part", publish_and_fail), pytest.raises(OSError):
+            writer.write_rows([{"unit": "a"}], name)
+        seal_outcomes(day)
+        with pytest.raises(ConflictError):
+            writer.write_rows([{"unit": "b"}], name)
+        assert (tmp_path / writer.write_rows([{"unit": "a"}], name)).exists()
+        with pytest.raises(ConflictError):  # These are further outcomes.
+            writer.write_rows([{"unit": "a"}])
+        assert count_rows(day) == 1
+
+
+def test_retry_of_a_part_that_the_sealed_day_excludes_is_refused(day: Path) -> None:
+    (writer := OutcomeWriter(day.parent, datetime.date(2027, 2, 10))).write_rows([{"unit": "a"}], "a")
+    seal_outcomes(day, [])
+    with pytest.raises(ConflictError):
+        writer.write_rows([{"unit": "a"}], "a")

@@ -7,7 +7,8 @@ from pathlib import PurePath
 from msgspec.structs import replace
 
 from egressgate.errors import ConflictError
-from egressgate.releaser.parts.part_spool import PartData, add_nonce, download_part
+from egressgate.releaser.parts.part_format import TRAILER_SIZE_BYTES, is_writer_part
+from egressgate.releaser.parts.part_spool import MAX_MEMORY_SIZE_BYTES, PartData, add_nonce, download_part
 from egressgate.releaser.sources.checksums import compute_sha256_digests
 from egressgate.releaser.sources.declared_tables import merge_declarations, read_declarations
 from egressgate.releaser.sources.file_names import is_ignored_path
@@ -67,6 +68,25 @@ def build_marker(
 def build_restored_part(name: str, data: PartData) -> PartData:
     """In S3, `data` itself would restore the version that a delayed upload names as its condition."""
     return add_nonce(data, PurePath(name).suffix, hashlib.sha256(data).digest()[:4])
+
+
+def find_stored_copy(store: Store, path: str, data: PartData) -> FileEntry | None:
+    """Return the entry of `path` if it is the part `data`, apart from any nonce."""
+    if (entry := store.find_file(path)) is None or entry.size_bytes != len(data):
+        return None
+    view = memoryview(data)[: -TRAILER_SIZE_BYTES if is_writer_part(path) else None]
+    for start in range(0, len(view), MAX_MEMORY_SIZE_BYTES):
+        chunk = bytes(view[start : start + MAX_MEMORY_SIZE_BYTES])
+        if bytes(store.read_file(entry, start, start + len(chunk))) != chunk:
+            return None
+    return entry
+
+
+def includes_file(store: Store, marker: Marker, name: str, entry: FileEntry) -> bool:
+    if name not in marker.sha256_digests:
+        return marker.parts is None or name in marker.parts
+    (digest,) = compute_sha256_digests(store, [entry])
+    return digest in (marker.sha256_digests[name].lower(), marker.restored_digests.get(name))
 
 
 def build_completion_error(directory: PurePath) -> ConflictError:

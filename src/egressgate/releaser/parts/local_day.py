@@ -7,6 +7,7 @@ No call waits for another, so a fork, a signal handler or a paused process block
 """
 
 import errno
+import mmap
 import os
 import posixpath
 import uuid
@@ -15,12 +16,16 @@ from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import BinaryIO
 
+from egressgate.errors import ConflictError
 from egressgate.releaser.parts.completion import (
     PENDING_MARKER_FILE_NAME,
     build_completion_error,
     build_marker,
+    find_stored_copy,
+    includes_file,
 )
 from egressgate.releaser.parts.part_format import is_writer_part
+from egressgate.releaser.parts.part_spool import PartData
 from egressgate.releaser.sources.concurrency import map_requests
 from egressgate.releaser.sources.local_store import LOCAL_STORE
 from egressgate.releaser.sources.marker import MARKER_FILE_NAME, Marker, encode_marker, read_marker
@@ -50,6 +55,15 @@ def sync_files(directory: Path, relative_paths: Iterable[str]) -> None:
     map_requests(sync_path, sorted(paths), is_local=True)
 
 
+def _map_staged_file(path: Path) -> PartData:
+    try:
+        file = path.open("rb")
+    except FileNotFoundError:  # It is revoked.
+        file = path.with_name(path.name.removeprefix(_STAGED_PREFIX)).open("rb")
+    with file:
+        return file.read(1) and memoryview(mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ))
+
+
 class LocalDay:
     def __init__(self, directory: Path) -> None:
         self.directory = directory
@@ -63,19 +77,43 @@ class LocalDay:
         return (self.directory / name).exists()
 
     def publish_part(
-        self, name: str, write_content: Callable[[BinaryIO], object], check_conflicts: Callable[[], None]
+        self,
+        name: str,
+        write_content: Callable[[BinaryIO], object],
+        check_conflicts: Callable[[], None],
+        inspect_refused_part: Callable[[PartData], None] = lambda _: None,
     ) -> None:
-        part_path = self.directory / name
         with self._stage_file(write_content) as path:
-            if self._pending_path.exists():
-                raise build_completion_error(self.directory)
-            check_conflicts()
-            if part_path.parent != self.directory:
-                part_path.parent.mkdir(parents=True, exist_ok=True)
             try:
-                path.replace(part_path)
-            except FileNotFoundError:
-                raise build_completion_error(self.directory) from None
+                self._rename_part(path, self.directory / name, check_conflicts)
+            except ConflictError:
+                with suppress(FileNotFoundError):  # An import deletes the files of refused ones.
+                    inspect_refused_part(_map_staged_file(path))
+                raise
+        self._sync_parents(name)
+
+    def has_sealed_part(self, name: str, data: PartData) -> bool:
+        """While completion is pending, no part can change, and the next seal takes each."""
+        with convert_file_errors(path := str(self.directory / name)):
+            is_pending = self._pending_path.exists()
+            marker = read_marker(LOCAL_STORE, str(self._marker_path)) or (Marker() if is_pending else None)
+            if marker is None or (entry := find_stored_copy(LOCAL_STORE, path, data)) is None:
+                return False
+            self._sync_parents(name)
+            return includes_file(LOCAL_STORE, marker, name, entry)
+
+    def _rename_part(self, staged_path: Path, part_path: Path, check_conflicts: Callable[[], None]) -> None:
+        if self._pending_path.exists():
+            raise build_completion_error(self.directory)
+        check_conflicts()
+        if part_path.parent != self.directory:
+            part_path.parent.mkdir(parents=True, exist_ok=True)
+        try:
+            staged_path.replace(part_path)
+        except FileNotFoundError:
+            raise build_completion_error(self.directory) from None
+
+    def _sync_parents(self, name: str) -> None:
         for parent in Path(name).parents:
             sync_directory(self.directory / parent)
 

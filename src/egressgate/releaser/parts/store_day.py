@@ -31,13 +31,15 @@ from typing import TYPE_CHECKING, BinaryIO, NamedTuple
 
 from msgspec.structs import replace
 
-from egressgate.errors import FileChangedError
+from egressgate.errors import ConflictError, FileChangedError
 from egressgate.releaser.parts.completion import (
     PENDING_MARKER_FILE_NAME,
     build_completion_error,
     build_marker,
     build_restored_part,
+    find_stored_copy,
     get_replacement_flag_path,
+    includes_file,
 )
 from egressgate.releaser.parts.part_spool import PartData, add_nonce, download_part, spool_part
 from egressgate.releaser.sources.concurrency import map_requests
@@ -61,6 +63,7 @@ if TYPE_CHECKING:
     from egressgate.releaser.sources.object_store import ObjectStore
 
 _MAX_ATTEMPT_COUNT = 100
+_PENDING_SEAL_MESSAGE = "`outcomes seal` is running or has failed, and may take this part; seal the day again"
 _MAX_DOWNLOADED_SIZE_BYTES = 2**16  # Up to this size, a part takes no longer to fetch than its metadata.
 
 
@@ -89,9 +92,32 @@ class StoreDay:
         return request()
 
     def publish_part(
-        self, name: str, write_content: Callable[[BinaryIO], object], check_conflicts: Callable[[], None]
+        self,
+        name: str,
+        write_content: Callable[[BinaryIO], object],
+        check_conflicts: Callable[[], None],
+        inspect_refused_part: Callable[[PartData], None] = lambda _: None,
     ) -> None:
         data = spool_part(write_content)
+        try:
+            self._publish_data(name, data, check_conflicts)
+        except ConflictError:
+            inspect_refused_part(data)
+            raise
+
+    def has_sealed_part(self, name: str, data: PartData) -> bool:
+        """Raise InputError if that depends on the next seal."""
+        with convert_file_errors(path := f"{self.directory}/{name}"):
+            marker = self._finish_completion()
+            if marker is None or (entry := find_stored_copy(self._store, path, data)) is None:
+                return False
+            if includes_file(self._store, marker, name, entry):
+                return True
+            if marker != read_marker(self._store, self._marker_path):
+                raise OSError(_PENDING_SEAL_MESSAGE)
+        return False
+
+    def _publish_data(self, name: str, data: PartData, check_conflicts: Callable[[], None]) -> None:
         check_conflicts()
         with convert_file_errors(f"{self.directory}/{name}"):
             if (pending_marker := self._read_pending_marker()) and pending_marker.parts is not None:
@@ -113,9 +139,7 @@ class StoreDay:
         if upload.replaced_data is not None:
             return self._store.write_file(path, build_restored_part(name, upload.replaced_data), upload.entry)
         if self._store.find_file(get_replacement_flag_path(str(self.directory), name)):
-            raise OSError(  # Another call with this name may have returned.
-                "`outcomes seal` is running or has failed, and may take this part; seal the day again"
-            )
+            raise OSError(_PENDING_SEAL_MESSAGE)  # Another call with this name may have returned.
         self._store.delete_file(path)
         return None
 
