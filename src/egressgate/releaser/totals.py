@@ -175,7 +175,7 @@ def compute_file_totals(
         for table, table_files in files_by_table.items()
     }
     if options.is_unattended:  # The readers have reported any damaged schema by now.
-        check_vector_types(files, whole_plan, layout.queries)
+        check_vector_types(files, whole_plan, layout.queries, options.has_valid_rows)
     return _merge_totals(totals_by_table, plan, layout.queries, files, causes)
 
 

@@ -1,23 +1,28 @@
 """Names, schemas and settings may hold a day back, and cells never do, however the day is completed."""
 
+import base64
 import datetime
 import itertools
 import json
 from collections.abc import Callable
 from pathlib import Path
 from typing import Any
+from unittest import mock
 
 import numpy as np
+import polars as pl
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 from msgspec.structs import replace
+from pyarrow.parquet import encryption
 
 from egressgate.errors import InputError
 from egressgate.privacy.payload import decode_values
 from egressgate.privacy.plan import Plan, Query, encode_plan
 from egressgate.releaser import OutcomeWriter, seal_outcomes
 from egressgate.releaser.options import ReadOptions
+from egressgate.releaser.readers import repeated_rows
 from egressgate.releaser.sources.day_directories import DayDirectories
 from egressgate.releaser.totals import compute_file_totals
 from tests.unit.releaser.outcomes import build_plan, write_table
@@ -532,3 +537,127 @@ def test_staging_directory_that_is_named_like_a_column_or_a_later_cell_stops_sea
     write_table(day / f"_x/a.{suffix}", {"unit": ["c1", "_x"], "_x": [1, 2]})
     with pytest.raises(InputError, match="'_x' is a hidden or temporary name"):
         seal_outcomes(day)
+
+
+FLAT_QUERY = Query(name="q", kind="vector_sum", column="x", dimension=2, clip_norm=8, encoding="int64")
+TENSOR_QUERY = Query(
+    name="q", kind="vector_sum", column="x", tensors={"a": (2,)}, clip_norm=8, encoding="int64"
+)
+
+
+@pytest.mark.parametrize("row_count", [0, 1])
+@pytest.mark.parametrize("form", ["parquet", "part", "named-part"])
+@pytest.mark.parametrize(
+    ("query", "column_type", "cell"),
+    [
+        (Query(name="q", kind="sum", column="x", clip_norm=8), pa.list_(pa.float32(), 2), [1, 1]),
+        (FLAT_QUERY, pa.list_(pa.string(), 3), ["1"] * 3),
+        (FLAT_QUERY, pa.struct({"a": pa.list_(pa.float32())}), {"a": [1, 1]}),
+        (TENSOR_QUERY, pa.struct({"a": pa.list_(pa.list_(pa.float32(), 1), 3)}), {"a": [[1]] * 3}),
+    ],
+    ids=["vector-for-sum", "texts", "struct-for-dimension", "nested-shape"],
+)
+def test_type_that_contradicts_the_plan_holds_the_day_back(
+    day: Path, query: Query, column_type: pa.DataType, cell: Any, form: str, row_count: int
+) -> None:
+    table = pa.table({"unit": ["u"], "x": pa.array([cell], column_type)})[:row_count]
+    table_name = "g" if form == "named-part" else None
+    if form == "parquet":
+        write_table(day / "a.parquet", table)
+    else:
+        OutcomeWriter(day.parent, WINDOW).write_table(table, table_name=table_name)
+    seal_outcomes(day)
+    with pytest.raises(InputError, match="column 'x'"):
+        read_scheduled_day(build_plan(replace(query, table=table_name)), day)
+
+
+def test_declaration_does_not_excuse_a_type_of_another_length(day: Path) -> None:
+    write_table(day / "a.parquet", {"unit": ["u"], "x": pa.array([[1] * 3], pa.list_(pa.float32(), 3))})
+    OutcomeWriter(day.parent, WINDOW, tables={None: {"x": {"a": [2]}}}).mark_complete()
+    with pytest.raises(InputError, match="column 'x' has 3 values"):
+        read_scheduled_day(build_plan(TENSOR_QUERY), day)
+
+
+@pytest.mark.parametrize("query", [FLAT_QUERY, TENSOR_QUERY])
+@pytest.mark.parametrize("suffix", ["parquet", "egtable"])
+def test_size_that_an_exporter_inferred_from_one_unit_holds_no_day_back(
+    day: Path, query: Query, suffix: str
+) -> None:
+    for unit, size in enumerate((3, 2)):  # Polars gives NumPy cells such a type.
+        cells = pa.array([[1] * size], pa.list_(pa.float32(), size))
+        write_table(day / f"{unit}.{suffix}", {"unit": [unit], "x": cells})
+    seal_outcomes(day)
+    assert read_scheduled_day(build_plan(query), day)[0] == [1, 1]
+    assert is_held_back(build_plan(query), day, has_valid_rows=True)
+
+
+@pytest.mark.parametrize("has_valid_rows", [False, True])
+def test_size_of_rows_that_a_filter_excludes_holds_no_day_back(day: Path, has_valid_rows: bool) -> None:
+    cells = pa.array([[1] * 3], pa.list_(pa.float32(), 3))
+    write_table(day / "a.parquet", {"unit": [1], "kind": ["b"], "x": cells})
+    seal_outcomes(day)
+    plan = build_plan(replace(FLAT_QUERY, where={"kind": ("a",)}))
+    assert read_scheduled_day(plan, day, has_valid_rows=has_valid_rows)[0] == [0, 0]
+
+
+@pytest.mark.parametrize(
+    ("name", "content"),
+    [
+        ("a.csv", "unit,note\nu,M\xfcller\nu,M\xf6ller\n"),
+        ("a.csv", "unit,note\n,\nu,a\nu,b\n,\n"),
+        ("a.jsonl", '{}\n{"unit": "u", "note": "a"}\n{"unit": "u", "note": "b"}\n{}\n'),
+    ],
+)
+def test_blank_rows_and_undecodable_letters_are_no_repetition(day: Path, name: str, content: str) -> None:
+    (day / name).write_bytes(content.encode("latin-1"))
+    seal_outcomes(day)
+    assert read_scheduled_day(COUNT_PLAN, day, has_distinct_rows=True)[0] == [2]
+
+
+def test_encrypted_column_holds_back_no_day_of_distinct_rows(day: Path) -> None:
+    class DummyKmsClient(encryption.KmsClient):
+        def wrap_key(self, key_bytes: bytes, _: str) -> bytes:
+            return base64.b64encode(key_bytes)
+
+    configuration = encryption.EncryptionConfiguration(
+        footer_key="footer", column_keys={"text": ["note"]}, plaintext_footer=True, double_wrapping=False
+    )
+    properties = encryption.CryptoFactory(lambda _: DummyKmsClient()).file_encryption_properties(
+        encryption.KmsConnectionConfig(), configuration
+    )
+    table = pa.table({"unit": ["u", "u"], "note": ["a", "b"]})
+    pq.write_table(table, day / "a.parquet", encryption_properties=properties)
+    seal_outcomes(day)
+    assert read_scheduled_day(COUNT_PLAN, day, has_distinct_rows=True)[0] == [2]
+
+
+@pytest.mark.parametrize(
+    "cells",
+    [
+        pl.Series([1, 2, 3], dtype=pl.Int128),
+        pl.Series(pa.StructArray.from_arrays([pa.array([2**31 - 1, 0, 1], pa.date32())], ["end"])),
+        pl.Series([[0.5, 1], [0.5, 2], [0.5, None]]),
+        pl.Series([[["a"]], [["a"], []], None]),
+    ],
+    ids=["int128", "infinite-date", "vector", "nested-list"],
+)
+def test_repetition_is_found_beside_any_type(day: Path, cells: pl.Series) -> None:
+    frame = pl.DataFrame({"unit": ["u"] * 3, "other": cells})
+    frame.write_parquet(day / "first.parquet")
+    seal_outcomes(day)
+    assert not is_held_back(COUNT_PLAN, day, has_distinct_rows=True)
+    frame[1:].write_parquet(day / "retry.parquet")
+    seal_outcomes(day)
+    assert is_held_back(COUNT_PLAN, day, has_distinct_rows=True)
+
+
+def test_search_for_repetitions_converts_columns_not_cells(
+    day: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    write_table(day / "a.csv", {"unit": ["u"] * 1000, "task": range(1000)})
+    seal_outcomes(day)
+    monkeypatch.setattr(
+        repeated_rows, "_list_cells", list_cells := mock.Mock(wraps=repeated_rows._list_cells)
+    )
+    assert not is_held_back(COUNT_PLAN, day, has_distinct_rows=True)
+    assert list_cells.call_count < 100

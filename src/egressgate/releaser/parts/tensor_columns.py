@@ -82,10 +82,13 @@ def write_tensor_table(table: pa.Table, schema: TableSchema, file: BinaryIO) -> 
 def _extract_vector_columns(table: pa.Table, schema: TableSchema, writer: CellWriter) -> pa.Table:
     """Write the vector cells of `table`, and return the table of the column part."""
     for index, field in enumerate(table.schema):
-        if not _has_vectors(field.type):
-            continue
-        if layout := describe_column_type(field):
+        has_vectors = _has_vectors(field.type)
+        if (has_vectors or isinstance(field.type, pa.FixedSizeListType)) and (
+            layout := describe_column_type(field)
+        ):
             writer.add_layout(layout)
+        if not has_vectors:
+            continue
         shapes = schema.get(field.name)
         inline_rows = [
             None if writer.write_cell(row_index, encode_arrow_cell(field.name, cell, shapes)) else row_index
@@ -106,8 +109,15 @@ def describe_column_type(field: pa.Field) -> CellLayout | None:
             return tuple(
                 data_type.shape[axis] for axis in data_type.permutation or range(len(data_type.shape))
             )
-        is_fixed = isinstance(data_type, pa.FixedSizeListType) and is_number_type(data_type.value_type)
-        return data_type.list_size if is_fixed else 0
+        if not isinstance(data_type, pa.FixedSizeListType):
+            return 0
+        if is_number_type(data_type.value_type) or data_type.value_type in TEXT_TYPES:
+            return int(data_type.list_size)
+        row_shape = get_shape(data_type.value_type)
+        return row_shape and (
+            data_type.list_size,
+            *([row_shape] if isinstance(row_shape, int) else row_shape),
+        )
 
     if isinstance(field.type, pa.StructType):
         shapes = tuple((member.name, get_shape(member.type)) for member in field.type)

@@ -59,7 +59,11 @@ def read_small_file(file: OutcomeFile, layout: Layout, anomalies: list[Anomaly])
 
 
 def read_all_columns(file: OutcomeFile, layout: Layout) -> Iterator[pa.Table]:
-    return (parse_block(block) for block, parse_block in _split_file(file, layout, reads_all_columns=True))
+    """Each byte is read as Latin-1, so that cells which differ only in invalid UTF-8 stay different."""
+    for block, parse_block in _split_file(file, layout, reads_all_columns=True):
+        text = b"".join(block.pieces)
+        text = text if text.isascii() else text.decode("latin-1").encode()
+        yield parse_block(block._replace(pieces=[text.replace(b"\0", "\u2400".encode())]))
 
 
 def encode_table(

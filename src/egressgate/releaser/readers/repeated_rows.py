@@ -8,7 +8,7 @@ import hashlib
 import threading
 from collections import Counter, defaultdict
 from collections.abc import Generator, Iterable, Iterator, Sequence
-from contextlib import closing, suppress
+from contextlib import closing
 from typing import NamedTuple
 
 import pyarrow as pa
@@ -18,6 +18,8 @@ from egressgate.errors import InputError
 from egressgate.privacy.plan import normalize_label
 from egressgate.releaser.parts.arrow_types import TEXT_TYPES
 from egressgate.releaser.readers import delimited, json_lines
+from egressgate.releaser.readers.base import DamagedFileError
+from egressgate.releaser.readers.parquet_metadata import Footer, parse_row_group
 from egressgate.releaser.readers.segments import attribute_errors
 from egressgate.releaser.sources.concurrency import check_cancellation
 from egressgate.releaser.sources.outcome_file import OutcomeFile
@@ -27,6 +29,8 @@ from egressgate.releaser.sums.layout import Layout
 # A footer does not show how far a dictionary or a delta encoding expands, so a batch has few rows.
 _PARQUET_BATCH_ROW_COUNT, _PARQUET_BUFFER_SIZE_BYTES = 64, 2**16
 _ROW_GROUP_MEMORY_DIVISOR = 4
+_BATCH_VALUE_COUNT, _CONVERTED_ROW_COUNT = 2**20, 1024
+_BLANK_KEYS = None, b"{}"  # Such a row has no unit, so it is no outcome.
 
 
 class _RowDigest(NamedTuple):
@@ -51,8 +55,7 @@ def _search_group(files: Sequence[OutcomeFile], layout: Layout, cancellation: th
         with attribute_errors(file), closing(_read_tables(file, layout)) as tables:
             for table in tables:
                 check_cancellation(cancellation)
-                with suppress(ValueError, OverflowError):  # Python has no value for some nested cells.
-                    yield from _digest_rows(table, layout.unit_column, key_hashes)
+                yield from _digest_rows(table, layout.unit_column, key_hashes)
 
     paths_by_first_row: dict[_RowDigest, str] = {}
     for file in files:
@@ -76,30 +79,83 @@ def _read_tables(file: OutcomeFile, layout: Layout) -> Generator[pa.Table | pa.R
     elif file.format == "jsonl":
         yield from json_lines.read_lines(file)
     else:
-        with file.open_random_access() as source, suppress(pa.ArrowNotImplementedError, pa.ArrowInvalid):
-            reader = pq.ParquetFile(source, buffer_size=_PARQUET_BUFFER_SIZE_BYTES, pre_buffer=False)
-            limit_bytes = layout.options.memory_limit_mib * 2**20 // _ROW_GROUP_MEMORY_DIVISOR
-            for index in range(reader.num_row_groups):
-                if reader.metadata.row_group(index).total_byte_size <= limit_bytes:
-                    yield from reader.iter_batches(_PARQUET_BATCH_ROW_COUNT, [index], use_threads=False)
+        yield from _read_parquet_batches(file, layout.options.memory_limit_mib * 2**20)
+
+
+def _read_parquet_batches(file: OutcomeFile, memory_limit_bytes: int) -> Iterator[pa.RecordBatch]:
+    """Rows with a column that pyarrow cannot decode, such as an encrypted one, are not known to be equal."""
+    with file.open_random_access() as source:
+        footer = Footer(source, file.size_bytes)  # pyarrow rejects some stored Arrow schemas.
+        for group in footer.iterate_row_groups():
+            try:
+                metadata = footer.template.open_reader(group).metadata
+                if metadata.row_group(0).total_byte_size > memory_limit_bytes // _ROW_GROUP_MEMORY_DIVISOR:
+                    continue
+                row_count, chunks = parse_row_group(
+                    group, [(index, "") for index in range(metadata.num_columns)]
+                )
+                value_count = max(1, sum(chunk.value_count for chunk in chunks))
+                batch_row_count = min(
+                    _PARQUET_BATCH_ROW_COUNT, 1 + _BATCH_VALUE_COUNT * row_count // value_count
+                )
+                reader = pq.ParquetFile(
+                    source, metadata=metadata, buffer_size=_PARQUET_BUFFER_SIZE_BYTES, pre_buffer=False
+                )
+                yield from reader.iter_batches(batch_row_count, use_threads=False)
+            except (pa.ArrowNotImplementedError, pa.ArrowInvalid, DamagedFileError):
+                continue
+            except OSError as error:  # A store's errors have this class too.
+                if "crypt" not in str(error).lower():
+                    raise
 
 
 def _digest_rows(
     table: pa.Table | pa.RecordBatch, unit_column: str, key_hashes: set[int] | None
 ) -> Iterator[_RowDigest]:
-    """The key, which is the unit or else the first column, selects the few rows that are converted."""
+    """The key, which is the unit or else the first column, selects the rows that are converted."""
     names = list(map(normalize_label, table.column_names))
     keys = _list_cells(table.column(names.index(unit_column) if unit_column in names else 0))
-    for index, key_hash in enumerate(map(hash, map(repr, keys))):
-        if key_hashes is None or key_hash in key_hashes:
-            cells = [_list_cells(column.slice(index, 1)) for column in table.columns]
-            yield _RowDigest(key_hash, hashlib.sha256(repr((names, cells)).encode()).digest())
+    hashes = list(map(hash, map(repr, keys)))
+    indexes = [
+        index
+        for index, key in enumerate(keys)
+        if key not in _BLANK_KEYS and (key_hashes is None or hashes[index] in key_hashes)
+    ]
+    indexes = indexes[:1] if key_hashes is None else indexes
+    header = repr(names).encode()
+    for start in range(0, len(indexes), _CONVERTED_ROW_COUNT):
+        rows = table.take(selected := indexes[start : start + _CONVERTED_ROW_COUNT])
+        for index, cells in zip(selected, zip(*map(_list_cells, rows.columns), strict=True), strict=True):
+            yield _RowDigest(hashes[index], hashlib.sha256(header + repr(cells).encode()).digest())
 
 
 def _list_cells(column: pa.Array | pa.ChunkedArray) -> list[object]:
-    """Unlike `to_pylist`, it accepts invalid UTF-8 and every time."""
+    """Unlike `to_pylist`, it accepts invalid UTF-8 and every time at any depth. A list becomes a digest."""
+    if isinstance(column, pa.ChunkedArray):
+        return [cell for chunk in column.chunks for cell in _list_cells(chunk)]
+    if isinstance(column, pa.ExtensionArray):
+        return _list_cells(column.storage)
+    if isinstance(column, pa.StructArray):
+        return list(zip(*map(_list_cells, [column.is_valid(), *column.flatten()]), strict=True))
+    if pa.types.is_nested(column.type):
+        return [_digest_items(cell.values) if cell.is_valid else None for cell in column]
     if column.type in TEXT_TYPES:
         column = column.cast(pa.large_binary())
     elif is_counted_time(column.type):
         column = column.cast(pa.int32() if column.type.bit_width == 32 else pa.int64())
     return list(column.to_pylist())
+
+
+def _digest_items(items: pa.Array) -> bytes:
+    digest = hashlib.sha256()
+    if (
+        (pa.types.is_floating(items.type) or pa.types.is_integer(items.type))
+        and len(items)
+        and not items.null_count
+    ):
+        width = items.type.byte_width
+        digest.update(items.buffers()[1].slice(items.offset * width, len(items) * width))
+    else:
+        for start in range(0, len(items), _CONVERTED_ROW_COUNT):
+            digest.update(repr(_list_cells(items.slice(start, _CONVERTED_ROW_COUNT))).encode())
+    return digest.digest()

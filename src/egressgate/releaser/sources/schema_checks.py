@@ -3,7 +3,7 @@
 import math
 from collections.abc import Collection, Mapping
 from contextlib import suppress
-from functools import partial
+from functools import cache, partial
 
 import pyarrow as pa
 import pyarrow.parquet as pq
@@ -47,14 +47,33 @@ def check_table_schemas(
             _check_undeclared_table(files, plan, query)
 
 
-def check_vector_types(files: FileListing, plan: Plan, queries: Collection[Query]) -> None:
-    """Raise InputError if a file's type fixes another length than the `dimension` of one of `queries`.
+def check_vector_types(
+    files: FileListing, plan: Plan, queries: Collection[Query], has_valid_rows: bool = False
+) -> None:
+    """Raise InputError if the type in every file of a table fixes another size than a sum of `queries` has.
 
-    An exporter that infers types derives any other type from cells, so no other is compared.
+    An exporter can infer one file's type from one unit's cell, so one file suffices only if `has_valid_rows`.
+    Text, scalars and variable lists always pass, and so does any type whose rows a filter may exclude.
     """
+    read_layouts = cache(_read_column_types)
+
+    def find_error(query: Query, file: OutcomeFile) -> InputError | None:
+        layouts = _select_layouts(read_layouts(file), query) if file.format in _TYPED_FORMATS else ()
+        return next(filter(None, (_find_type_error(file.path, each, plan, query) for each in layouts)), None)
+
     for query in queries:
-        if query.dimension:
-            _check_vector_size(files, plan, query)
+        if query.kind not in ("sum", "vector_sum") or query.where:
+            continue
+        table_files, find_file_error = (
+            [each for each in files if each.table == query.table],
+            partial(find_error, query),
+        )
+        if table_files and (has_valid_rows or find_file_error(table_files[0])):
+            errors = list(
+                map_requests(find_file_error, table_files, all(each.is_local for each in table_files))
+            )
+            for error in filter(None, errors) if has_valid_rows or all(errors) else ():
+                raise error
 
 
 def list_omitted_tensors(files: FileListing, query: Query) -> list[str]:
@@ -123,7 +142,7 @@ def _check_undeclared_table(files: FileListing, plan: Plan, query: Query) -> Non
 def _check_file_schema(query: Query, file: OutcomeFile) -> None:
     if file.format not in _TYPED_FORMATS:
         raise _build_declaration_error(f"{file.path}: the file has no schema", query)
-    for layout in _read_column_types(file, query):
+    for layout in _select_layouts(_read_column_types(file), query):
         if layout.tensors is not None:
             # A struct may have further members that are null. A list without a fixed size has the length 0.
             shapes = dict(layout.tensors)
@@ -132,31 +151,26 @@ def _check_file_schema(query: Query, file: OutcomeFile) -> None:
                     raise _build_shape_error(file.path, query, layout.column, name, shapes)
         elif not layout.value_count:
             raise _build_declaration_error(f"{file.path}: the type of a map has no tensor names", query)
-        elif layout.value_count != query.size:
-            raise _build_size_error(file.path, query, layout)
 
 
-def _check_vector_size(files: FileListing, plan: Plan, query: Query) -> None:
+def _find_type_error(path: str, layout: CellLayout, plan: Plan, query: Query) -> InputError | None:
     """Queries with different filters may read vectors of different lengths from one column."""
-    sizes = {
-        each.size
-        for each in plan.queries
-        if (each.table, _get_column(each)) == (query.table, _get_column(query))
-    }
-
-    def check_file(file: OutcomeFile) -> None:
-        for layout in _read_column_types(file, query):
-            if layout.value_count not in (0, *sizes):
-                raise _build_size_error(file.path, query, layout)
-
-    typed_files = [file for file in files if file.table == query.table and file.format in _TYPED_FORMATS]
-    map_requests(check_file, typed_files, all(file.is_local for file in typed_files))
+    readers = [
+        each for each in plan.queries if (each.table, _get_column(each)) == (query.table, _get_column(query))
+    ]
+    if layout.value_count not in (0, *(each.size for each in readers)):
+        return _build_size_error(path, query, layout)
+    if not layout.value_count and not any(each.tensors for each in readers):
+        return InputError(
+            f"{path}: the type of column {layout.column!r} is a struct or a map, but "
+            f"query {query.name!r} has no `tensors`; {_REMEDY}"
+        )
+    return None
 
 
-def _read_column_types(file: OutcomeFile, query: Query) -> list[CellLayout]:
+def _read_column_types(file: OutcomeFile) -> list[CellLayout]:
     layouts = _read_part_layouts(file)
-    layouts = _select_layouts(_read_schema_layouts(file) if layouts is None else layouts, query)
-    return [layout for layout in layouts if layout.is_schema]
+    return [each for each in (_read_schema_layouts(file) if layouts is None else layouts) if each.is_schema]
 
 
 def _select_layouts(layouts: list[CellLayout], query: Query) -> list[CellLayout]:
