@@ -18,6 +18,7 @@ from egressgate.api.proposals import (
     ProposalPage,
     ProposalPageRequest,
 )
+from egressgate.api.rosters import ADD_FIRST_LINK, ChainRequest
 from egressgate.api.used_shards import MAX_USED_SHARD_COUNT
 from egressgate.api.vendor import ProposalRequest
 from egressgate.cluster.local import DEFAULT_PLAN
@@ -31,7 +32,9 @@ from egressgate.privacy.plan import encode_plan
 from egressgate.provision import vendor
 from egressgate.provision.layout import SiteLayout
 from egressgate.provision.site import initialize_site
+from egressgate.tlog.keys import KeyType, generate_signing_key
 from egressgate.transport.config import load_config
+from egressgate.transport.group_client import ShardClient
 from tests.integration.test_proposals import (
     PLAN_TEXT,
     accept_proposal,
@@ -42,6 +45,7 @@ from tests.integration.test_proposals import (
 )
 from tests.integration.test_vendor_authority import install_files
 from tests.support.cluster import SITE
+from tests.support.known_issues import mark_known_issue, require_promise
 from tests.support.machines import MachineCluster, allocate_addresses, provision_machines
 
 
@@ -169,3 +173,28 @@ def test_merge_is_no_repeat_of_a_revoked_operators_reverted_version(cluster: Mac
     assert cluster.run_as("operator", "model", "merge", "--label", "good")["duplicate"]
     result = cluster.run_as("operator", "model", "merge", "--label", "next-week", expected_exit_code=2)
     assert "another label" in result["error"]["message"]
+
+
+@mark_known_issue("a shard keeps the first chain of each origin, and no record removes it")
+def test_former_vendor_keys_claim_of_an_origin_blocks_no_move(cluster: MachineCluster) -> None:
+    add_shard(cluster)
+    config, chain = load_config(cluster.operator_config, OperatorConfig), read_chain(cluster)
+    owner_key = generate_signing_key("other", KeyType.ED25519)
+    enrolment = replace(chain.enrolment, owner_key=owner_key.verifier.encode(), mirror=config.shards[1])
+    roster = replace(
+        chain.roster,
+        owner_key=enrolment.owner_key,
+        enrolment=enrolment.sign_note(vendor.load_vendor_key(config)),
+    )
+    request = ChainRequest(roster_notes=(roster.sign_note(owner_key),))
+    run_operation(
+        cluster.operator_config,
+        lambda session: ShardClient(session.http, config.shards[1].urls).call(ADD_FIRST_LINK, request, 60),
+    )
+    cluster.run_as(
+        "operator", "vendor", "rotate-key", "--drop-unregistered", "--timeout", 8, expected_exit_code=75
+    )
+    install_files(cluster)
+    cluster.run_as("operator", "vendor", "rotate-key", "--resume")
+    arguments = ("operator", "vendor", "propose", "--site", SITE, "--shard", "shard-1")
+    require_promise("error" not in (result := cluster.run_as(*arguments, expected_exit_code=None)), result)
