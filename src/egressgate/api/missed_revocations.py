@@ -4,11 +4,13 @@ Nothing on their disks shows that, so each process asks the site's witnesses bef
 """
 
 import asyncio
+import contextlib
 import math
 from typing import Literal, TypeGuard
 
 from egressgate.api.link_confirmation import LinkConfirmer, is_queried
-from egressgate.errors import AuthorizationError, UnavailableError
+from egressgate.api.witness import READ_CLOSURE, LogQuery
+from egressgate.errors import AuthorizationError, EgressGateError, UnavailableError
 from egressgate.ledger.abandoned_branches import intersects_every_quorum
 from egressgate.ledger.chain import RosterChain, verify_chain
 from egressgate.ledger.roster import Witness
@@ -17,6 +19,7 @@ from egressgate.node.environment import Environment
 from egressgate.tlog.keys import VerifierKey, parse_verifier_key
 from egressgate.transport.call_history import CallHistory, Candidate
 from egressgate.transport.calls import Answers, Attempt, run_call
+from egressgate.transport.group_client import ShardClient
 from egressgate.transport.timing import MAX_PAUSE_SECONDS, MIN_PAUSE_SECONDS
 
 # With "lost", the witnesses have answered, but too few of them know the log.
@@ -26,6 +29,7 @@ _TIMEOUT_SECONDS = 1.0  # A request can wait for this and for a confirmation of 
 
 class MissedRevocations:
     def __init__(self, environment: Environment) -> None:
+        self._http = environment.http
         self._confirmer = LinkConfirmer(environment)
         self._history = CallHistory(environment.random)
         # By origin and key, which a confirmed roster has listed: the status, and its expiry in loop time.
@@ -56,6 +60,8 @@ class MissedRevocations:
             status = await self._fetch_status(chain, signer)
             if status == "unknown" and fails_closed and _has_other_witnesses(recovery_chain, chain, signer):
                 status = await self._fetch_status(recovery_chain, signer)
+            if status == "lost" and fails_closed and await self._is_closed(chain):
+                status = "current"
             lifetime_seconds = MIN_PAUSE_SECONDS if fails_closed or status == "revoked" else MAX_PAUSE_SECONDS
             self._statuses[key] = status, math.inf if status == "current" else loop.time() + lifetime_seconds
         if status == "revoked":
@@ -67,6 +73,15 @@ class MissedRevocations:
                 f"this replica may have missed a revocation of {chain.enrolment.site}, whose witnesses have "
                 f"not answered it since its start; {advice}"
             )
+
+    async def _is_closed(self, chain: RosterChain) -> bool:
+        """A closed site may have no gate, and then no witness ever learns its log again."""
+        if chain.roster.mirror is not None:
+            shard = ShardClient(self._http, chain.roster.mirror.urls, fails_fast=True)
+            with contextlib.suppress(EgressGateError):
+                query = LogQuery(origin=chain.roster.origin)
+                return (await shard.call(READ_CLOSURE, query, _TIMEOUT_SECONDS)).is_closed
+        return False
 
     async def _fetch_status(self, chain: RosterChain, signer: VerifierKey) -> _Status:
         """Replaced witnesses miss later revocations, so it also asks those that their chain names."""
