@@ -141,8 +141,6 @@ def test_backup_restores_a_departed_sites_releases_until_they_are_erased(cluster
     assert file.stat().st_mode & 0o777 == 0o600
 
     restore_shard()
-    for node in map(cluster.get_node, names):  # A merge defers a site until a majority has its files.
-        wait_until(lambda node=node: site_names <= {path.name for path in list_payload_files(node)})
     assert cluster.run_as("operator", "model", "merge", "--label", "second")["release_count"] == 2
     for version in (1, 2):
         cluster.run_as("operator", "model", "verify", version)

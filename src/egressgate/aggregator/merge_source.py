@@ -71,9 +71,14 @@ async def read_new_releases(
             if not read.witnessed.is_conclusive:
                 attempt.unchecked_sites.append(cursor.site)
             if read.unreceipted_heads:  # If the shard has lost a file, later entries may even have receipts.
+                remedy = (
+                    "the shard's replicas are still copying that file"
+                    if read.is_copying_files
+                    else "the site's gate delivers that file, or logs its loss"
+                )
                 attempt.deferrals[cursor.site] = UnavailableError(
                     "its newest entries follow a payload file that its mirror lacks, and only the earlier "
-                    "ones were read; the site's gate delivers that file, or logs its loss"
+                    f"ones were read; {remedy}"
                 )
     return await _build_input(session, attempt, reads, reads, store, plans)
 

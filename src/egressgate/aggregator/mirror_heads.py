@@ -47,6 +47,7 @@ class SiteRead:
     allowance: DeferralAllowance = field(default_factory=DeferralAllowance)
     # By generation: the mirror's newest checkpoint, if missing payload files keep the selected head below it.
     unreceipted_heads: dict[int, Head] = field(default_factory=dict)
+    is_copying_files: bool = False  # A shard replica has the first of those files, and its peers copy it.
     # By generation, from the shard: the windows whose payloads no operation may use, and the expired prefix.
     erased_windows: dict[int, ErasedWindows] = field(default_factory=dict)
     expired_sizes: dict[int, int] = field(default_factory=dict)
@@ -136,10 +137,13 @@ class HeadReader:
         # A gate delivers its entries just after the witnesses cosign them, so a mirror is briefly behind.
         # All batches share the wait, so that an emptied shard of many sites cannot use up the timeout.
         self._remaining_wait_seconds = min(LIVE_SERVER_OVERDUE_SECONDS, timeout_seconds / 2)
+        self._copy_deadline_seconds: float | None = None  # All batches share this wait too.
 
-    async def fetch_heads(self, reads: Sequence[SiteRead]) -> None:
+    async def fetch_heads(self, reads: Sequence[SiteRead], *, waits_for_copies: bool = False) -> None:
         """Set `heads` or `error` of each read. A mirror that is behind may lack a withdrawal, so it fails."""
         await self._fetch_mirrored(reads)
+        if waits_for_copies:
+            await self._wait_for_copies(reads)
         if self._witnesses is not None:
             valid_reads = [read for read in reads if read.error is None]
             sites = [
@@ -199,6 +203,18 @@ class HeadReader:
                     f"the mirror of {read.enrolment.site} may be behind: too few of its witnesses have "
                     "replied; check them, the operator's firewall and [outbound] in operator.toml"
                 )
+
+    async def _wait_for_copies(self, reads: Sequence[SiteRead]) -> None:
+        """After the restore of a shard from one backup, its replicas answer before they have every file."""
+        loop = asyncio.get_running_loop()
+        while reads := [
+            read for read in reads if read.is_copying_files and not (read.error or read.unavailable_reason)
+        ]:
+            self._copy_deadline_seconds = self._copy_deadline_seconds or loop.time() + self._timeout_seconds
+            if loop.time() >= self._copy_deadline_seconds:
+                return
+            await asyncio.sleep(POLL_INTERVAL_SECONDS)
+            await self._fetch_mirrored(reads)
 
     async def _has_tree(self, read: SiteRead, checkpoint: Checkpoint) -> bool:
         """Return whether the mirror extends `checkpoint`. The cursor's subtrees save most reads."""
@@ -285,6 +301,7 @@ def _select_heads(read: SiteRead, logs: Sequence[vendor.MirroredLog]) -> None:
     """Set `read.heads` to the witnessed checkpoints in `logs`."""
     mirrored: dict[int, Head] = {}
     read.unreceipted_heads = {}
+    copied_generations = set()
     for log in logs:
         anchor = TrustAnchor(read.enrolment.origin, read.enrolment.owner_key)
         chain = verify_chain(log.roster_notes).verify_anchor(anchor)
@@ -300,6 +317,8 @@ def _select_heads(read: SiteRead, logs: Sequence[vendor.MirroredLog]) -> None:
         if log.receipted_checkpoint is not None and read.includes_files and read.downloads_files:
             read.unreceipted_heads[roster.generation] = mirrored[roster.generation]
             mirrored[roster.generation] = _verify_earlier_checkpoint(chain, log.receipted_checkpoint)
+            if log.is_copying_files:
+                copied_generations.add(roster.generation)
         if roster.generation == max(mirrored):
             read.mirrored = LogPosition(roster.generation, checkpoint.size)
             read.mirrored_root = checkpoint.root
@@ -321,3 +340,4 @@ def _select_heads(read: SiteRead, logs: Sequence[vendor.MirroredLog]) -> None:
             read.heads[generation] = (cursor.size, cursor.compute_root())
         if read.unreceipted_heads.get(generation) == read.heads[generation]:
             del read.unreceipted_heads[generation]  # An earlier version has read them.
+    read.is_copying_files = not copied_generations.isdisjoint(read.unreceipted_heads)

@@ -80,7 +80,7 @@ class _ShardReader:
             try:
                 unpinned = [read for read in batch if read.heads is None]
                 await self._heads.fetch_erasures([read for read in batch if read.heads is not None])
-                await self._heads.fetch_heads(unpinned)
+                await self._heads.fetch_heads(unpinned, waits_for_copies=True)
                 self._heads.fail_unconfirmed_reads(unpinned)
                 verifiers = {read.slot: _create_verifier(read) for read in batch if read.error is None}
                 # Each page adds a leaf or fails a site, so the number of leaves bounds the loop.

@@ -37,6 +37,8 @@ MAX_BATCH_SITE_COUNT = 32
 LOG_FORMATS_HEADER = "egressgate-log-formats"
 # In `READ_WINDOW_STATUS`: the operator accepts the fields and the state `erased` that 0.6.0 added.
 NEXT_PLANS_HEADER = "egressgate-next-plans"
+# In `READ_SITE_LOGS`: the operator accepts `is_copying_files`.
+FILE_COPIES_HEADER = "egressgate-file-copies"
 
 Origins = Annotated[list[str], msgspec.Meta(max_length=MAX_BATCH_SITE_COUNT)]  # Each is `Enrolment.origin`.
 WindowState = Literal[
@@ -63,6 +65,7 @@ class MirroredLog(Message, frozen=True, kw_only=True, omit_defaults=True):
     checkpoint: bytes
     # Set while no majority holds some payload file: the last checkpoint before it, or empty if there is none.
     receipted_checkpoint: bytes | None = None
+    is_copying_files: bool = False  # Some replica has that file. It is set only with `FILE_COPIES_HEADER`.
     erased_windows: ErasedWindows | None = None  # On the shard's date. It may not have removed them yet.
     expired_size: Count = 0  # The vendor has expired the payloads below this index.
     declined_start: Count | None = None  # The site is removed, and no payload is kept from this index on.
@@ -238,7 +241,7 @@ class VersionChunksRequest(VersionRequest, frozen=True, kw_only=True):
 
 
 # A shard.
-READ_SITE_LOGS = Endpoint("/v1/site-logs", SitesRequest, SiteLogs)
+READ_SITE_LOGS = Endpoint("/v1/site-logs", SitesRequest, SiteLogs, headers=((FILE_COPIES_HEADER, "1"),))
 # The same without the unavailable sites.
 READ_MIRRORED_LOGS = Endpoint("/v1/mirrored-logs", SitesRequest, MirroredLogs)
 READ_RANGES = Endpoint("/v1/ranges", RangesRequest, RangesPage, 2**20)

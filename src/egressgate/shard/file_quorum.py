@@ -71,8 +71,13 @@ class FileQuorum:
         # By key and generation: a complete size that only a minority has, and when that was first seen.
         self._minority_sizes: dict[tuple[str, int], tuple[int, float]] = {}
 
-    async def confirm_sizes(self, snapshot: Snapshot) -> dict[str, CompleteSizes]:
-        """Return the sizes of each mirror of the confirmed `snapshot`, by origin."""
+    async def confirm_sizes(
+        self, snapshot: Snapshot, *, needs_largest: bool = False
+    ) -> dict[str, CompleteSizes]:
+        """Return the sizes of each mirror of the confirmed `snapshot`, by origin.
+
+        With `needs_largest`, also wait for the other responsive peers if a majority lacks some file.
+        """
         mirrors, quorum = snapshot.mirrors, self._quorum
         heads = snapshot.heads[: len(mirrors)]
         if not any(mirror.file_leaf_count for mirror in mirrors):
@@ -101,6 +106,8 @@ class FileQuorum:
                 ):
                     raise UnavailableError("this replica has rebuilt its state during the request")
                 sizes, is_final = self._evaluate_reports(snapshot.key, heads, reports)
+                if needs_largest and sizes and any(sizes[head.origin].largest < head.size for head in heads):
+                    is_final &= not quorum.group.peers.values() - reports.keys() - quorum.silent_peers
                 if is_final or loop.time() >= deadline:
                     break
                 if not self._is_synced(snapshot.key):

@@ -113,7 +113,7 @@ class OperatorEndpoints:
             logs=[log for log in reply.logs if log.origin not in reply.unavailable_sites]
         )
 
-    async def _read_site_logs(self, request: vendor.SitesRequest, _: Request) -> vendor.SiteLogs:
+    async def _read_site_logs(self, request: vendor.SitesRequest, http_request: Request) -> vendor.SiteLogs:
         snapshots = await self.confirm_sites(request.origins)
         # Only now does a replica that was behind know every retention period.
         await self._retention.advance_sites(request.origins)
@@ -135,6 +135,8 @@ class OperatorEndpoints:
         logs = [
             log for each in await _gather_results(map(self._list_logs, snapshots.values())) for log in each
         ]
+        if vendor.FILE_COPIES_HEADER not in http_request.headers:
+            logs = [replace(log, is_copying_files=False) for log in logs]
         return vendor.SiteLogs(logs=logs, unavailable_sites=reasons)
 
     def _count_log_bytes(self, snapshot: Snapshot) -> int:
@@ -146,14 +148,15 @@ class OperatorEndpoints:
         )
 
     async def _list_logs(self, snapshot: Snapshot) -> list[vendor.MirroredLog]:
-        sizes, logs = await self._replica.file_quorum.confirm_sizes(snapshot), []
+        sizes, logs = await self._replica.file_quorum.confirm_sizes(snapshot, needs_largest=True), []
         for mirror in snapshot.list_site_mirrors():
             log = vendor.MirroredLog(
                 origin=snapshot.key, roster_notes=mirror.ledger.roster_notes, checkpoint=mirror.checkpoint
             )
             if (complete_size := sizes[mirror.origin].majority) < mirror.ledger.size:
                 prefix = find_receipted_prefix(self._store.segments, mirror, complete_size)
-                log = replace(log, receipted_checkpoint=prefix.checkpoint)
+                is_copying = complete_size < sizes[mirror.origin].largest
+                log = replace(log, receipted_checkpoint=prefix.checkpoint, is_copying_files=is_copying)
             if erased := self._store.erasures.get_selection(snapshot.key, mirror.generation):
                 log = replace(
                     log,
