@@ -140,6 +140,7 @@ Each bug that was found in or after 0.3.0 has its own `bugs/NAME.md`: how it sho
 
 - [simulation](simulation.md): Deterministic simulation
 - [simulator-checks](simulator-checks.md): The faults and checks of each simulator
+- [restored-checks](restored-checks.md): Checks that were loosened before 0.5.0, and their outcomes
 - [promise-tests](promise-tests.md): The mechanism and tests of each promise, and public incidents
 - [threat-model-details](threat-model-details.md): Each outbound request, and the reasons behind the security page
 - [admin-simulation](admin-simulation.md): Simulating sequences of administrative commands

@@ -73,7 +73,7 @@ manifests on a cluster, or `OutcomeWriter` on real NFS. The leads on overload an
 - Replies still carry the whole roster chain: after 1,100 revocations, an audit took 14 s.
 - Only the vendor's merge reports a withdrawal that a restored log has lost. The loss of service proposals is not detected if the model log and the first shard lose them together.
 - `recovery_widens_withdrawal` cannot set up. `many_files_exceed_memory_limit` last reached its timeout while deleting its files, on a loaded machine.
-- These simulator checks are lenient: stale merges skip a site that is deferred for a missing file, a destroyed file stays excused after a backup returns it, and an erasure excuses `model verify` for a logged loss.
+- During faults, the simulators judge a merge's deferral only if its reason is a missing file.
 - Sites on 0.5.0 could sign a proposal's acceptance, so that `fleet proposals` says `unknown` less often.
 - [Targeted plan proposals](plan-rollout.md) are in no random simulation, and untested across the move of a site and in a large fleet.
 - The docs are about 2,000 words over their aim of 40,000.
@@ -131,10 +131,8 @@ manifests on a cluster, or `OutcomeWriter` on real NFS. The leads on overload an
 - Four float sums differed between two files with the same rows in another order. Neither the cause nor the size was confirmed.
 - The known issues omit several lesser bugs of this page. Two more: `release` prints "Ignored" for a manifest that it used, and `node move` to an unchanged address advises forwarding it.
 - Not run: an upgrade under load from the manual alone, and the README's commands from a wheel and a git URL. After an upgraded gate's recovery, an auditor of 0.4.0 is refused the send journal.
-- No independent tester or review: `--accept-branch` (simulator only), the finished payload writes, and the `admin` oracle's excuses for destroyed witnesses and for payloads that follow `remove-site`.
-- Lenient simulator checks: `_damaged_copies` survives a host's restore, and `SyncHistory` credits a truncated append at the next sync.
+- No independent tester or review: `--accept-branch` (simulator only), and the finished payload writes.
 - `outcomes import`: the container image was not built with the new lock, and pyiceberg has no wheel for Python 3.15. It calls two private functions of pyiceberg. Untested: ORC files, partition transforms, catalogs other than SQL, and the memory of wide vectors. Table URLs ignore federated Google credentials. Columns that differ only in case give a day that the releaser refuses.
-- A merge directly after the restore of a whole shard from one backup sometimes uses none of its releases. The test now waits until every replica has the files.
 - `benchmarks/alternatives/early-upload-and-spacing.patch` took `releaser serve` on the worst link from 4.2 to 5.0 s to 3.4 to 3.9 s, with 12 to 14 sites on a loaded machine. It is not applied: totals must be ready 1 s earlier, and it had no independent tester.
 - A shard's event loop spends 34% in TLS, 10% verifying requests and 7.5% in `SegmentReader.find_file`, which reads the log record again for each chunk.
 

@@ -59,7 +59,7 @@ and spend itself. An exception or an error log from any node also fails the seed
 | P1 | Every checkpoint and leaf that left was synced on a majority before it left, and is in the final log. Every acknowledgement has both quorums. |
 | P2 | One payload left for each key: submitted totals plus a draw of the entry's sigma that no other payload has. No key is charged twice, no period exceeds its cap, and log time is never ahead. |
 | P3 | Every signed tree and receipt is a prefix of the final log. No acknowledged entry is lost. No witness sees the model log beyond its mirror. No audit is `violated`, and a `proven` one covers every entry and version acknowledged before it began. |
-| P4 | The versions list each release exactly once, and only after the shard stored it. A merge covers all earlier receipts. |
+| P4 | The versions list each release exactly once, and only after the shard stored it. A merge covers all earlier receipts, and defers no site for a file that every shard replica has. |
 | P5 | No replica serves a smaller checkpoint than it served before, across restarts. |
 | Files | Each rule for payload files holds. Every version can be recomputed, unless a payload that it needs was lost later. |
 | Stop | No release commits after an acknowledged stop, until a resume that was signed after the stop is logged. |
@@ -89,6 +89,7 @@ The oracle reads only the commands' output, the traffic and the disks' bytes. It
 | Some division of the calendar into approved periods covers every release that reached a shard, within any lifetime cap. Each key has one payload. | The gate, the witnesses and the shards all lost the earlier release |
 | Each release on a shard's disk, and each logged one that the gate kept, is delivered in a new audit. Every version can be recomputed. | A log may have forked, or the gate and the shards all lost the entries |
 | A stop, closure, withdrawal or revocation that exited with 0 still binds. The owner's copy binds from the next `gate recover`. | Every holder was restored |
+| No audit takes back a delivery that the same auditor has reported. | Its state was deleted |
 | No command exits with 70, and none reports a failed verification other than `rollback`. | For the latter, a log may have forked |
 | The lifetime spend covers the releases of every branch that a party still holds. | The site is closed |
 | After healing, `gate recover` succeeds, and a release in the next period is delivered. | The site is closed |

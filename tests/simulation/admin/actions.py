@@ -94,6 +94,7 @@ def check_version(simulation: Simulation, version: int) -> None:
 @register_action("audit", weight=1, message_count=60)
 def audit_site(simulation: Simulation) -> CommandResult:
     result = simulation.run_as("auditor", "audit")
+    simulation.oracle.check_audited_deliveries(result.output.get("releases", []))
     for row in result.output["releases"] if result.exit_code == 0 else ():
         simulation.oracle.audited_releases[row["payload_sha256"]] = row["window"], row["query"]
     return result
@@ -529,7 +530,7 @@ def restore_backup(simulation: Simulation, name: str, *holders: str) -> None:
 def remove_auditor_state(simulation: Simulation) -> None:
     for directory in list(simulation.cluster.site_directory.rglob("state")):
         shutil.rmtree(directory)
-    simulation.oracle.audited_releases.clear()
+    simulation.oracle.forget_audits()
 
 
 @register_action("restore-member")

@@ -265,13 +265,6 @@ def _check_deliveries(simulation: Simulation, expected_digests: set[str]) -> Non
         lost_digests = {
             each for each in simulation.oracle.destroyed_digests if deliveries.get(each) == "lost"
         }
-        lost_digests |= {  # A restored gate cannot get an erased file back, and logs its loss.
-            each["payload_sha256"]
-            for each in releases
-            if simulation.counts["restores of gate"]
-            and (each["delivery"], each["vendor_copy"]) == ("lost", "erased")
-            and (simulation.oracle.has_removal_command or simulation.oracle.may_erase(each["window"]))
-        }
         lost_digests |= {  # A receipt passes a payload that is erased, or that the shard declines.
             each["payload_sha256"]
             for each in releases
@@ -288,13 +281,31 @@ def _check_deliveries(simulation: Simulation, expected_digests: set[str]) -> Non
     require(False, "release-undelivered", f"{[each for each in releases if each['delivery'] != 'delivered']}")
 
 
+def _run_with_format_3(simulation: Simulation, run_command: Callable[[], CommandResult]) -> CommandResult:
+    """The restore that lost an erasure may also have lost the activation of its log format."""
+    result = run_command()
+    if "format-1" in simulation.options and "`egressgate policy activate-format`" in str(result):
+        actions.activate_format(simulation)
+        return run_command()
+    return result
+
+
 def _merge_and_repeat_withdrawals(simulation: Simulation) -> CommandResult:
     """A merge names each withdrawal that the site's log has lost, and that its owner must repeat."""
     result = actions.merge_releases(simulation)
+    is_unconfirmed = simulation.counts["restores of model-log"] and "confirms the mirror" in str(
+        result.output
+    )
+    if is_unconfirmed and simulation.run_as("owner", "policy", "show").output.get("is_closed"):
+        # An open site has released since. This is the manual's step for a closed one.
+        arguments = ["policy", "withdraw", "--to", "2000-01-01"]
+        _repeat_command("withdraw", functools.partial(simulation.run_as, "owner", *arguments))
+        result = actions.merge_releases(simulation)
     commands = re.findall(r"`egressgate (policy (?:withdraw|erase) [^`]*)`", str(result.output))
     for command in commands:
         arguments = command.split() + ["--yes"] * ("erase" in command)
-        _repeat_command("withdraw", functools.partial(simulation.run_as, "owner", *arguments))
+        run_command = functools.partial(simulation.run_as, "owner", *arguments)
+        _repeat_command("withdraw", functools.partial(_run_with_format_3, simulation, run_command))
     return actions.merge_releases(simulation) if commands else result
 
 
@@ -324,8 +335,9 @@ def _check_lineage(simulation: Simulation) -> None:
             may_lack_inputs = bool(oracle.destroyed_digests) or oracle.has_erasure_commands()
             result = _repeat_command("model-verify", verify, *[2] * may_lack_inputs)
             is_erased = oracle.has_erasure_commands() and "since erased" in str(result)
+            is_lost = oracle.destroyed_digests and "logged its loss" in str(result)
             require(
-                not result.exit_code or "logged its loss" in str(result) or is_erased,
+                not result.exit_code or is_lost or is_erased,
                 "healed-model-verify-fails",
                 str(result),
             )

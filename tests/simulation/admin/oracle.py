@@ -34,6 +34,7 @@ class Submission:
     audited_queries: set[str]  # A recovery has read the auditor's copy of their releases of this window.
     sent_entries: dict[str, bytes] = field(default_factory=dict)  # By query, those that reached a shard.
     logged_digests: set[str] = field(default_factory=set)  # Of the payloads that the releaser got proofs of.
+    witness_groups: set[str] = field(default_factory=set)  # Those that may have cosigned its releases.
 
 
 @dataclass
@@ -65,7 +66,9 @@ class Oracle(FactTable):
         self.kept_digests: set[str] = set()  # Of the payloads that a shard held when a removal began.
         self._was_gate_restored = False
         self.ended_windows: dict[Fact, datetime.date] = {}  # The last that each retention ended at once.
-        self.destroyed_digests: set[str] = set()  # Of the files that at some time no source had.
+        self._absent_digests: set[str] = set()  # Of the files that no source had after the last step.
+        self._lost_digests: set[str] = set()  # Of those whose loss a gate appended while they were absent.
+        self._delivered_digests: set[str] = set()  # Of the payloads that the site's auditor has confirmed.
         self.sent_site_entries: set[bytes] = set()
         self.withheld_windows: set[str] = set()  # `gate recover` has said that their releases never leave.
         self.current_shard = SHARDS[0]  # The last that received a withdrawal.
@@ -78,6 +81,11 @@ class Oracle(FactTable):
     @property
     def may_fork(self) -> bool:
         return self.may_site_fork or self.may_model_log_fork
+
+    @property
+    def destroyed_digests(self) -> set[str]:
+        """Of the files that may be lost. One that a backup returns before its logged loss must be found."""
+        return self._absent_digests | self._lost_digests
 
     def get_today(self) -> datetime.date:
         return _convert_to_date(self._get_time_seconds())
@@ -117,7 +125,22 @@ class Oracle(FactTable):
         self._files[hashlib.sha256(payload).hexdigest()] = payload
 
     def record_remaining_files(self, payloads: set[bytes]) -> None:
-        self.destroyed_digests |= {digest for digest, each in self._files.items() if each not in payloads}
+        self._absent_digests = {digest for digest, each in self._files.items() if each not in payloads}
+
+    def record_logged_loss(self, digest: str) -> None:
+        self._lost_digests |= {digest} & self._absent_digests
+
+    def check_audited_deliveries(self, rows: list[dict[str, Any]]) -> None:
+        """An auditor that keeps its state takes no delivery back, whatever is erased, lost or restored."""
+        for row in rows:
+            if row["delivery"] == "delivered":
+                self._delivered_digests.add(row["payload_sha256"])
+            else:
+                require(row["payload_sha256"] not in self._delivered_digests, "delivery-retracted", f"{row}")
+
+    def forget_audits(self) -> None:
+        self.audited_releases.clear()
+        self._delivered_digests.clear()
 
     def has_erasure_commands(self) -> bool:
         return bool(self.list_erasures() or self.list_facts("retention") or self.has_removal_command)
@@ -249,7 +272,10 @@ class Oracle(FactTable):
         is_revoked = request.headers.get("egressgate-nonce") in self._revoked_requests
         require(not is_revoked, "revoked-key-served", f"{group} served {request.path}")
         if request.path == "/add-checkpoint":
-            self._record_checkpoint(request.body.split(b"\n\n")[1])
+            self._record_checkpoint(text := request.body.split(b"\n\n")[1])
+            for fact in self.list_facts("release") if b"/model-log/" not in text else ():
+                if "gate" in fact.holders or not fact.is_confirmed:
+                    fact.value.witness_groups.add(group)
         elif group in SHARDS and request.path == "/v1/deliver":
             self._record_delivery(group, request, msgspec.msgpack.decode(response.body))
         elif group == "model-log" and request.path == "/v1/add-roster":
@@ -337,7 +363,8 @@ class Oracle(FactTable):
                 is_held = fact.is_held_by("gate") and "gate" not in fact.former_holders
                 require(not is_held or fields["window"] > str(window), "erased-payload-sent", f"{fields}")
         elif "file" not in fields:
-            may_shard_lack = self.has_erasing_removal or fields["payload_sha256"] in self._declinable_digests
+            declined_digests = self._declinable_digests - self.kept_digests
+            may_shard_lack = self.has_erasing_removal or fields["payload_sha256"] in declined_digests
             is_permitted = self.may_erase(fields["window"]) or (may_shard_lack and self._was_gate_restored)
             require(is_permitted, "payload-omitted-without-command", f"{fields}")
 

@@ -22,6 +22,7 @@ from tests.simulation.admin.stale_reader import StaleReader
 from tests.simulation.runtime.disk import Backup
 from tests.simulation.runtime.host import Host
 from tests.simulation.system.checks import require
+from tests.simulation.system.file_recorder import list_lost_files
 from tests.support.roster_proof import assume_fresh_proof
 
 # It outlasts an election and a rollback check. A command that waits for a stopped group uses all of it.
@@ -56,6 +57,7 @@ class Simulation:
         self.world.network.response_observers.append(self._observe_response)
         for host in cluster.list_hosts("gate"):
             host.drive.observe_sync = functools.partial(self._observe_sync, host)
+            host.drive.observe_append = functools.partial(self._observe_append, host)
 
     def run_as(self, role: str, *arguments: object, directory: Path | None = None) -> CommandResult:
         """Run a command line with the configuration of `role`."""
@@ -133,6 +135,12 @@ class Simulation:
     def _observe_sync(self, host: Host, path: str) -> None:
         if path.startswith("payloads/") and path in host.drive.files:
             self.oracle.record_file(bytes(host.drive.files[path].content))
+
+    def _observe_append(self, host: Host, path: str, data: bytes) -> None:
+        if files := list_lost_files(host, path, data):
+            self.record_destroyed_files()
+            for file in files:
+                self.oracle.record_logged_loss(file.sha256)
 
     def _observe_request(self, source: str, destination: str, request) -> None:
         process, _ = self.world.network.services.get(destination, (None, None))

@@ -1,6 +1,7 @@
 """Whether the lifetime spend of a recovered log covers the releases of all of its branches."""
 
 import json
+from urllib.parse import urlsplit
 
 import msgspec
 
@@ -25,16 +26,28 @@ def compute_known_rho(simulation: Simulation) -> int:
         _has_content(host, min(origins).encode()) for host in simulation.cluster.list_hosts("witnesses")
     )
     shards = SHARDS if _is_second_shard_named(simulation) else SHARDS[:1]
-    holders = ("gate", *shards, *(("witnesses",) if has_witness else ()))
+    witness_groups = _list_current_witness_groups(simulation) if has_witness else set()
     return sum(
         json.loads(entry)["rho"]
         for fact in oracle.list_facts("release")
         for entry in fact.value.sent_entries.values()
-        if fact.holders.intersection(holders)  # It counts again if a backup brings it back.
+        if fact.holders.intersection(("gate", *shards))  # It counts again if a backup brings it back.
+        or ("witnesses" in fact.holders and fact.value.witness_groups & witness_groups)
         or json.loads(entry)["payload_sha256"] in oracle.audited_releases
         # After a lost move, no fact lists a shard as its holder.
         or (oracle.list_facts("move") and any(_is_on_majority(simulation, each, entry) for each in shards))
     )
+
+
+def _list_current_witness_groups(simulation: Simulation) -> set[str]:
+    """Omit a group only if the roster of every gate replica does. A recovery asks no former witness."""
+    cluster, groups = simulation.cluster, set()
+    for log in (host.program.log for host in cluster.list_hosts("gate")):
+        if not (log.is_loaded and log.store.heads):
+            return set(cluster.groups)
+        witnesses = log.store.state.chain.roster.witnesses
+        groups |= {cluster.find_group(urlsplit(witness.url).netloc) for witness in witnesses}
+    return groups
 
 
 def _is_on_majority(simulation: Simulation, group: str, content: bytes) -> bool:

@@ -14,6 +14,8 @@ import msgspec
 from egressgate.api.gate import RELEASE
 from egressgate.api.gate_files import UPLOAD_TOTALS
 from egressgate.api.shard import DELIVER, DELIVER_CHUNKS
+from egressgate.api.vendor import READ_SITE_LOGS
+from egressgate.ledger.payload_file import PayloadFile
 from egressgate.node.payload_store import PARTIAL_SUFFIX
 from egressgate.raft.storage import ENTRY_FILE_NAME
 from egressgate.transport.interfaces import Request, Response
@@ -29,6 +31,15 @@ from tests.simulation.system.recorder import Recorder, parse_claim
 _FILE_PATTERN = re.compile(
     rb'"payload_sha256":"(\w+)"[^{]*"file":\{"size_bytes":(\d+),"chunk_digests":"(.*?)"'
 )
+_LOSS_PATTERN = re.compile(rb'"type":"payload-lost"[^}]*"generation":(\d+),"index":(\d+)')
+
+
+def list_lost_files(gate: Host, path: str, data: bytes) -> list[PayloadFile]:
+    """Return the file of each `payload-lost` entry in `data`, which `gate` appends to `path`."""
+    matches = _LOSS_PATTERN.findall(data) if path == ENTRY_FILE_NAME else []
+    positions = {(int(generation), int(index)) for generation, index in matches}
+    leaves = gate.program.log.store.files.leaves if positions and gate.program.log.is_loaded else []
+    return [leaf.files[0] for leaf in leaves if (leaf.generation, leaf.leaf_index) in positions]
 
 
 def list_file_names(data: bytes) -> list[str]:
@@ -58,6 +69,8 @@ class FileRecorder:
         self._shard_sync_times: defaultdict[str, dict[str, float]] = defaultdict(dict)  # Then by host.
         # By origin: each size that a shard has acknowledged, with the first time of that.
         self._mirrored_sizes: defaultdict[str, dict[int, float]] = defaultdict(dict)
+        # At each message of `READ_SITE_LOGS`: the time, and the files that every shard replica held.
+        self._replicated_names: list[tuple[float, set[str]]] = []
         self._uploaded_readings: set[bytes] = set()
         self._released_readings: set[bytes] = set()
         self._deployment = deployment
@@ -88,6 +101,17 @@ class FileRecorder:
         times = (seconds for size, seconds in self._mirrored_sizes[origin].items() if size > index)
         return min(times, default=math.inf)
 
+    def was_replicated_throughout(self, name: str, start_seconds: float, end_seconds: float) -> bool:
+        """Return whether every shard replica held the file at each read of the mirrors in that interval."""
+        samples = self._replicated_names
+        return all(name in names for seconds, names in samples if start_seconds <= seconds <= end_seconds)
+
+    def _sample_replicated_files(self, request: Request) -> None:
+        if request.path == READ_SITE_LOGS.path:
+            hosts = self._deployment.shard_hosts
+            names = {name for name in self.payloads if all(self.holds_payload(host, name) for host in hosts)}
+            self._replicated_names.append((get_loop_seconds(), names))
+
     def count_aborted_uploads(self) -> int:
         return len(self._uploaded_readings - self._released_readings)
 
@@ -115,6 +139,7 @@ class FileRecorder:
                 self.report_violation("logged-file-deleted", f"{host.name} deleted {path}")
 
     def _observe_request(self, source: str, _destination: str, request: Request) -> None:
+        self._sample_replicated_files(request)
         body = inflate_body(request.headers.items(), request.body)
         if request.path == UPLOAD_TOTALS.path:
             self._uploaded_readings.add(msgspec.msgpack.decode(body)["reading_id"])
@@ -130,6 +155,7 @@ class FileRecorder:
                 self.report_violation("chunk-before-entry", f"{source} sent {name} to {request.path}")
 
     def _observe_response(self, _client: str, server: str, request: Request, response: Response) -> None:
+        self._sample_replicated_files(request)
         self._record_sent_names(server, inflate_body(response.headers.items(), response.body))
         if response.status == 200 and request.path in (DELIVER.path, RELEASE.path):
             message = msgspec.msgpack.decode(inflate_body(request.headers.items(), request.body))

@@ -9,7 +9,7 @@ from unittest.mock import patch
 import msgspec
 
 from egressgate.aggregator.inspection import recompute_version
-from egressgate.errors import ConflictError, NotFoundError, RefusedError, UnavailableError
+from egressgate.errors import ConflictError, CorruptStateError, NotFoundError, RefusedError, UnavailableError
 from egressgate.ledger.commands import Withdraw
 from egressgate.ledger.log_state import Leaf
 from egressgate.lineage.version_payload import VersionPayload
@@ -25,9 +25,17 @@ from tests.simulation.small_chunks import use_small_chunks
 from tests.simulation.system.checks import require
 from tests.simulation.system.clients import HEALED_TIMEOUT_SECONDS, TIMEOUTS_SECONDS, SiteClients
 from tests.simulation.system.deployment import LogGroup
-from tests.simulation.system.file_recorder import FileRecorder, find_durable_file, list_file_names, list_paths
+from tests.simulation.system.file_recorder import (
+    FileRecorder,
+    find_durable_file,
+    list_file_names,
+    list_lost_files,
+    list_paths,
+)
 from tests.simulation.system.restore_schedule import RestoreSchedule
 from tests.simulation.system.schedule import Format3Schedule, SystemSchedule, run_system_seed
+
+MISSING_FILE_TEXT = "follow a payload file that its mirror lacks"
 
 
 class FileSchedule(Format3Schedule):
@@ -38,9 +46,7 @@ class FileSchedule(Format3Schedule):
         self._destroyed_names: set[str] = set()  # Deleted from every replica of their gate.
         self._spared_copies: dict[str, list[tuple[Host, StoredFile]]] = {}  # On shards, at that time.
         self._final_entries: dict[str, list[dict]] = {}  # By origin.
-        self._damaged_copies: set[tuple[str, str]] = (
-            set()
-        )  # A host's name, and a file that was durable there.
+        self._damaged_copies: list[StoredFile] = []  # Each was durable. A restore replaces these objects.
         for host in self._files.gates.values():
             host.drive.flip_bit = functools.partial(self._flip_bit, host, host.drive.flip_bit)
             host.drive.observe_append = functools.partial(
@@ -50,14 +56,17 @@ class FileSchedule(Format3Schedule):
     def _flip_bit(self, host: Host, flip_bit, path: str, bit_offset: int) -> None:
         name = path.rpartition("/")[2]
         if name in self._files.payloads and self._files.holds_payload(host, name):
-            self._damaged_copies.add((host.name, name))
+            self._damaged_copies.append(host.drive.files[path])
         flip_bit(path, bit_offset)
 
     def _observe_append(self, host: Host, observe_next, path: str, data: bytes) -> None:
         observe_next(path, data)
         for name in list_file_names(data) if path == ENTRY_FILE_NAME else ():
             has_source = any(self._files.holds_payload(each, name) for each in self._files.gates.values())
-            was_stored = find_durable_file(host, name) or (host.name, name) in self._damaged_copies
+            copies = [host.drive.files[each] for each in list_paths(host, name)]
+            was_stored = find_durable_file(host, name) or any(
+                copy is damaged for copy in copies for damaged in self._damaged_copies
+            )
             if has_source and name not in self._destroyed_names and not was_stored:
                 self._files.report_violation(
                     "entry-without-file", f"{host.name} appended the entry of {name}"
@@ -144,6 +153,7 @@ class FileSchedule(Format3Schedule):
     async def _check_versions(self, versions: list[VersionPayload]) -> None:
         """Each version can be recomputed, unless it needs a payload whose loss was logged after its range."""
         self._check_withdrawals(versions)
+        self._check_deferrals(versions)
         for number, version in enumerate(versions, 1):
             try:
                 await recompute_version(self._operator.open_session(HEALED_TIMEOUT_SECONDS), number)
@@ -155,6 +165,27 @@ class FileSchedule(Format3Schedule):
                     for index, loss_index in self._list_losses(usage.origin).items()
                 )
                 require(is_justified, "version-not-recomputed", f"{number}: {error}")
+
+    def _check_deferrals(self, versions: list[VersionPayload]) -> None:
+        """A missing file keeps from a merge only the receipts that cover a file which some replica lacked."""
+        for result, start_seconds in self._history.merges:
+            version = versions[result.version - 1]
+            end_seconds = self._recorder.version_submissions[version.manifest]
+            for usage in () if result.duplicate else version.sites:
+                if MISSING_FILE_TEXT not in result.deferred_sites.get(usage.site, ""):
+                    continue
+                read_size = usage.ranges[0].end if usage.ranges else 0
+                missing_indexes = sorted(
+                    index
+                    for (origin, index, entry, _), sent_seconds in self._recorder.sent_leaves.items()
+                    if origin == usage.origin and index >= read_size and sent_seconds <= end_seconds
+                    for name in list_file_names(entry)
+                    if not self._files.was_replicated_throughout(name, start_seconds, end_seconds)
+                )
+                require(missing_indexes, "needless-deferral", f"{usage.site} in version {result.version}")
+                for claim, signed_seconds in self._recorder.receipts.items():
+                    is_missed = claim.origin == usage.origin and read_size < claim.size <= missing_indexes[0]
+                    require(not is_missed or signed_seconds >= start_seconds, "P4-stale-merge", f"{claim}")
 
     def _check_withdrawals(self, versions: list[VersionPayload]) -> None:
         """A withdrawal that the shard has acknowledged binds every later merge, also beyond its receipts."""
@@ -224,13 +255,16 @@ class FileRestoreSchedule(RestoreSchedule):
     def __init__(self, seed: int, cleanup: contextlib.ExitStack) -> None:
         super().__init__(seed, cleanup)
         self._files = FileRecorder(self.deployment, self._recorder)
-        self._destroyed_names: set[str] = set()  # A later restore may bring such a file back, after its loss.
+        self._destroyed_names: set[str] = set()  # Those that had no copy when a gate appended their loss.
         for host in self._site.hosts:
-            host.restore_backup = functools.partial(self._restore_host, host.restore_backup)
+            host.drive.observe_append = functools.partial(
+                self._observe_append, host, host.drive.observe_append
+            )
 
-    def _restore_host(self, restore_backup, backup) -> None:
-        restore_backup(backup)
-        self._destroyed_names.update(name for name in self._files.payloads if not self._has_copy(name))
+    def _observe_append(self, host: Host, observe_next, path: str, data: bytes) -> None:
+        observe_next(path, data)
+        names = (file.name for file in list_lost_files(host, path, data))
+        self._destroyed_names.update(name for name in names if not self._has_copy(name))
 
     def _has_copy(self, name: str) -> bool:
         return any(self._files.holds_payload(host, name) for host in self.deployment.hosts)
@@ -254,16 +288,19 @@ async def wait_for_repair(files: FileRecorder, site: LogGroup) -> None:
     """Wait until every replica has each file, or its loss is logged."""
 
     def is_repaired() -> bool:
-        return all(
-            log.is_loaded
-            and (
-                log.is_payload_lost(leaf.generation, leaf.leaf_index)
-                or files.holds_payload(host, leaf.files[0].name)
+        try:
+            return all(
+                log.is_loaded
+                and (
+                    log.is_payload_lost(leaf.generation, leaf.leaf_index)
+                    or files.holds_payload(host, leaf.files[0].name)
+                )
+                for host in site.hosts
+                for log in [host.program.log]
+                for leaf in log.store.files.leaves
             )
-            for host in site.hosts
-            for log in [host.program.log]
-            for leaf in log.store.files.leaves
-        )
+        except CorruptStateError:  # This read has found damage, and scheduled the replica's rebuild.
+            return False
 
     try:
         await wait_until(is_repaired, HEALED_TIMEOUT_SECONDS)

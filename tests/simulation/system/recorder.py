@@ -38,7 +38,8 @@ class SyncHistory:
     """What one host appended to its log, and when that became durable. Disk faults do not erase it."""
 
     def __init__(self, host: Host) -> None:
-        self._unsynced: list[bytes] = []
+        self._drive = host.drive
+        self._unsynced: list[tuple[int, bytes]] = []  # Each append, with its offset.
         self._synced: list[tuple[float, bytes]] = []
         host.drive.observe_append = self._record_append
         host.drive.observe_sync = self._record_sync
@@ -48,12 +49,19 @@ class SyncHistory:
 
     def _record_append(self, name: str, data: bytes) -> None:
         if name in LOG_FILE_NAMES:
-            self._unsynced.append(data)
+            self._unsynced.append((len(self._drive.files[name].content) - len(data), data))
 
     def _record_sync(self, name: str) -> None:
-        if name in LOG_FILE_NAMES:
-            self._synced += [(asyncio.get_running_loop().time(), data) for data in self._unsynced]
-            self._unsynced.clear()
+        """Credit only durable bytes: a crash or a truncation can have removed any part of an append."""
+        if name not in LOG_FILE_NAMES:
+            return
+        stored, appends, self._unsynced = self._drive.files[name], self._unsynced, []
+        for offset, data in appends:
+            if (offset, data) in stored.unsynced:  # It followed the start of this sync.
+                self._unsynced.append((offset, data))
+            else:
+                durable_data = bytes(stored.durable[offset : offset + len(data)])
+                self._synced.append((asyncio.get_running_loop().time(), durable_data))
 
 
 class Recorder:

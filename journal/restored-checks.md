@@ -1,0 +1,26 @@
+# Checks that were loosened before 0.5.0
+
+An audit of the history (a model) listed them. A reviewer (a model) who wrote none of them restored or judged each. `tests/simulation/test_checks.py` tests the simulators' corrected checks.
+
+| Commit | What it loosened | Outcome |
+| --- | --- | --- |
+| `bc9cf6ad` | A named copy was summed | Restored with [its fix](bugs/scheduler_sends_named_copy_twice.md) |
+| `669ffe1a` | Any erased payload could be `lost` after a restore of the gate | [Fixed](bugs/refill_after_erasure_hides_delivery.md), and the excuse is deleted. `delivery-retracted` fails any audit that takes back a delivery which the same auditor had reported. Healing still acknowledges a send whose payload no party has, because nothing can verify it |
+| `51fb7ef1` | A merge waited for a restored shard's files | The wait is deleted, and [the bug that it hid](bugs/merge_after_shard_restore_omits_releases.md) is fixed |
+| `3cdf3ed6` | A second `gate recover` preceded a retry | Deleted with [its fix](bugs/retry_is_refused_after_recovery.md) |
+| `0d72805d` | Nothing required upgrade advice for an operator of 0.4.0 | Not restored, because that released program gives none: it defers a site with a payload file for `payload-digest`, and merges nothing of it. The manual says to upgrade it first. The upgrade check requires `upgrade-needed` from an operator of 0.5.0 that cannot verify a version |
+| `b65defb7` | A restored gate could omit any payload that was sent after `remove-site` began | Right, because a shard declines such payloads, but too wide. It now omits those that a shard held when the removal began |
+| `2a157d6f` | No spend counted that only destroyed witnesses knew | Right: it applies only if no witness's disk names the log |
+| `32bebe2d` | A damaged copy stayed excused after a restore, and a truncated append counted as synced | The excuse ends with that copy. A sync credits only the bytes that it made durable |
+| `b5ec9a8e` | `P4-stale-merge` skipped every deferred site | A deferral for a missing file needs a sent file that some replica lacked during the merge (`needless-deferral`), and must cover the earlier receipts. Other reasons are still judged only after healing |
+| `0d72805d`, `3780d14f` | A destroyed file stayed excused after a backup returned it | It is excused only while no source has it, or if a gate appended its loss at such a time. `model verify` may report a loss only if such a file exists |
+
+## Seeds that failed through their oracle
+
+| Seeds | Outcome |
+| --- | --- |
+| `admin` 6116879, 6117823 | The shrunk sequence passes with the check unchanged, which still counts the site's own witness |
+| `admin-erasure` 6103245, 6106529 | Both shrunk sequences pass without a wider excuse |
+| `admin-erasure` 6107316 | Only former witnesses held a release. It is not counted if the roster of every gate replica omits each group that may have cosigned it, as the manual says |
+| `admin-erasure` 6104607 | Healing follows the advice to activate format 3 before it repeats an erasure |
+| `files` 6009385 | The check's own read found a damaged database. It now waits for the rebuild, under the same timeout |
