@@ -160,6 +160,7 @@ Each bug that was found in or after 0.3.0 has its own `bugs/NAME.md`: how it sho
 
 ## Speed
 
+- [where-the-time-goes](where-the-time-goes.md): Where the time of an adapter night goes
 - [cold-operations](cold-operations.md): The cost of a commit, a barrier and an RPC with cold caches
 - [command-times](command-times.md): Command times, and what `--timeout` bounds
 - [comparisons](comparisons.md): Comparisons with Tessera, etcd and Flower, and interoperability
