@@ -11,14 +11,13 @@ During a rollout, the text of `stats export` had two rows with one name. A sched
 
 | Places | Result |
 | --- | --- |
-| 35 | Corrected |
+| 36 | Corrected |
 | A week beside its days, an unknown delivery time, a lower epsilon beside a pending delta, the owner's machine in the allow-list, the sync of journal records | Earlier fixes of 0.6.0 had resolved them |
 | A withdrawal's range past today | No conflict: it covers the days up to its entry's date |
 | `usage-retention` is only a warning | It stays one, because a merge goes by the shard's date and an audit by the gate's. Security says so |
 | A releaser forgets a stop under systemd | Refuted by reading: the unit makes `releaser/tls/` writable |
 | Audits of 0.4.0 after an erasure | The changelog links to that exception |
-| A tensor that does not fit, as an exclusion | An earlier fix defers the site instead |
 
 **Test.** `test_definitions_with_one_name_have_their_digests` and `test_root_without_objects_is_reported_as_empty` fail without their fixes. Only the manual's links are tested.
 
-**Cost.** The manual grows by about 600 words.
+**Cost.** The manual grows by about 740 words.
