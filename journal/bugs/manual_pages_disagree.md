@@ -21,3 +21,8 @@ During a rollout, the text of `stats export` had two rows with one name. A sched
 **Test.** `test_definitions_with_one_name_have_their_digests` and `test_root_without_objects_is_reported_as_empty` fail without their fixes. Only the manual's links are tested.
 
 **Cost.** The manual grows by about 740 words.
+
+## The allow-list behind a proxy
+
+`site doctor` listed the site's own witness under "through the proxy", although `direct_hosts` bypasses the proxy for it. Such rules now have their own table, and `bypasses_proxy` in JSON.
+`test_direct_hosts_are_not_listed_for_the_proxy` fails without the fix.

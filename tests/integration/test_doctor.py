@@ -233,6 +233,18 @@ def test_proxys_own_page_fails_and_its_password_is_not_printed(
         assert PASSWORD not in json.dumps(diagnosis) + text.stdout + text.stderr
 
 
+def test_direct_hosts_are_not_listed_for_the_proxy(
+    site: RunningCluster, blocking_proxy_port: int, tmp_path: Path
+) -> None:
+    config = load_config(site.get_node(f"{SITE}-gate-0").config_file, GateConfig)
+    proxy_url = f"http://{HOST}:{blocking_proxy_port}"
+    outbound = replace(config.outbound, proxy_url=proxy_url, direct_hosts=(HOST,))
+    write_config(config_file := tmp_path / "node.toml", replace(config, outbound=outbound))
+    assert {rule["bypasses_proxy"] for rule in run_doctor(config_file)["allow_list"]} == {True}
+    text = run_cli("site", "doctor", "--config", config_file).stdout
+    assert "connections directly" in text and "through the proxy" not in text
+
+
 def test_every_file_with_the_proxys_password_is_private(tmp_path: Path) -> None:
     cluster = provision_site(tmp_path, f"http://user:{PASSWORD}@{HOST}:1")
     shutil.rmtree(Path(cluster.nodes[0].runtime_directory).parent, ignore_errors=True)

@@ -45,13 +45,14 @@ class FirewallRule(msgspec.Struct, frozen=True):
     source: str
     destination: str
     purpose: str
+    bypasses_proxy: bool  # There is a proxy, and `direct_hosts` has the destination.
 
 
 class Diagnosis(msgspec.Struct, frozen=True, kw_only=True):
     ok: bool
     checks: list[Check]
     allow_list: list[FirewallRule]
-    # Without credentials. If set, the firewall admits only the proxy, and the proxy admits `allow_list`.
+    # Without credentials. If set, the proxy must admit each rule of `allow_list` that does not bypass it.
     proxy_url: str | None
     # Configuration files that may be in use on another machine, where this run cannot read them.
     not_checked: list[str]
@@ -124,7 +125,9 @@ class _Findings:
         checks = asyncio.run(doctor_checks.check_host_names(hosts)) + checks
         checks = list(map(self._excuse_former_shard, checks))
         rules = [
-            FirewallRule(", ".join(target.sources), _format_destination(url), target.purpose)
+            FirewallRule(
+                ", ".join(target.sources), _format_destination(url), target.purpose, self._bypasses_proxy(url)
+            )
             for url, target in self._destinations.items()
         ]
         return Diagnosis(
@@ -134,6 +137,10 @@ class _Findings:
             proxy_url=proxy_url and redact_url(proxy_url),
             not_checked=self.not_checked,
         )
+
+    def _bypasses_proxy(self, url: str) -> bool:
+        outbound = self._outbound
+        return outbound is not None and outbound.select_proxy(_parse_host(url)) != outbound.proxy_url
 
     def _excuse_former_shard(self, check: Check) -> Check:
         """The vendor may have retired it."""

@@ -123,17 +123,22 @@ def diagnose_site(config: ConfigOption, is_json: JsonOption = False) -> None:
     """
     diagnosis = doctor.diagnose_config(config)
     checks = [(check.status, check.kind, check.subject, check.detail) for check in diagnosis.checks]
-    rules = [(rule.source, rule.destination, rule.purpose) for rule in diagnosis.allow_list]
-    route = f"through the proxy {diagnosis.proxy_url}" if diagnosis.proxy_url else "outbound"
+    default_route = f"through the proxy {diagnosis.proxy_url}" if diagnosis.proxy_url else "outbound"
     lines = [format_table(("STATUS", "CHECK", "SUBJECT", "DETAIL"), checks)]
     if diagnosis.not_checked:
         lines.append(
             "\nFiles and routes of other machines are not checked. Run `egressgate site doctor` there, with: "
             + ", ".join(diagnosis.not_checked)
         )
-    if rules:
-        lines.append(f"\nAllow these TCP connections {route}. Nothing needs to connect into the site.")
-        lines.append(format_table(("FROM", "TO", "PURPOSE"), rules))
+    for bypasses_proxy, route in ((False, default_route), (True, "directly")):
+        rules = [
+            (rule.source, rule.destination, rule.purpose)
+            for rule in diagnosis.allow_list
+            if rule.bypasses_proxy == bypasses_proxy
+        ]
+        if rules:
+            lines.append(f"\nAllow these TCP connections {route}. Nothing needs to connect into the site.")
+            lines.append(format_table(("FROM", "TO", "PURPOSE"), rules))
     print_result(diagnosis, "\n".join(lines), is_json)
     raise typer.Exit(0 if diagnosis.ok else 1)
 
