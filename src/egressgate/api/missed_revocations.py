@@ -56,7 +56,7 @@ class MissedRevocations:
         fails_closed = fails_closed and _can_decide(chain, vendor_witnesses)
         loop, key = asyncio.get_running_loop(), (chain.enrolment.origin, signer)
         status, expiry_time = self._statuses.get(key, ("unknown", -math.inf))
-        if loop.time() >= expiry_time and _can_decide(chain, witnesses):
+        if loop.time() >= expiry_time and witnesses:
             status = await self._fetch_status(chain, signer)
             if status == "unknown" and fails_closed and _has_other_witnesses(recovery_chain, chain, signer):
                 status = await self._fetch_status(recovery_chain, signer)
@@ -103,8 +103,10 @@ class MissedRevocations:
             for status in ("revoked", "current"):
                 if _can_decide(chain, [each for each, reply in answers.replies.items() if reply == status]):
                     return status
-            is_lost = "revoked" not in answers.replies.values() and _can_decide(chain, list(answers.replies))
-            return "lost" if is_lost else "unknown"
+            if "revoked" in answers.replies.values():
+                # If too many witnesses are standard, no further answer could confirm the owner-signed roster.
+                return "unknown" if _can_decide(chain, witnesses) else "revoked"
+            return "lost" if _can_decide(chain, list(answers.replies)) else "unknown"
 
         answers = await run_call(
             self._history,
@@ -119,8 +121,11 @@ class MissedRevocations:
         )
         status, newest = decide_status(answers), max(later_chains, key=lambda each: len(each.notes))
         next_witnesses = _list_queried_witnesses(newest)
-        if status == "current" and next_witnesses != witnesses and _can_decide(newest, next_witnesses):
-            return await self._fetch_status(newest, signer)
+        is_followed = status == "current" or (status == "unknown" and not _can_decide(chain, witnesses))
+        if is_followed and next_witnesses and next_witnesses != witnesses:
+            next_status = await self._fetch_status(newest, signer)
+            if next_status == "revoked" or _can_decide(newest, next_witnesses):
+                return next_status
         return status
 
 
