@@ -47,7 +47,8 @@ def find_release_status(
         if not is_refilled and position >= row.log_position:
             return False
         # A receipt has the time of its entries, which a file can follow by days.
-        return bool(entry.file) or position < (generation, receipt.size) or command.time <= receipt.time
+        max_time = receipt.time + (0 if is_refilled else MAX_CLOCK_SKEW_SECONDS)
+        return bool(entry.file) or position < (generation, receipt.size) or command.time <= max_time
 
     policies = [
         read_erasure_policy(store, each, functools.partial(may_precede_arrival, each))

@@ -33,19 +33,29 @@ async def find_erased_leaves(log: SignedLog[Any], generation: int, leaves: Seque
 
 
 async def omit_erased_payloads(log: SignedLog[Any], generation: int, leaves: list[Leaf]) -> list[Leaf]:
-    flags = await find_erased_leaves(log, generation, leaves)
+    """Raise while an omission depends on an unwitnessed command. A restore could lose it without a trace."""
+    flags, store = await find_erased_leaves(log, generation, leaves), log.store
+    if any(flags) and (witnessed_size := store.head.witnessed_size) < store.head.size:
+        policy = read_erasure_policy(store, store.generation, lambda index, _: index < witnessed_size)
+        witnessed_flags = _match_confirmed_leaves(log, generation, leaves, policy)
+        if witnessed_flags is None or not all(itertools.compress(witnessed_flags, flags)):
+            raise UnavailableError("a command that erases an undelivered payload is not witnessed yet")
     return [Leaf(leaf.entry) if is_erased else leaf for leaf, is_erased in zip(leaves, flags, strict=True)]
 
 
 def _match_confirmed_leaves(
-    log: SignedLog[Any], generation: int, leaves: Sequence[Leaf]
+    log: SignedLog[Any], generation: int, leaves: Sequence[Leaf], newest_policy: ErasurePolicy | None = None
 ) -> list[bool] | None:
-    """Return None if no time is agreed, and some clock ends more retention than the log's time does."""
+    """Return None if no time is agreed, and some clock ends more retention than the log's time does.
+
+    `newest_policy` replaces the policy of the newest generation.
+    """
     store, state = log.store, log.store.state
     if not isinstance(state, SiteLedger):
         return [False] * len(leaves)
     ended_policies = [read_erasure_policy(store, each) for each in range(generation, store.generation)]
-    if not (policy := combine_erasure_policies([*ended_policies, state.erasure_policy])):
+    newest_policy = state.erasure_policy if newest_policy is None else newest_policy
+    if not (policy := combine_erasure_policies([*ended_policies, newest_policy])):
         return [False] * len(leaves)
     log_seconds = state.time or _read_ended_time(store)
     entries = [state.decode_entry(leaf.entry) for leaf in leaves]

@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from egressgate.api.gate import RELEASE
 from egressgate.api.policy_version import ERASED_PAYLOADS_HEADER, PAYLOAD_FILES_HEADER
 from egressgate.errors import UnavailableError, UpgradeNeededError
+from egressgate.gate.payload_loss import log_payload_loss
 from egressgate.ledger.commands import Erase, SetRetention
 from egressgate.ledger.period import SECONDS_PER_DAY
 from egressgate.transport.group_client import GroupClient
@@ -75,3 +76,34 @@ def test_erased_payload_is_delivered_only_if_its_receipt_came_first(action: Eras
         assert await send_release(site, late, PAYLOAD_FILES_HEADER) == ["lost"] * 2
 
     run_scenario()
+
+
+@simulate_site(log_format=3)
+async def test_no_payload_is_omitted_for_an_unwitnessed_erasure(site):
+    """A restore can lose that erasure, and the shard would keep an entry whose payload never left."""
+    for host in site.shards:
+        host.kill_process()
+    outcomes = await site.release_window(1, wait_for="logged")
+    for host in site.witnesses:
+        host.kill_process()
+    with pytest.raises(UnavailableError):
+        await site.submit_action(Erase(), 3)
+    size = (store := site.find_leader().program.log.store).head.size
+    assert store.head.witnessed_size < size
+    for host in site.shards:
+        host.start_process()
+    await asyncio.sleep(30)
+    assert site.get_mirror_size() <= outcomes[0].index
+    for host in site.witnesses:
+        host.start_process()
+    await asyncio.sleep(30)
+    assert site.get_mirror_size() >= size
+
+
+@simulate_site(plan_toml=WIDE_PLAN_TOML, log_format=3)
+async def test_no_loss_is_logged_for_a_file_that_arrived_after_the_search(site):
+    await send_release(site, site.build_request(), PAYLOAD_FILES_HEADER)
+    leader = site.find_leader()
+    (leaf,) = (log := leader.program.log).store.files.leaves
+    await leader.process.create_task(log_payload_loss(log, leaf.generation, leaf.leaf_index))
+    assert not log.is_payload_lost(leaf.generation, leaf.leaf_index)
