@@ -8,6 +8,7 @@ No log records a verdict, so its event is queued in a file beside the cursor unt
 import asyncio
 import datetime
 import fcntl
+import functools
 import itertools
 import os
 import select
@@ -20,6 +21,7 @@ from typing import Any
 
 import msgspec
 
+from egressgate.audit.checks.arrivals import list_unerased_losses
 from egressgate.audit.checks.log_copy import SiteHistory
 from egressgate.audit.checks.payload_losses import find_payload_file
 from egressgate.audit.checks.usage import list_versions
@@ -219,6 +221,7 @@ def _list_entry_events(
     changes = {change.index: change for change in summary.policy_changes if change.generation == generation}
     log = site.copies[generation]
     origin = log.state.chain.roster.origin
+    get_losses = functools.cache(lambda: set(list_unerased_losses(site)))
     for index, entry, size_bytes in log.entries.read_entries(cursor.log_sizes.get(generation, 0), log.size):
         cursor.log_sizes[generation] = index + 1
         if isinstance(entry, ReleaseEntry):
@@ -229,7 +232,8 @@ def _list_entry_events(
                 "first_window": entry.get_first_window(),
             }
         elif isinstance(entry, PayloadLostEntry):
-            if (file := find_payload_file(site, entry.generation, entry.index)) is None:
+            file = find_payload_file(site, entry.generation, entry.index)
+            if file is None or (entry.generation, entry.index) not in get_losses():
                 continue
             event_type = "payload-lost"
             details = {

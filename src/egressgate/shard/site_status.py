@@ -164,10 +164,11 @@ class _SiteHistory:
                         releases.plan_digests.append(entry.plan_sha256)
                         if entry.base_version is not None:
                             releases.base_versions.add(entry.base_version)
-                        if entry.file and not snapshot.is_file_needed(mirror.generation, leaf_index):
-                            releases.lost_queries.append(entry.query)
-                        elif await self._may_lack_payload(snapshot.key, mirror, record, entry):
+                        # A refilled gate also logs the loss of each erased file.
+                        if await self._may_lack_payload(snapshot.key, mirror, record, entry):
                             releases.erased_queries.append(entry.query)
+                        elif entry.file and not snapshot.is_file_needed(mirror.generation, leaf_index):
+                            releases.lost_queries.append(entry.query)
                         elif leaf_index < sizes[mirror.origin].majority:
                             releases.arrival_times[entry.query] = record.time
                         else:

@@ -247,3 +247,11 @@ def test_premature_erasure_stays_reported_after_the_retention_has_ended(site: Er
     site.sign_statement()
     assert list_checks(expected) == ["erasure-unlogged"]
     assert [site.run_audit().warnings for _ in range(2)] == [expected] * 2
+
+
+def test_payload_that_a_refill_lacked_is_not_stored_for_a_new_auditor(site: ErasingSite) -> None:
+    """The vendor had expired them before the gate's refill, and its emptied shard has no such statement."""
+    remove_payloads(site.gate[0])
+    remove_payloads(site.mirror[0])
+    site.journals, site.journal_id = [[], [], []], "second"
+    assert {row.vendor_copy for row in site.run_audit().releases} == {None}

@@ -517,3 +517,49 @@ def test_move_takes_no_erasure_back_and_gives_the_next_shard_its_own_timeout(
         assert {row.vendor_copy for row in report.releases} == {"erased"}
         assert [(row.status, row.unconfirmed_shards) for row in report.erasures] == [(status, ["shard-1"])]
         site.advance_time(SECONDS_PER_DAY)
+
+
+@pytest.mark.parametrize("delay_seconds", [5, SECONDS_PER_DAY])
+def test_move_takes_no_delivery_time_back(site: FakeSite, delay_seconds: int) -> None:
+    site.log_night()
+    site.log.time_seconds += delay_seconds
+    site.deliver_log()
+    assert (expected_time := find_last_release(site).delivered_at) is not None
+    site.log.time_seconds -= delay_seconds  # A roster without an agreed time repeats the last entry's.
+    move_to_empty_shard(site)
+    assert find_last_release(site).delivered_at == expected_time
+
+
+def test_delivery_to_the_next_shard_hides_no_lost_journal(site: FakeSite) -> None:
+    lose_journals(site)
+    move_to_empty_shard(site)
+    site.mirror, former_mirror = {}, site.mirror
+    site.journal_delivery()
+    site.journals[0][-1] = replace(site.journals[0][-1], url=NEXT_SHARD_URL + shard.DELIVER.path)
+    site.mirror = former_mirror
+    assert "journal-gap" in list_checks(run_audit(site).warnings)
+
+
+@pytest.mark.parametrize("action", [Erase(), SetRetention(days=1)])
+@pytest.mark.parametrize("is_erased_first", [False, True])
+def test_loss_of_an_erased_file_is_not_reported(
+    tmp_path: Path, action: Erase | SetRetention, is_erased_first: bool
+) -> None:
+    """A refill logs the loss of every file that the shard has erased."""
+    site = FileSite(tmp_path).run_nights()
+    site.log.time_seconds += 5 * SECONDS_PER_DAY
+    if is_erased_first:
+        site.log.append_command(action)
+    site.deliver_loss(site.file_indexes[-1])
+    if not is_erased_first:
+        site.log.time_seconds += 1
+        site.log.append_command(action)
+        site.publish_checkpoint()
+        site.deliver_log()
+    lose_journals(site)
+    report = run_audit(site)
+    assert report.releases[-1].delivery == ("unconfirmed" if is_erased_first else "lost")
+    assert report.releases[-1].is_send_recorded is None
+    assert ("payload-lost" in list_checks(report.warnings)) != is_erased_first
+    write_events(site, path := tmp_path / "events.jsonl")
+    assert any(event["type"] == "payload-lost" for event in read_events(path)) != is_erased_first

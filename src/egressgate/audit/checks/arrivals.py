@@ -15,6 +15,7 @@ from typing import NamedTuple
 from egressgate.api.gate import MAX_RECORD_AGE_SECONDS
 from egressgate.audit.checks.log_copy import Position, SiteCopy, SiteHistory
 from egressgate.audit.checks.observations import Observations, contains_position
+from egressgate.audit.checks.payload_losses import list_lost_positions
 from egressgate.audit.checks.payload_sends import JournalSends, PayloadSend
 from egressgate.audit.checks.receipts import ReceiptIndex, VerifiedReceipt
 from egressgate.audit.checks.send_journal import Range, merge_ranges
@@ -82,7 +83,9 @@ class ArrivalRules:
             for index, entry, size_bytes in log.entries.read_entries(start, min(end, receipt.size)):
                 if isinstance(entry, ReleaseEntry):
                     is_confirmed = self._is_confirmed(index, entry, receipt)
-                    time = self._find_time(index, entry, receipt) if index >= first_dated_index else None
+                    time = self._stored_times.get(index)
+                    if index >= first_dated_index:
+                        time = self._find_time(index, entry, receipt)
                     yield Arrival(index, entry, size_bytes, receipt, is_confirmed, time)
             if (start := receipt.size) >= end:
                 return
@@ -94,20 +97,37 @@ class ArrivalRules:
         generation, receipted_size, times = self._generation, self._receipted_size, {}
         delivered_ranges: list[Range] = []
         sent_ranges: list[Range] = []
+        unjournalled_ranges: list[Range] = []
         start = self._decided_size
         for index, entry, _, receipt, is_confirmed, time in self.iterate_arrivals(start, self._log.size):
             if receipt is not None and index < receipted_size and is_confirmed:
                 _extend_ranges(delivered_ranges, (generation, start, index + 1))
             elif self._list_payload_sends(index, entry):
                 _extend_ranges(sent_ranges, (generation, start, index + 1))
-            if receipt and index < receipted_size and time and not _is_dated_by_receipt(entry, receipt):
+            # A later move can have the time of the last entry, and so seem to precede the receipt.
+            if (
+                receipt
+                and index < receipted_size
+                and time
+                and (receipt.time > self._log.state.time or not _is_dated_by_receipt(entry, receipt))
+            ):
                 times[index] = time
+            if receipt and index < receipted_size and self._lacks_delivery(index, receipt):
+                _extend_ranges(unjournalled_ranges, (generation, start, index + 1))
             start = index + 1
         return Observations(
             delivered_ranges=delivered_ranges,
             sent_ranges=sent_ranges,
+            unjournalled_ranges=unjournalled_ranges,
             delivery_times={generation: times} if times else {},
             decided_sizes={generation: receipted_size} if self._has_all_journals else {},
+        )
+
+    def _lacks_delivery(self, index: int, receipt: VerifiedReceipt) -> bool:
+        """A send to a URL that only a lost roster lists has no `mirror_key`, and may be that delivery."""
+        return self._has_all_journals and not any(
+            not send.chunk_ranges and send.mirror_key in ("", receipt.mirror_key)
+            for send in self._sends_by_index.get(index, ())
         )
 
     def _is_confirmed(self, index: int, entry: ReleaseEntry, receipt: VerifiedReceipt) -> bool:
@@ -283,6 +303,14 @@ class _Waivers:
         waivers = self._list_erasures(entry.get_first_window(), entry.window) if self._policy else []
         return [*waivers, self._losses[index]] if entry.file and index in self._losses else waivers
 
+    def is_erased_before_loss(self, index: int, entry: ReleaseEntry) -> bool:
+        if (loss := self._losses.get(index)) is None or loss.position is None:
+            return False
+        return any(
+            each.position < loss.position if each.position else each.time <= loss.time
+            for each in self.list_waivers(index, entry)
+        )
+
     def _compute_erasures(self, first_window: datetime.date | None, window: datetime.date) -> list[_Waiver]:
         def is_erased(policy: ErasurePolicy) -> bool:
             return any(each.matches_release(first_window, window, "") for each in policy.ranges)
@@ -300,6 +328,17 @@ class _Waivers:
         if (end_time := min(end_times, default=math.inf)) <= self._max_time:
             waivers.append(_Waiver(end_time))
         return waivers
+
+
+def list_unerased_losses(site: SiteHistory) -> list[Position]:
+    """Omit the losses that follow their release's erasure. A refilled gate logs one for each erased file."""
+    get_waivers = functools.cache(lambda generation: _Waivers(site, generation, 0))
+    return [
+        (generation, index)
+        for generation, index in list_lost_positions(site)
+        if isinstance(entry := site.copies[generation].entries.read_entry(index), ReleaseEntry)
+        and not get_waivers(generation).is_erased_before_loss(index, entry)
+    ]
 
 
 def _covers_file(chunk_ranges: list[Range], entry: ReleaseEntry) -> bool:

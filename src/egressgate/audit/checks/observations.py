@@ -26,6 +26,8 @@ class Observations(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fie
 
     delivered_ranges: list[Range] = []  # Their payloads arrived.
     sent_ranges: list[Range] = []  # A send journal recorded bytes of their payloads, before they arrived.
+    # No journal has their delivery to the shard that signed their earliest receipt.
+    unjournalled_ranges: list[Range] = []
     delivery_times: dict[int, dict[int, Timestamp]] = {}  # Those that no receipt alone shows.
     # Every journal was read after the receipts up to these sizes, so the fields above are final there.
     decided_sizes: dict[int, Count] = {}
@@ -43,6 +45,7 @@ class Observations(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fie
         return Observations(
             delivered_ranges=merge_ranges(self.delivered_ranges + newer.delivered_ranges),
             sent_ranges=merge_ranges(self.sent_ranges + newer.sent_ranges),
+            unjournalled_ranges=merge_ranges(self.unjournalled_ranges + newer.unjournalled_ranges),
             delivery_times=times,
             decided_sizes=sizes,
             mirror_sizes=mirrors,

@@ -7,7 +7,7 @@ from collections.abc import Iterator
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
-from egressgate.audit.checks.arrivals import Arrival, ArrivalRules
+from egressgate.audit.checks.arrivals import Arrival, ArrivalRules, list_unerased_losses
 from egressgate.audit.checks.erasures import Statements, list_payload_holders
 from egressgate.audit.checks.log_copy import SiteHistory
 from egressgate.audit.checks.observations import contains_position
@@ -75,6 +75,9 @@ class ReleaseStates:
         self._arrivals = ArrivalRules(site, receipts, generation)
         self._absent_indexes = set(self._log.absent_indexes)
         self._lost_indexes = {index for each, index in list_lost_positions(site) if each == generation}
+        self._unerased_lost_indexes = {
+            index for each, index in list_unerased_losses(site) if each == generation
+        }
         self._holders = list_payload_holders(site)
         policies = (log.state.erasure_policy for each, log in site.copies.items() if each >= generation)
         today = convert_to_date((site.newest_copy or self._log).read_witness_time())
@@ -158,11 +161,12 @@ class ReleaseStates:
                 row.discard_late_delivery_time(self._convert_time(read.time))
             return
         row.is_send_recorded = contains_position(self._observations.sent_ranges, row.generation, row.index)
-        if arrival.receipt is not None and row.index >= self._observations.decided_sizes.get(
-            row.generation, 0
+        if arrival.receipt is not None and (
+            row.index >= self._observations.decided_sizes.get(row.generation, 0)
+            or contains_position(self._observations.unjournalled_ranges, row.generation, row.index)
         ):
             row.is_send_recorded = row.is_send_recorded or None
-        if row.index in self._lost_indexes:
+        if row.index in self._unerased_lost_indexes:
             row.delivery = "lost"
         elif arrival.receipt is not None:
             row.delivery = "unconfirmed"
@@ -188,7 +192,9 @@ class ReleaseStates:
         elif row.delivery == "delivered" and not (
             has_statement or row.is_erasure_due or self.is_declined(row.index)
         ):
-            row.vendor_copy = "stored" if self._is_held(row.index) else None
+            # A refilled gate delivers an entry without the payload that it lacks.
+            is_stored = self._is_held(row.index) and row.index not in self._absent_indexes
+            row.vendor_copy = "stored" if is_stored else None
 
     def _match_statements(self, row: ReleaseRow) -> tuple[bool, bool]:
         """Return whether any statement has covered `row`, and whether no shard holds it now."""

@@ -1,8 +1,8 @@
 """Warnings about a site whose records verify, but whose releases are stuck, refused or still usable."""
 
+from egressgate.audit.checks.arrivals import list_unerased_losses
 from egressgate.audit.checks.erasures import find_unlogged_windows, list_erasures
 from egressgate.audit.checks.log_copy import SiteCopy
-from egressgate.audit.checks.payload_losses import list_lost_positions
 from egressgate.audit.findings import Assessment, Finding
 from egressgate.audit.reports.erasure_rows import build_erasure_row, describe_erasure
 from egressgate.audit.reports.formatting import format_count, format_size, format_time
@@ -50,7 +50,7 @@ def _find_overdue_releases(log: SiteCopy, delivered_size: int) -> Finding | None
 
 
 def _find_lost_payloads(records: VerifiedRecords) -> Finding | None:
-    if not (positions := list_lost_positions(records.site)):
+    if not (positions := list_unerased_losses(records.site)):
         return None
     entries = ", ".join(f"entry {index} of generation {generation}" for generation, index in positions)
     return Finding(

@@ -104,6 +104,15 @@ class JournalReader:
             for generation, size in (delivered_sizes or {}).items()
             for each in find_unjournalled_ranges(generation, size, sent_ranges)
         ]
+        # A delivery to another shard hides such a range above. Acknowledgements name the ranges exactly.
+        unjournalled_ranges += [
+            (generation, start, end)
+            for generation, start, end in self._site.receipts.observations.unjournalled_ranges
+            if delivered_sizes is not None
+            and not any(
+                each[0] == generation and each[1] < end and start < each[2] for each in unjournalled_ranges
+            )
+        ]
         unlogged_urls = [list_unlogged_urls(state, newest_chain) for state in states]
         self.gaps = JournalGaps(states, unjournalled_ranges, unlogged_urls)
         return self.gaps.assess_gaps(chain, self._store.read_acknowledgements())

@@ -1,0 +1,13 @@
+# A move hid a lost send journal
+
+**Found by.** An independent tester (a model).
+
+**How it showed.** A file was delivered and erased, the leader's disk was emptied, and the site moved. A new auditor had no warning, and said that no journal recorded the file.
+
+**Cause.** The gap check accepted a delivery to any shard, so the move's delivery of all entries filled the gap.
+
+**Fix.** A release needs a journalled delivery to the shard that signed its earliest receipt. The auditor stores the ranges without one, warns `journal-gap`, and shows `is_send_recorded` as unknown there.
+
+**Test.** `unit/audit/test_release_states.py`: `test_delivery_to_the_next_shard_hides_no_lost_journal`. It failed without the fix.
+
+**Cost.** One more field of `observations`. A refill of the same shard may still hide a lost journal from a new auditor; that was not tried.
