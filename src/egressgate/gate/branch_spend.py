@@ -17,7 +17,7 @@ from egressgate.errors import RefusedError, VerificationError
 from egressgate.gate.deliverable_entries import compare_witness_trees, is_covered_by_forfeit
 from egressgate.gate.leaf_pages import iterate_leaves
 from egressgate.gate.periods import GateLog
-from egressgate.gate.returned_branches import build_tree_charge, list_returned_branch_charges
+from egressgate.gate.returned_branches import build_tree_charge, list_returned_branch_charges, store_lost_runs
 from egressgate.ledger.abandoned_branches import map_final_heads
 from egressgate.ledger.canonical import MAX_COUNT
 from egressgate.ledger.chain import RosterChain
@@ -124,6 +124,7 @@ async def _list_tip_charges(log: GateLog, generation: int) -> list[BranchCharge]
     chain = log.refiller.select_chain()
     reports = await log.refiller.fetch_tree_reports(chain, generation, requires_quorum=True)
     tips = find_lost_tips(log.store, chain.get_last_roster(generation), reports)
+    await store_lost_runs(log, generation, reports, tips)
     return [
         build_tree_charge(generation, tree, 0) for tree in sorted(tips, key=lambda each: each.root_prefix)
     ]

@@ -6,6 +6,7 @@ No copy has its entries, so each period since the fork counts in full (journal/b
 import itertools
 from collections.abc import Collection, Iterable, Mapping
 
+import msgspec
 from msgspec.structs import replace
 
 from egressgate.api.witness import (
@@ -30,6 +31,25 @@ from egressgate.signedlog.replaced_branch import find_lost_tips, find_replaced_b
 from egressgate.tlog.keys import VerifierKey
 from egressgate.tlog.merkle import compute_root
 
+# By generation: the runs that witnesses listed before a successor, whose last trees the log lacks.
+_LOST_RUNS_SETTING = "lost-runs/1/{}"
+
+
+async def store_lost_runs(
+    log: GateLog, generation: int, reports: Mapping[VerifierKey, LogReport], tips: Collection[CosignedTree]
+) -> None:
+    """A successor names only `tips`, and witnesses can later be restored to an earlier tree of their runs."""
+    runs = {tuple(run) for report in reports.values() for run in _split_runs(report) if run[-1] in tips}
+    stored_runs = _read_lost_runs(log, generation)
+    if new_runs := sorted(runs.difference(stored_runs), key=msgspec.msgpack.encode):
+        value = msgspec.msgpack.encode([*stored_runs, *new_runs])
+        await log.commit_setting(_LOST_RUNS_SETTING.format(generation), value)
+
+
+def _read_lost_runs(log: GateLog, generation: int) -> list[tuple[CosignedTree, ...]]:
+    value = log.store.settings.get(_LOST_RUNS_SETTING.format(generation))
+    return msgspec.msgpack.decode(value, type=list[tuple[CosignedTree, ...]]) if value else []
+
 
 def build_tree_charge(generation: int, tree: CosignedTree, rho: int) -> BranchCharge:
     head = build_listed_head(tree.size, tree.root_prefix)
@@ -44,6 +64,7 @@ async def list_returned_branch_charges(
     reports = await log.refiller.fetch_tree_reports(chain, generation, requires_quorum=True)
     counted_heads = list(counted_heads)
     counted = set(map(_convert_to_tree, counted_heads))
+    counted |= {tree for run in _read_lost_runs(log, generation) if run[-1] in counted for tree in run}
     roster, size = chain.get_last_roster(generation), log.store.heads[generation].witnessed_size
     earliest_branch = find_replaced_branch(log.store, roster, _remove_counted_trees(reports, (), size))
     while branch := find_replaced_branch(log.store, roster, _remove_counted_trees(reports, counted, size)):
@@ -128,5 +149,5 @@ async def compute_max_rho(log: GateLog, fork_generation: int, shared_size: int) 
                     forfeit = action.forfeit
                     rho_cap = max(rho_cap, compute_rho_cap(forfeit.highest_epsilon, forfeit.highest_delta))
                     lengths.update(forfeit.period_lengths)
-    end_seconds = max(log.store.state.time, int(log.environment.get_time_seconds()))
+    end_seconds = max(log.store.state.time, await log.refiller.fetch_median_time())
     return rho_cap * len(list_lost_periods(start_seconds, lengths, end_seconds)) if lengths else 0

@@ -5,6 +5,7 @@ import collections
 import contextlib
 import dataclasses
 import itertools
+import statistics
 from collections.abc import AsyncIterator, Callable, Iterator, Mapping, Sequence
 from typing import Any, NamedTuple
 
@@ -147,6 +148,15 @@ class Refiller:
                     publisher.keep_report(report)  # Under another source, one claim would count twice.
             if self.select_chain(archived) == chain:
                 return reports, failure
+
+    async def fetch_median_time(self) -> int:
+        """Return the upper median of the leader's and the witnesses' clocks, which one clock cannot set."""
+        replica, chain = self._replica, self.select_chain()
+        with self.limit_skipped_calls():
+            probe_note = await self._build_probe_note(chain)
+            reports, _ = await collect_chain_reports(replica.store, replica.outbound, chain, probe_note)
+        witness_times = [report.time_seconds for report in reports if report.time_seconds]
+        return statistics.median_high([int(replica.environment.get_time_seconds()), *witness_times])
 
     async def check_replaced_trees(self, chain: RosterChain) -> None:
         """Halt the log if the witnesses of `chain` have left another branch, whose releases it must count."""

@@ -1,0 +1,13 @@
+# One fast clock charged ten periods for a regained branch
+
+**Found by.** A reviewer (a model), from reading. It reproduced in the simulator.
+
+**How it showed.** Restored witnesses listed a branch after its successor, while the leader's clock was 20,000 hours fast. `gate recover` added ten periods' caps to the lifetime spend instead of one, for good.
+
+**Cause.** `compute_max_rho` counted the periods up to the leader's own time.
+
+**Fix.** It uses the upper median of the leader's and the witnesses' clocks, and never a time before the log's.
+
+**Test.** `simulation/test_branch_charges.py`: `test_fast_clock_of_the_leader_charges_no_further_period`. It failed without the fix.
+
+**Cost.** One more round to the witnesses for such a charge. Standard witnesses report no time.

@@ -1,0 +1,58 @@
+"""A recovery charges a regained branch once, and only for the periods that have begun."""
+
+import pytest
+
+from tests.simulation.admin import actions
+from tests.simulation.admin.fixed_sequences import run_check_after
+from tests.simulation.admin.simulation import Simulation
+from tests.support.known_issues import mark_known_issue, require_promise
+
+SUCCESSOR_STEPS = "restore a gate shard-0; recover; recover"
+
+
+def compute_recovery_charge(simulation: Simulation, *clock_arguments: str) -> tuple[int, int]:
+    """Return the rho that `gate recover` adds to the lifetime spend, and a period's cap."""
+
+    def read_policy() -> dict:
+        return simulation.run_as("owner", "policy", "show").output
+
+    earlier = read_policy()
+    actions.restore_backup(simulation, "b", "witnesses")
+    actions.set_wrong_clock(simulation, *clock_arguments)
+    assert actions.recover_gate(simulation).exit_code == 0
+    actions.set_wrong_clock(simulation)
+    return earlier["lifetime_rho_remaining"] - read_policy()["lifetime_rho_remaining"], earlier["period"][
+        "rho_cap"
+    ]
+
+
+@run_check_after(
+    "lifetime-cap 800; backup a; release 0; backup b; restore a gate witnesses shard-0; release 3; "
+    f"release 4; {SUCCESSOR_STEPS}"
+)
+def test_fast_clock_of_the_leader_charges_no_further_period(simulation: Simulation) -> None:
+    charged_rho, rho_cap = compute_recovery_charge(simulation, "gate", "20000")
+    assert charged_rho == rho_cap
+
+
+@pytest.mark.parametrize("restart_steps", ["", "restart gate; "])
+def test_middle_of_the_forfeited_branch_is_not_charged_again(restart_steps: str) -> None:
+    @run_check_after(
+        f"lifetime-cap 80; backup a; release 0; backup b; release 1; release 2; {SUCCESSOR_STEPS}; "
+        f"{restart_steps}resume"
+    )
+    def check_charge(simulation: Simulation) -> None:
+        assert compute_recovery_charge(simulation)[0] == 0
+
+    check_charge()
+
+
+@mark_known_issue("only the gate's disks had the earlier trees of the forfeited branch")
+@run_check_after(
+    f"lifetime-cap 80; backup a; release 0; backup b; release 1; release 2; {SUCCESSOR_STEPS}; resume; "
+    "wait 5; restore empty gate"
+)
+def test_emptied_gate_charges_no_forfeited_branch_again(simulation: Simulation) -> None:
+    assert actions.recover_gate(simulation).output["successor"] is None
+    charged_rho = compute_recovery_charge(simulation)[0]
+    require_promise(charged_rho == 0, f"rho {charged_rho} was charged again")
