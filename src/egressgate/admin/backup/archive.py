@@ -16,9 +16,11 @@ from typing import BinaryIO, NamedTuple
 
 import msgspec
 
+from egressgate.admin.backup.contents import NodeContents
 from egressgate.admin.backup.file_view import FileView, SourceChangedError
 from egressgate.admin.backup.node_state import NodeState
 from egressgate.errors import UpgradeNeededError, VerificationError
+from egressgate.ledger.roster import TreeHead
 from egressgate.node.restore import HEADER_FILE_NAME, MANIFEST_FILE_NAME
 from egressgate.storage.group_identity import GroupIdentity
 
@@ -47,6 +49,7 @@ class BackupManifest(msgspec.Struct, frozen=True):
     digests: dict[str, str]  # By the path in the data directory.
     damaged_index: int | None  # The archive omits a damaged last record, so a replay cannot find that.
     node_state: NodeState = NodeState()  # Release 0.5.0 stored none.
+    log_heads: dict[str, TreeHead] = {}  # Like `NodeContents.log_heads`. Release 0.5.0 stored none.
 
 
 class ArchiveWriter:
@@ -87,10 +90,10 @@ class ArchiveWriter:
             self._output.truncate(self._output.seek(offset))
             raise
 
-    def finish_archive(
-        self, log_sizes: dict[str, int], damaged_index: int | None, node_state: NodeState
-    ) -> None:
-        manifest = BackupManifest(log_sizes, self.digests, damaged_index, node_state)
+    def finish_archive(self, contents: NodeContents, node_state: NodeState) -> None:
+        manifest = BackupManifest(
+            contents.log_sizes, self.digests, contents.damaged_index, node_state, contents.log_heads
+        )
         content = b" %b\n" % msgspec.json.encode(manifest)
         self._write_member_header(MANIFEST_FILE_NAME, _CHECKSUM_SIZE_BYTES + len(content), tarfile.REGTYPE)
         self._checksum.update(content)

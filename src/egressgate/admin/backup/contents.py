@@ -1,6 +1,6 @@
 """Finds the logs that a node's state holds and the files that they need, with that role's own code."""
 
-from collections.abc import Container, Mapping, Sequence
+from collections.abc import Callable, Container, Mapping, Sequence
 from types import SimpleNamespace
 from typing import cast
 
@@ -11,6 +11,7 @@ from egressgate.admin.backup.log_snapshot import LogSnapshot
 from egressgate.api.node_status import ConfirmedCopy
 from egressgate.errors import CorruptStateError
 from egressgate.ledger.log_state import LogState
+from egressgate.ledger.roster import TreeHead
 from egressgate.ledger.site_ledger import SiteLedger
 from egressgate.lineage.model_ledger import ModelLedger
 from egressgate.node.environment import Environment
@@ -26,6 +27,7 @@ from egressgate.signedlog.send_journal import JOURNAL_FILE_NAME
 from egressgate.signedlog.store import LogStore
 from egressgate.storage.group_identity import GroupIdentity
 from egressgate.tlog.checkpoint import parse_checkpoint
+from egressgate.tlog.merkle import compute_root
 from egressgate.tlog.note import parse_note
 from egressgate.witness.store import STATE_FILE_NAME, LogRecord, decode_records, find_damaged_line
 
@@ -34,6 +36,9 @@ class NodeContents(msgspec.Struct, kw_only=True):
     """Each file is identified by its path in the data directory."""
 
     log_sizes: dict[str, int]  # By origin. A witness holds only a checkpoint of that size.
+    log_heads: dict[str, TreeHead] = {}  # By origin: the entries that no election can replace.
+    # Gets an origin of `log_sizes`, and a size up to its own. It needs the open log, and a witness has none.
+    compute_root: Callable[[str, int], bytes] | None = None
     unerased_digests: dict[str, str] = {}  # The SHA-256 of each logged file that is not erased.
     needed_names: set[str] = set()  # Those of them whose loss is not logged, and that the group has received.
     undelivered_sites: dict[str, str] = {}  # The site of each file that the shard has not received.
@@ -132,14 +137,20 @@ def _replay_shard(log: LogSnapshot, shard_name: str, confirmed: ConfirmedCopy | 
     store = ShardStore(environment, log.read_record, CorruptStateError)
     store.files = files = _IndexedFiles(environment, store.get_snapshot, CorruptStateError)
     log.replay_records(store, confirmed.repaired_indexes)
+    mirrors = {each.origin: each for snapshot in store.list_changed_snapshots(0) for each in snapshot.mirrors}
     contents, uncompacted = NodeContents(log_sizes={}), {}
+    contents.compute_root = lambda origin, size: store.segments.compute_root(mirrors[origin], size)
     for snapshot in store.list_changed_snapshots(0):
         ranges = confirmed.undelivered_ranges.get(snapshot.key, {})
         if is_stopped and snapshot.has_left(shard_name):  # The move may have preceded any of its files.
             ranges = {mirror.generation: [(0, mirror.ledger.size)] for mirror in snapshot.mirrors}
         files.add_logged_files(contents, snapshot, ranges)
         for mirror in snapshot.mirrors:
-            contents.log_sizes[mirror.origin] = mirror.ledger.size
+            contents.log_sizes[mirror.origin] = size = mirror.ledger.size
+            if size:
+                contents.log_heads[mirror.origin] = TreeHead(
+                    size, mirror.ledger.frontier.compute_root().hex()
+                )
             erased = store.erasures.get_selection(snapshot.key, mirror.generation)
             if erased and erased != store.erasures.stored.compacted.get(mirror.origin):
                 uncompacted[mirror.origin] = erased
@@ -157,13 +168,20 @@ def _replay_shard(log: LogSnapshot, shard_name: str, confirmed: ConfirmedCopy | 
 def _replay_signed_log(log: LogSnapshot, state_type: type[LogState]) -> NodeContents:
     store = LogStore(state_type, log.read_record, lambda: None, CorruptStateError)
     log.replay_records(store)
-    contents = NodeContents(
-        log_sizes={
-            store.state.chain.enrolment.format_origin(generation): head.size
-            for generation, head in enumerate(store.heads)
-            if head.size
-        }
-    )
+    generations = {
+        store.state.chain.enrolment.format_origin(generation): generation
+        for generation, head in enumerate(store.heads)
+        if head.size
+    }
+
+    def compute_log_root(origin: str, size: int) -> bytes:
+        return compute_root(size, store.get_subtree_reader(generations[origin]))
+
+    contents = NodeContents(log_sizes={}, compute_root=compute_log_root)
+    for origin, generation in generations.items():
+        contents.log_sizes[origin] = store.heads[generation].size
+        if size := store.heads[generation].witnessed_size:
+            contents.log_heads[origin] = TreeHead(size, compute_log_root(origin, size).hex())
     for leaf in store.files.leaves:
         digests = {f"payloads/{file.name}": file.sha256 for file in leaf.files}
         contents.unerased_digests |= digests

@@ -47,6 +47,9 @@ def describe_omission(
     for origin, earlier_size in earlier.log_sizes.items():
         if (size := contents.log_sizes.get(origin, 0)) < earlier_size:
             return f"it has {size} entries of {origin}, and the manifest of {path} lists {earlier_size}"
+    for origin, head in earlier.log_heads.items():
+        if contents.compute_root and contents.compute_root(origin, head.size).hex() != head.root:
+            return f"{path} has another branch of {origin}, whose entries may have no other copy; rename it"
     required_digests = contents.unerased_digests
     if earlier.damaged_index not in (None, contents.damaged_index):  # Its `log_sizes` omit later entries.
         required_digests = {

@@ -64,10 +64,13 @@ def write_backup(config_file: Path, output: Path, timeout_seconds: float) -> Bac
     now = datetime.datetime.now(datetime.UTC).replace(microsecond=0)
     header = BackupHeader(BACKUP_FORMAT, config.name, binding.identity, now, __version__)
     read_earlier_manifest(target, header.identity)  # A wrong `output` is refused before the copy.
-    with open_temporary_file(output, target, 0o600) as (file, temporary_path):
+    with (
+        open_temporary_file(output, target, 0o600) as (file, temporary_path),
+        contextlib.ExitStack() as stack,
+    ):
         archive = ArchiveWriter(file, header, directory)
-        contents, node_state = _copy_directory(archive, config, header.identity, timeout_seconds)
-        archive.finish_archive(contents.log_sizes, contents.damaged_index, node_state)
+        contents, node_state = _copy_directory(archive, config, header.identity, timeout_seconds, stack)
+        archive.finish_archive(contents, node_state)
         file.flush()
         os.fsync(file.fileno())
         with hold_output_lock(target):
@@ -94,8 +97,13 @@ def write_backup(config_file: Path, output: Path, timeout_seconds: float) -> Bac
 
 
 def _copy_directory(
-    archive: ArchiveWriter, config: NodeConfig, identity: GroupIdentity, timeout_seconds: float
+    archive: ArchiveWriter,
+    config: NodeConfig,
+    identity: GroupIdentity,
+    timeout_seconds: float,
+    log_stack: contextlib.ExitStack,
 ) -> tuple[NodeContents, NodeState]:
+    """`log_stack` keeps the copied log open, because `NodeContents.compute_root` reads it."""
     directory, accepts_problems = config.data_directory, False
     for _ in range(MAX_ATTEMPT_COUNT):
         deadline = time.monotonic() + timeout_seconds / 2
@@ -127,6 +135,7 @@ def _copy_directory(
                 )
                 if contents.needed_names & names - archive.digests.keys():
                     raise SourceChangedError  # A later log has the cause of the deletion.
+            log_stack.push(stack.pop_all())
             return contents, node_state
     raise SourceChangedError
 
