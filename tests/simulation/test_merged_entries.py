@@ -9,6 +9,7 @@ from tests.simulation.admin.schedule import run_steps
 from tests.simulation.admin.simulation import Simulation
 from tests.simulation.admin.spend_check import check_lifetime_spend, compute_sent_rho
 from tests.simulation.admin.steps import parse_steps
+from tests.support.known_issues import mark_known_issue, require_promise
 
 
 def run_with_command(monkeypatch, steps: str, *arguments: str) -> list[CommandResult]:
@@ -87,3 +88,45 @@ def test_restored_gate_waits_while_the_auditor_key_is_missing(simulation: Simula
     assert actions.release_window(simulation, "0").exit_code == 75
     assert simulation.run_as("owner", "roster", "rotate-key", "auditor").exit_code == 0
     assert actions.recover_gate(simulation).output["successor"]
+
+
+# The auditor's state shows one lost release, and a version has used a later one.
+LOST_MERGE_STEPS = "backup a; release 0; audit; release 1; merge; restore a gate witnesses shard-0"
+
+
+def recover_without_auditor_key(simulation: Simulation) -> CommandResult:
+    key_file = simulation.cluster.site_directory / "auditor/auditor.key"
+    moved_file = key_file.rename(key_file.with_suffix(".moved"))
+    result = simulation.run_as("owner", "gate", "recover")
+    moved_file.rename(key_file)
+    return result
+
+
+@run_check_after(f"deploy node-backup; {LOST_MERGE_STEPS}")
+def test_restored_gate_starts_no_successor_while_the_auditor_key_is_missing(simulation: Simulation) -> None:
+    result = recover_without_auditor_key(simulation)
+    assert result.exit_code == 75 and "--skip-model-log" in str(result), result
+    assert actions.recover_gate(simulation).output["successor"]
+    assert actions.audit_site(simulation).exit_code == 0
+
+
+@mark_known_issue("only a successor can name a merged tree, and a gate from disk snapshots does not wait")
+@run_check_after(LOST_MERGE_STEPS)
+def test_audit_is_proven_after_a_successor_that_could_not_read_the_usage(simulation: Simulation) -> None:
+    assert recover_without_auditor_key(simulation).output["successor"]
+    assert actions.recover_gate(simulation).exit_code == 0
+    result = actions.audit_site(simulation)
+    require_promise(result.exit_code == 0, result.output["violations"])
+
+
+@run_check_after("release 0; merge; wait 5; down witnesses; restart model-log; wait 5")
+def test_operator_confirms_a_reader_to_a_restarted_model_log_without_witnesses(
+    simulation: Simulation,
+) -> None:
+    def read_warnings() -> str:
+        return str(actions.audit_site(simulation).output["warnings"])
+
+    assert "may have missed a revocation" in read_warnings()
+    chain_file = simulation.cluster.site_directory / "owner/archive/rosters.json"
+    assert simulation.run_as("operator", "vendor", "confirm-rosters", chain_file).exit_code == 0
+    assert "may have missed a revocation" not in read_warnings()

@@ -15,7 +15,6 @@ from egressgate.api.vendor import READ_COMMITTED_CHAIN
 from egressgate.errors import EgressGateError, InputError
 from egressgate.ledger.abandoned_branches import count_shared_links, list_revoked_readers
 from egressgate.ledger.chain import RosterChain, RosterNotes, verify_chain
-from egressgate.ledger.roster import Mirror
 from egressgate.owner.archive import Archive, read_chain_file
 from egressgate.transport.group_client import GroupClient, ShardClient
 from egressgate.transport.timing import CALL_TIMEOUT_SECONDS, MIN_PAUSE_SECONDS
@@ -42,7 +41,9 @@ async def store_chain(session: Session, chain: RosterChain) -> ConfirmedRosters:
         raise InputError(f"the registry has no site with the origin {enrolment.origin}")
     await _send_chain(session, chain, session.get_shard_urls(enrolment.mirror), session.shard_timeout_seconds)
     # A recovery also reads former shards, and that of a lost move.
-    await _notify_replicas(session, chain, session.config.shards if session.config else [enrolment.mirror])
+    shards = session.config.shards if session.config else [enrolment.mirror]
+    shard_urls = [url for each in shards for url in session.get_shard_urls(each)]
+    await _notify_replicas(session, chain, [*shard_urls, *session.model_log_urls])
     return ConfirmedRosters(site=enrolment.site, epoch=chain.roster.epoch, shard=enrolment.mirror.shard)
 
 
@@ -62,7 +63,7 @@ async def confirm_model_rosters(session: Session, group: GroupClient, archive: A
                     await _send_chain(
                         session, chain, session.get_shard_urls(mirror), session.shard_timeout_seconds
                     )
-                await _notify_replicas(session, chain, [mirror])
+                await _notify_replicas(session, chain, session.get_shard_urls(mirror))
                 sent_notes = chain.notes
         await asyncio.sleep(MIN_PAUSE_SECONDS)
 
@@ -77,7 +78,7 @@ def _select_model_chain(archive: Archive, committed_notes: RosterNotes) -> Roste
     return shared if list_revoked_readers(witnessed) <= list_revoked_readers(shared) else witnessed
 
 
-async def _notify_replicas(session: Session, chain: RosterChain, shards: Sequence[Mirror]) -> None:
+async def _notify_replicas(session: Session, chain: RosterChain, urls: Sequence[str]) -> None:
     """A replica that has started since the witnesses were lost serves no entry until it gets `chain`."""
 
     async def notify_replica(url: str) -> None:
@@ -86,7 +87,7 @@ async def _notify_replicas(session: Session, chain: RosterChain, shards: Sequenc
         except EgressGateError as error:
             logger.warning("%s has not confirmed the rosters: %s", url, error)
 
-    await asyncio.gather(*(notify_replica(url) for each in shards for url in session.get_shard_urls(each)))
+    await asyncio.gather(*map(notify_replica, urls))
 
 
 async def _send_chain(

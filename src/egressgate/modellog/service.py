@@ -20,7 +20,7 @@ from egressgate.api.merge_state import (
 from egressgate.api.node_status import CHECK_STOP, CONFIRM_COPY
 from egressgate.api.payloads import Chunks
 from egressgate.api.proposals import CONFIRM_PROPOSALS, RAISE_PROPOSAL_SERIALS, UPDATE_PROPOSAL_PAGE
-from egressgate.api.rosters import ADD_ROSTER, ADD_VENDOR_ROSTER
+from egressgate.api.rosters import ADD_ROSTER, ADD_VENDOR_ROSTER, CONFIRM_ROSTERS
 from egressgate.api.serial_reports import REPORT_SERIALS
 from egressgate.api.site_removal import CHECK_REMOVAL_SUPPORT
 from egressgate.api.used_shards import RECORD_USED_SHARDS
@@ -189,6 +189,7 @@ class ModelLogService:
         router.add_endpoint(READ_WITHDRAWAL_POSITIONS_PAGE, self._withdrawals.read_position_page, roles)
         router.add_endpoint(READ_WITHDRAWAL_RANGES, self._withdrawals.read_ranges, roles)
         router.add_endpoint(ADD_VENDOR_ROSTER, self._access.add_rosters, roles)
+        router.add_endpoint(CONFIRM_ROSTERS, self._rosters.confirm_rosters, roles)
         router.add_endpoint(REGISTER_WITHDRAWAL, self._withdrawals.register_withdrawal, None)
         router.add_endpoint(ADD_ROSTER, self._rosters.add_rosters, None)
         router.add_endpoint(READ_KNOWN_CHECKPOINTS, self._rosters.read_stored_chain, None)

@@ -16,7 +16,7 @@ from egressgate.api.admission import SiteAdmission
 from egressgate.api.link_confirmation import LinkConfirmer
 from egressgate.api.log import Empty
 from egressgate.api.missed_revocations import MissedRevocations
-from egressgate.api.rosters import ChainRequest
+from egressgate.api.rosters import CONFIRMATION_ADVICE, ChainRequest
 from egressgate.api.witness import KnownCheckpoints, LogQuery
 from egressgate.errors import AuthorizationError, UnavailableError
 from egressgate.ledger.abandoned_branches import count_shared_links, find_fork_epoch, list_revoked_readers
@@ -50,6 +50,8 @@ class SiteRosters:
         self._mirrored_chains = MirroredChains(log.environment)
         self._confirmer = LinkConfirmer(log.environment)
         self._missed_revocations = MissedRevocations(log.environment)
+        # By origin: the last chain that `vendor confirm-rosters` has sent to this process.
+        self._confirmed_chains: dict[str, RosterChain] = {}
         self._start_time_seconds = int(log.environment.get_time_seconds())
         self._share = FairShare()
         self._commit_lock = asyncio.Lock()
@@ -84,6 +86,12 @@ class SiteRosters:
             if start < len(notes):
                 await log.commit_setting(_SETTING_NAME.format(origin, start), _encode_links(notes, start))
         await log.features.require_feature(SITE_ROSTERS_FEATURE)
+        return Empty()
+
+    async def confirm_rosters(self, message: ChainRequest, _: Request) -> Empty:
+        """Accept the operator's word that no later roster exists, in place of the site's silent witnesses."""
+        chain = self.admission.verify_site_chain(message.expand_notes(self._confirmed_chains.get))
+        self._confirmed_chains[chain.enrolment.origin] = chain
         return Empty()
 
     async def read_stored_chain(self, query: LogQuery, _: Request) -> KnownCheckpoints:
@@ -125,9 +133,11 @@ class SiteRosters:
         # A log that is older than this process may be from a backup, and so may the shard that has answered.
         versions = self._log.store.state.versions
         may_be_restored = bool(versions) and versions[0].entry.time < self._start_time_seconds
-        fails_closed = is_shard_silent or may_be_restored
+        confirmed = self._confirmed_chains.get(chain.enrolment.origin)
+        is_confirmed = confirmed is not None and confirmed.roster.lists_reader(signer)
+        fails_closed = (is_shard_silent or may_be_restored) and not is_confirmed
         await self._missed_revocations.check_reader(
-            chain, signer, "override them if they are lost", fails_closed=fails_closed
+            chain, signer, CONFIRMATION_ADVICE, fails_closed=fails_closed
         )
         return slot
 

@@ -259,13 +259,19 @@ class Owner(LogClient):
 
         async def recover_stop_and_log(session: LogSession) -> Recovery:
             pending_restore = await fetch_pending_restore(session)
+            is_restored = pending_restore is not None and pending_restore.restore_id is not None
             is_stopped = await restore_stop_before_refill(session)  # A recovered gate admits releases.
             audited = await read_audited_log() if read_audited_log else AuditedLog()
             witness_checkpoints = (
                 await fetch_witness_checkpoints(session, self._config_file) if skips_lost_witnesses else ()
             )
             list_charges = find_tree and functools.partial(
-                list_merged_charges, find_tree, session, audited.copies, accepted_branches
+                list_merged_charges,
+                find_tree,
+                session,
+                audited.copies,
+                accepted_branches,
+                is_restored=is_restored,
             )
             evidence = Evidence(audited.copies, witness_checkpoints, list_charges)
             lost_chains = await self._fetch_lost_chains(
@@ -291,7 +297,7 @@ class Owner(LogClient):
                 except UnavailableError as error:
                     merged_reason = str(error)
                 except UnreadUsageError as error:
-                    if pending_restore is not None and pending_restore.restore_id is not None:
+                    if is_restored:
                         merged_reason = str(error)
                     else:  # The auditor's key may exist only on another machine.
                         logger.warning("%s", error)

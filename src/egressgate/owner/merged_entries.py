@@ -92,11 +92,18 @@ async def list_merged_charges(
     accepted_branches: Collection[str],
     chain: RosterChain,
     last_witnessed: TreeHead,
+    *,
+    is_restored: bool,
 ) -> list[BranchCharge]:
-    """Return the charge with which a successor names a merged tree that audits would otherwise reject."""
+    """Return the charge with which a successor names a merged tree that audits would otherwise reject.
+
+    `is_restored` means that the gate was restored from `node backup`, and awaits this recovery.
+    """
     try:
         tree = await find_merged_tree(session, chain)
     except UnreadUsageError as error:  # A halted gate can renew no key, and a successor closes every window.
+        if is_restored:
+            raise ActionNeededError(str(error)) from error
         logger.warning("%s", error)
         return []
     if tree is None:
