@@ -8,7 +8,7 @@ from egressgate.ledger.roster import Roster
 from egressgate.owner.supersession import KeyKind
 from egressgate.provision.organisation import Organisation, ensure_key_file
 from egressgate.provision.site import AUDITOR_KEY_PATH
-from egressgate.storage.files import write_file
+from egressgate.storage.files import delete_file, write_file
 from egressgate.transport.config import load_signing_key
 
 
@@ -44,4 +44,4 @@ def install_auditor_key(organisation: Organisation, chain: RosterChain) -> None:
         if (key := load_signing_key(key_file).verifier.encode()) in chain.roster.auditor_keys:
             write_file(organisation.directory / AUDITOR_KEY_PATH, key_file.read_bytes(), is_secret=True)
         if any(key in roster.auditor_keys for roster in chain.rosters):
-            key_file.unlink()
+            delete_file(key_file)

@@ -159,7 +159,7 @@ def move_node(
         ],
         needs_balancer_reload=new.public_url is not None,
         needs_roster_update=address != move.old_address and move.old_address.url in roster_urls,
-        direct_sites=direct_sites,
+        direct_sites=direct_sites if address != move.old_address else [],
         needs_certificate=not is_built_in,
         needed_serial=serial if serial and not is_built_in else None,
         needs_serial_update=retirement_code is None and new in layout.list_replicas(),

@@ -77,7 +77,7 @@ from egressgate.provision.layout import NodeLayout
 from egressgate.provision.organisation import Organisation, compute_witness_threshold
 from egressgate.provision.site import load_site
 from egressgate.provision.vendor import VENDOR_FILE_NAME, load_vendor_record
-from egressgate.storage.files import write_file
+from egressgate.storage.files import delete_file, write_file
 from egressgate.tlog.checkpoint import parse_checkpoint
 from egressgate.tlog.keys import parse_verifier_key
 from egressgate.tlog.merkle import EMPTY_ROOT
@@ -518,7 +518,7 @@ class RosterEditor:
                     logger.warning("%s is kept; delete it if it is a retired key: %s", key_file, error)
                     continue
                 if public_key in retired_keys:
-                    key_file.unlink()
+                    delete_file(key_file)
 
     def _install_keys(self, chain: RosterChain) -> None:
         """Put the auditor's new key in use, and write the files that derive from `chain`."""
@@ -559,7 +559,7 @@ class RosterEditor:
             logger.warning("`roster %s` is unfinished; repeat it with --resume", change.description)
 
     def _remove_pending_change(self) -> None:
-        self._pending_file.unlink(missing_ok=True)
+        delete_file(self._pending_file)
 
 
 async def _check_no_command_is_lost(session: LogSession) -> None:

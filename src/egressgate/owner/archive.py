@@ -22,7 +22,7 @@ from egressgate.ledger.period import convert_to_date
 from egressgate.ledger.site_ledger import SiteLedger
 from egressgate.ledger.statement import parse_statement
 from egressgate.owner.files import read_json_file, read_text_file, write_json_file
-from egressgate.storage.files import write_file
+from egressgate.storage.files import delete_file, write_file
 
 _CLOSURE_DIRECTORY_NAME = "closures"
 _LOST_BRANCH_DIRECTORY_NAME = "lost-branches"
@@ -147,7 +147,7 @@ class Archive:
 
     def remove_lost_branches(self) -> None:
         for file in (self.directory / _LOST_BRANCH_DIRECTORY_NAME).glob("*.json"):
-            file.unlink()
+            delete_file(file)
 
     def discard_outgrown_successor(self, ledger: SiteLedger) -> bool:
         """Drop an unwitnessed last link, and return True, if it ends `ledger` at a smaller size."""
@@ -171,7 +171,7 @@ class Archive:
         return read_json_file(path, CommandCopy) if path.exists() else None
 
     def remove_command(self, generation: int, copy: CommandCopy) -> None:
-        self._get_command_file(generation, copy).unlink(missing_ok=True)
+        delete_file(self._get_command_file(generation, copy))
 
     def list_commands(self, generation: int, first_sequence: int = 0) -> list[CommandCopy]:
         """Return the copies from `first_sequence` on, in order."""
@@ -221,7 +221,7 @@ class Archive:
         return (self.directory / _STOP_FILE_NAME).exists()
 
     def remove_stop(self) -> None:
-        (self.directory / _STOP_FILE_NAME).unlink(missing_ok=True)
+        delete_file(self.directory / _STOP_FILE_NAME)
 
     def renew_stop_id(self) -> None:
         """Show a new stop to every resume that is waiting."""

@@ -170,6 +170,7 @@ class OperatorEndpoints:
     async def _read_chunks(self, request: vendor.SiteChunksRequest, _: Request) -> Chunks:
         await self._confirm_erasures([request.origin])
         mirrors = (await self._replica.confirm_state(request.origin)).list_site_mirrors()
+        await self._retention.advance_sites([request.origin])
         mirror = next((each for each in mirrors if each.generation == request.generation), None)
         if (logged := self._store.segments.find_file(mirror, request.index, 0)) is None:
             return Chunks(data=b"")
@@ -180,6 +181,7 @@ class OperatorEndpoints:
     async def _read_ranges(self, request: vendor.RangesRequest, _: Request) -> vendor.RangesPage:
         await self._confirm_erasures(origins := [item.origin for item in request.ranges])
         snapshots = await self.confirm_sites(origins)
+        await self._retention.advance_sites(list(snapshots))
         mirrors = {
             (origin, mirror.ledger.chain.roster.generation): mirror
             for origin, snapshot in snapshots.items()

@@ -224,6 +224,13 @@ def create_directory(directory: Path, mode: int = 0o755) -> None:
         sync_directory(directory.parent)
 
 
+def delete_file(path: Path) -> None:
+    """Durably delete `path`, if it exists."""
+    with suppress(FileNotFoundError):
+        path.unlink()
+        sync_directory(path.parent)
+
+
 def sync_directory(directory: Path) -> None:
     """Syncing a file does not make its directory entry durable; see fsync(2)."""
     descriptor = os.open(directory, os.O_RDONLY | os.O_DIRECTORY)

@@ -186,6 +186,14 @@ def test_node_that_sites_reach_directly_moves_only_when_allowed_and_keeps_its_ol
     assert {"127.0.0.11", "127.0.0.15"} <= set(hosts)
 
 
+def test_move_to_the_same_address_advises_no_forwarding(tmp_path: Path) -> None:
+    config_file, _ = provision_directories(tmp_path, None)
+    set_public_url(config_file, PUBLIC_URL)
+    address = load_vendor_record(config_file.parent).layout.witness_groups[0][0]
+    result = moves.move_node(config_file, "witness-0", address, retire_in_directory(config_file, "witness-0"))
+    assert result.direct_sites == [] and "Forward" not in describe_steps(result)
+
+
 def test_interrupted_moves_can_be_repeated_and_leave_every_file_consistent(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:

@@ -2,7 +2,7 @@
 
 import asyncio
 
-from egressgate.api.vendor import READ_SITE_LOGS, SitesRequest
+from egressgate.api.vendor import READ_RANGES, READ_SITE_LOGS, LeafRange, RangesRequest, SitesRequest
 from egressgate.ledger.commands import SetRetention
 from egressgate.ledger.period import SECONDS_PER_DAY
 from egressgate.transport.group_client import GroupClient
@@ -27,3 +27,17 @@ async def test_replica_that_missed_the_first_retention_reports_its_ended_windows
     (log,) = (await replica.call(READ_SITE_LOGS, request, TIMEOUT_SECONDS)).logs
     assert log.erased_windows is not None
     assert log.erased_windows.matches_release(None, START_DATE)
+
+
+@simulate_vendor(site_count=1)
+async def test_range_has_no_payload_directly_after_the_end_of_its_retention(vendor: SimulatedVendor) -> None:
+    (site,) = vendor.sites
+    await vendor.deliver_updates()
+    site.activate_format().append_command(SetRetention(days=3))
+    await vendor.deliver_log(site)
+    vendor.world.time_offset_seconds += 5 * SECONDS_PER_DAY
+    origin = site.ledger.chain.enrolment.origin
+    request = RangesRequest(ranges=[LeafRange(origin=origin, generation=0, start=0, end=len(site.leaves))])
+    replica = GroupClient(vendor.session.http, [vendor.shards[0][0].url])
+    (leaves,) = (await replica.call(READ_RANGES, request, TIMEOUT_SECONDS)).leaves
+    assert {leaf.payload for leaf in leaves if leaf.entry.startswith(b'{"type":"release"')} == {b""}
