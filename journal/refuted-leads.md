@@ -1,0 +1,23 @@
+# Leads that showed no new bug
+
+Each was a suspected loss or wrong answer. "Read" means that the code or the manual was traced, and nothing was run.
+
+| Lead | Finding | Evidence |
+| --- | --- | --- |
+| Audits report the read of a shard that only a lost branch names | They warn `journal-gap`, and say that only a lost roster approves those requests. That is true | Two sequences of the `admin` simulator with a lost move |
+| The model log serves a reader's key that only a lost move lists | It was [fixed](bugs/model_log_serves_key_of_lost_move.md) | That bug's test |
+| A stale `budget-steps.json` brings back a cancelled budget | The file now holds only kept byte caps. Without it, the logged cap stays in force | Read |
+| An update between a dry run and its `--pin` ages by one merge | So does any update that arrives after a merge's reads. `max_staleness` counts merges | Read |
+| A daily release that is merged in mid-week makes the week's release `stale` | Otherwise those days would have [twice the weight](bugs/cadence_change_merges_days_twice.md). The manual says when to merge | `unit/aggregator/test_overlapping_releases.py` |
+| A weekly plan that is approved just before Sunday's release sends one day as the week | The gate cannot see which days a directory holds. The manual requires the whole week there after such a change | Read |
+| After `model recover`, merges without a report excuse every site's staleness | The manual states this. The alternative excludes charged updates for good | Read |
+| An emptied shard expires payloads again only after the next merge | The manual says that expiry starts with a merge. It delays only the vendor's own expiry | Read |
+| One replica without `payload_retention_days` ends a merge's report of its heads | It delays that expiry in the same way, and deletes nothing | Read |
+| Zeros in a send journal keep a replica's backups incomplete | A zeroed block may have replaced records of sent requests, so the journal has a real gap. Another replica's backups are complete | Read |
+| `model recover` looks only for absent files, not damaged ones | A follower that lacks a file copies it through the digests of its chunks, and a damaged source makes the call fail and retry. `node backup` refuses a damaged file | Read |
+| A rebooted member's log is overwritten beside an old backup and an empty disk | Two of three members have lost data, which is beyond the bound. The rollback check then halts the log if the witnesses or the mirror hold more | Read |
+| A recovery omits a change of witnesses that every source has lost | It needs a restore of the gate, its witnesses and its shard, and is [that known issue](bugs/recovery_omits_unrecorded_branch.md) | Read |
+| A recovery assumes that lost entries extend the shard's branch, or lets an old backlog leave, if the witnesses list no trees | Both need an earlier fork, and so that known issue too | Read |
+| A release that only a stopped shard replica holds is lost with that shard | The gate and the shard must both lose every disk [before a copy is possible](undecidable-late-entries.md) | Read |
+| A version's usage files were lost in a real run | Every copy was damaged or deleted, and `model recover` reports the loss | Read |
+| Nine `RENOISED` violations of a load with erasures and recoveries | The checker compares an erased leaf's empty payload with its digest. That run's record is gone | An independent tester (a model) got such violations only with both an erasure and a refill, and repeats returned the original digests |
