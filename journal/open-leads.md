@@ -1,11 +1,10 @@
 # Leads that nobody has reproduced
 
-Independent testers (models) read these in the code, or saw them once, and had no time to try them. The likeliest losses come first.
+Independent testers (models) read these in the code, or saw them once, and had no time to try them. The likeliest losses come first. [Others showed no new bug](refuted-leads.md).
 
 | Part | Lead |
 | --- | --- |
-| Raft | Beyond the fault bound, a rebooted intact member beside an old backup and an empty disk has its log overwritten without a copy. That was seen only in the simulator |
-| `node check-stop` | It does not test links between peers, their clocks or their disks. A witness queries one log for each distinct quorum, and after a lost disk covers only the logs that it has learned again. Groups of five, a peer without its key and a real load balancer were not run |
+| `node check-stop` | It does not test links between peers, their clocks or their disks, and a running shard replica notices a deleted file only in its scrub. A witness queries one log for each distinct quorum, and after a lost disk covers only the logs that it has learned again. Groups of five, a peer without its key and a real load balancer were not run |
 | Releaser | A releaser of 0.3.0 that has no request at the gate at any time during a pause may send its old totals afterwards, as with gates of 0.3.0 |
 | Keys | The hint to copy a key also appears if `key_file` wrongly names another role's key |
 | Audits | `replica_notes` may be stale after a downgrade |
@@ -29,7 +28,7 @@ manifests on a cluster, or `OutcomeWriter` on real NFS. The leads on overload an
 - The [independent check](payload-files-check.md) used one site on loopback, and left three observations without a test.
 - [Congested links](raft-failure-detection.md#a-files-transfer-displaced-the-heartbeats) were measured with three replicas only. Of five, three followers that get no byte at all can still elect a leader.
 - A gate hashes its files at 100 kB/s, so it finds a flipped bit in an unread file only after about three hours for each GB.
-- The list of unread withdrawal ranges is a single reply, which grows until the next merge. `model recover` looks only for the leader's absent files, not for damaged ones.
+- The list of unread withdrawal ranges is a single reply, which grows until the next merge.
   If every copy of a version's usage file is lost, a site's first audit probably cannot pass that version.
 - 128 MiB took 11 s on loopback, and were not timed again since shard replicas forward chunks. `download_payload` hashes on its client's event loop.
 - Totals of up to 128 KiB can still go to every replica on a slow link.
@@ -53,11 +52,9 @@ manifests on a cluster, or `OutcomeWriter` on real NFS. The leads on overload an
 
 ## What remains of inputs, reports and recovery
 
-- A recovery finds [a lost move](lost-moves.md), but not a change of witnesses that the gate, the shard, the former witnesses and the archive have all lost.
-- Audits may report the read of a shard that only the other branch names. The refusal to recover a format-2 successor with uncharged branches has no test.
+- The refusal to recover a format-2 successor with uncharged branches has no test.
 - A branch that witnesses regain after a successor is not charged if 0.4.0 started that successor.
 - `Owner.recover_gate` refuses a recovery that needs a new key; only the command writes one. Empty generations ran only in the simulator.
-- After a restore loses a move, the model log still serves a reader's key that only the lost branch lists, because that branch's shard confirms it.
 - `gate recover` does not list an offline key among the owner's, and a gate of 0.4.0 should reject that list, which is sent if `key_directory` has a further key.
 - Supersessions are untried with standard witnesses, payload files and a rolling upgrade. A former shard keeps a superseded branch, so it gets no later revocation.
 - On 0.4.0, the simulator rediscovered four of the eight scripted bugs. In about one seed in four, a log may have forked, and [its oracle checks less](admin-simulation.md).
@@ -96,7 +93,7 @@ manifests on a cluster, or `OutcomeWriter` on real NFS. The leads on overload an
 - `node backup` replays the whole log, at about 35 MiB/s for small payloads. SIGKILL leaves its `.egressgate-*.tmp`.
 - Not tested: a new authority after the newest one's key is lost, a successor log after a new authority, and the cost to a large merge of the shard's extra majority read.
 - The first shard's key cannot be replaced. Nobody has followed the rows of "A key leaked" for the vendor's nodes as whole procedures.
-- An auditor that never saw a retracted statement says `stored` of a payload that a refill lacked.
+- An auditor that has read a payload, and never saw a retracted statement, may say `stored` although a refill lacked it.
 - The vendor cannot sign that it destroyed a retired shard's disks, so `erasure-overdue` stays. At most 896 [removals](site-removal.md) fit, and one command removes one site.
 - The evidence for usage records, the heartbeats during a transfer, and the audit without gates have had no independent tester. A version's exclusions are not checked at submission.
 - `vendor remove-site` is untried with an offline owner key and with many removed sites.
@@ -104,7 +101,7 @@ manifests on a cluster, or `OutcomeWriter` on real NFS. The leads on overload an
 - The history checker does not accept a gate's log without small payloads, as after a refill from a shard that erased them, or payloads that the vendor expired.
 - A shard replica without the space for a second `mirrors.log` cannot remove small payloads, and each erasure rewrites the whole log. At 693 MiB on a quiet machine, one small night of six was 27% slower, against a limit of 20%; a year of 340 sites is 2.3 GiB.
 - A [refill](shard-refill.md) of small payloads takes four times a plain copy, against a target of three. Only its own tests and its benchmark have logs that are long enough for a transfer. A merge probably waits 5 s for a stopped shard that has no site.
-- An emptied shard expires payloads again only after the next merge. No test erases the payloads of a dropped branch. Erasure beside a shard replica of 0.4.0 was run once, and has no test.
+- No test erases the payloads of a dropped branch. Erasure beside a shard replica of 0.4.0 was run once, and has no test.
 
 ## The adapter night
 
@@ -127,9 +124,8 @@ manifests on a cluster, or `OutcomeWriter` on real NFS. The leads on overload an
 ## What the release check left open
 
 - [Its seeds](release-check-0.5.0.md) are fewer than 10,000 for most simulators, some failures are open or undiagnosed, and no run of 20,000 `admin` seeds was free of failures.
-- The load check with adapters, erasures and recoveries reported nine `RENOISED` violations at two recovered sites at `023cc695`. They are undiagnosed, and its code is not on main.
 - Four float sums differed between two files with the same rows in another order. Neither the cause nor the size was confirmed.
-- The known issues omit several lesser bugs of this page. Two more: `release` prints "Ignored" for a manifest that it used, and `node move` to an unchanged address advises forwarding it.
+- `release` prints "Ignored" for a manifest that it used, as for each file from which it sums no row.
 - Not run: an upgrade under load from the manual alone, and the README's commands from a wheel and a git URL. After an upgraded gate's recovery, an auditor of 0.4.0 is refused the send journal.
 - No independent tester or review: `--accept-branch` (simulator only), and the finished payload writes.
 - `outcomes import`: the container image was not built with the new lock, and pyiceberg has no wheel for Python 3.15. It calls two private functions of pyiceberg. Untested: ORC files, partition transforms, catalogs other than SQL, and the memory of wide vectors. Table URLs ignore federated Google credentials. Columns that differ only in case give a day that the releaser refuses.
@@ -140,27 +136,25 @@ manifests on a cluster, or `OutcomeWriter` on real NFS. The leads on overload an
 
 | Part | Lead |
 | --- | --- |
-| Recovery | Witnesses that are restored to the middle of a forfeited branch have it charged again |
+| Recovery | Of two overlapping recoveries, the first may continue with the second's options. With a restored directory and a slow clock, `node move --disk-destroyed` may fence the wrong copy |
+| Reports | With a slow clock at the shard, `fleet status` may say `delivered` of an omitted payload in a backlog of several requests. A shard's refill may hide a lost journal from a new auditor |
 | Rosters | [What the confirmation of links leaves open](witnessed-links.md) |
 | Rosters | A group that is restored to before a replacement may accept the replaced certificate on its peer port, until the new replica connects or the log is recovered |
 | Clocks | An HTTP client that omits `/v1/prove-roster` gets no check of the gate's clock |
 | Standard witnesses | One on an abandoned branch never rejoins, and audits would not warn. A successor waits with only "HTTP 403" until they register its origin |
 | Commands | `site close` without its key does not say that it stopped releases. An offline `node move --disk-destroyed` omits `replica-serials.json` from its steps |
-| Merges | A daily release that is merged in mid-week makes that week's later weekly release `stale`. An update between a dry run and its `--pin` ages by one merge |
 | Merges | A site's own plan can add a tensor of up to 128 MiB, and so defer other sites until `model publish --drop-tensor`. `model verify` cannot prove that an update's deferral excused its age |
-| Shards | `/v1/ranges` of a replica that has just caught up may serve a payload past its retention for about 1 s |
+| Shards | A site's own read of its mirror may return a payload for about 1 s past its retention |
 | Stores | A large file on a network mount relies on the page cache to give its hasher and its reader the same bytes. A damaged download of a marker could change `base_version` |
 | Imports | An import's origin omits `PGHOST`, `PGDATABASE` and an endpoint from the environment. Two unsealed imports into an object store are not serialised. A reload behind a foreign table is not detected |
 | Rosters | Audits miss a link that only the model log's witnesses hold |
-| Backups | A roster change that exits with 75 and is never resumed leaves no `roster-entries.json`. Zeros in a send journal after a power loss may keep a replica's backups incomplete. Archives are compared by size, not by root |
-| Merges | After `model recover`, merges without a report excuse every site's staleness. Repeating a label waits 20 s for a shard that is down |
-| Cadence | A weekly plan that is approved just before Sunday's release sends one day as the week. A successor cannot know a weekly plan whose approval is in no surviving entry. A day that waits for the next period may get one attempt |
-| Policy | Without `budget-steps.json`, a kept byte cap counts as explicit, and a stale copy of that file may bring back a cancelled budget. `release --dry-run` may use the releaser's clock |
+| Backups | A roster change that exits with 75 and is never resumed leaves no `roster-entries.json` |
+| Merges | Repeating a label waits 20 s for a shard that is down |
+| Cadence | A successor cannot know a weekly plan whose approval is in no surviving entry. A day that waits for the next period may get one attempt |
+| Policy | `release --dry-run` may use the releaser's clock |
 | Sealing | A dry run does not show that the scheduler needs `field_quoting` |
 | Sealing | If a declared day has a table that no query reads, an undeclared table's only row may decide whether the day leaves |
 | Upgrades | No check changes a log's format or covers the shards' new routes, `algorithm = 4`, a pending move, the byte cap or the producers' declarations |
-| Files | The model log's `_wait_for_files` does not confirm its leadership after `replicate_files`. A gate replica that loses only `payloads/`, and has only refilled files, stays verified while it copies them |
-| Commands | `Archive.remove_command` and `remove_stop` do not sync their deletions. `_compute_max_rho` trusts the leader's clock alone |
 | Audits | Beyond a round trip of about 450 ms, one audit may warn `journal-unavailable` |
 | Imports | A catalog's own planning may read a newer snapshot than the import reports. Avro delete files are reported as damaged |
 | Upgrades | A certificate that was renewed after the last write of a replica of 0.5.0 may leave it unverified at the upgrade |
