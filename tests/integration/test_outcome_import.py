@@ -37,6 +37,7 @@ from egressgate.releaser import OutcomeWriter, compute_totals
 from egressgate.releaser.importing import day_import, extras
 from egressgate.releaser.importing import iceberg as iceberg_source
 from egressgate.releaser.importing.day_import import import_outcomes
+from egressgate.releaser.parts.store_day import StoreDay
 from tests.support.cluster import TODAY, run_cli, wait_until
 from tests.support.lakehouse import (
     commit_data_file,
@@ -1040,3 +1041,32 @@ def test_end_of_a_day_is_the_start_of_the_next(delta, import_day, day_directory)
     delta.append_rows(pa.table({"unit": range(len(days)), "day": days}))
     import_day(delta.create_source())
     assert read_units(day_directory) == [0, 2, 4]
+
+
+def test_database_of_the_environment_is_part_of_the_source(postgres, import_day, monkeypatch):
+    postgres.append_rows(build_rows([1]))
+    uri = postgres.uri.replace("/postgres?", "/?").removesuffix("postgres")
+    monkeypatch.setenv("PGDATABASE", "postgres")
+    import_day(extras.create_postgresql_source(uri, postgres.name))
+    monkeypatch.setenv("PGDATABASE", "template1")
+    with pytest.raises(ConflictError, match="other arguments"):
+        import_day(extras.create_postgresql_source(uri, postgres.name))
+
+
+def test_concurrent_import_into_a_store_replaces_no_other_source(delta, iceberg, tmp_path, monkeypatch):
+    def import_source(table):
+        import_outcomes(table.create_source(), WINDOW, "day", url.format("bucket"), should_seal=False)
+
+    def import_before_upload(*arguments):
+        monkeypatch.setattr(StoreDay, "_upload_part", upload_part)
+        import_source(iceberg)
+        return upload_part(*arguments)
+
+    delta.append_rows(build_rows([1]))
+    iceberg.append_rows(build_rows([2]))
+    (tmp_path / "bucket").mkdir()
+    upload_part = StoreDay._upload_part
+    monkeypatch.setattr(StoreDay, "_upload_part", import_before_upload)
+    with serve_object_store(tmp_path) as url, pytest.raises(ConflictError, match="another source"):
+        import_source(delta)
+    assert read_units(tmp_path / "bucket" / str(WINDOW)) == [2]

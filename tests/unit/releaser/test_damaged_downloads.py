@@ -18,6 +18,7 @@ from egressgate.errors import InputError
 from egressgate.privacy.plan import Plan, Query
 from egressgate.releaser import OutcomeWriter, compute_totals, seal_outcomes
 from egressgate.releaser.sources.download_log import DownloadLog
+from egressgate.releaser.sources.files import find_outcome_files
 from tests.support.object_store import StoreRequest, StoreResponse, answer_request, serve_object_store
 from tests.unit.releaser.outcomes import build_plan, build_vector_plan, write_table
 
@@ -132,3 +133,12 @@ def test_log_finds_a_damaged_range_at_any_time(seed: int) -> None:
         log.restart_comparison()
         log.compare_bytes(data)
     assert log.has_mismatch == has_damage
+
+
+def test_base_version_of_the_marker(day: Path) -> None:
+    write_table(day / "a.csv", {"unit": [1]})
+    seal_outcomes(day, base_version=2)
+    offset = (path := day / "_SUCCESS").read_bytes().index(b'"base_version":2') + len('"base_version":')
+    check_each_download(
+        day.parents[1], path, offset, lambda url: find_outcome_files(url).choose_base_version(None)
+    )

@@ -98,3 +98,23 @@ def test_completion_syncs_the_directory_of_a_named_table(tmp_path: Path) -> None
         writer.mark_complete()
     marker_index = synced_inodes.index((writer.directory / "_SUCCESS").stat().st_ino)
     assert {each.stat().st_ino for each in path.parents[:2]} <= set(synced_inodes[:marker_index])
+
+
+@pytest.mark.parametrize("null_cell", [None, float("nan")])
+@pytest.mark.parametrize("null_index", [0, 1])
+def test_null_cell_does_not_excuse_flattened_tensors(tmp_path: Path, null_cell: Any, null_index: int) -> None:
+    writer, cells = OutcomeWriter(tmp_path, WINDOW, tables=TABLES), [{"head": np.ones(4)}]
+    cells.insert(null_index, null_cell)
+    with pytest.raises(InputError, match="another shape"):
+        writer.write_table({"unit": [1, 2], "gradient": cells}, table_name="g")
+
+
+@pytest.mark.parametrize(("dtype_name", "requires_grad"), [("bfloat16", False), ("float32", True)])
+def test_list_of_torch_tensors_is_a_tensor(tmp_path: Path, dtype_name: str, requires_grad: bool) -> None:
+    torch = pytest.importorskip("torch")
+    shapes = {"a": (2, 2), "b": (1,)}
+    rows = list(torch.ones(2, 2, dtype=getattr(torch, dtype_name), requires_grad=requires_grad))
+    writer = OutcomeWriter(tmp_path, WINDOW, tables={None: {"x": shapes}})
+    path = writer.write_rows([{"unit": 1, "x": {"a": rows}}])
+    query = Query(name="q", kind="vector_sum", column="x", tensors=shapes, clip_norm=8, encoding="int64")
+    assert compute_values(build_plan(query), path) == {"q": [1, 1, 1, 1, 0]}

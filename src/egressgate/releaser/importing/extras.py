@@ -23,6 +23,15 @@ _ADDRESS_OPTION_NAMES = (
     "user",
     "service",
 )
+# Each variable applies unless the address has its option.
+_POSTGRES_VARIABLES = {
+    name: f"PG{name.upper()}" for name in ("host", "hostaddr", "port", "user", "service")
+} | {"dbname": "PGDATABASE"}
+_POSTGRES_URI_PATTERN = re.compile(
+    r"postgres(?:ql)?://(?:(?P<user>[^:@/]*)[^@/]*@)?"
+    r"(?P<host>[^/?]*?)(?::(?P<port>\d*))?(?:/(?P<dbname>[^?]*))?(?:\?|$)"
+)
+_ENDPOINT_VARIABLES = "AWS_ENDPOINT_URL_S3", "AWS_ENDPOINT_URL", "AWS_ENDPOINT"
 
 
 def create_delta_source(uri: str) -> TableSource:
@@ -49,7 +58,19 @@ def _hash_address(address: str) -> str:
     match = re.fullmatch(r"(\w+)://(?:([^:@/]*)[^@/]*@)?[^?]*\??(.*)", address, re.DOTALL)
     scheme, user, query = match.groups("") if match else ("", "", "")
     options = sorted(item for item in parse_qsl(query) if item[0] in _ADDRESS_OPTION_NAMES)
+    variables = _list_address_variables(scheme, address, {name for name, _ in options})
+    options += [(name, os.environ[name]) for name in variables if os.getenv(name)]
     return hashlib.sha256(repr((user * (scheme != "s3"), options)).encode()).hexdigest()
+
+
+def _list_address_variables(scheme: str, address: str, option_names: set[str]) -> list[str]:
+    """Return the environment variables that can supply a part that `address` omits."""
+    if scheme == "s3":
+        return [] if "endpoint_override" in option_names else list(_ENDPOINT_VARIABLES)
+    if not (match := _POSTGRES_URI_PATTERN.match(address)):
+        return []
+    stated_names = option_names | {name for name, value in match.groupdict().items() if value}
+    return [variable for name, variable in _POSTGRES_VARIABLES.items() if name not in stated_names]
 
 
 def _create_source(

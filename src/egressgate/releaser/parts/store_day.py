@@ -41,6 +41,7 @@ from egressgate.releaser.parts.completion import (
     get_replacement_flag_path,
     includes_file,
 )
+from egressgate.releaser.parts.part_format import is_writer_part
 from egressgate.releaser.parts.part_spool import PartData, add_nonce, download_part, spool_part
 from egressgate.releaser.sources.concurrency import map_requests
 from egressgate.releaser.sources.marker import (
@@ -122,7 +123,7 @@ class StoreDay:
         with convert_file_errors(f"{self.directory}/{name}"):
             if (pending_marker := self._read_pending_marker()) and pending_marker.parts is not None:
                 raise build_completion_error(self.directory)
-            upload = self._upload_part(name, data)
+            upload = self._upload_part(name, data, check_conflicts)
             if (marker := self._finish_completion()) is None or _includes_part(marker, name, upload.data):
                 return
             if marker == read_marker(self._store, self._marker_path):
@@ -151,7 +152,7 @@ class StoreDay:
         self._store.write_file(f"{self.directory}/{name}", upload.data, restored_entry)
         return False
 
-    def _upload_part(self, name: str, data: PartData) -> _Upload:
+    def _upload_part(self, name: str, data: PartData, check_conflicts: Callable[[], None]) -> _Upload:
         path, flag_path = f"{self.directory}/{name}", get_replacement_flag_path(str(self.directory), name)
         replaced_data = None
         for _ in range(_MAX_ATTEMPT_COUNT):
@@ -169,6 +170,8 @@ class StoreDay:
                         return _Upload(entry, data, replaced_data)
                     if self._finish_completion() is not None:
                         raise build_completion_error(self.directory)
+                    if not is_writer_part(path):  # An import of another source may have created it since.
+                        check_conflicts()
                     replaced_data = stored_data
                     # In S3, earlier content would restore an earlier version.
                     data = add_nonce(data, PurePosixPath(name).suffix, os.urandom(4))

@@ -49,21 +49,25 @@ def refuse_unreadable_columns(
 ) -> Iterator[Mapping[str, Any]]:
     """Yield `rows`, and then raise InputError if one column is unreadable in every row.
 
-    Beside readable cells, an unreadable one is stored, and the releaser skips only its row.
+    Beside readable cells, an unreadable one is stored, and the releaser skips only its row. As in an Arrow
+    table, a null in a declared column is neither.
     """
-    errors: dict[str, str] | None = None
+    errors: dict[str, str] | None = None  # A column with only nulls so far has the empty string.
     for row in (iterator := iter(rows)):
-        errors = {
-            column: error
-            for column in errors or row.keys()
-            if (error := _find_column_error(column, row.get(column), schema, row.keys()))
-        }
+        previous_errors, errors = errors or dict.fromkeys([*row.keys(), *schema], ""), {}
+        for column, previous_error in previous_errors.items():
+            cell = row.get(column)
+            if column in schema and (cell is None or (isinstance(cell, float) and math.isnan(cell))):
+                errors[column] = previous_error
+            elif error := _find_column_error(column, cell, schema, row.keys()):
+                errors[column] = error
         yield row
         if not errors:
             yield from itertools.chain(iterator)  # After an error, the caller's iterator stays open.
             return
     for column, error in (errors or {}).items():
-        raise _build_column_error(column, error)
+        if error:
+            raise _build_column_error(column, error)
 
 
 def refuse_unreadable_cells(

@@ -7,6 +7,7 @@ cell differs from the query's.
 import sys
 from array import ArrayType
 from collections.abc import Iterable, Iterator, Mapping
+from contextlib import suppress
 from decimal import Decimal
 from numbers import Real
 from typing import Any, BinaryIO, NamedTuple
@@ -86,7 +87,9 @@ def convert_tensor(value: Any) -> TensorValues | None:
     """Return None unless `value` is a regular array of real numbers. An array on the CPU is not copied."""
     if isinstance(value, TensorValues):  # The benchmarks pass bfloat16 without PyTorch.
         return value
-    if (torch := sys.modules.get("torch")) is not None and isinstance(value, torch.Tensor):
+    if (torch := sys.modules.get("torch")) is not None:
+        value = _stack_tensors(torch, value)
+    if torch is not None and isinstance(value, torch.Tensor):
         if value.layout != torch.strided:  # The gradient of an embedding may be sparse.
             value = value.to_dense()
         if value.dtype == torch.bfloat16:
@@ -109,6 +112,14 @@ def convert_tensor(value: Any) -> TensorValues | None:
     if array is not value and np.ma.isMaskedArray(value) and np.ma.is_masked(value):
         return None
     return TensorValues(array, _CELL_TYPES.get(array.dtype.char, "float64"), array.shape)
+
+
+def _stack_tensors(torch: Any, value: Any) -> Any:
+    """Return a list of tensors as one. NumPy cannot view those that are bfloat16, or require a gradient."""
+    if isinstance(value, list | tuple) and value and all(isinstance(each, torch.Tensor) for each in value):
+        with suppress(RuntimeError):  # Their shapes or devices differ.
+            return torch.stack([each.detach() for each in value])
+    return value
 
 
 def _convert_objects(array: NDArray[Any]) -> NDArray[Any]:

@@ -141,4 +141,11 @@ def read_marker(store: Store, path: str, max_format: int = MARKER_FORMAT) -> Mar
 def read_list_file(store: Store, entry: FileEntry) -> bytes:
     if entry.size_bytes > MAX_LIST_SIZE_BYTES:
         raise InputError(f"{entry.path} is larger than the limit of {MAX_LIST_SIZE_BYTES} bytes")
-    return bytes(store.read_file(entry)) if entry.size_bytes else b""
+    data = bytes(store.read_file(entry)) if entry.size_bytes else b""
+    # No checksum covers the marker itself.
+    is_marker = posixpath.basename(entry.path) == MARKER_FILE_NAME
+    if data and is_marker and not store.is_local and bytes(store.read_file(entry)) != data:
+        raise InputError(
+            f"{entry.path}: two downloads of the same bytes differ, so one was damaged; try again"
+        )
+    return data
