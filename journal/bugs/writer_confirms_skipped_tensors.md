@@ -8,6 +8,6 @@
 
 **Fix.** A list of PyTorch tensors is stacked. A null in a declared column no longer excuses the other cells, as in an Arrow table.
 
-**Test.** `test_list_of_torch_tensors_is_a_tensor` and `test_null_cell_does_not_excuse_flattened_tensors`.
+**Test.** `test_list_of_torch_tensors_is_a_tensor` and `test_null_cell_does_not_excuse_flattened_tensors`. `test_day_without_the_tensors_of_the_plan_is_an_error_if_attended` used the gap to write its part, and now uses a writer without `tables`, with the same assertions.
 
 **Cost.** None.

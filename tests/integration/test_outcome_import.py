@@ -25,6 +25,8 @@ import pytest
 from adbc_driver_postgresql.dbapi import connect
 from deltalake import DeltaTable, write_deltalake
 from pyiceberg.catalog import load_catalog
+from pyiceberg.catalog.noop import NoopCatalog
+from pyiceberg.catalog.rest.scan_planning import RESTDataFile
 from pyiceberg.conversions import to_bytes
 from pyiceberg.manifest import DataFileContent, FileFormat
 from pyiceberg.table import DataScan
@@ -1070,3 +1072,19 @@ def test_concurrent_import_into_a_store_replaces_no_other_source(delta, iceberg,
     with serve_object_store(tmp_path) as url, pytest.raises(ConflictError, match="another source"):
         import_source(delta)
     assert read_units(tmp_path / "bucket" / str(WINDOW)) == [2]
+
+
+def test_catalog_plans_the_snapshot_that_the_import_reports(iceberg, import_day, monkeypatch):
+    def plan_files(scan):
+        if scan.snapshot_id is None:
+            iceberg.append_rows(build_rows([2]))
+        return iceberg.table.scan(snapshot_id=scan.snapshot_id)._plan_files_local()
+
+    iceberg.append_rows(build_rows([1]))
+    monkeypatch.setattr(NoopCatalog, "supports_server_side_planning", lambda _: True)
+    monkeypatch.setattr(DataScan, "_plan_files_server_side", plan_files)
+    monkeypatch.setattr(DataScan, "_should_use_server_side_planning", lambda _: True)
+    assert import_day(iceberg.create_source(), should_seal=False).row_count == 1
+    monkeypatch.setattr(DataScan, "_plan_files_server_side", lambda _: RESTDataFile(partition=[None]))
+    with pytest.raises(InputError, match="scan-planning-mode"):
+        import_day(iceberg.create_source())

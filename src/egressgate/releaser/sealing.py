@@ -120,6 +120,10 @@ def _select_present_files(lookup: Lookup, previous: Marker) -> FileListing:
     excluded_paths = set(previous.excluded_paths or ())
     if previous.parts is not None:
         excluded_paths.update(filter(is_writer_part, entries.keys() - listed_paths))
+    elif not lookup.store.is_local:
+        earlier_parts = StoreDay(cast("ObjectStore", lookup.store), lookup.path).read_earlier_parts()
+        if earlier_parts is not msgspec.UNSET:
+            excluded_paths.update(filter(is_writer_part, entries.keys() - earlier_parts))
     checker.excluded_entries = {entries[path] for path in excluded_paths & entries.keys()}
     scopes[0].sidecars.pop(MARKER_FILE_NAME, None)
     checker.check_scopes(scopes)

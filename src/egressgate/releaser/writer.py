@@ -1,6 +1,7 @@
 """Lets an agent publish outcome files. It needs no gate credential, and no reader sees a partial file."""
 
 import datetime
+import operator
 import os
 import re
 import uuid
@@ -22,7 +23,7 @@ from egressgate.releaser.parts.part_format import (
     TABLE_PART_SUFFIX,
     write_frames,
 )
-from egressgate.releaser.parts.part_spool import PartData
+from egressgate.releaser.parts.part_spool import PartData, map_part
 from egressgate.releaser.parts.row_encoding import encode_row, encode_row_frames
 from egressgate.releaser.parts.store_day import StoreDay
 from egressgate.releaser.parts.table_input import (
@@ -220,8 +221,16 @@ class OutcomeWriter:
                         return
 
         prefix, sealed_names = _get_table_prefix(table_name), list[str]()
+        location, stored_name = (self.directory / prefix, suffix), None
+        # The retry must replace its own part, because another failed write may never be repeated.
+        if name is None and len(names := _UNCONFIRMED_PART_NAMES.get(location, []).copy()) > 1:
+            data = map_part(write_content)
+            stored_name = next(
+                (each for each in names if self._day.has_copy(prefix + each + suffix, data)), None
+            )
+            write_content = operator.methodcaller("write", data)
         try:
-            with _choose_part_name(name, location := (self.directory / prefix, suffix)) as part_name:
+            with _choose_part_name(name, location, stored_name) as part_name:
                 self._day.publish_part(
                     prefix + part_name + suffix, write_content, check_conflicts, find_earlier_attempt
                 )
@@ -233,7 +242,7 @@ class OutcomeWriter:
 
 
 @contextmanager
-def _choose_part_name(name: str | None, location: Hashable) -> Iterator[str]:
+def _choose_part_name(name: str | None, location: Hashable, preferred_name: str | None) -> Iterator[str]:
     """Yield `name`, or else that of a failed write to `location`, or else a new one.
 
     A write that failed may have published its part, which its retry must replace. If another write takes
@@ -242,10 +251,14 @@ def _choose_part_name(name: str | None, location: Hashable) -> Iterator[str]:
     if name is not None:
         yield name
         return
+    names = _UNCONFIRMED_PART_NAMES.get(location, [])
     try:
-        name = _UNCONFIRMED_PART_NAMES.get(location, []).pop()
-    except IndexError:
-        name = uuid.uuid4().hex
+        names.remove(name := preferred_name or "")
+    except ValueError:
+        try:
+            name = names.pop()
+        except IndexError:
+            name = uuid.uuid4().hex
     try:
         yield name
     except BaseException as error:

@@ -20,6 +20,7 @@ from egressgate.cli.main import run_command
 from egressgate.errors import ConflictError, FileChangedError, InputError
 from egressgate.releaser import OutcomeWriter, compute_totals, seal_outcomes, sealing
 from egressgate.releaser.parts import local_day, store_day
+from egressgate.releaser.sources.files import find_outcome_files
 from egressgate.releaser.sources.local_store import LocalStore
 from egressgate.releaser.sources.marker import Marker, encode_marker
 from egressgate.releaser.sources.object_store import ObjectStore
@@ -455,3 +456,37 @@ def test_retry_of_a_part_that_the_sealed_day_excludes_is_refused(day: Path) -> N
     seal_outcomes(day, [])
     with pytest.raises(ConflictError):
         writer.write_rows([{"unit": "a"}], "a")
+
+
+@pytest.mark.parametrize("failure_count", [1, 2])
+def test_part_that_arrives_after_a_failed_seal_is_left_out(
+    tmp_path: Path, day: Path, failure_count: int
+) -> None:
+    def refuse_marker(request: StoreRequest) -> StoreResponse | None:
+        is_marker = request.method == "PUT" and request.path.endswith("/_SUCCESS")
+        return StoreResponse(403) if is_marker and is_failing else None
+
+    write_table(day / "a.egrows", {"unit": ["a"]})
+    with serve_object_store(tmp_path, refuse_marker) as template:
+        url, is_failing = template.format(f"bucket/{day.name}"), True
+        for index in range(failure_count):
+            with pytest.raises(InputError):
+                seal_outcomes(url)
+            # A writer of 0.5.0 uploads its part, and only then raises an error for the pending marker.
+            write_table(day / f"refused-{index}.egrows", {"unit": ["b"]})
+        write_table(day / "export.csv", {"unit": ["c"]})
+        is_failing = False
+        assert len(seal_outcomes(url).excluded_files) == failure_count
+        assert count_rows(url) == 2
+
+
+def test_root_of_days_may_link_to_sealed_exports(tmp_path: Path) -> None:
+    (root := tmp_path / "days").mkdir()
+    for index in (1, 2):
+        (export := tmp_path / f"run-{index}").mkdir()
+        write_table(export / "a.csv", {"unit": range(index)})
+        seal_outcomes(export)
+        (root / f"2027-02-0{index}").symlink_to(export)
+    assert [file.path for file in find_outcome_files(root, window=datetime.date(2027, 2, 2))] == [
+        str(export / "a.csv")
+    ]

@@ -153,7 +153,8 @@ def test_day_without_the_tensors_of_the_plan_is_an_error_if_attended(tmp_path: P
     tensors = {f"{name}.default": tensor for name, tensor in split_tensors(np.ones(4 * width, "f4")).items()}
     plan = build_plan(query := build_tensor_query(width))
     writer = OutcomeWriter(tmp_path, WINDOW, tables={"gradients": {"x": query.tensors}})
-    writer.write_rows([{"unit": 1, "x": tensors}, {"unit": 2, "x": None}], table_name="gradients")
+    rows = [{"unit": 1, "x": tensors}, {"unit": 2, "x": None}]
+    OutcomeWriter(tmp_path, WINDOW).write_rows(rows, table_name="gradients")  # `writer` would refuse them.
     writer.mark_complete()
     with pytest.raises(InputError, match=r"query 'q', column 'x': .* other tensor names or shapes"):
         compute_totals(plan, writer.directory)

@@ -3,7 +3,7 @@
 import datetime
 import multiprocessing
 import os
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Any
 from unittest import mock
@@ -118,3 +118,15 @@ def test_list_of_torch_tensors_is_a_tensor(tmp_path: Path, dtype_name: str, requ
     path = writer.write_rows([{"unit": 1, "x": {"a": rows}}])
     query = Query(name="q", kind="vector_sum", column="x", tensors=shapes, clip_norm=8, encoding="int64")
     assert compute_values(build_plan(query), path) == {"q": [1, 1, 1, 1, 0]}
+
+
+def test_retry_takes_the_name_of_its_own_part_among_several_failed_writes(tmp_path: Path) -> None:
+    def generate_rows() -> Iterator[dict[str, str]]:
+        fail_after_publishing(tmp_path, "a")  # As in another thread.
+        raise RuntimeError
+        yield
+
+    with pytest.raises(RuntimeError):
+        OutcomeWriter(tmp_path, WINDOW).write_rows(generate_rows())
+    write_unit(tmp_path, "a")
+    assert compute_values(COUNT_PLAN, tmp_path) == {"q": [1]}

@@ -31,7 +31,7 @@ _POSTGRES_URI_PATTERN = re.compile(
     r"postgres(?:ql)?://(?:(?P<user>[^:@/]*)[^@/]*@)?"
     r"(?P<host>[^/?]*?)(?::(?P<port>\d*))?(?:/(?P<dbname>[^?]*))?(?:\?|$)"
 )
-_ENDPOINT_VARIABLES = "AWS_ENDPOINT_URL_S3", "AWS_ENDPOINT_URL", "AWS_ENDPOINT"
+_ENDPOINT_VARIABLES = "AWS_ENDPOINT_URL_S3", "AWS_ENDPOINT_URL"
 
 
 def create_delta_source(uri: str) -> TableSource:

@@ -29,7 +29,7 @@ from pyiceberg.io.pyarrow import (
 )
 from pyiceberg.manifest import FileFormat
 from pyiceberg.schema import Schema, visit_with_partner
-from pyiceberg.table import FileScanTask, Table
+from pyiceberg.table import DataScan, FileScanTask, Table
 from pyiceberg.types import ListType, MapType
 
 from egressgate.errors import InputError
@@ -85,7 +85,7 @@ def _build_snapshot(table: Table) -> TableSnapshot:
         for operator, day in comparisons:
             scan = scan.filter(_PREDICATES[operator](window_column, day + time_suffix))
         is_remote = table.catalog.supports_server_side_planning()
-        tasks = _call_catalog(lambda: list(scan.plan_files())) if is_remote else list(scan.plan_files())
+        tasks = _plan_in_catalog(scan) if is_remote else list(scan.plan_files())
         if has_equality_deletes(table, tasks):
             raise NotImplementedError("equality deletes")
         refuse_nan_deletes(table, tasks)
@@ -97,6 +97,21 @@ def _build_snapshot(table: Table) -> TableSnapshot:
     return TableSnapshot(
         str(table.metadata.current_snapshot_id or "none"), column_names, read_schema, read_rows
     )
+
+
+def _plan_in_catalog(scan: DataScan) -> list[FileScanTask]:
+    """Without a snapshot's ID, the catalog would plan its newest."""
+    if (snapshot_id := scan.table_metadata.current_snapshot_id) is None:
+        return []
+    try:
+        return _call_catalog(lambda: list(scan.update(snapshot_id=snapshot_id).plan_files()))
+    except ValueError as error:
+        if type(error).__name__ != "ValidationError":
+            raise
+        raise InputError(
+            "pyiceberg rejects the catalog's scan plan, as it does for a null partition value; "
+            "set the catalog's scan-planning-mode to client"
+        ) from None
 
 
 def _call_catalog(call: Callable[[], Result]) -> Result:

@@ -92,6 +92,10 @@ class LocalDay:
                 raise
         self._sync_parents(name)
 
+    def has_copy(self, name: str, data: PartData) -> bool:
+        with convert_file_errors(path := f"{self.directory}/{name}"):
+            return find_stored_copy(LOCAL_STORE, path, data) is not None
+
     def has_sealed_part(self, name: str, data: PartData) -> bool:
         """While completion is pending, no part can change, and the next seal takes each."""
         with convert_file_errors(path := str(self.directory / name)):

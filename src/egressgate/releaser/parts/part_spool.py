@@ -6,7 +6,7 @@ A large part is a read-only mapping of an unnamed temporary file, so the kernel 
 import mmap
 import zlib
 from collections.abc import Callable, Iterable
-from tempfile import SpooledTemporaryFile
+from tempfile import SpooledTemporaryFile, TemporaryFile
 from typing import Any, BinaryIO, cast
 
 from egressgate.errors import InputError
@@ -45,6 +45,14 @@ def spool_part(write_content: Callable[[BinaryIO], object]) -> PartData:
             return file.read()
         file.flush()
         return memoryview(mmap.mmap(file.fileno(), size_bytes, access=mmap.ACCESS_READ))
+
+
+def map_part(write_content: Callable[[BinaryIO], object]) -> PartData:
+    """Like `spool_part`, without an object store's size limit. The content must not be empty."""
+    with TemporaryFile() as file:
+        write_content(cast(BinaryIO, file))
+        file.flush()
+        return memoryview(mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ))
 
 
 def download_part(store: Store, entry: FileEntry) -> PartData:

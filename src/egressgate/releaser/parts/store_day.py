@@ -29,6 +29,7 @@ from contextlib import suppress
 from pathlib import PurePosixPath
 from typing import TYPE_CHECKING, BinaryIO, NamedTuple
 
+from msgspec import UNSET, UnsetType
 from msgspec.structs import replace
 
 from egressgate.errors import ConflictError, FileChangedError
@@ -105,6 +106,10 @@ class StoreDay:
         except ConflictError:
             inspect_refused_part(data)
             raise
+
+    def has_copy(self, name: str, data: PartData) -> bool:
+        with convert_file_errors(path := f"{self.directory}/{name}"):
+            return find_stored_copy(self._store, path, data) is not None
 
     def has_sealed_part(self, name: str, data: PartData) -> bool:
         """Raise InputError if that depends on the next seal."""
@@ -211,10 +216,22 @@ class StoreDay:
                         return
         raise OSError(f"the store refused {_MAX_ATTEMPT_COUNT} conditional writes")
 
+    def read_earlier_parts(self) -> tuple[str, ...] | UnsetType:
+        """Return every part that a writer may have confirmed, if a seal that failed has recorded them."""
+        return (self._read_pending_marker() or Marker()).earlier_parts
+
     def replace_marker(self, manifest: Marker, confirm_manifest: Callable[[], Marker]) -> None:
         """Complete the day with `confirm_manifest` as step 2. If it raises, completion stays pending."""
         store, path = self._store, self._marker_path
-        self._create_pending_marker(replace(manifest, egressgate_format=PENDING_MANIFEST_FORMAT))
+        earlier_parts = self.read_earlier_parts()
+        pending_marker = replace(
+            manifest, egressgate_format=PENDING_MANIFEST_FORMAT, earlier_parts=earlier_parts
+        )
+        self._create_pending_marker(pending_marker)
+        if earlier_parts is UNSET:  # From now on, a writer of 0.5.0 raises an error, but leaves its part.
+            paths = (entry.path for entry in store.list_files(str(self.directory)))
+            names = tuple(each.removeprefix(f"{self.directory}/") for each in paths if is_writer_part(each))
+            self._create_pending_marker(replace(pending_marker, earlier_parts=names))
         replaced_entry = store.find_file(path)  # A later marker may confirm a part that step 2 did not list.
         marker = confirm_manifest()
         try:

@@ -119,16 +119,21 @@ def select_day_directory(lookup: Lookup, window: datetime.date) -> Lookup:
     """Return the directory of `window` if `lookup` holds nothing but days, and otherwise `lookup`."""
     store, path, name = lookup.store, lookup.path, str(window)
     with suppress(OSError):  # `run_lookups` reports it, unless the location is a file.
-        if (
-            not is_day_directory(path)
-            and name in (names := store.list_directory_names(path))
-            and all(is_day_directory(f"/{each}") or each == "lost+found" for each in names)
-            and all(
-                is_ignored_path(each) and each != MARKER_FILE_NAME for each in store.list_file_names(path)
-            )
+        if is_day_directory(path):
+            return lookup
+        names = set(store.list_directory_names(path))
+        day_path = posixpath.join(path, name)
+        if name not in names and not (store.is_local and store.is_directory(day_path)):
+            return lookup
+        file_names = set(store.list_file_names(path))
+        if store.is_local:  # A link to a directory is listed as a file.
+            days = (each for each in file_names if is_day_directory(f"/{each}"))
+            file_names -= {each for each in days if store.is_directory(posixpath.join(path, each))}
+        if all(is_day_directory(f"/{each}") or each == "lost+found" for each in names) and all(
+            is_ignored_path(each) and each != MARKER_FILE_NAME for each in file_names
         ):
-            day_path = posixpath.join(path, name)
-            return Lookup(store, day_path, day_path, posixpath.join(lookup.named_path, name))
+            real_path = os.path.realpath(day_path) if store.is_local else day_path
+            return Lookup(store, real_path, day_path, posixpath.join(lookup.named_path, name))
     return lookup
 
 

@@ -46,6 +46,10 @@ class Marker(msgspec.Struct, frozen=True):
     writer_tables: TableSchemas = msgspec.field(default=msgspec.UNSET, name="egressgate_writer_tables")
     # The producer named each file, so the name of a copy, which may come from a cell, holds no day back.
     has_named_files: bool = msgspec.field(default=False, name="egressgate_named_files")
+    # Only in a store's pending manifest: the parts that existed after it. No later part was confirmed.
+    earlier_parts: tuple[str, ...] | msgspec.UnsetType = msgspec.field(
+        default=msgspec.UNSET, name="egressgate_earlier_parts"
+    )
 
     @property
     def is_manifest(self) -> bool:
