@@ -1088,3 +1088,16 @@ def test_catalog_plans_the_snapshot_that_the_import_reports(iceberg, import_day,
     monkeypatch.setattr(DataScan, "_plan_files_server_side", lambda _: RESTDataFile(partition=[None]))
     with pytest.raises(InputError, match="scan-planning-mode"):
         import_day(iceberg.create_source())
+
+
+@pytest.mark.xfail(
+    strict=True, raises=InputError, reason="open bug: pyiceberg rejects a null partition value"
+)
+def test_catalog_may_plan_a_null_partition(iceberg, import_day, monkeypatch):
+    iceberg.append_rows(build_rows([1]).append_column("region", pa.nulls(1, pa.string())), "region")
+    (task,) = iceberg.table.scan().plan_files()
+    file = {"spec-id": task.file.spec_id, "partition": [None], "content": "data", "file-format": "parquet"}
+    file |= {"file-path": task.file.file_path, "file-size-in-bytes": 1, "record-count": 1}
+    monkeypatch.setattr(NoopCatalog, "supports_server_side_planning", lambda _: True)
+    monkeypatch.setattr(DataScan, "plan_files", lambda _: [RESTDataFile.model_validate(file) and task])
+    assert import_day(iceberg.create_source()).row_count == 1
