@@ -145,8 +145,8 @@ manifests on a cluster, or `OutcomeWriter` on real NFS. The leads on overload an
 | Commands | `site close` without its key does not say that it stopped releases. An offline `node move --disk-destroyed` omits `replica-serials.json` from its steps |
 | Merges | A site's own plan can add a tensor of up to 128 MiB, and so defer other sites until `model publish --drop-tensor`. `model verify` cannot prove that an update's deferral excused its age |
 | Shards | A site's own read of its mirror may return a payload for about 1 s past its retention |
-| Stores | A large file on a network mount relies on the page cache to give its hasher and its reader the same bytes. A damaged download of a marker could change `base_version` |
-| Imports | An import's origin omits `PGHOST`, `PGDATABASE` and an endpoint from the environment. Two unsealed imports into an object store are not serialised. A reload behind a foreign table is not detected |
+| Stores | A large file on a network mount relies on the page cache to give its hasher and its reader the same bytes. |
+| Imports | An import's origin omits a catalog's address and Azure's account from the environment. On a local disk, an unsealed import that pauses between its check and its rename may replace another source's file. A reload behind a foreign table is not detected |
 | Rosters | Audits miss a link that only the model log's witnesses hold |
 | Backups | A roster change that exits with 75 and is never resumed leaves no `roster-entries.json` |
 | Merges | Repeating a label waits 20 s for a shard that is down |
@@ -156,7 +156,7 @@ manifests on a cluster, or `OutcomeWriter` on real NFS. The leads on overload an
 | Sealing | If a declared day has a table that no query reads, an undeclared table's only row may decide whether the day leaves |
 | Upgrades | No check changes a log's format or covers the shards' new routes, `algorithm = 4`, a pending move, the byte cap or the producers' declarations |
 | Audits | Beyond a round trip of about 450 ms, one audit may warn `journal-unavailable` |
-| Imports | A catalog's own planning may read a newer snapshot than the import reports. Avro delete files are reported as damaged |
+| Sealing | [The refused parts of an agent of 0.5.0](bugs/refused_write_of_old_agent_is_sealed.md) are still taken by `mark_complete`, and after a seal that died between its two pending manifests |
 | Upgrades | A certificate that was renewed after the last write of a replica of 0.5.0 may leave it unverified at the upgrade |
 | Raft | Five replicas with BBR, whose links dropped at once to 2 Mbit/s with a queue of 1.2 s, had one election: in 1 of 1 runs on 0.5.0, and 1 of 2 on 0.6.0. The disk probe writes zeros, which a compressing file system makes fast |
 | Timeouts | A resumed roster that is already logged may get the short witness timeouts. `model recover` never doubles a former shard's timeout. A last attempt with almost no time left may replace the server's reason |
