@@ -175,10 +175,10 @@ class FileSchedule(Format3Schedule):
                 if MISSING_FILE_TEXT not in result.deferred_sites.get(usage.site, ""):
                     continue
                 read_size = usage.ranges[0].end if usage.ranges else 0
-                missing_indexes = sorted(
+                missing_indexes = sorted(  # Even a merged file counts: a receipt ends at the first gap.
                     index
                     for (origin, index, entry, _), sent_seconds in self._recorder.sent_leaves.items()
-                    if origin == usage.origin and index >= read_size and sent_seconds <= end_seconds
+                    if origin == usage.origin and sent_seconds <= end_seconds
                     for name in list_file_names(entry)
                     if not self._files.was_replicated_throughout(name, start_seconds, end_seconds)
                 )
