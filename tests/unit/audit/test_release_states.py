@@ -15,6 +15,7 @@ from egressgate.api.payloads import Chunks
 from egressgate.audit.bundle_verifier import verify_file
 from egressgate.audit.events import EventStream
 from egressgate.audit.reports.report import AuditReport, ReleaseFilter, ReleaseRow, convert_to_datetime
+from egressgate.audit.sources.site_reader import SiteReader
 from egressgate.audit.watch import Watcher
 from egressgate.cli.audit_text import format_report
 from egressgate.errors import NotFoundError
@@ -563,3 +564,21 @@ def test_loss_of_an_erased_file_is_not_reported(
     assert ("payload-lost" in list_checks(report.warnings)) != is_erased_first
     write_events(site, path := tmp_path / "events.jsonl")
     assert any(event["type"] == "payload-lost" for event in read_events(path)) != is_erased_first
+
+
+@pytest.mark.parametrize("is_file_needed", [False, True])
+def test_file_that_one_replica_copies_from_another_is_not_lost(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, is_file_needed: bool
+) -> None:
+    """Only two replicas have answered, so the head's `receipted_size` is a lower bound."""
+    site = FileSite(tmp_path).run_nights(2)
+    index, follow_mirror = site.file_indexes[-1], SiteReader._follow_mirror
+
+    async def lower_receipted_size(*arguments) -> tuple[int, shard.MirrorHead]:
+        size, head = await follow_mirror(*arguments)
+        return size, replace(head, receipted_size=index, missing_indexes=(index,) if is_file_needed else ())
+
+    monkeypatch.setattr(SiteReader, "_follow_mirror", lower_receipted_size)
+    report = run_audit(site)
+    assert ("mirror-behind" in list_checks(report.warnings)) == is_file_needed
+    assert report.releases[-1].vendor_copy == (None if is_file_needed else "stored")

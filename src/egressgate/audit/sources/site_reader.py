@@ -154,6 +154,9 @@ class SiteReader(LogReader[SiteCopy, gate.HeadReply]):
                 signed_size = self.receipts.get_signed_size(generation, mirror.key)
                 size, head = await self._follow_mirror(client, chain, generation, timeout_seconds)
                 held_size = size if head.receipted_size is None else min(size, head.receipted_size)
+                if all(index >= signed_size for index in head.missing_indexes):
+                    # `receipted_size` is a lower bound, and the shard asks for no file that a replica has.
+                    held_size = max(held_size, min(size, signed_size))
                 earlier = self.receipts.observations.get_mirror_size(mirror.key, generation)
                 held_indexes = await probe_lost_files(
                     self.history, client, chain, generation, earlier.held_lost_indexes if earlier else ()
