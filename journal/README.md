@@ -152,6 +152,7 @@ Each bug that was found in or after 0.3.0 has its own `bugs/NAME.md`: how it sho
 - [stored-records](stored-records.md): Every stored and signed format, with its internal names
 - [overload-leads](overload-leads.md): Leads on overload and timing, tried on real processes
 - [recovery-leads](recovery-leads.md): Recoveries behind a lost roster
+- [release-check-0.6.0](release-check-0.6.0.md): The release check of 0.6.0
 - [load-check-0.4.0](load-check-0.4.0.md): The load check of 0.4.0
 - [payload-files-check](payload-files-check.md): An independent check of payload files
 - [part-hashing-check](part-hashing-check.md): An independent check of part hashing, and of replaced tests

@@ -74,18 +74,7 @@ manifests on a cluster, or `OutcomeWriter` on real NFS. The leads on overload an
 - Sites on 0.5.0 could sign a proposal's acceptance, so that `fleet proposals` says `unknown` less often.
 - [Targeted plan proposals](plan-rollout.md) are in no random simulation, and untested across the move of a site and in a large fleet.
 - The docs are about 2,000 words over their aim of 40,000.
-- Earlier reproductions that expect replaced behaviour now fail or cannot set up:
-
-  | Scripts | Changed behaviour |
-  | --- | --- |
-  | `k09_day_exported_twice`, `identical_export_in_partition_is_summed` | `releaser serve` needs `equal_rows`, as in every script that schedules text files. They pass with `"never"` |
-  | `k11_serve_releases_refused_totals` | `releaser serve` also needs the unit's form and `ambiguous_rows`, and `release` a sealed directory |
-  | `k29b_two_receipt_times` | Replicas still sign their own times. A copy that compares audits passes |
-  | `k19_mixed_versions_do_not_relay` | It needs a releaser of 0.2.0 |
-  | `successor_drops_newest_budget`, `bundle_hides_successor_releases`, `second_successor_names_size_zero` | A successor is paused. They pass with `policy resume` |
-  | `delivery_stalls_shard`, `small_checkpoints_stall_witness` | A new log has one more command, and `MAX_EPOCH_COUNT` is `MAX_FORMAT_2_LINK_COUNT`. They pass with that change |
-
-  The scenario `slow_dns_restart` enrols before the services run, which now exits with 75. The mixed load generator needs `--resume`, `roster_base` and `stop` entries. An adapted copy of the first passes; the second was not run.
+- Some reproductions need [adapted set-ups](release-check-0.6.0.md#adaptations). A release over a slow link from the releaser to the gate sent 4.3 copies of 128 KiB of totals.
 
 ## The vendor's credentials, erasure and offboarding
 
@@ -126,7 +115,7 @@ manifests on a cluster, or `OutcomeWriter` on real NFS. The leads on overload an
 - [Its seeds](release-check-0.5.0.md) are fewer than 10,000 for most simulators, some failures are open or undiagnosed, and no run of 20,000 `admin` seeds was free of failures.
 - Four float sums differed between two files with the same rows in another order. Neither the cause nor the size was confirmed.
 - `release` prints "Ignored" for a manifest that it used, as for each file from which it sums no row.
-- Not run: an upgrade under load from the manual alone, and the README's commands from a wheel and a git URL. After an upgraded gate's recovery, an auditor of 0.4.0 is refused the send journal.
+- Not run: an upgrade under load from the manual alone. After an upgraded gate's recovery, an auditor of 0.4.0 is refused the send journal.
 - No independent tester or review: `--accept-branch` (simulator only), and the finished payload writes.
 - `outcomes import`: the container image was not built with the new lock, and pyiceberg has no wheel for Python 3.15. It calls two private functions of pyiceberg. Untested: ORC files, partition transforms, catalogs other than SQL, and the memory of wide vectors. Table URLs ignore federated Google credentials. Columns that differ only in case give a day that the releaser refuses.
 - `benchmarks/alternatives/early-upload-and-spacing.patch` took `releaser serve` on the worst link from 4.2 to 5.0 s to 3.4 to 3.9 s, with 12 to 14 sites on a loaded machine. It is not applied: totals must be ready 1 s earlier, and it had no independent tester.

@@ -1,0 +1,77 @@
+# The release check of 0.6.0
+
+A model that wrote none of the checked code ran these on real processes, five at a time, on a machine whose 32 cores had a load of 35 to 60. It found no regression, and no failure that showed only under load.
+
+## Reproductions
+
+At `12d4de9a`, each script ran once with its trigger, and once with each variant. The runs with `control` were not repeated.
+
+| Known bugs of 0.5.0 | Scripts | Exit with 0 unchanged | Pass only as adapted | Variants, which all pass |
+| --- | --- | --- | --- | --- |
+| 1. Lost data, lost stops and overspend | 37 | 36 | 1 | 6 |
+| 2. Wrong totals, wrong models and weakened privacy | 60 | 52 | 8 | 11 |
+| 3. Wrong evidence and reports | 34 | 33 | 1 | 0 |
+| 4. Credentials and leaks | 18 | 18 | 0 | 2 |
+| 5. Crashes, hangs and dead ends | 22 | 21 | 1 | 2 |
+| All | 171 | 160 | 11 | 21 |
+
+A day that is held back, or refused as unsealed, satisfies many checks without reaching their bug. So 14 of the 160 also ran as adapted, and passed.
+Two of them, `main_files_serve_named_table_on_weekdays` and `struct_unit_beside_csv_counts_twice`, had indeed passed only for that reason.
+
+| Earlier scripts, with the adaptations | Runs | Pass |
+| --- | --- | --- |
+| The 203 of 0.3.0 and 0.4.0, and 8 variants | 211 | 208 |
+| Scenarios, of which the two of `slow_uplink` only print | 26 | 26 |
+
+Of the bugs that were called limits, `k09`, `k11`, `identical_export_in_partition_is_summed` and `retried-export` pass.
+
+| Failure | Verdict |
+| --- | --- |
+| `k25_reboot_with_one_replica_down` | A known issue in the README |
+| `k29b_two_receipt_times` | [By design](bugs/k29b_two_receipt_times.md): replicas sign their own times, and audits use one |
+| `k12_unseen_rewrite_and_early_marker` with `marker` | It sets `completion = "success-file"`, and then writes the marker first, which that setting rules out. It also fails on 0.5.0. With the default, the day is held back |
+
+`slow_uplink` to the gate sent 4.3 copies in about 6 s at 100 kB/s, as 0.5.0 does, although one copy takes 1.3 s.
+
+### Adaptations
+
+Each changes a step of the set-up, and no final check.
+
+| Scripts | Adaptation |
+| --- | --- |
+| Those that run `releaser serve` | They declare the behaviour of 0.5.0: `equal_rows = "count"`, `ambiguous_rows = "skip"`, and a pattern that matches every unit |
+| `k09`, `identical_export_in_partition_is_summed`, the scheduled cases | `equal_rows = "never"` |
+| `k11` | `ambiguous_rows = "never"` |
+| `struct_unit_beside_csv_counts_twice` | A pattern of one spelling. Under one that matches everything, the unit counts twice with an alert, as the manual says |
+| `nested_array_gradients_are_dropped` | It declares the main table's tensors too |
+| Earlier scripts that release a directory, and `main_files_serve_named_table_on_weekdays` | `--allow-unsealed` |
+| `site_backup_lock_excludes_no_renewal` | Both locks of the manual, as its docstring says |
+| `closed_site_fails_check_stop_for_good` | The new witness has the cluster's simulated clock. 0.5.0 released although that clock was 41 days off |
+| `import_hangs_after_server_is_lost` | Packets are dropped on arrival. The original drops them in the sender's queue, and [still hangs](bugs/import_hangs_after_server_is_lost.md) |
+| `proven_with_unasked_standard_witnesses` | The shard is restored instead of stopped, because a release with only standard witnesses now needs it |
+
+## Upgrades and installation
+
+At the same commit, all ten checks of `tests/upgrade` passed against 0.5.0. `make install` and `make demo` succeeded in a fresh clone. So did the README's quick start there, from a wheel, and from a `git+file://` URL. `make test` was left to CI.
+
+## Changed tests
+
+The same model reviewed each change to an existing test or oracle from `d507b9f1` to `12d4de9a`. It also ran 21 former cases, most of them expected failures, unchanged on the new code.
+Three are still known issues, two only need their fleet's shard to answer, 14 pass, and the other two are marked * below.
+
+| Change | Verdict |
+| --- | --- |
+| The history checker accepts the status `unconfirmed` | **Looser, without a reason.** It now reports that status for a payload that nothing erased |
+| `test_failed_upload_dates_no_file_after_a_restore_that_loses_no_entry` writes the records of 0.6.0 * | **It dropped an open case,** that of records of 0.5.0. That has its expected failure again, and is in the README |
+| `test_replaced_replica_key_endorses_no_successor` also rotates the log key | **It dropped the case without a rotation,** which is restored, and passes |
+| `test_no_node_accepts_a_revoked_credential_again` compares roles with `>=` | **Looser, without a reason:** a misspelled role would test nothing. The equality is restored |
+| `test_object_unit_in_rows_and_in_csv_counts_once` is replaced * | Accepted, for the journal's reason. Only a caller of `compute_totals` with `is_unattended` and no form still gets two units |
+| The autouse fixture that ignores local latency | Accepted. No assertion changed, and one test still covers the measurement |
+| `admin`: the owner accepts a lost rotation, and the operator confirms rosters | As strict. Each follows only its own refusal, and `false-accusation` still guards the first |
+| `admin`: the owner renews the auditor's key | As strict, and the runbook's step. No entry had the reason: a restored gate now waits until that key has read the usage records |
+| `restore`: emptied witnesses keep the rule of 0.5.0 in one phase | Accepted. It keeps a fork reachable, and unit tests cover the new rule |
+| The three deleted scripts of open bugs | Each has a unit test as strict. That of `k11` needs `ambiguous_rows = "never"`, and the other settings keep expected failures |
+| The deleted expected failures of restores, unsealed directories and lists of integers | As strict or stricter, and their former forms pass |
+| `test_writer_takes_no_label_for_the_declared_tensors`, a closed site's deferral, the model log's rosters on a shard, the limit on erasure rules, a witness's read error, the revoked key's fork, `lost` after a refill | Each follows a deliberate change, and the journal says why |
+| The releaser's tests seal their days, pass `allow_unsealed` or declare their export | Set-up only. Two expect one more warning, and `test_one_unit_never_exceeds_the_bound_in_integers` reads unattended, with the same bound |
+| `derived-state/version-2.txt` gains a field | Accepted, because no release has version 2 |
