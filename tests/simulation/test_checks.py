@@ -31,6 +31,9 @@ STEPS_BY_SEED = {
     6106529: "backup a; down shard-0 123; release 0; restore a gate; up shard-0; down shard-0 0; remove-site",
     6104607: "deploy format-1; backup a; activate-format; erase 2 1; restore a gate witnesses shard-0 owner",
     9000174: "release 3; close; backup a; restore a shard-0 model-log",
+    9001598: "deploy node-backup; backup a; down witnesses 12; rotate-auditor; restore a gate",
+    9001763: "deploy node-backup; backup a; rotate-auditor; audit; restore a gate owner shard-0 witnesses; "
+    "rotate-replicas 012",
     5100790: "deploy files; release 7; audit; down shard-0 0; erase 9 2; restore empty gate",
 }
 

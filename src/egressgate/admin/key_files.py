@@ -1,5 +1,7 @@
 """Writes the key files of a rotation, whether a roster command makes it or a successor log repeats it."""
 
+from pathlib import Path
+
 from msgspec.structs import replace
 
 from egressgate.errors import InputError
@@ -38,9 +40,13 @@ def replace_key(
             return replace(roster, owner_key=organisation.ensure_owner_key(label))
 
 
+def list_prepared_auditor_keys(organisation: Organisation) -> list[Path]:
+    return sorted(organisation.log_directory.glob("auditor-*.key"))
+
+
 def install_auditor_key(organisation: Organisation, chain: RosterChain) -> None:
     """Put the auditor's prepared key in use, if the newest roster of `chain` lists it."""
-    for key_file in organisation.log_directory.glob("auditor-*.key"):
+    for key_file in list_prepared_auditor_keys(organisation):
         if (key := load_signing_key(key_file).verifier.encode()) in chain.roster.auditor_keys:
             write_file(organisation.directory / AUDITOR_KEY_PATH, key_file.read_bytes(), is_secret=True)
         if any(key in roster.auditor_keys for roster in chain.rosters):

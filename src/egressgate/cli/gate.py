@@ -1,6 +1,7 @@
 """`egressgate gate`."""
 
 import asyncio
+import contextlib
 import functools
 import logging
 import time
@@ -10,7 +11,7 @@ from typing import Annotated
 import typer
 from msgspec.structs import replace
 
-from egressgate.admin.key_files import install_auditor_key, replace_key
+from egressgate.admin.key_files import install_auditor_key, list_prepared_auditor_keys, replace_key
 from egressgate.cli.common import (
     ConfigOption,
     JsonOption,
@@ -19,7 +20,7 @@ from egressgate.cli.common import (
     format_example,
     print_result,
 )
-from egressgate.errors import UnavailableError
+from egressgate.errors import InputError, UnavailableError
 from egressgate.ledger.roster import Roster
 from egressgate.owner.client import Owner
 from egressgate.owner.merged_entries import find_lost_merged_tree
@@ -85,6 +86,9 @@ def recover_gate(
     from egressgate.admin.revocation import confirm_recovered_revocations
 
     owner = Owner(config, timeout_seconds)
+    key_files: list[Path] = []
+    with contextlib.suppress(InputError):  # The recovery itself needs no site directory.
+        key_files = list_prepared_auditor_keys(load_site(config))
     recovery = owner.recover_gate(
         skips_former_shard=skips_former_shard,
         skips_lost_witnesses=skips_lost_witnesses,
@@ -92,7 +96,7 @@ def recover_gate(
         accepted_branches=tuple(accepted_branches or ()),
         replace_key=functools.partial(_write_successor_key, config),
         read_audited_log=functools.partial(read_audited_log, config),
-        find_merged_tree=functools.partial(find_lost_merged_tree, config),
+        find_merged_tree=functools.partial(find_lost_merged_tree, config, prepared_key_files=key_files),
     )
     if (config.parent / SITE_FILE_NAME).exists():  # The owner's files may be a copy outside the directory.
         site, chain = load_site(config), owner.archive.read_chain()

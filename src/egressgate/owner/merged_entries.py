@@ -32,6 +32,7 @@ from egressgate.transport.rpc import Endpoint
 from egressgate.transport.signed import Credentials
 
 _KEY_REMEDY = "give auditor.toml the current auditor's key, which `roster rotate-key auditor` renews"
+_HALTED_KEY_REMEDY = "give auditor.toml the current auditor's key, which only a recovered gate can renew"
 
 logger = logging.getLogger(__name__)
 
@@ -61,13 +62,24 @@ FindMergedTree = Callable[[LogSession, RosterChain], Awaitable[MergedTree | None
 
 
 async def find_lost_merged_tree(
-    owner_config_file: Path, session: LogSession, chain: RosterChain
+    owner_config_file: Path,
+    session: LogSession,
+    chain: RosterChain,
+    prepared_key_files: Sequence[Path] = (),
 ) -> MergedTree | None:
-    """Return the tree that versions have used, if the gate lacks it in the newest generation of `chain`."""
+    """Return the tree that versions have used, if the gate lacks it in the newest generation of `chain`.
+
+    `prepared_key_files` are the auditor's keys of unfinished rotations, of which `chain` may list one.
+    """
     timeout_seconds = max(0.0, session.deadline - asyncio.get_running_loop().time()) / 2
     try:
         config = load_config(owner_config_file.parent / AUDITOR_CONFIG_FILE_NAME, _LineageReaderConfig)
-        anchor, key = load_config(config.trust_file, Trust).model_log, load_signing_key(config.key_file)
+        anchor, keys = (
+            load_config(config.trust_file, Trust).model_log,
+            map(load_signing_key, prepared_key_files),
+        )
+        key = next((each for each in keys if each.verifier.encode() in chain.roster.auditor_keys), None)
+        key = key or load_signing_key(config.key_file)
         async with create_outbound_client(config.outbound) as http:
             client = GroupClient(http, config.model_log_urls)
             heads = await _fetch_merged_heads(client, anchor, chain, key, timeout_seconds)
@@ -103,7 +115,7 @@ async def list_merged_charges(
         tree = await find_merged_tree(session, chain)
     except UnreadUsageError as error:  # A halted gate can renew no key, and a successor closes every window.
         if is_restored:
-            raise ActionNeededError(str(error)) from error
+            raise ActionNeededError(str(error).replace(_KEY_REMEDY, _HALTED_KEY_REMEDY)) from error
         logger.warning("%s", error)
         return []
     if tree is None:

@@ -356,7 +356,7 @@ def accept_proposal(simulation: Simulation) -> None:
 @register_action(
     "recover", ("",) * 7 + ("skip-former-shard",) * 2 + ("skip-lost-witnesses",), weight=0.3, message_count=90
 )
-def recover_gate(simulation: Simulation, option: str = "") -> CommandResult:
+def recover_gate(simulation: Simulation, option: str = "", *flags: str) -> CommandResult:
     oracle = simulation.oracle
     witnesses = simulation.cluster.list_hosts("witnesses")
     if option == "skip-lost-witnesses" and not all(host.is_running for host in witnesses):
@@ -364,7 +364,7 @@ def recover_gate(simulation: Simulation, option: str = "") -> CommandResult:
     for fact in oracle.list_facts("restore"):
         fact.is_void = True  # Even a recovery that fails may have ended the wait.
     recovery, needs_no_successor = oracle.add_fact("recovery"), is_refill_sufficient(simulation)
-    arguments = ("gate", "recover", *([f"--{option}"] if option else []))
+    arguments = ("gate", "recover", *([f"--{option}"] if option else []), *flags)
     key_files = set(simulation.cluster.site_directory.glob("gate-*/keys/*"))
     result = simulation.run_as("owner", *arguments)
     # The runbook permits the option in these two cases.

@@ -164,6 +164,9 @@ def _recover_with_owner_access(simulation: Simulation, option: str = "") -> Comm
     if "revoked this owner certificate" in str(result):  # This run's successor has revealed the revocation.
         _recover_owner_access(simulation)
         result = actions.recover_gate(simulation, option)
+    if simulation.counts["restores of owner"] and "only a recovered gate can renew" in str(result):
+        # The auditor's file has the key of a rotation that the restores lost, and the former key is gone.
+        result = actions.recover_gate(simulation, option, "--skip-model-log")
     if "`roster rotate-key auditor` renews" in result.output.get("unfinished_reason", ""):
         actions.cancel_roster_change(simulation)
         actions.rotate_auditor_key(simulation)
