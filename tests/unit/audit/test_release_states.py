@@ -11,8 +11,11 @@ from msgspec.structs import replace
 
 from egressgate.api import shard
 from egressgate.api.erasure import READ_ERASURE, READ_MIRROR_SIZES, ErasureReply, MirrorSizes
+from egressgate.api.gate import JournalReply
 from egressgate.api.payloads import Chunks
+from egressgate.api.rosters import ADD_ROSTER
 from egressgate.audit.bundle_verifier import verify_file
+from egressgate.audit.checks.payload_sends import JournalSends
 from egressgate.audit.events import EventStream
 from egressgate.audit.reports.report import AuditReport, ReleaseFilter, ReleaseRow, convert_to_datetime
 from egressgate.audit.sources.site_reader import SiteReader
@@ -582,3 +585,12 @@ def test_file_that_one_replica_copies_from_another_is_not_lost(
     report = run_audit(site)
     assert ("mirror-behind" in list_checks(report.warnings)) == is_file_needed
     assert report.releases[-1].vendor_copy == (None if is_file_needed else "stored")
+
+
+def test_roster_that_precedes_a_delivery_is_no_send_of_its_entries(site: FakeSite) -> None:
+    """Its record repeats the delivery's range."""
+    delivery = next(record for record in site.journals[0] if record.url == SHARD_URL + shard.DELIVER.path)
+    records = [replace(delivery, url=SHARD_URL + ADD_ROSTER.path), delivery]
+    sends = JournalSends()
+    sends.apply_page(JournalReply(journal_id="first", records=records, next_offset=1), site.log.ledger.chain)
+    assert [send.mirror_key for send in sends.sends] == [SHARD_KEY.verifier.encode()]

@@ -84,6 +84,8 @@ def _convert_record(record: SendRecord, mirror_keys: dict[str, str]) -> PayloadS
         chunk_ranges.append((0, record.chunk_start or 0, record.chunk_end or 0))
     else:
         return None
+    if not record.url.endswith(path):  # The rosters that a request needs are journalled with its fields.
+        return None
     return PayloadSend(
         record.generation,
         start,
