@@ -138,3 +138,5 @@ python -m benchmarks.largest_release
 These ranges overlap too, and the night's median p50 is again about 10% higher. Audits, refills and slow links were not timed.
 
 A certificate's revocation now waits out the replicas' roster check of 1 s. `k26_revocations_exhaust_roster_chain`, which revokes in a loop, took 267 s before, and now exceeds its runner's 600 s.
+
+[The adapter night](where-the-time-goes.md#did-060-lengthen-the-tail) ties with that of 0.5.0 on one machine, and its shard uses about 8% more CPU time. On separate machines, its last site took longer in every pair.

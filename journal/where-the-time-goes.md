@@ -49,3 +49,18 @@ that lost 37% of its time was saturated until 16 s, while the other two used abo
 
 - A shard replica has one core, and every replica stores every byte. Four shards bring the night within twice the limit.
 - A gate does not leave a replica that is slow but answers, and that replica does not put its own uploads before the files that it copies.
+
+## Did 0.6.0 lengthen the tail?
+
+The table suggests so, but nothing controlled the time that the hosts took. Two comparisons of 0.5.0 and `12d4de9a` therefore ran on one machine with 32 cores that ran nothing else,
+with 340 sites and small bfloat16 inputs, in three alternating runs each. No night had a violation.
+
+| p99, s | 0.5.0 | 0.6.0 |
+| --- | --- | --- |
+| `--contracts 30`: each run's first night | 20.9, 15.2, 15.0 | 16.0, 15.8, 14.9 |
+| Its second and third nights | 12.3, 11.9; 10.7, 10.4; 10.5, 12.6 | 11.8, 11.6; 11.6, 11.4; 11.6, 15.1 |
+| `--contracts 10 --no-auditors`, while one shard replica is paused for 5 ms in every 12: the first night | 25.7, 21.3, 22.1 | 24.6, 24.3, 23.3 |
+| Its second night | 18.3, 16.4, 16.3 | 17.8, 17.7, 16.5 |
+
+The ranges overlap, and an equally slow replica gives 0.5.0 the same tail. In that second night, the median site took 9.4 to 11.4 s and 10.3 to 10.6 s. So the difference on separate machines did not reproduce, and remains unexplained.
+The shard used about 8% more CPU time: 25 to 27 s against 23 to 25 s for its three replicas, and 34 to 35 s against 30 to 32 s with the slow one.

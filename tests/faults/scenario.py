@@ -217,12 +217,13 @@ class Scenario:
         patterns += [
             p for secrets in all_secrets for t in secrets.totals for p in list_total_encodings(t)[:2]
         ]
-        paths = [
-            path
-            for node in self.cluster.nodes
-            for path in self.cluster.get_data_directory(node.name).rglob("*")
-            if path.is_file()
-        ]
-        for path in [*paths, *(self.cluster.directory / "logs").iterdir()]:
-            contents = path.read_bytes()
-            assert [pattern for pattern in patterns if pattern in contents] == [], f"{path} holds a secret"
+        directories = [self.cluster.get_data_directory(node.name) for node in self.cluster.nodes]
+        directories.append(self.cluster.directory / "logs")
+        checked_paths = set()
+        # A replica that is still copying renames its partial files, so list until no new file appears.
+        while paths := {p for each in directories for p in each.rglob("*") if p.is_file()} - checked_paths:
+            checked_paths |= paths
+            for path in paths:
+                with contextlib.suppress(FileNotFoundError):
+                    contents = path.read_bytes()
+                    assert [each for each in patterns if each in contents] == [], f"{path} holds a secret"

@@ -78,8 +78,9 @@ def test_fault_at_every_step_loses_and_repeats_nothing(
 def test_fault_at_every_step_of_a_payload_file_loses_and_repeats_nothing(
     create_scenario: CreateScenario, target: str, fault: str
 ) -> None:
-    """Each of three histograms has a payload of two chunks."""
-    names, labels = ("q1", "q5", "q9"), tuple(f"c{index:x}" for index in range(16_384))
+    """Each histogram has a payload of two chunks. Each step uses one of their windows."""
+    names = [query.name for query in LOAD_PLAN.queries if query.kind == "histogram"][:6]  # The plan's limit.
+    labels = tuple(f"c{index:x}" for index in range(16_384))
     queries = (
         replace(each, categories=each.categories + labels) if each.name in names else each
         for each in LOAD_PLAN.queries
