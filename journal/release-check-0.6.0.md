@@ -75,3 +75,38 @@ Three are still known issues, two only need their fleet's shard to answer, 14 pa
 | `test_writer_takes_no_label_for_the_declared_tensors`, a closed site's deferral, the model log's rosters on a shard, the limit on erasure rules, a witness's read error, the revoked key's fork, `lost` after a refill | Each follows a deliberate change, and the journal says why |
 | The releaser's tests seal their days, pass `allow_unsealed` or declare their export | Set-up only. Two expect one more warning, and `test_one_unit_never_exceeds_the_bound_in_integers` reads unattended, with the same bound |
 | `derived-state/version-2.txt` gains a field | Accepted, because no release has version 2 |
+
+## Simulators
+
+The goal was 20,000 new `admin` seeds and 5,000 of each other simulator. A loaded machine ran far fewer, all from 9,000,000 up, and none on the final commit. The table counts finished batches of 50.
+
+| Simulator | `12d4de9a` | `d28c0fa5` | `6a1381d0` | `722a634e` | Total |
+| --- | --- | --- | --- | --- | --- |
+| `admin` | 450 | 1,100 | 450 | 1,000 | 3,000 |
+| `admin-erasure` | 100 | 250 | 0 | 100 | 450 |
+| `admin-files` | 100 | 250 | 0 | 50 | 400 |
+| `admin-recovery` | 100 | 250 | 0 | 100 | 450 |
+| `admin-vendor` | 100 | 200 | 50 | 50 | 400 |
+| `core` | 100 | 150 | 100 | 50 | 400 |
+| `files` | 100 | 250 | 0 | 50 | 400 |
+| `files-unknown` | 100 | 150 | 50 | 100 | 400 |
+| `format-3` | 100 | 150 | 100 | 50 | 400 |
+| `node` | 100 | 150 | 100 | 50 | 400 |
+| `paths` | 100 | 150 | 100 | 50 | 400 |
+| `restore` | 100 | 200 | 50 | 50 | 400 |
+| `restore-files` | 100 | 150 | 50 | 100 | 400 |
+| `rosters` | 100 | 150 | 100 | 50 | 400 |
+| `shard` | 100 | 150 | 100 | 50 | 400 |
+| `shard-erasure` | 100 | 150 | 100 | 50 | 400 |
+| `system` | 100 | 200 | 50 | 50 | 400 |
+
+Every failure:
+
+| Seed | Commit | Check | Cause |
+| --- | --- | --- | --- |
+| `admin` 9000174 | `12d4de9a` | `healed-merge-fails` | Healing omitted the manual's step by which a closed site confirms its mirror after a restore of the model log. It now takes it |
+| `files-unknown` 9170279, in an unfinished batch | `d28c0fa5` | `needless-deferral` | That new check ignored a merged file which every shard replica had since lost. Corrected |
+| `admin` 9001598, 9001763 | `6a1381d0` | `healed-recover-fails` | [A product bug](bugs/recovery_and_auditor_rotation_block_each_other.md), fixed |
+| `admin` 9003108, in an unfinished batch | `722a634e` | `healed-rotation-fails` | [A product bug](bugs/returning_witness_halts_recovered_gate.md), open |
+
+From `d28c0fa5`, the runs had [the restored checks](restored-checks.md).
