@@ -75,6 +75,7 @@ manifests on a cluster, or `OutcomeWriter` on real NFS. The leads on overload an
 - [Targeted plan proposals](plan-rollout.md) are in no random simulation, and untested across the move of a site and in a large fleet.
 - The docs are about 2,000 words over their aim of 40,000.
 - Some reproductions need [adapted set-ups](release-check-0.6.0.md#adaptations). A release over a slow link from the releaser to the gate sent 4.3 copies of 128 KiB of totals.
+- The mixed load generator needs `--resume`, `roster_base` and `stop` entries, and was not run.
 
 ## The vendor's credentials, erasure and offboarding
 

@@ -54,6 +54,10 @@ Each changes a step of the set-up, and no final check.
 
 At the same commit, all ten checks of `tests/upgrade` passed against 0.5.0. `make install` and `make demo` succeeded in a fresh clone. So did the README's quick start there, from a wheel, and from a `git+file://` URL. `make test` was left to CI.
 
+## A second run
+
+At `12540647`, after further fixes, the 171 scripts with their adaptations, their 21 variants and the ten upgrade checks all passed again. The rest was not repeated.
+
 ## Changed tests
 
 The same model reviewed each change to an existing test or oracle from `d507b9f1` to `12d4de9a`. It also ran 21 former cases, most of them expected failures, unchanged on the new code.
