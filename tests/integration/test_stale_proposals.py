@@ -6,7 +6,7 @@ from pathlib import Path
 from egressgate.provision.layout import SiteLayout
 from egressgate.provision.site import REQUEST_FILE_NAME, initialize_site
 from egressgate.provision.vendor import VENDOR_FILE_NAME, load_vendor_record
-from tests.integration.test_leak_responses import cluster  # noqa: F401
+from tests.integration.test_leak_responses import cluster, rotate_vendor_key  # noqa: F401
 from tests.integration.test_proposals import (
     accept_proposal,
     add_shard,
@@ -19,6 +19,7 @@ from tests.integration.test_proposals import (
     start_vendor_nodes,
 )
 from tests.support.cluster import SITE, run_cli
+from tests.support.known_issues import mark_known_issue, require_promise
 from tests.support.machines import MachineCluster, allocate_addresses
 
 
@@ -64,3 +65,31 @@ def test_restored_directory_does_not_use_a_replaced_witness_key(
     for arguments in (("propose",), enrolment):
         result = cluster.run_as("operator", "vendor", *arguments, expected_exit_code=2)
         assert "a replaced key of vendor.example/witness-1" in result["error"]["message"]
+
+
+def test_move_is_cancelled_after_the_owner_has_removed_a_witness(
+    cluster: MachineCluster,  # noqa: F811
+    tmp_path: Path,
+) -> None:
+    add_witness_group(cluster)
+    text = run_cli("roster", "show", "--witnesses", "--config", cluster.get_config("owner")).stdout
+    parts = text.split("[[witness]]")
+    (witness_file := tmp_path / "witnesses.toml").write_text(
+        "[[witness]]".join(part for part in parts if "vendor.example/witness-1+" not in part)
+    )
+    cluster.run_as("owner", "roster", "set-witnesses", witness_file)
+    assert SITE in propose_services(cluster, "--site", SITE, "--witness-group", 1)
+    assert propose_services(cluster, "--site", SITE, "--witness-group", 0) == {}
+    assert propose_services(cluster) == list_proposals(cluster) == {}
+
+
+@mark_known_issue("without the registry's copy, a former key's proposal cannot be told from a thief's")
+def test_restored_registry_keeps_a_move_that_a_former_key_signed(
+    cluster: MachineCluster,  # noqa: F811
+    tmp_path: Path,
+) -> None:
+    add_shard(cluster)
+    rotate_vendor_key(cluster)
+    pending_sites = propose_services(cluster, "--site", SITE, "--shard", "shard-1")
+    shutil.rmtree(tmp_path / "vendor/registry/proposals")
+    require_promise(propose_services(cluster) == pending_sites, "the move is cancelled")

@@ -178,12 +178,13 @@ class _ServiceProposer:
                     f"the group has {len(self._group)} witnesses, and that of {site} has another size; "
                     "a proposal cannot change a quorum"
                 )
-            if retired := list_retired_witnesses(chain, self._group):
+            retired = list_retired_witnesses(chain, self._group)
+            if retired and len(self._group) - len(retired) < len(witnesses):
                 raise RefusedError(
                     f"{site} has removed {get_key_name(retired[0])} from its roster; only its owner's "
                     "`roster set-witnesses` adds it again"
                 )
-            witnesses = self._group
+            witnesses = tuple(each for each in self._group if each not in retired)
         elif (
             previous is not None
             and len(previous.witnesses) >= len(witnesses)

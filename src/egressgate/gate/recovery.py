@@ -9,6 +9,7 @@ from egressgate.errors import (
     ActionNeededError,
     AuthorizationError,
     ConflictError,
+    NotLeaderError,
     RefusedError,
     UnavailableError,
     VerificationError,
@@ -45,6 +46,10 @@ from egressgate.tlog.keys import VerifierKey
 from egressgate.tlog.merkle import EMPTY_ROOT
 from egressgate.tlog.note import parse_note
 from egressgate.transport.timing import MIN_OVERDUE_SECONDS
+
+_LOST_WITNESS_ADVICE = (
+    "retry when a witness quorum answers, or pass --skip-lost-witnesses if it is lost permanently"
+)
 
 
 async def prepare_witnessing(log: GateLog, state: LogState) -> None:
@@ -132,7 +137,9 @@ async def _refill_and_check(
         refiller.add_archive(ARCHIVE_SOURCE, archived)
     try:
         rollback = await refiller.recheck_log()
-    except UnavailableError:
+    except UnavailableError as error:
+        if failure is not None and not (request.skips_lost_witnesses or isinstance(error, NotLeaderError)):
+            raise UnavailableError(f"the log is not checked; {_LOST_WITNESS_ADVICE}: {error}") from error
         if failure is None or not are_witnesses_lost:
             raise
         await log.confirm_leadership()
@@ -145,8 +152,7 @@ async def _refill_and_check(
         rollback = await refiller.recheck_log() if log.halt_reason else None
     if rollback is not None and failure is not None and not request.skips_lost_witnesses:
         raise UnavailableError(
-            "a successor must name the last witnessed checkpoint; retry when a witness quorum answers, "
-            f"or pass --skip-lost-witnesses if it is lost permanently: {failure}"
+            f"a successor must name the last witnessed checkpoint; {_LOST_WITNESS_ADVICE}: {failure}"
         )
     chain = refiller.select_chain(archived if rollback else None)
     proven_sizes = await commit_proven_sizes(

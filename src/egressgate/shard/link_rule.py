@@ -3,8 +3,7 @@
 from collections.abc import Iterator
 from typing import NamedTuple
 
-from egressgate.api.link_confirmation import Confirmation, LinkConfirmer
-from egressgate.api.rosters import CONFIRMATION_ADVICE
+from egressgate.api.link_confirmation import Confirmation, LinkConfirmer, get_confirmation_advice
 from egressgate.api.shard import Delivery
 from egressgate.errors import AuthorizationError
 from egressgate.ledger.abandoned_branches import count_shared_links, find_fork_epoch, list_revoked_readers
@@ -78,7 +77,7 @@ class LinkRule:
             error = confirmation.build_error(chain)
             if is_replica and is_refill:
                 raise AuthorizationError(
-                    f"{error}; {CONFIRMATION_ADVICE}" if confirmation.is_denied else str(error)
+                    f"{error}; {get_confirmation_advice(chain)}" if confirmation.is_denied else str(error)
                 )
             raise error
         if stored := self._find_contradicted_chain(chain, snapshot):
@@ -87,7 +86,8 @@ class LinkRule:
             if signer.encode() in list_revoked_readers(stored):
                 if not is_listed or held_count <= count_shared_links(chain.notes, stored.notes):
                     raise AuthorizationError(
-                        f"another branch of the roster chain has revoked {signer.name}; {CONFIRMATION_ADVICE}"
+                        f"another branch of the roster chain has revoked {signer.name}; "
+                        f"{get_confirmation_advice(chain)}"
                     )
             elif held_count and not is_listed:
                 raise Confirmation(held_count, is_denied=True).build_error(chain)
@@ -127,7 +127,7 @@ class LinkRule:
             if held_count <= count_shared_links(chain.notes, stored.notes):
                 raise AuthorizationError(
                     f"no key or witness of the stored roster {stored.roster.epoch} of {chain.enrolment.site} "
-                    f"confirms this branch; {CONFIRMATION_ADVICE}"
+                    f"confirms this branch; {get_confirmation_advice(chain)}"
                 )
         for signed in (
             *_iterate_handovers(chain, delivery),

@@ -12,8 +12,7 @@ import math
 from collections.abc import Collection
 from dataclasses import dataclass
 
-from egressgate.api.link_confirmation import LinkConfirmer
-from egressgate.api.rosters import CONFIRMATION_ADVICE
+from egressgate.api.link_confirmation import LinkConfirmer, get_confirmation_advice
 from egressgate.api.witness import KnownCheckpoints
 from egressgate.errors import AuthorizationError, UnavailableError, VerificationError
 from egressgate.ledger.abandoned_branches import count_shared_links
@@ -99,7 +98,7 @@ class LinkAdmission:
         if signer is not None or (challenge := self._find_challenge(chain.enrolment.origin)) is None:
             raise AuthorizationError(
                 f"{subject}: no replica key of the witness's last roster signed the request, and no witness "
-                f"or shard that has answered holds it; {CONFIRMATION_ADVICE}"
+                f"or shard that has answered holds it; {get_confirmation_advice(chain)}"
             )
         challenge.chain = challenge.chain or chain
         challenge.is_contested |= challenge.chain.notes != chain.notes

@@ -208,6 +208,16 @@ async def test_successor_needs_a_witness_quorum_unless_the_owner_skips_it(site, 
 
 
 @simulate_owner
+async def test_refilled_gate_without_witnesses_names_the_option(site, session):
+    await site.release_window()
+    await asyncio.sleep(30)  # The shard has every entry, so the log does not stay halted.
+    kill_hosts(site.witnesses)
+    restore_hosts(site.gates)
+    with pytest.raises(UnavailableError, match="--skip-lost-witnesses"):
+        await recover_site(site, session.limit_time(60))
+
+
+@simulate_owner
 async def test_second_successor_names_the_last_checkpoint_of_the_first(site, session):
     hosts = site.gates + site.shards
     backups = take_backups(hosts)

@@ -15,7 +15,7 @@ from egressgate.tlog.keys import KeyType
 from egressgate.tlog.note import cosign_text, parse_note
 from egressgate.transport.rpc import call_endpoint
 from tests.support.known_issues import mark_known_issue, require_promise
-from tests.support.site_log import START_TIME_SECONDS, derive_key
+from tests.support.site_log import START_TIME_SECONDS, VENDOR_KEY, derive_key
 from tests.unit.witness.fleet import EMPTY_REPLY, SHARD_URL, WITNESS_URLS, Fleet, SubmittingLog, with_fleet
 
 THIEF_KEY = derive_key("thief", KeyType.COSIGNATURE)
@@ -53,6 +53,17 @@ async def test_link_needs_a_replica_key_of_the_stored_roster(fleet: Fleet, log: 
     )
     await post_unsigned(fleet, 1, page.roster_notes)  # A peer holds it now.
     assert [await read_notes(fleet, index, log) for index in range(2)] == [page.roster_notes] * 2
+
+
+@with_fleet
+async def test_refusal_of_a_model_log_link_advises_model_recover(fleet: Fleet, log: SubmittingLog) -> None:
+    chain = log.builder.ledger.chain
+    roster = replace(chain.roster, enrolment=replace(chain.enrolment, slot=None).sign_note(VENDOR_KEY))
+    log.roster_notes = (roster.sign_note(log.builder.owner_key),)
+    await fleet.cosign_tree(log, range(4), 0, 5)
+    link = build_next_roster(verify_chain(log.roster_notes)).sign_note(log.builder.owner_key)
+    with pytest.raises(AuthorizationError, match=r"not endorsed.*`egressgate model recover`"):
+        await post_unsigned(fleet, 0, (*log.roster_notes, link))
 
 
 @with_fleet
