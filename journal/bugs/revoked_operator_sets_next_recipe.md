@@ -11,3 +11,5 @@
 **Test.** `unit/aggregator/test_merge_reports.py`. `test_large_merge_report_moves_in_chunks` now stores its report for a manifest that is not logged; its assertions are unchanged.
 
 **Cost.** None.
+
+**Review.** An independent reviewer (a model) found `test_large_merge_report_moves_in_chunks` as strict as before: only the manifest's digest changed.
