@@ -18,21 +18,28 @@ def compute_recovery_charge(simulation: Simulation, *clock_arguments: str) -> tu
 
     earlier = read_policy()
     actions.restore_backup(simulation, "b", "witnesses")
-    actions.set_wrong_clock(simulation, *clock_arguments)
+    if clock_arguments:
+        actions.set_wrong_clock(simulation, *clock_arguments)
+        result = actions.recover_gate(simulation)
+        assert result.exit_code == 75 and "correct the wrong clocks" in str(result), result
+        actions.set_wrong_clock(simulation)
     assert actions.recover_gate(simulation).exit_code == 0
-    actions.set_wrong_clock(simulation)
     return earlier["lifetime_rho_remaining"] - read_policy()["lifetime_rho_remaining"], earlier["period"][
         "rho_cap"
     ]
 
 
-@run_check_after(
-    "lifetime-cap 800; backup a; release 0; backup b; restore a gate witnesses shard-0; release 3; "
-    f"release 4; {SUCCESSOR_STEPS}"
-)
-def test_fast_clock_of_the_leader_charges_no_further_period(simulation: Simulation) -> None:
-    charged_rho, rho_cap = compute_recovery_charge(simulation, "gate", "20000")
-    assert charged_rho == rho_cap
+@pytest.mark.parametrize("group", ["gate", "witnesses"])
+def test_fast_clocks_charge_no_further_period(group: str) -> None:
+    @run_check_after(
+        "lifetime-cap 800; backup a; release 0; backup b; restore a gate witnesses shard-0; release 3; "
+        f"release 4; {SUCCESSOR_STEPS}"
+    )
+    def check_charge(simulation: Simulation) -> None:
+        charged_rho, rho_cap = compute_recovery_charge(simulation, group, "20000")
+        assert charged_rho == rho_cap
+
+    check_charge()
 
 
 @pytest.mark.parametrize("restart_steps", ["", "restart gate; "])

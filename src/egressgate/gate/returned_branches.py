@@ -17,6 +17,7 @@ from egressgate.api.witness import (
     build_listed_head,
     is_listed_head,
 )
+from egressgate.errors import UnavailableError
 from egressgate.gate.leaf_pages import iterate_leaves
 from egressgate.gate.periods import GateLog
 from egressgate.ledger.abandoned_branches import map_final_heads
@@ -149,5 +150,17 @@ async def compute_max_rho(log: GateLog, fork_generation: int, shared_size: int) 
                     forfeit = action.forfeit
                     rho_cap = max(rho_cap, compute_rho_cap(forfeit.highest_epsilon, forfeit.highest_delta))
                     lengths.update(forfeit.period_lengths)
-    end_seconds = max(log.store.state.time, await log.refiller.fetch_median_time())
-    return rho_cap * len(list_lost_periods(start_seconds, lengths, end_seconds)) if lengths else 0
+    if not lengths:
+        return 0
+    # Either the site's clocks or the witnesses' may be wrong, and a charge cannot be corrected.
+    median_seconds = await log.refiller.fetch_median_time()
+    own_count, median_count = (
+        len(list_lost_periods(start_seconds, lengths, max(log.store.state.time, end_seconds)))
+        for end_seconds in (int(log.environment.get_time_seconds()), median_seconds)
+    )
+    if own_count != median_count:
+        raise UnavailableError(
+            f"a lost branch spans {own_count} periods by the leader's clock, and {median_count} by the "
+            "witnesses' clocks; correct the wrong clocks"
+        )
+    return rho_cap * own_count

@@ -22,7 +22,7 @@ from egressgate.audit.sources.site_reader import SiteReader
 from egressgate.audit.watch import Watcher
 from egressgate.cli.audit_text import format_report
 from egressgate.errors import NotFoundError
-from egressgate.ledger.commands import Erase, Receipt, SetRetention
+from egressgate.ledger.commands import Erase, Pause, Receipt, SetRetention
 from egressgate.ledger.erasure import ErasedWindows, ErasureStatement
 from egressgate.ledger.log_state import Leaf
 from egressgate.ledger.period import SECONDS_PER_DAY
@@ -36,6 +36,7 @@ from tests.support.known_issues import mark_known_issue, require_promise
 from tests.support.site_log import SHARD_KEY, VENDOR_KEY, SiteLogBuilder, derive_key
 from tests.unit.audit.test_erasure import ErasingSite
 from tests.unit.audit.test_events import read_events, write_events
+from tests.unit.audit.test_journal_gaps import acknowledge_gaps
 from tests.unit.audit.test_payload_files import TIMEOUT_SECONDS, FileSite
 
 NEXT_SHARD_KEY, NEXT_SHARD_URL = derive_key("shard-1"), "https://shard-1.example"
@@ -534,14 +535,39 @@ def test_move_takes_no_delivery_time_back(site: FakeSite, delay_seconds: int) ->
     assert find_last_release(site).delivered_at == expected_time
 
 
-def test_delivery_to_the_next_shard_hides_no_lost_journal(site: FakeSite) -> None:
-    lose_journals(site)
+def journal_delivery_to_next_shard(site: FakeSite) -> None:
     move_to_empty_shard(site)
     site.mirror, former_mirror = {}, site.mirror
     site.journal_delivery()
     site.journals[0][-1] = replace(site.journals[0][-1], url=NEXT_SHARD_URL + shard.DELIVER.path)
     site.mirror = former_mirror
+
+
+def test_delivery_to_the_next_shard_hides_no_lost_journal(site: FakeSite) -> None:
+    lose_journals(site)
+    journal_delivery_to_next_shard(site)
     assert "journal-gap" in list_checks(run_audit(site).warnings)
+
+
+def test_acknowledged_gap_does_not_warn_after_a_move(site: FakeSite) -> None:
+    site.log.append_command(Pause())  # The gap then ends after the last release.
+    site.publish_checkpoint()
+    site.deliver_log()
+    lose_journals(site)
+    acknowledge_gaps(site, site.log.owner_key)
+    journal_delivery_to_next_shard(site)
+    report = run_audit(site)
+    assert "journal-gap" not in list_checks(report.warnings)
+    assert "journal-gap" in list_checks(report.acknowledged)
+
+
+def test_upgraded_auditor_finds_no_gap_in_the_deliveries_that_it_has_read(site: FakeSite) -> None:
+    run_audit(site)
+    lose_journals(site)
+    acknowledge_gaps(site, site.log.owner_key)
+    with closing(sqlite3.connect(site.config.state_directory / "audit.sqlite3")) as connection, connection:
+        connection.execute("DELETE FROM records WHERE kind IN ('observations', 'journal-sends')")
+    assert run_audit(site).warnings == []
 
 
 @pytest.mark.parametrize("action", [Erase(), SetRetention(days=1)])

@@ -113,7 +113,8 @@ class ArrivalRules:
             ):
                 times[index] = time
             if receipt and index < receipted_size and self._lacks_delivery(index, receipt):
-                _extend_ranges(unjournalled_ranges, (generation, start, index + 1))
+                # Only releases, so that the range stays inside a gap that the owner has acknowledged.
+                _extend_ranges(unjournalled_ranges, (generation, index, index + 1))
             start = index + 1
         return Observations(
             delivered_ranges=delivered_ranges,
@@ -125,9 +126,11 @@ class ArrivalRules:
 
     def _lacks_delivery(self, index: int, receipt: VerifiedReceipt) -> bool:
         """A send to a URL that only a lost roster lists has no `mirror_key`, and may be that delivery."""
+        sends = self._sends_by_index.get(index, ())
+        if not sends and contains_position(self._observations.sent_ranges, self._generation, index):
+            return False  # An auditor up to 0.5.0 read the delivery in a journal that has since been lost.
         return self._has_all_journals and not any(
-            not send.chunk_ranges and send.mirror_key in ("", receipt.mirror_key)
-            for send in self._sends_by_index.get(index, ())
+            not send.chunk_ranges and send.mirror_key in ("", receipt.mirror_key) for send in sends
         )
 
     def _is_confirmed(self, index: int, entry: ReleaseEntry, receipt: VerifiedReceipt) -> bool:

@@ -62,7 +62,7 @@ class JournalGaps:
             (
                 f"no send journal records the delivery of entries {start} to {end - 1}"
                 + f" of generation {generation}" * bool(generation),
-                [each for each in statements if (generation, start, end) in each.unjournalled_ranges],
+                [each for each in statements if _covers_range(each, generation, start, end)],
             )
             for generation, start, end in self.unjournalled_ranges
         ]
@@ -81,6 +81,14 @@ class JournalGaps:
             else:
                 unacknowledged.append(finding)
         return assessment
+
+
+def _covers_range(statement: GapAcknowledgement, generation: int, start: int, end: int) -> bool:
+    """A later delivery, as after a move, can leave only a part of an acknowledged range unjournalled."""
+    return any(
+        each[0] == generation and each[1] <= start and end <= each[2]
+        for each in statement.unjournalled_ranges
+    )
 
 
 def name_journal(member_id: int, findings: list[Finding]) -> list[Finding]:

@@ -104,7 +104,7 @@ class JournalReader:
             for generation, size in (delivered_sizes or {}).items()
             for each in find_unjournalled_ranges(generation, size, sent_ranges)
         ]
-        # A delivery to another shard hides such a range above. Acknowledgements name the ranges exactly.
+        # A delivery to another shard hides such a range above.
         unjournalled_ranges += [
             (generation, start, end)
             for generation, start, end in self._site.receipts.observations.unjournalled_ranges
