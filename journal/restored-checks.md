@@ -24,3 +24,14 @@ An audit of the history (a model) listed them. A reviewer (a model) who wrote no
 | `admin-erasure` 6107316 | Only former witnesses held a release. It is not counted if the roster of every gate replica omits each group that may have cosigned it, as the manual says |
 | `admin-erasure` 6104607 | Healing follows the advice to activate format 3 before it repeats an erasure |
 | `files` 6009385 | The check's own read found a damaged database. It now waits for the rebuild, under the same timeout |
+
+## Review
+
+An independent tester (a model) read these changes, and restored nothing.
+
+| Commit | Verdict |
+| --- | --- |
+| `d28c0fa5` | Stricter, but for the last three seeds above and a closed site's step in healing (`admin` 9000174). Each of those follows the manual or corrects the check itself |
+| `6a1381d0` | Looser, and right: a receipt ends at the first missing file, even a merged one. While a replica lacks such a file, `P4-stale-merge` checks nothing of that deferred site until healing |
+| `8cc7bb8f` | Stricter: it deletes a wait |
+| `3d974b46`, `ac5de209`, `b1a2d56e`, `12540647`, `b798b812`, `3c7fcb40`, `43faff46`, `05398e75`, `e197ad38` | They add tests, and change no assertion |

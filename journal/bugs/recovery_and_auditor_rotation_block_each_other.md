@@ -9,5 +9,6 @@
 **Fix.** The read uses a prepared key if the roster lists it. If restores lost a finished rotation, no file has a current key. The error then names only `--skip-model-log`, and no longer the rotation.
 
 **Test.** Both shrunk sequences, in `simulation/test_checks.py`. They failed without the fix.
+Healing now passes `--skip-model-log` after a restore of the owner's files, and only on that error. An independent tester (a model) agreed: that is the runbook's step, and no oracle gains an excuse.
 
 **Cost.** None.
