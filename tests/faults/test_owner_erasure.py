@@ -18,6 +18,7 @@ from tests.history.log_reader import read_journals
 from tests.history.recorder import read_lines_by_site
 from tests.history.site_history import SiteHistory
 from tests.history.violations import Kind, ViolationList
+from tests.integration.test_recovery import erase_gate
 from tests.load.workload import CLIP_NORM, LOAD_PLAN
 from tests.support.cluster import SITE, TODAY
 
@@ -74,3 +75,19 @@ def test_refill_of_an_emptied_shard_sends_no_erased_payload(
         ]
         check_exchanges(SiteHistory(events + repeats, 0, ViolationList(SITE, violations := [])))
         assert {violation.kind for violation in violations} == {Kind.UNAUTHORISED}
+
+
+def test_history_of_a_gate_that_is_refilled_without_erased_payloads_passes(
+    create_scenario: Callable[..., Scenario], tmp_path: Path
+) -> None:
+    scenario = create_scenario(site_count=1, plan=replace(LOAD_PLAN, queries=LOAD_PLAN.queries + QUERIES))
+    cluster, window = scenario.cluster, TODAY - datetime.timedelta(16)
+    (rows_file := tmp_path / "rows.jsonl").write_text('{"contract_id": "c", "small": [1, 1, 1, 1]}\n')
+    release = ("releaser", "release", rows_file, "--window", window, "--query", "small")
+    scenario.recorder.record_release(time.time(), cluster.run_as(*release))
+    cluster.run_as("owner", "policy", "erase", "--from", window, "--to", window, "--yes")
+    scenario.wait_for_delivery()
+    erase_gate(cluster)
+    cluster.run_as("owner", "gate", "recover")
+    scenario.recorder.record_release(time.time(), cluster.run_as(*release, expected_exit_code=None))
+    scenario.verify_history()

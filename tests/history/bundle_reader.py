@@ -7,7 +7,7 @@ from pathlib import Path
 
 from tests.history.events import Anchor
 from tests.history.formats import parse_checkpoint
-from tests.history.site_log import SiteLog
+from tests.history.site_log import SiteLog, convert_to_date
 from tests.history.violations import Kind, ViolationList
 
 
@@ -29,4 +29,8 @@ def replay_bundle(path: Path, anchor: Anchor, violations: ViolationList) -> list
         logs.append(log := SiteLog(anchor, leaves, violations, files[generation]))
         if not (log.tree.has_prefix(len(leaves), checkpoint.root) and log.is_witnessed(checkpoint)):
             violations.add(Kind.FORK, f"no witnessed checkpoint covers generation {generation} of the bundle")
+    for release in (release for log in logs for release in log.releases if release.lacks_inline_payload):
+        today = convert_to_date(json.loads(logs[-1].leaves[-1][0])["time"])
+        if not any(log.is_erased(release.entry, today) for log in logs[release.generation :]):
+            violations.add(Kind.LOST, f"entry {release.index} lacks its payload, which nothing has erased")
     return logs

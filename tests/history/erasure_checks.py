@@ -24,8 +24,12 @@ def is_erased(history: SiteHistory, generation: int, index: int) -> bool:
 
 
 def is_logged_leaf(history: SiteHistory, generation: int, index: int, leaf: tuple[bytes, bytes]) -> bool:
-    """Return whether the final log has `leaf`, which may lack a payload that is erased."""
-    logged = history.logs[generation].leaves[index : index + 1]
+    """Return whether the final log has `leaf`, although either may lack a payload that is erased."""
+    log = history.logs[generation]
+    logged = log.leaves[index : index + 1]
+    for release in log.select_releases(index, index + 1):
+        if release.lacks_inline_payload and leaf[1]:
+            return logged[0][0] == leaf[0] and release.matches_payload(leaf[1])
     return logged == [leaf] or (
         [(entry, b"") for entry, _ in logged] == [leaf] and is_erased(history, generation, index)
     )

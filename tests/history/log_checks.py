@@ -1,6 +1,6 @@
 """Compares the gate's final log with the mirror's, and with every checkpoint that was read."""
 
-from tests.history.erasure_checks import is_logged_leaf
+from tests.history.erasure_checks import is_erased, is_logged_leaf
 from tests.history.events import CheckpointRead, FinalLog
 from tests.history.formats import parse_checkpoint
 from tests.history.site_history import SiteHistory, decode_leaves
@@ -19,6 +19,9 @@ def check_final_logs(history: SiteHistory) -> None:
     for key, release in history.releases.items():
         if release.index >= mirror_sizes[release.generation]:
             violations.add(Kind.UNDELIVERED, f"release {key} at index {release.index} is not in the mirror")
+    for release in (release for log in history.logs for release in log.releases):
+        if release.lacks_inline_payload and not is_erased(history, release.generation, release.index):
+            violations.add(Kind.LOST, f"entry {release.index} lacks its payload, which nothing has erased")
     for read in history.list_events(CheckpointRead):
         with violations.catch_invalid_data(Kind.OPEN_SCHEMA, f"the checkpoint from {read.source}"):
             history.check_checkpoint(parse_checkpoint(read.checkpoint), f"the checkpoint from {read.source}")

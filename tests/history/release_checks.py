@@ -1,6 +1,7 @@
 """Checks what releasers were told, against each other and against the final log."""
 
 import math
+import struct
 from collections import defaultdict
 
 from tests.history.erasure_checks import is_erased
@@ -35,6 +36,8 @@ def check_release_calls(history: SiteHistory) -> None:
 
 
 def _check_count(history: SiteHistory, release: LoggedRelease, expected_count: int) -> None:
+    if release.lacks_inline_payload:
+        return
     (grid_value,), step = release.query.decode_payload(release.payload), release.query.clip_norm / GRID_BOUND
     if abs(grid_value - expected_count / step) > MAX_NOISE_SIGMAS * release.entry.grid_sigma:
         detail = f"{release.entry.key} has the count {grid_value * step:.0f}, expected {expected_count}"
@@ -64,6 +67,12 @@ def _has_logged_values(row: ReleaseRow, release: LoggedRelease) -> bool:
         return row.values is None
     if release.entry.file and (not release.payload or (row.values is None and row.reason)):
         return True  # The file is lost, or its download failed.
+    if release.lacks_inline_payload:
+        # Values do not determine the bytes of a block encoding, so `_check_retries` compares those.
+        if row.values is None or release.query.encoding != "int64":
+            return True
+        grid_values = [round(value * GRID_BOUND / release.query.clip_norm) for value in row.values]
+        return release.matches_payload(struct.pack(f"<{len(grid_values)}q", *grid_values))
     values, grid_values = row.values or [], release.query.decode_payload(release.payload)
     return len(values) == len(grid_values) and all(
         _is_scaled(value, grid_value, release) for value, grid_value in zip(values, grid_values, strict=True)
@@ -79,6 +88,8 @@ def _check_retries(history: SiteHistory, key: Key, results: list[tuple[ReleaseCa
     acknowledged = [(call, row) for call, row in results if row.is_acknowledged]
     if len({row.payload_sha256 for _, row in acknowledged}) > 1:
         history.violations.add(Kind.RENOISED, f"retries of {key} returned different payloads")
+    if len({tuple(row.values) for _, row in acknowledged if row.values}) > 1:
+        history.violations.add(Kind.RENOISED, f"retries of {key} returned different values")
     acknowledged_at = min((call.completed_at for call, _ in acknowledged), default=math.inf)
     creations = [call for call, row in acknowledged if not row.duplicate]
     if len(creations) > 1 or any(history.is_before(acknowledged_at, call.invoked_at) for call in creations):

@@ -81,6 +81,15 @@ class LoggedRelease:
     payload: bytes
     query: PlanQuery
 
+    @property
+    def lacks_inline_payload(self) -> bool:
+        """A gate that was refilled from a shard has no payload that the shard had erased."""
+        return not self.payload and self.entry.file is None
+
+    def matches_payload(self, payload: bytes) -> bool:
+        is_planned_size = len(payload) == self.query.payload_size_bytes
+        return is_planned_size and compute_digest(payload) == self.entry.payload_sha256
+
 
 def compute_chunk_digests(data: bytes) -> bytes:
     offsets = range(0, len(data), schema.CHUNK_SIZE_BYTES)
@@ -125,7 +134,8 @@ class SiteLog(SignedLog):
                 payload = (files or {}).get(index, payload)
                 if is_file and payload and compute_chunk_digests(payload) != entry.file.chunk_digests:
                     violations.add(Kind.RENOISED, f"the file of entry {index} has other chunks")
-                if (payload or not is_file) and entry.payload_sha256 != (
+                # `check_final_logs` requires an erasure for a release without its inline payload.
+                if (payload or not isinstance(entry, schema.ReleaseEntry)) and entry.payload_sha256 != (
                     compute_digest(payload) if payload else None
                 ):
                     violations.add(Kind.RENOISED, f"the payload of entry {index} has another digest")
@@ -293,7 +303,8 @@ class SiteLog(SignedLog):
         self.releases.append(LoggedRelease(generation, index, entry, payload, query))
         period.rho_spent += entry.rho
         subject = f"release {entry.key} at index {index}"
-        if (size_bytes := entry.file.size_bytes if entry.file else len(payload)) != query.payload_size_bytes:
+        size_bytes = entry.file.size_bytes if entry.file else len(payload)
+        if (entry.file or payload) and size_bytes != query.payload_size_bytes:
             self._violations.add(Kind.OPEN_SCHEMA, f"{subject} has {size_bytes} bytes, not the plan's size")
         if 2 * entry.grid_sigma**2 * entry.rho < GRID_BOUND**2 * RHO_UNITS:
             self._violations.add(

@@ -164,6 +164,39 @@ def replace_logged_payload(site: SyntheticSite) -> None:
     site.leaves[-1] = site.leaves[-1][0], bytes(8)
 
 
+def refill_without_erased_payloads(site: SyntheticSite) -> None:
+    digest = site.append_command(schema.ActivateFormat(3))
+    erasure = schema.Erase(site.window, site.window, None)
+    site.append_command(erasure, previous_sha256=digest, expires_at=site.time + 1)
+    site.leaves[4:6] = [(entry, b"") for entry, _ in site.leaves[4:6]]
+
+
+@expect_violation(Kind.RENOISED, "a second version")
+def send_second_noise_draw_of_erased_release(site: SyntheticSite) -> None:
+    refill_without_erased_payloads(site)
+    site.leaves[4], site.delivered_size = (site.leaves[4][0], bytes(8)), 4
+    site.send_to_shard(site.sign_checkpoint())
+    site.leaves[4] = site.leaves[4][0], b""
+
+
+@expect_violation(Kind.RENOISED, "differs from entry 4")
+@expect_violation(Kind.RENOISED, "returned different values")
+def return_new_values_of_erased_release(site: SyntheticSite) -> None:
+    refill_without_erased_payloads(site)
+    return_new_values_on_retry(site)
+
+
+@expect_violation(Kind.RENOISED, "differs from entry 4")
+def return_new_digest_of_erased_release(site: SyntheticSite) -> None:
+    refill_without_erased_payloads(site)
+    site.record_result([get_first_row(site, duplicate=True, payload_sha256="0" * 64, values=None)])
+
+
+@expect_violation(Kind.LOST, "lacks its payload")
+def drop_unerased_payload(site: SyntheticSite) -> None:
+    site.leaves[4] = site.leaves[4][0], b""
+
+
 @expect_violation(Kind.DOUBLE_CHARGED, "is logged at 4 and 6")
 def log_key_twice(site: SyntheticSite) -> None:
     site.append_release("query-0")

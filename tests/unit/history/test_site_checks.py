@@ -17,6 +17,7 @@ from tests.unit.history.doctored_sites import (
     DOCTORED_CASES,
     Doctor,
     get_first_row,
+    refill_without_erased_payloads,
     report_retry_as_new,
     roll_back_audit,
 )
@@ -66,6 +67,12 @@ def test_secret_in_an_error_reply_is_a_leak(site: SyntheticSite, tmp_path: Path,
     exchange = site.find_event(events.Exchange)
     exchange.status, exchange.response_body = 400, encode_body(leak)
     assert [violation.kind for violation in check_site(site, tmp_path).violations] == [Kind.LEAK]
+
+
+def test_gate_log_without_erased_payloads_passes(site: SyntheticSite, tmp_path: Path) -> None:
+    refill_without_erased_payloads(site)
+    site.record_result([get_first_row(site, duplicate=True, status="lost", values=None)])
+    assert check_site(site, tmp_path).violations == []
 
 
 def test_valid_history_with_retries_lag_and_rollover_passes(site: SyntheticSite, tmp_path: Path) -> None:
