@@ -18,7 +18,7 @@ from tests.integration.test_proposals import (
     read_chain,
     start_vendor_nodes,
 )
-from tests.support.cluster import SITE, run_cli
+from tests.support.cluster import SITE, TODAY, run_cli
 from tests.support.known_issues import mark_known_issue, require_promise
 from tests.support.machines import MachineCluster, allocate_addresses
 
@@ -93,3 +93,16 @@ def test_restored_registry_keeps_a_move_that_a_former_key_signed(
     pending_sites = propose_services(cluster, "--site", SITE, "--shard", "shard-1")
     shutil.rmtree(tmp_path / "vendor/registry/proposals")
     require_promise(propose_services(cluster) == pending_sites, "the move is cancelled")
+
+
+def test_removed_site_erases_after_two_witness_replacements(cluster: MachineCluster) -> None:  # noqa: F811
+    cluster.run_as("operator", "vendor", "remove-site", SITE, "--yes")
+    for name, machine_number in (("witness-1", 18), ("witness-2", 19)):
+        cluster.erase_disks(name)
+        cluster.run_as("operator", "vendor", "replace-witness", name, format_addresses(machine_number))
+        start_vendor_nodes(cluster, name)
+        cluster.run_as("operator", "node", "update-roster")
+        assert list(propose_services(cluster)) == [SITE]
+        accept_proposal(cluster)
+    assert propose_services(cluster) == {}
+    assert cluster.run_as("owner", "policy", "erase", "--to", TODAY, "--yes")["matched_count"] == 2

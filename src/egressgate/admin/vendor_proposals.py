@@ -56,8 +56,9 @@ def propose_services(
     witness_group: int | None,
     timeout_seconds: float,
 ) -> PublishedProposals:
-    """Sign and publish a proposal for each of `sites`, or if it is empty, for every site that is not removed.
+    """Sign and publish a proposal for each of `sites`, or if it is empty, for every site.
 
+    A removed site gets one only for a changed witness, which it needs to withdraw, erase and revoke.
     Without `shard` or `witness_group`, a site keeps the one of its previous proposal, or else of its roster.
     """
     if not sites and (shard is not None or witness_group is not None):
@@ -114,16 +115,28 @@ class _ServiceProposer:
             raise RefusedError(
                 f"nothing was proposed: the vendor has removed {', '.join(sorted(removed_sites))}"
             )
-        enrolments = {slot: each for slot, each in enrolments.items() if each.site not in removed_sites}
+        enrolments = {
+            slot: each
+            for slot, each in enrolments.items()
+            if each.site not in removed_sites or (each.mirror and each.mirror.shard in self._mirrors)
+        }
         chains = await fetch_site_chains(session, enrolments)
         # A leaked certificate may have repeated a proposal that the vendor had replaced.
         previous_records = await fetch_service_proposals(session, chains, repairs_page=True)
         result, records, moved_enrolments = PublishedProposals(), {}, []
         for slot, enrolment in enrolments.items():
-            if (chain := chains.get(slot)) is None:
+            chain, is_removed = chains.get(slot), enrolment.site in removed_sites
+            if is_removed and not (chain and self._has_outdated_witness(chain)):
+                continue
+            if chain is None:
                 result.skipped_sites.append(enrolment.site)
                 continue
-            record = self._build_record(chain, previous_records.get(slot))
+            try:
+                record = self._build_record(chain, previous_records.get(slot))
+            except InputError:  # The vendor may have deleted a key or a shard that only a removed site needs.
+                if not is_removed:
+                    raise
+                continue
             if (mirror := (proposal := record.parse_proposal()).parse_mirror()) != chain.enrolment.mirror:
                 await _store_first_link(session, mirror, chain)
                 moved_enrolments.append(proposal.enrolment)
@@ -203,6 +216,11 @@ class _ServiceProposer:
             witnesses=witnesses,
             model_log_urls=self._model_log_urls,
         )
+
+    def _has_outdated_witness(self, chain: RosterChain) -> bool:
+        addresses = {(each.key, each.url) for each in chain.roster.witnesses}
+        live_witnesses = self._find_live_witnesses(chain.roster.witnesses)
+        return any((each.key, each.url) not in addresses for each in live_witnesses)
 
     def _find_live_witnesses(self, witnesses: Sequence[Witness]) -> tuple[Witness, ...]:
         """Return the present key and URL of each of `witnesses` that is the vendor's."""
