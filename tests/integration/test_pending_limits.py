@@ -71,6 +71,16 @@ def test_change_is_judged_at_the_gates_time(create_cluster, tmp_path):
     assert read_guarantees(cluster) == [("8", "month"), None]
 
 
+def test_dry_run_is_judged_at_the_gates_time(cluster, tmp_path):
+    config_file, clock_file = cluster.get_config("releaser"), tmp_path / "clock"
+    config_text = config_file.read_text()
+    (old_name,) = re.findall(r'clock_file = "(.*)"', config_text)
+    clock_file.write_text(str(float((config_file.parent / old_name).read_text()) + 60 * 86_400))
+    config_file.write_text(config_text.replace(old_name, str(clock_file)))
+    cluster.run_release(2, "--dry-run")
+    assert "after today" in str(cluster.run_release(-40, "--dry-run", expected_exit_code=2))
+
+
 def test_offline_key_lowers_the_present_and_the_pending_epsilon(create_cluster, tmp_path):
     cluster = create_cluster(epsilon="8")
     cluster.run_as("owner", "policy", "set-budget", "--period", "month", "--yes")

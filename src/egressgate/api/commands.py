@@ -1,4 +1,4 @@
-"""The gate's endpoints that an owner reads before it signs a command."""
+"""The gate's endpoints that an owner reads before it signs a command, and the clock for a dry run."""
 
 from egressgate.api.gate import CommandRequest
 from egressgate.api.log import Empty, Message
@@ -22,3 +22,5 @@ class CommandQuery(Message, frozen=True, kw_only=True):
 GET_TIME = Endpoint("/v1/time", Empty, TimeReply)
 READ_COMMAND = Endpoint("/v1/read-command", CommandQuery, CommandRequest)
 LIST_QUERY_NAMES = Endpoint("/v1/query-names", Empty, QueryNames)
+# Role releaser. Leader only. Unlike `GET_TIME`, it sends no request to a witness.
+GET_CLOCK = Endpoint("/v1/clock", Empty, TimeReply)

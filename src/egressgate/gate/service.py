@@ -9,7 +9,7 @@ from egressgate import __version__
 from egressgate.api import gate
 from egressgate.api.announcement import ANNOUNCE, CHECK_PATHS
 from egressgate.api.awaited_servers import GET_AWAITED_SERVERS
-from egressgate.api.commands import GET_TIME, LIST_QUERY_NAMES, READ_COMMAND
+from egressgate.api.commands import GET_CLOCK, GET_TIME, LIST_QUERY_NAMES, READ_COMMAND, TimeReply
 from egressgate.api.gate_files import UPLOAD_TOTALS
 from egressgate.api.log import CHANGE_ROSTER, Acknowledgement, Empty
 from egressgate.api.node_status import CHECK_STOP, CONFIRM_COPY, READ_BUILD_INFO, BuildInfo
@@ -150,6 +150,7 @@ class GateService:
         router.add_endpoint(gate.SUBMIT_COMMAND, self._submit_command, owner)
         router.add_endpoint(READ_COMMAND, lambda message, _: read_command(log, message.sequence), owner)
         router.add_endpoint(GET_TIME, lambda *_: read_time(log), owner)
+        router.add_endpoint(GET_CLOCK, self._get_clock, ("releaser",))
         router.add_endpoint(LIST_QUERY_NAMES, lambda *_: list_query_names(log), owner)
         router.add_endpoint(STOP, self._stop_releases, owner)
         router.add_endpoint(GET_WITHDRAWN, lambda message, _: predict_refusals(log, message), ("releaser",))
@@ -187,6 +188,10 @@ class GateService:
             gate.START_SUCCESSOR, lambda message, _: successor.start_successor(log, message), owner
         )
         ReadEndpoints(log).add_routes(router)
+
+    async def _get_clock(self, _message: Empty, _: Request) -> TimeReply:
+        await self.log.confirm_leadership()
+        return TimeReply(time=self.log.estimate_time() or int(self.log.environment.get_time_seconds()))
 
     async def run(self) -> None:
         await self.log.run(

@@ -13,6 +13,7 @@ from typing import Literal, Self
 import msgspec
 
 from egressgate.api.announcement import ANNOUNCE, CHECK_PATHS, Announcement
+from egressgate.api.commands import GET_CLOCK
 from egressgate.api.gate import (
     FIND_RELEASED,
     GET_PLAN,
@@ -468,7 +469,11 @@ class ReleaseClient:
         if ledger.plan is None:
             await self.fetch_plan(timeout_seconds)  # Only this request waits for a new or emptied gate.
             ledger = await self.fetch_ledger(timeout_seconds)
-        time_seconds = max(ledger.time, int(read_time_seconds(self.config.clock_file)))
+        try:
+            time_seconds = (await self._get_gate().call(GET_CLOCK, Empty(), timeout_seconds)).time
+        except NotFoundError:  # The leader has version 0.5.0.
+            time_seconds = int(read_time_seconds(self.config.clock_file))
+        time_seconds = max(ledger.time, time_seconds)
         ledger = ledger.advance_time(time_seconds)
         encoded_plan = _require_plan(ledger.plan)
         query_names, totals = tuple(query_names), Totals({}, Diagnostics(0, 0, 0, {}))
