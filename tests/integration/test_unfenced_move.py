@@ -27,6 +27,7 @@ from egressgate.api.witness import (
 from egressgate.cluster.local import DEFAULT_PLAN
 from egressgate.errors import UnavailableError
 from egressgate.node.environment import Environment
+from egressgate.provision import organisation
 from egressgate.provision.layout import Address
 from egressgate.transport.certificates import read_identity
 from egressgate.transport.config import load_config, load_signing_key
@@ -38,6 +39,7 @@ from egressgate.transport.signed import Credentials
 from egressgate.witness.config import WitnessConfig
 from egressgate.witness.fencing import FencedWitnessService
 from tests.support.cluster import run_cli, wait_until
+from tests.support.known_issues import mark_known_issue, require_promise
 from tests.support.machines import MachineCluster, allocate_addresses, provision_machines
 
 
@@ -213,21 +215,36 @@ def test_move_fences_a_copy_that_a_restored_directory_never_held(cluster: Machin
     assert cluster.read_metrics("witness-0")
 
 
+def create_witness_service(directory: Path) -> FencedWitnessService:
+    environment = Environment(**{field.name: Mock() for field in dataclasses.fields(Environment)})
+    config = load_config(directory / "witness-0/node.toml", WitnessConfig)
+    return FencedWitnessService(config, load_signing_key(config.key_file), environment)
+
+
+@mark_known_issue("journal/bugs/slow_clock_fences_new_copy.md")
+def test_undone_move_does_not_fence_the_copy_of_a_move_with_a_slow_clock(
+    cluster: MachineCluster, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    directory = cluster.operator_config.parent
+    with undo_changes(directory):
+        move_node(cluster.operator_config, "witness-0", allocate_addresses(15)[0], None)
+        tokens = create_witness_service(directory)._destroyed_tokens
+    slow_serial = organisation.read_clock_serial() - 3_600_000
+    monkeypatch.setattr(organisation, "read_clock_serial", lambda: slow_serial)
+    move_node(cluster.operator_config, "witness-0", allocate_addresses(16)[0], None)
+    is_fenced = any(map(create_witness_service(directory)._is_fenced_by, tokens))
+    require_promise(not is_fenced, "the newest copy is fenced")
+
+
 def test_undone_move_does_not_fence_the_copy_of_a_later_move(cluster: MachineCluster) -> None:
     directory = cluster.operator_config.parent
     code = compute_retirement_code(load_config(directory / "witness-0/node.toml", NodeFilesConfig).tls)
-    environment = Environment(**{field.name: Mock() for field in dataclasses.fields(Environment)})
-
-    def create_service() -> FencedWitnessService:
-        config = load_config(directory / "witness-0/node.toml", WitnessConfig)
-        return FencedWitnessService(config, load_signing_key(config.key_file), environment)
-
     with undo_changes(directory):
         move_node(cluster.operator_config, "witness-0", allocate_addresses(15)[0], None)
-        tokens = create_service()._destroyed_tokens
-    assert list(map(create_service()._is_fenced_by, tokens)) == [True, True]
+        tokens = create_witness_service(directory)._destroyed_tokens
+    assert list(map(create_witness_service(directory)._is_fenced_by, tokens)) == [True, True]
     move_node(cluster.operator_config, "witness-0", allocate_addresses(16)[0], code)
-    assert not any(map(create_service()._is_fenced_by, tokens))
+    assert not any(map(create_witness_service(directory)._is_fenced_by, tokens))
 
 
 def test_running_shard_replica_refuses_an_old_copy_once_it_has_met_the_new_one(

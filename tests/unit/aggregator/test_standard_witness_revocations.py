@@ -1,13 +1,19 @@
 """A shard that has missed a revocation asks the site's witnesses, also if most of them are standard."""
 
+import asyncio
+import functools
+
 import pytest
 from msgspec.structs import replace
 
 from egressgate.api import shard
-from egressgate.errors import AuthorizationError
-from tests.support.site_log import derive_key
+from egressgate.errors import AuthorizationError, UnavailableError
+from egressgate.ledger.commands import Close
+from tests.simulation.runtime.host import Host
+from tests.support.known_issues import BrokenPromiseError, mark_known_issue
+from tests.support.site_log import SiteLogBuilder, derive_key
 from tests.unit.aggregator.test_stolen_keys import append_override, replace_witnesses, start_own_witnesses
-from tests.unit.aggregator.vendor import SimulatedVendor, run_scenario
+from tests.unit.aggregator.vendor import SimulatedVendor, create_witness, run_scenario
 
 
 @pytest.mark.parametrize("knows_witnesses", [False, True])
@@ -27,5 +33,62 @@ def test_one_witness_among_standard_ones_shows_a_revocation(knows_witnesses: boo
         assert (await vendor.call_shard(site, shard.READ_MIRROR, request)).leaves
         with pytest.raises(AuthorizationError, match="as its witnesses show"):
             await vendor.call_shard(site, shard.READ_MIRROR, request, revoked_key)
+
+    run_scenario(read_mirror)
+
+
+async def require_refusal_after_restore(vendor: SimulatedVendor, site: SiteLogBuilder) -> None:
+    """Restart the shard without a rotation of the auditor key, as after a restore."""
+    await vendor.deliver_log(site)
+    notes, revoked_key = site.ledger.roster_notes, site.auditor_key
+    site.append_roster(auditor_keys=(derive_key("next/auditor").verifier.encode(),))
+    await asyncio.sleep(5)
+    for host in vendor.shards[0]:
+        host.kill_process()
+    await vendor.start_hosts(vendor.shards[0])
+    request = shard.MirrorReadRequest(roster_notes=notes, generation=0, start=0)
+    try:
+        page = await vendor.call_shard(site, shard.READ_MIRROR, request, revoked_key)
+    except (AuthorizationError, UnavailableError):
+        return
+    raise BrokenPromiseError(f"the revoked key read {len(page.leaves)} leaves")
+
+
+@mark_known_issue("journal/bugs/restored_shard_serves_revoked_key_with_standard_witnesses.md")
+@pytest.mark.parametrize("standard_count", [3, 4])
+def test_silent_or_standard_witnesses_admit_no_revoked_key(standard_count: int) -> None:
+    async def read_mirror(vendor: SimulatedVendor) -> None:
+        site = vendor.sites[0].activate_format()
+        witnesses = enumerate(replace_witnesses(site, "egressgate/witness")["witnesses"])
+        append_override(
+            site, witnesses=tuple(replace(w, is_standard=i < standard_count) for i, w in witnesses)
+        )
+        await require_refusal_after_restore(vendor, site)
+
+    run_scenario(read_mirror)
+
+
+@pytest.mark.parametrize(
+    "is_closed",
+    [
+        False,
+        pytest.param(
+            True, marks=mark_known_issue("journal/bugs/retired_site_audit_blocked_by_refilled_witnesses.md")
+        ),
+    ],
+)
+def test_witnesses_that_lost_the_log_admit_no_revoked_key(is_closed: bool) -> None:
+    async def read_mirror(vendor: SimulatedVendor) -> None:
+        site = vendor.sites[0].activate_format()
+        append_override(site, **replace_witnesses(site, "egressgate/witness"))
+        if is_closed:
+            site.append_command(Close())
+        await vendor.start_hosts(
+            [
+                Host(vendor.world, f"{key.verifier.name}.example", functools.partial(create_witness, key))
+                for key in site.witness_keys
+            ]
+        )
+        await require_refusal_after_restore(vendor, site)
 
     run_scenario(read_mirror)

@@ -517,6 +517,14 @@ def test_variable_list_of_the_wrong_length_holds_back_the_day(day: Path, has_val
     assert is_held_back(MAIN_TENSOR_PLAN, day, has_valid_rows=has_valid_rows)
 
 
+@pytest.mark.parametrize("has_valid_rows", VALID_ROW_DECLARATIONS)
+def test_numeric_column_with_only_text_holds_back_the_day(day: Path, has_valid_rows: bool) -> None:
+    write_table(day / "a.csv", {"unit": ["u", "v"], "x": ["high", "low"]})
+    seal_outcomes(day)
+    plan = build_plan(Query(name="q", kind="sum", column="x", clip_norm=1))
+    assert is_held_back(plan, day, has_valid_rows=has_valid_rows)
+
+
 @pytest.mark.parametrize("suffix", ["jsonl", "csv", "parquet", "arrow"])
 @pytest.mark.parametrize("path_template", ["{unit}/a.{suffix}", "{unit}.{suffix}"])
 def test_unit_with_a_hidden_or_temporary_name_does_not_stop_sealing(
@@ -589,6 +597,29 @@ def test_size_that_an_exporter_inferred_from_one_unit_holds_no_day_back(
     seal_outcomes(day)
     assert read_scheduled_day(build_plan(query), day)[0] == [1, 1]
     assert is_held_back(build_plan(query), day, has_valid_rows=True)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/inferred_vector_type_holds_day.md"
+)
+def test_size_that_an_exporter_inferred_from_the_only_unit_holds_no_day_back(day: Path) -> None:
+    write_table(day / "a.parquet", {"unit": [1], "x": pa.array([[1] * 3], pa.list_(pa.float32(), 3))})
+    seal_outcomes(day)
+    assert not is_held_back(build_plan(FLAT_QUERY), day)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/undeclared_row_decides_day.md")
+def test_only_row_of_an_undeclared_table_does_not_decide_whether_the_day_leaves(tmp_path: Path) -> None:
+    plan, verdicts = build_plan(Query(name="q", kind="count", table="t", clip_norm=1)), set()
+    for has_row in (False, True):
+        (root := tmp_path / str(has_row)).mkdir()
+        OutcomeWriter(root, WINDOW, tables={"other": {}}).write_rows([{"unit": "u"}], table_name="other")
+        if has_row:
+            (table_directory := root / f"{WINDOW}/_tables/t").mkdir()
+            write_table(table_directory / "a.csv", {"unit": ["v"]})
+        seal_outcomes(root / str(WINDOW))
+        verdicts.add(is_held_back(plan, root / str(WINDOW)))
+    assert len(verdicts) == 1
 
 
 @pytest.mark.parametrize("has_valid_rows", [False, True])
