@@ -158,7 +158,7 @@ Each bug that was found in or after 0.3.0 has its own `bugs/NAME.md`: how it sho
 - [part-hashing-check](part-hashing-check.md): An independent check of part hashing, and of replaced tests
 - [bulk-path-check](bulk-path-check.md): An independent check of the bulk path
 - [refuted-leads](refuted-leads.md): Leads that showed no new bug
-- [open-leads](open-leads.md): Leads that nobody has reproduced
+- [open-leads](open-leads.md): Unreproduced leads, untested areas and speed work
 
 ## Speed
 

@@ -1,6 +1,6 @@
-# Leads that nobody has reproduced
+# Open leads
 
-Independent testers (models) read these in the code, or saw them once, and had no time to try them. The likeliest losses come first. [Others showed no new bug](refuted-leads.md).
+These are suspected bugs that nobody has reproduced, untested areas, and speed work. The README lists reproduced bugs. [Others showed no new bug](refuted-leads.md).
 
 | Part | Lead |
 | --- | --- |
@@ -17,11 +17,9 @@ Independent testers (models) read these in the code, or saw them once, and had n
 | Audits | One audit took 13.2 s under many faults |
 | Object stores | On MinIO, an empty `hdi_isfolder` object with the day directory's own name is refused |
 | Keys | A repeated `rotate-key` beside `gate recover` once exited with 2 without advice |
-| Releaser | A call that spans a refill may report its own new release as `duplicate` |
 | Witnesses | `ConnectionCheck.require_witness_connections` may wait for a stopped follower if the leader cannot reach the new witnesses |
 
-Apart from [two units in a container](../docs/deployment.md#what-was-validated), nothing has run under real systemd. Nobody has run the Kubernetes
-manifests on a cluster, or `OutcomeWriter` on real NFS. The leads on overload and timing [have been tried](overload-leads.md).
+Beyond [what the manual lists as never run](../docs/deployment.md#what-was-validated), nobody has run `OutcomeWriter` on real NFS. The leads on overload and timing [have been tried](overload-leads.md).
 
 ## What payload files still lack
 
@@ -57,39 +55,35 @@ manifests on a cluster, or `OutcomeWriter` on real NFS. The leads on overload an
 - `Owner.recover_gate` refuses a recovery that needs a new key; only the command writes one. Empty generations ran only in the simulator.
 - `gate recover` does not list an offline key among the owner's, and a gate of 0.4.0 should reject that list, which is sent if `key_directory` has a further key.
 - Supersessions are untried with standard witnesses, payload files and a rolling upgrade. A former shard keeps a superseded branch, so it gets no later revocation.
-- On 0.4.0, the simulator rediscovered four of the eight scripted bugs. In about one seed in four, a log may have forked, and [its oracle checks less](admin-simulation.md).
 - The [roster's proof](roster-proof.md) adds a round trip to `release` and `submit_totals`, so they are slower than in 0.4.0. A run inside a witness outage commits nothing, and an upgraded releaser needs an upgraded gate. The vendor's operator has no such proof of the model log's replicas.
 - Only [the load with files](payload-files-check.md) was checked independently after these redesigns. It has one site, and no move, successor or erasure.
 - At `f8111ef9`, the small night of 40 sites had a p99 of 0.224 s (0.219 to 0.248), against 0.204 s (0.197 to 0.216) with 0.4.0. [The roster proof causes that](site-cost.md#the-small-night-is-still-slower-than-in-040).
 - The spend of abandoned branches and the single-pass hashing of objects have had no independent tester. The parameters of `test_stop.py` omit log format 1.
 - The faster refill and merge, the spread of pulls, proofs from a usage page, disk shares, and lost moves have had no independent tester on real processes.
-- `.ci/run` took 1,321 s on a loaded machine, close to its aim of 25 minutes.
 - Deduplication in an object store can take a second pass at the default memory limit, and was not timed there. Large Parquet objects are downloaded again for their digest.
 - A successor log does not check the shard's version, and `policy activate-format` skips a replica that is down. Releases then stay `logged` until every shard replica is upgraded, and an audit probably waits its whole timeout for a statement of erasure.
 - Discarding a stale tail replays its generation on the event loop.
 - Replies still carry the whole roster chain: after 1,100 revocations, an audit took 14 s.
 - Only the vendor's merge reports a withdrawal that a restored log has lost. The loss of service proposals is not detected if the model log and the first shard lose them together.
-- `recovery_widens_withdrawal` cannot set up. `many_files_exceed_memory_limit` last reached its timeout while deleting its files, on a loaded machine.
+- In about one `admin` seed in four, a log may have forked, and [its oracle checks less](admin-simulation.md).
+- A release over a slow link from the releaser to the gate [sends 4.3 copies](release-check-0.6.0.md) of 128 KiB of totals.
 - During faults, the simulators judge a merge's deferral only if its reason is a missing file.
 - Sites on 0.5.0 could sign a proposal's acceptance, so that `fleet proposals` says `unknown` less often.
 - [Targeted plan proposals](plan-rollout.md) are in no random simulation, and untested across the move of a site and in a large fleet.
-- The docs are about 2,000 words over their aim of 40,000.
-- Some reproductions need [adapted set-ups](release-check-0.6.0.md#adaptations). A release over a slow link from the releaser to the gate sent 4.3 copies of 128 KiB of totals.
 - The mixed load generator needs `--resume`, `roster_base` and `stop` entries, and was not run.
 
 ## The vendor's credentials, erasure and offboarding
 
-- `vendor add-shard`, `add-witness-group`, `replace-witness` and a plain `renew-certificates` do not detect a backup from before a new key or authority.
+- `vendor add-shard`, `add-witness-group`, `replace-witness` and a plain `renew-certificates` work offline, so they cannot detect a backup from before a new authority. That case was not run.
 - `node backup` replays the whole log, at about 35 MiB/s for small payloads. SIGKILL leaves its `.egressgate-*.tmp`.
 - Not tested: a new authority after the newest one's key is lost, a successor log after a new authority, and the cost to a large merge of the shard's extra majority read.
 - The first shard's key cannot be replaced. Nobody has followed the rows of "A key leaked" for the vendor's nodes as whole procedures.
 - An auditor that has read a payload, and never saw a retracted statement, may say `stored` although a refill lacked it.
-- The vendor cannot sign that it destroyed a retired shard's disks, so `erasure-overdue` stays. At most 896 [removals](site-removal.md) fit, and one command removes one site.
 - The evidence for usage records, the heartbeats during a transfer, and the audit without gates have had no independent tester. A version's exclusions are not checked at submission.
 - `vendor remove-site` is untried with an offline owner key and with many removed sites.
 - A releaser learns of its site's removal only in format 3, and `releaser serve` a night late, which no test covers. An audit without gates needs its earlier state directory.
-- The history checker does not accept a gate's log without small payloads, as after a refill from a shard that erased them, or payloads that the vendor expired.
-- A shard replica without the space for a second `mirrors.log` cannot remove small payloads, and each erasure rewrites the whole log. At 693 MiB on a quiet machine, one small night of six was 27% slower, against a limit of 20%; a year of 340 sites is 2.3 GiB.
+- The history checker does not accept payloads that the vendor expired.
+- Each erasure rewrites the whole of `mirrors.log`. At 693 MiB on a quiet machine, one small night of six was 27% slower, against a limit of 20%; a year of 340 sites is 2.3 GiB.
 - A [refill](shard-refill.md) of small payloads takes four times a plain copy, against a target of three. Only its own tests and its benchmark have logs that are long enough for a transfer. A merge probably waits 5 s for a stopped shard that has no site.
 - No test erases the payloads of a dropped branch. Erasure beside a shard replica of 0.4.0 was run once, and has no test.
 
@@ -101,7 +95,6 @@ manifests on a cluster, or `OutcomeWriter` on real NFS. The leads on overload an
 - With 340 sites the uplinks carried 1.05 to 1.07 times the payloads' bytes, including packet headers, entries and audits. The payloads' own share was not separated.
 - A site makes nine or more TLS handshakes with itself each night, of about 5 CPU ms each. A saturated releaser still hedges a release before its commit.
 - A struct of tensors in a Parquet or Arrow file is refused, although `write_table` accepts one.
-- The Kubernetes manifests' spread over zones was not tried on a cluster.
 - The [native sampler](native-sampler.md#independent-check) has run only on x86-64. A leader still takes [about four times](site-cost.md) its sampling, hashing and TLS, and the command's imports take 0.4 CPU seconds.
 - With 3,400 sites, [a shard replica](shard-cost.md) takes 39 MB/s for each core against a target of 250, and 619 MiB against 300; a small release beside the burst has a p99 of 1.1 s against 0.25. Whether one throttled site can fill the admission's 16 MiB is untried.
 
@@ -109,6 +102,7 @@ manifests on a cluster, or `OutcomeWriter` on real NFS. The leads on overload an
 
 - The adapter week's merge and `model verify` ran once on eight quiet cores, at about nine times their roofline, and never with int64 at that size.
 - [A fleet's pull](fleet-pull.md) of 340 sites exceeded 1.5 times its roofline in one run of three, at 1.58.
+- Repeating a label gives the right answer, but waits 20 s for a shard that is down.
 - A first audit still rebuilds the usage tree of each version that 0.4.0 wrote, at about 0.15 CPU seconds for 3,400 sites.
 
 ## What the release check left open
@@ -118,7 +112,7 @@ manifests on a cluster, or `OutcomeWriter` on real NFS. The leads on overload an
 - `release` prints "Ignored" for a manifest that it used, as for each file from which it sums no row.
 - Not run: an upgrade under load from the manual alone. After an upgraded gate's recovery, an auditor of 0.4.0 is refused the send journal.
 - No independent tester or review: `--accept-branch` (simulator only), and the finished payload writes.
-- `outcomes import`: the container image was not built with the new lock, and pyiceberg has no wheel for Python 3.15. It calls two private functions of pyiceberg. Untested: ORC files, partition transforms, catalogs other than SQL, and the memory of wide vectors. Table URLs ignore federated Google credentials. Columns that differ only in case give a day that the releaser refuses.
+- `outcomes import`: the container image was not built with the new lock, and pyiceberg has no wheel for Python 3.15. It calls two private functions of pyiceberg. Untested: ORC files, partition transforms, catalogs other than SQL, and the memory of wide vectors. Table URLs ignore federated Google credentials.
 - `benchmarks/alternatives/early-upload-and-spacing.patch` took `releaser serve` on the worst link from 4.2 to 5.0 s to 3.4 to 3.9 s, with 12 to 14 sites on a loaded machine. It is not applied: totals must be ready 1 s earlier, and it had no independent tester.
 - A shard's event loop spends 34% in TLS, 10% verifying requests and 7.5% in `SegmentReader.find_file`, which reads the log record again for each chunk.
 
@@ -126,11 +120,10 @@ manifests on a cluster, or `OutcomeWriter` on real NFS. The leads on overload an
 
 | Part | Lead |
 | --- | --- |
-| Recovery | Of two overlapping recoveries, the first may continue with the second's options. With a restored directory and a slow clock, `node move --disk-destroyed` may fence the wrong copy |
+| Recovery | Beside a run with `--skip-lost-witnesses`, a plain recovery may [omit a quorum of tree lists](bugs/overlapping_recoveries_share_options.md), and so a branch's spend |
 | Reports | With a slow clock at the shard, `fleet status` may say `delivered` of an omitted payload in a backlog of several requests. A shard's refill may hide a lost journal from a new auditor |
 | Rosters | [What the confirmation of links leaves open](witnessed-links.md) |
 | Rosters | A group that is restored to before a replacement may accept the replaced certificate on its peer port, until the new replica connects or the log is recovered |
-| Clocks | An HTTP client that omits `/v1/prove-roster` gets no check of the gate's clock |
 | Standard witnesses | One on an abandoned branch never rejoins, and audits would not warn. A successor waits with only "HTTP 403" until they register its origin |
 | Commands | `site close` without its key does not say that it stopped releases. An offline `node move --disk-destroyed` omits `replica-serials.json` from its steps |
 | Merges | A site's own plan can add a tensor of up to 128 MiB, and so defer other sites until `model publish --drop-tensor`. `model verify` cannot prove that an update's deferral excused its age |
@@ -139,19 +132,12 @@ manifests on a cluster, or `OutcomeWriter` on real NFS. The leads on overload an
 | Imports | An import's origin omits a catalog's address and Azure's account from the environment. On a local disk, an unsealed import that pauses between its check and its rename may replace another source's file. A reload behind a foreign table is not detected |
 | Rosters | Audits miss a link that only the model log's witnesses hold |
 | Backups | A roster change that exits with 75 and is never resumed leaves no `roster-entries.json` |
-| Merges | Repeating a label waits 20 s for a shard that is down |
 | Cadence | A successor cannot know a weekly plan whose approval is in no surviving entry. A day that waits for the next period may get one attempt |
-| Policy | `release --dry-run` may use the releaser's clock |
-| Sealing | A dry run does not show that the scheduler needs `field_quoting` |
-| Sealing | If a declared day has a table that no query reads, an undeclared table's only row may decide whether the day leaves |
 | Upgrades | No check changes a log's format or covers the shards' new routes, `algorithm = 4`, a pending move, the byte cap or the producers' declarations |
 | Audits | Beyond a round trip of about 450 ms, one audit may warn `journal-unavailable` |
-| Sealing | [The refused parts of an agent of 0.5.0](bugs/refused_write_of_old_agent_is_sealed.md) are still taken by `mark_complete`, and after a seal that died between its two pending manifests |
 | Upgrades | A certificate that was renewed after the last write of a replica of 0.5.0 may leave it unverified at the upgrade |
 | Raft | Five replicas with BBR, whose links dropped at once to 2 Mbit/s with a queue of 1.2 s, had one election: in 1 of 1 runs on 0.5.0, and 1 of 2 on 0.6.0. The disk probe writes zeros, which a compressing file system makes fast |
 | Timeouts | A resumed roster that is already logged may get the short witness timeouts. `model recover` never doubles a former shard's timeout. A last attempt with almost no time left may replace the server's reason |
-| Proposals | `vendor propose` skips a removed site, so after two witness replacements its owner may need `roster set-witnesses --override` to withdraw or erase |
-| Policy | A change is judged in the open period. One that commits just after the boundary may wait for the next period, although it was meant to apply at once |
 | Restores | After an abandoned move to a retired shard, every `gate recover` may need `--skip-former-shard` |
 | Space | A refused merge leaves staged files on the shard. The model log counts files that its followers already hold. Logs without a slot bypass the quota |
 | Releaser | A catch-up's reduced memory limit may hold a valid day back for one attempt, and an old day that cannot be sent may delay newer ones. A `char(n)` window column may lose PostgreSQL's partition pruning |

@@ -20,4 +20,8 @@ Each was a suspected loss or wrong answer. "Read" means that the code or the man
 | A recovery assumes that lost entries extend the shard's branch, or lets an old backlog leave, if the witnesses list no trees | Both need an earlier fork, and so that known issue too | Read |
 | A release that only a stopped shard replica holds is lost with that shard | The gate and the shard must both lose every disk [before a copy is possible](undecidable-late-entries.md) | Read |
 | A version's usage files were lost in a real run | Every copy was damaged or deleted, and `model recover` reports the loss | Read |
-| Nine `RENOISED` violations of a load with erasures and recoveries | The checker compares an erased leaf's empty payload with its digest. That run's record is gone | An independent tester (a model) got such violations only with both an erasure and a refill, and repeats returned the original digests |
+| Nine `RENOISED` violations of a load with erasures and recoveries | [The checker was wrong](bugs/checker_accuses_erased_leaf.md) for that combination. That run's record is gone | That bug's test |
+| `vendor propose` from a restored directory revives a cancelled move | It takes the model log's cancellation, with and without `--site`, and the owner sees no proposal | Real processes: two rounds of a move, a backup, a cancellation and a restore |
+| A policy change that commits just after a period's boundary waits for the next period | Only if its period length has just ceased to be the present one. The result equals that of the same command after the boundary, and the reply lists it as pending. A lower epsilon alone applies at once | Real processes, with the boundary between the check and the commit: three changes, and a control |
+| `vendor add-shard`, `add-witness-group` and `renew-certificates` accept a directory from before a new vendor key | They work offline, and succeed. No site reaches the new nodes, because `vendor propose` and `vendor enrol` exit with 2 | Real processes |
+| A dry run does not show that the scheduler needs `field_quoting` | True, but no wrong answer: it predicts `release`, which reads such files. The manual lists the declarations that it checks, and states this hold | Real processes, with a file that has Spark's part name |
