@@ -17,7 +17,7 @@ from tests.simulation.admin.cluster import FIRST_BUDGET, Cluster
 from tests.simulation.admin.command_runner import CommandResult, CommandRunner
 from tests.simulation.admin.directories import Snapshot
 from tests.simulation.admin.facts import SHARDS, Fact
-from tests.simulation.admin.oracle import TOTAL_STEP, Oracle
+from tests.simulation.admin.oracle import TOTAL_STEP, Oracle, Submission
 from tests.simulation.admin.stale_reader import StaleReader
 from tests.simulation.runtime.disk import Backup
 from tests.simulation.runtime.host import Host
@@ -53,6 +53,8 @@ class Simulation:
         self.last_roster_change: tuple[object, ...] = ()  # The arguments of a command that can be resumed.
         self.has_skipped_shard = False
         self.proposal_sha256: str | None = None
+        self.audited_retentions: set[Fact] = set()  # A recovery can read them from the auditor's copy.
+        self._open_submissions: dict[Fact, Submission] = {}  # Their releaser is running, or was killed.
         self.world.network.request_observers.append(self._observe_request)
         self.world.network.response_observers.append(self._observe_response)
         for host in cluster.list_hosts("gate"):
@@ -75,7 +77,8 @@ class Simulation:
         """Submit new totals for every query of the plan, as `release` does once it has read its files."""
         directory = directory or self.cluster.site_directory
         serial = read_identity(directory / "releaser/tls/certificate.pem").serial
-        total = self.oracle.begin_release(window, serial).number * TOTAL_STEP
+        fact = self.oracle.begin_release(window, serial)
+        total, self._open_submissions[fact] = fact.number * TOTAL_STEP, fact.value
 
         async def submit_totals() -> CommandResult:
             async with ReleaseClient.from_config_file(directory / "releaser.toml") as client:
@@ -98,6 +101,7 @@ class Simulation:
                 result = self.runner.run_coroutine(submit_totals())
         except EgressGateError as error:
             result = CommandResult(error.exit_code, {"error": {"message": str(error)}})
+        del self._open_submissions[fact]
         return self._check_result(("release",), result)
 
     def record_destroyed_files(self) -> None:
@@ -124,6 +128,8 @@ class Simulation:
         description = f"`{' '.join(map(str, arguments))}` ended with {result}"
         self.world.trace_event(description)
         self.counts[f"commands with exit code {result.exit_code}"] += 1
+        if arguments[0] == "audit" and result.exit_code == 0:
+            self.audited_retentions.update(self.oracle.list_held_facts("retention", "gate"))
         error = result.output.get("error", {})
         require(result.exit_code != 70, "internal-error", description)
         require("--help shows the usage" not in error.get("message", ""), "usage-error", description)
@@ -147,6 +153,11 @@ class Simulation:
         if process is not None and process.is_alive:
             self.message_count += not source.startswith("witness")
             self.oracle.observe_request(self.cluster.find_group(destination), request)
+            if request.path == "/v1/finish-recovery":  # The gate then admits a request that is still waiting.
+                for submission in self._open_submissions.values():
+                    submission.prohibitions = [
+                        each for each in submission.prohibitions if each.kind != "restore"
+                    ]
 
     def _observe_response(self, source: str, destination: str, request, response) -> None:
         self.message_count += not source.startswith("witness")

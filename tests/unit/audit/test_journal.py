@@ -533,11 +533,11 @@ def test_retired_owner_key_approves_no_request_in_a_journal_that_lacks_the_rotat
     site.log.append_handover()
     site.publish_checkpoint()
     site.run_audit()
-    journal_checkpoint(site, url, roster_note=note)
+    journal_checkpoint(site, url, roster_note=note, time=site.log.time_seconds + 1)
     assert list_checks(site.run_audit().violations) == ["unjustified-send"]
 
 
-@pytest.mark.parametrize("cause", ["read", "earlier time", "first audit"])
+@pytest.mark.parametrize("cause", ["read", "earlier time", "same second", "first audit"])
 def test_request_under_a_retired_key_that_a_restore_may_explain_is_named(site, cause):
     url, earlier_time = "https://new.example", site.log.time_seconds - 1
     *others, last = site.log.ledger.chain.roster.witnesses
@@ -551,7 +551,8 @@ def test_request_under_a_retired_key_that_a_restore_may_explain_is_named(site, c
         body = msgspec.msgpack.encode(LogQuery(origin=site.origin))
         site.journal_request(f"{url}/v1/report", body, roster_note=note, epoch=1)
     else:
-        journal_checkpoint(site, url, roster_note=note, time=earlier_time + (cause == "first audit"))
+        offset_seconds = {"earlier time": 0, "same second": 1, "first audit": 2}[cause]
+        journal_checkpoint(site, url, roster_note=note, time=earlier_time + offset_seconds)
     report = site.run_audit()
     assert report.state == "ok" and url in report.warnings[0].detail
 

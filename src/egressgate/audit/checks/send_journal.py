@@ -267,6 +267,7 @@ class SendChecker:
         """Return whether `replica_notes` lacks a rotation that precedes `record`.
 
         The journal itself shows that order, or else both the order of the audits and the times do.
+        Times are whole seconds, so equal ones show no order.
         """
         if state.replica_notes[: state.min_branch_epoch] != self._chain.notes[: state.min_branch_epoch]:
             return True
@@ -276,7 +277,7 @@ class SendChecker:
             if roster.owner_key != previous.owner_key
         }.difference(state.replica_notes)
         return bool(notes) and any(
-            isinstance(entry, RosterEntry) and entry.roster in notes and 0 < entry.time <= record.time
+            isinstance(entry, RosterEntry) and entry.roster in notes and 0 < entry.time < record.time
             for log in self._history.copies.values()
             for entry in log.control_entries.values()
         )
