@@ -1,6 +1,8 @@
 """Reads how much of the site's log the model versions have used, which a restore may have lost."""
 
 import asyncio
+import contextlib
+import functools
 import logging
 import random
 from collections.abc import Awaitable, Callable, Collection, Sequence
@@ -12,10 +14,10 @@ from egressgate.api.log import Empty
 from egressgate.api.model_log import READ_LINEAGE, READ_MODEL_HEAD, LineageRequest, ModelHeadRequest
 from egressgate.api.rosters import ADD_ROSTER, call_with_chain
 from egressgate.api.witness import build_listed_head
-from egressgate.errors import ActionNeededError, EgressGateError, UnavailableError
-from egressgate.ledger.chain import RosterChain, Trust, TrustAnchor, verify_chain
+from egressgate.errors import ActionNeededError, AuthorizationError, EgressGateError, UnavailableError
+from egressgate.ledger.chain import RosterChain, RosterNotes, Trust, TrustAnchor, verify_chain
 from egressgate.ledger.commands import BranchCharge
-from egressgate.ledger.roster import TreeHead
+from egressgate.ledger.roster import Roster, TreeHead
 from egressgate.lineage.site_lineage import SiteLineage
 from egressgate.owner.config import AUDITOR_CONFIG_FILE_NAME
 from egressgate.owner.evidence import AuditedCopy, compare_tree, read_checkpoint
@@ -32,7 +34,10 @@ from egressgate.transport.rpc import Endpoint
 from egressgate.transport.signed import Credentials
 
 _KEY_REMEDY = "give auditor.toml the current auditor's key, which `roster rotate-key auditor` renews"
-_HALTED_KEY_REMEDY = "give auditor.toml the current auditor's key, which only a recovered gate can renew"
+_HALTED_KEY_REMEDY = (
+    "give auditor.toml the current auditor's key, which only a recovered gate can renew. If restored "
+    "witnesses lack its roster, have the vendor pass rosters.json to `egressgate vendor confirm-rosters`"
+)
 
 logger = logging.getLogger(__name__)
 
@@ -74,15 +79,19 @@ async def find_lost_merged_tree(
     timeout_seconds = max(0.0, session.deadline - asyncio.get_running_loop().time()) / 2
     try:
         config = load_config(owner_config_file.parent / AUDITOR_CONFIG_FILE_NAME, _LineageReaderConfig)
-        anchor, keys = (
-            load_config(config.trust_file, Trust).model_log,
-            map(load_signing_key, prepared_key_files),
-        )
-        key = next((each for each in keys if each.verifier.encode() in chain.roster.auditor_keys), None)
-        key = key or load_signing_key(config.key_file)
+        anchor = load_config(config.trust_file, Trust).model_log
+        prepared_keys = map(load_signing_key, prepared_key_files)
+        key = next((each for each in prepared_keys if _is_listed(each, chain.roster)), None)
         async with create_outbound_client(config.outbound) as http:
-            client = GroupClient(http, config.model_log_urls)
-            heads = await _fetch_merged_heads(client, anchor, chain, key, timeout_seconds)
+            fetch_heads = functools.partial(
+                _fetch_merged_heads, GroupClient(http, config.model_log_urls), anchor, chain, timeout_seconds
+            )
+            heads = None
+            if key is not None:
+                with contextlib.suppress(AuthorizationError):  # No witness may have seen the rotation.
+                    heads = await fetch_heads(key)
+            if key is None or heads is None:
+                heads = await fetch_heads(key := load_signing_key(config.key_file))
     except UnavailableError as error:
         raise UnavailableError(_describe_unread_usage("retry when it answers", error)) from error
     except EgressGateError as error:
@@ -153,8 +162,18 @@ def _describe_unread_usage(remedy: str, error: EgressGateError) -> str:
     )
 
 
+def _is_listed(key: SigningKey, roster: Roster) -> bool:
+    return key.verifier.encode() in roster.auditor_keys
+
+
+def _select_reader_notes(chain: RosterChain, key: SigningKey) -> RosterNotes:
+    """Omit the rosters that have replaced `key`. The model log refuses it if it knows one of them."""
+    epochs = [roster.epoch for roster in chain.rosters if _is_listed(key, roster)]
+    return chain.notes[: epochs[-1] + 1] if epochs else chain.notes
+
+
 async def _fetch_merged_heads(
-    client: GroupClient, anchor: TrustAnchor, chain: RosterChain, key: SigningKey, timeout_seconds: float
+    client: GroupClient, anchor: TrustAnchor, chain: RosterChain, timeout_seconds: float, key: SigningKey
 ) -> list[TreeHead]:
     """Return the distinct ends of the versions' ranges in the newest generation, oldest first."""
     head_request = ModelHeadRequest(origin=anchor.origin, is_linearizable=True)
@@ -172,8 +191,9 @@ async def _fetch_merged_heads(
     enrolment, size = chain.enrolment, read_checkpoint(head.checkpoint).size
     lineage = SiteLineage(model_log=anchor, site_origin=enrolment.origin, slot=enrolment.slot or 0)
     heads: dict[TreeHead, None] = {}
+    notes = _select_reader_notes(chain, key)
     while lineage.size < size:
-        request = LineageRequest(roster_notes=chain.notes, start=lineage.size, end=size)
+        request = LineageRequest(roster_notes=notes, start=lineage.size, end=size)
         page = await call_with_chain(call_model_log, READ_LINEAGE, request, 0, stores_links=False)
         if not page.items:
             raise UnavailableError(f"the model log has not returned its entry {lineage.size}")

@@ -143,6 +143,8 @@ class SignedLog(Generic[State]):
                 draft = Draft(self.store.state)
                 draft.add_leaves([build_genesis_leaf(self._bootstrap.roster_notes)])
                 await self.commit_draft(draft)
+            # A task's proposal during a transfer raises `NotLeaderError`, which cancels that transfer too.
+            await replica.key_check.transfer_if_key_is_missing()
             async with asyncio.TaskGroup() as tasks:
 
                 def spawn_task(coroutine: Coroutine[Any, Any, None]) -> None:

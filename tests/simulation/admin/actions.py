@@ -541,6 +541,7 @@ def restore_member(simulation: Simulation, name: str, group: str, member_id: str
         for host in simulation.cluster.list_hosts(group, member_id):
             restore_host(simulation, host, backup)
             host.start_process()
+            simulation.counts[f"restores of a member of {group}"] += 1
 
 
 def restore_host(simulation: Simulation, host: Host, backup: ClusterBackup | None) -> None:

@@ -19,6 +19,10 @@ from tests.simulation.system.checks import require
 HEALED_TIMEOUT_SECONDS = 30.0
 _ATTEMPT_COUNT = 3
 _MAX_RUNS_PER_PERIOD = 4  # One more than any budget admits.
+# The model log refuses the recovery's read of the usage, because the witnesses lack the roster or the log.
+_UNCONFIRMED_AUDITOR_PATTERN = re.compile(
+    "lost merged releases.*(its predecessor lack it|may have missed a revocation)"
+)
 
 
 def heal_and_check(simulation: Simulation) -> None:
@@ -85,13 +89,17 @@ def _run_with_confirmation(simulation: Simulation, run_command: Callable[[], Com
     has_lost_keys = "delete-retired-keys" in simulation.options and counts["restores of gate"]
     is_shard_restored = counts["restores of shard-0"] or counts["restores of shard-1"]
     if has_lost_keys and is_shard_restored and "vendor confirm-rosters" in str(result):
-        chain_file = simulation.cluster.site_directory / "owner/archive/rosters.json"
-        simulation.run_as("operator", "vendor", "confirm-rosters", chain_file)
-        counts["confirmations by the operator"] += 1
+        _confirm_rosters(simulation)
         if not simulation.cluster.groups["witnesses-0"]:
             _override_lost_witnesses(simulation)
         return run_command()
     return result
+
+
+def _confirm_rosters(simulation: Simulation) -> None:
+    chain_file = simulation.cluster.site_directory / "owner/archive/rosters.json"
+    simulation.run_as("operator", "vendor", "confirm-rosters", chain_file)
+    simulation.counts["confirmations by the operator"] += 1
 
 
 def _list_stored_digests(simulation: Simulation) -> set[str]:
@@ -160,9 +168,17 @@ def _recover_gate(simulation: Simulation) -> CommandResult:
 
 
 def _recover_with_owner_access(simulation: Simulation, option: str = "") -> CommandResult:
-    result = actions.recover_gate(simulation, option)
+    result, counts = actions.recover_gate(simulation, option), simulation.counts
     if "revoked this owner certificate" in str(result):  # This run's successor has revealed the revocation.
         _recover_owner_access(simulation)
+        result = actions.recover_gate(simulation, option)
+    has_restore_record = "node-backup" in simulation.options and counts["restores of a member of model-log"]
+    if has_restore_record and "the model log was restored from a backup" in str(result):
+        # One replica's restore record counts for its group, if a majority reboots before it is cleared.
+        _repeat_command("model-recover", lambda: actions.recover_model_log(simulation))
+        result = actions.recover_gate(simulation, option)
+    if counts["restores of witnesses"] and _UNCONFIRMED_AUDITOR_PATTERN.search(str(result)):
+        _confirm_rosters(simulation)
         result = actions.recover_gate(simulation, option)
     if simulation.counts["restores of owner"] and "only a recovered gate can renew" in str(result):
         # The auditor's file has the key of a rotation that the restores lost, and the former key is gone.
