@@ -33,5 +33,6 @@ An independent tester (a model) read these changes, and restored nothing.
 | --- | --- |
 | `d28c0fa5` | Stricter, but for the last three seeds above and a closed site's step in healing (`admin` 9000174). Each of those follows the manual or corrects the check itself |
 | `6a1381d0` | Looser, and right: a receipt ends at the first missing file, even a merged one. While a replica lacks such a file, `P4-stale-merge` checks nothing of that deferred site until healing |
+| `722a634e` | Looser, and right if the auditor's key is gone, as the runbook says. But it passed `--skip-model-log` after any restore of the owner's directory, and so could hide [a bug](bugs/recovery_cannot_read_usage_under_unwitnessed_roster.md), which is fixed. It still does not check that the key is gone |
 | `8cc7bb8f` | Stricter: it deletes a wait |
 | `3d974b46`, `ac5de209`, `b1a2d56e`, `12540647`, `b798b812`, `3c7fcb40`, `43faff46`, `05398e75`, `e197ad38` | They add tests, and change no assertion |
