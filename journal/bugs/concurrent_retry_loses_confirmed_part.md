@@ -11,3 +11,5 @@
 **Test.** `test_refused_write_keeps_the_part_that_its_concurrent_retry_confirmed` and `test_refused_replacement_restores_a_part_that_the_failed_seal_did_not_list`. Two tests that list a day's objects after a repeated upload now also expect the flag.
 
 **Cost.** A repeated upload writes one empty object, and sealing downloads that part. A retry by a writer of 0.5.0 with equal content sets no flag, so it is not protected.
+
+**Review.** An independent tester (a model) agrees: `test_parts_are_read_back_from_the_store` and `test_upload_is_repeated_after_a_connection_reset` are as strict as before: both still compare the exact set of objects, and the fix needs the flag.

@@ -11,3 +11,5 @@
 **Test.** `test_iceberg_null_list_or_map_of_structs_stays_null` and `test_iceberg_avro_delete_file_is_refused_by_name`.
 
 **Cost.** None.
+
+**Review.** An independent tester (a model) agrees: `test_iceberg_null_list_or_map_of_structs_stays_null` keeps its Parquet case unchanged, and only gains one for ORC.

@@ -26,3 +26,5 @@ During a rollout, the text of `stats export` had two rows with one name. A sched
 
 `site doctor` listed the site's own witness under "through the proxy", although `direct_hosts` bypasses the proxy for it. Such rules now have their own table, and `bypasses_proxy` in JSON.
 `test_direct_hosts_are_not_listed_for_the_proxy` fails without the fix.
+
+**Review.** An independent tester (a model) agrees: `test_printed_interval_is_a_close_cover_of_the_exact_one` keeps its inputs and assertions, and only its set-up moved into a helper.

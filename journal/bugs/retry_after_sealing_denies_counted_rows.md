@@ -11,3 +11,5 @@
 **Test.** `test_retry_of_a_failed_write_returns_if_the_sealed_day_has_its_rows`. `test_write_after_a_failed_seal_changes_no_part` expected `ConflictError` for rows that the next seal takes, and now expects the unknown outcome.
 
 **Cost.** A refused repetition reads the stored part twice. A retry whose bytes differ, as with new timestamps, is a replacement, and is still refused.
+
+**Review.** An independent tester (a model) agrees: the change to `test_write_after_a_failed_seal_changes_no_part` is justified and as strict: the next seal takes the repeated rows, so `ConflictError` was false, and the test now excludes it and keeps its row count.

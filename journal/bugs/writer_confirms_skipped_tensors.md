@@ -11,3 +11,5 @@
 **Test.** `test_list_of_torch_tensors_is_a_tensor` and `test_null_cell_does_not_excuse_flattened_tensors`. `test_day_without_the_tensors_of_the_plan_is_an_error_if_attended` used the gap to write its part, and now uses a writer without `tables`, with the same assertions.
 
 **Cost.** None.
+
+**Review.** An independent tester (a model) agrees: the change to `test_day_without_the_tensors_of_the_plan_is_an_error_if_attended` is justified and as strict: it keeps its rows, the marker's declaration and every assertion.

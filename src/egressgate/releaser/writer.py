@@ -4,16 +4,17 @@ import datetime
 import operator
 import os
 import re
+import threading
 import uuid
 from collections.abc import Callable, Hashable, Iterable, Iterator, Mapping
-from contextlib import contextmanager, suppress
+from contextlib import contextmanager, nullcontext, suppress
 from functools import partial
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, BinaryIO, cast
 
 from msgspec import UNSET
 
-from egressgate.errors import ConflictError, InputError
+from egressgate.errors import ConflictError, FileChangedError, InputError
 from egressgate.releaser.parts.completion import build_completion_error
 from egressgate.releaser.parts.local_day import LocalDay
 from egressgate.releaser.parts.part_format import (
@@ -23,7 +24,7 @@ from egressgate.releaser.parts.part_format import (
     TABLE_PART_SUFFIX,
     write_frames,
 )
-from egressgate.releaser.parts.part_spool import PartData, map_part
+from egressgate.releaser.parts.part_spool import PartData, spool_part
 from egressgate.releaser.parts.row_encoding import encode_row, encode_row_frames
 from egressgate.releaser.parts.store_day import StoreDay
 from egressgate.releaser.parts.table_input import (
@@ -48,6 +49,7 @@ from egressgate.releaser.sources.marker import (
     TableSchemas,
     check_base_version,
 )
+from egressgate.releaser.sources.store import StoreOutageError, make_outages_retryable
 from egressgate.releaser.sources.table_paths import TABLES_DIRECTORY_NAME, normalize_table_name
 
 if TYPE_CHECKING:
@@ -56,12 +58,11 @@ if TYPE_CHECKING:
 
 _PART_NAME_PATTERN = re.compile(r"[A-Za-z0-9][A-Za-z0-9_-]{0,127}")
 _PART_SUFFIXES = frozenset((ROW_PART_SUFFIX, TABLE_PART_SUFFIX, ".jsonl", ".parquet"))
-# A retry may use a new OutcomeWriter. No list is longer than the number of concurrent writes.
-_UNCONFIRMED_PART_NAMES: dict[Hashable, list[str]] = {}
-os.register_at_fork(after_in_child=_UNCONFIRMED_PART_NAMES.clear)  # Two processes must not take one name.
-# Those of them whose write had an unknown outcome. A name stays here while another write uses it.
-_FAILED_PART_NAMES: dict[Hashable, set[str]] = {}
-os.register_at_fork(after_in_child=_FAILED_PART_NAMES.clear)
+# The names of the writes without `name` whose outcome is unknown. A write that reuses one holds its lock.
+# A retry may use a new OutcomeWriter. No location has more names than concurrent writes.
+_FAILED_PART_NAMES: dict[Hashable, dict[str, threading.Lock]] = {}
+os.register_at_fork(after_in_child=_FAILED_PART_NAMES.clear)  # Two processes must not take one name.
+_NAME_LOCK_TIMEOUT_SECONDS = 60.0
 
 OutcomePath = Path | Any  # In an object store, a PurePosixPath of the form BUCKET/KEY.
 
@@ -93,6 +94,7 @@ class OutcomeWriter:
         self._day = open_day(directory, f"{window:%Y-%m-%d}")
         self.directory: OutcomePath = self._day.directory
 
+    @make_outages_retryable()
     def write_rows(
         self, rows: Iterable[Mapping[str, Any]], name: str | None = None, *, table_name: str | None = None
     ) -> OutcomePath:
@@ -109,6 +111,7 @@ class OutcomeWriter:
                 iterator = refuse_empty_iterator(iterator, partial(self._has_row_part, name, table_name))
             return self._publish_rows(refuse_unreadable_columns(iterator, schema), name, table_name, schema)
 
+    @make_outages_retryable()
     def write_table(
         self,
         table: "ArrowData | Mapping[str, Any]",
@@ -147,6 +150,7 @@ class OutcomeWriter:
             lambda file: write_frames(file, TABLE_PART_MAGIC, encode_table_frames(table)),
         )
 
+    @make_outages_retryable()
     def mark_complete(self, base_version: int | None = None) -> None:
         """Allow the day's release. `base_version` is the model version that its updates were computed on."""
         check_base_version(base_version)
@@ -211,26 +215,31 @@ class OutcomeWriter:
 
         def find_earlier_attempt(data: PartData) -> None:
             """After a ConflictError, the agent would write rows that the day already has to a later one."""
-            failed_names = _FAILED_PART_NAMES.get(location, set())
             for each in [name] if name else failed_names.copy():
                 if self._day.has_sealed_part(prefix + each + suffix, data):
                     with suppress(KeyError):  # A failed write confirms only one retry.
                         if name is None:
-                            failed_names.remove(each)
+                            del failed_names[each]
                         sealed_names.append(each)
                         return
 
+        def has_copy(part_name: str) -> bool:
+            with suppress(FileChangedError):  # Another write has replaced the part.
+                return self._day.has_copy(prefix + part_name + suffix, data)
+            return False
+
         prefix, sealed_names = _get_table_prefix(table_name), list[str]()
-        location, stored_name = (self.directory / prefix, suffix), None
-        # The retry must replace its own part, because another failed write may never be repeated.
-        if name is None and len(names := _UNCONFIRMED_PART_NAMES.get(location, []).copy()) > 1:
-            data = map_part(write_content)
-            stored_name = next(
-                (each for each in names if self._day.has_copy(prefix + each + suffix, data)), None
-            )
+        failed_names = _FAILED_PART_NAMES.setdefault((self.directory / prefix, suffix), {})
+        stored_names, own_names = list[str](), list[str]()
+        if name is None:
+            stored_names = [each for each in failed_names.copy() if self._has_part(prefix + each, suffix)]
+        if stored_names:  # A retry must replace its own part, because another write may publish nothing.
+            data = spool_part(write_content, has_size_limit=False)
             write_content = operator.methodcaller("write", data)
+            own_names = list(filter(has_copy, stored_names))
+        names = nullcontext(name) if name else _choose_part_name(failed_names, own_names, stored_names)
         try:
-            with _choose_part_name(name, location, stored_name) as part_name:
+            with names as part_name:
                 self._day.publish_part(
                     prefix + part_name + suffix, write_content, check_conflicts, find_earlier_attempt
                 )
@@ -242,31 +251,35 @@ class OutcomeWriter:
 
 
 @contextmanager
-def _choose_part_name(name: str | None, location: Hashable, preferred_name: str | None) -> Iterator[str]:
-    """Yield `name`, or else that of a failed write to `location`, or else a new one.
+def _choose_part_name(
+    failed_names: dict[str, threading.Lock], own_names: list[str], stored_names: list[str]
+) -> Iterator[str]:
+    """Yield the name of a failed write, or else a new one. `own_names` hold the caller's content.
 
     A write that failed may have published its part, which its retry must replace. If another write takes
-    the name first, it replaces only unconfirmed rows, and the retry then adds them once.
+    the name first, it replaces only unconfirmed rows. It may also fail, so the retry waits for its outcome.
     """
-    if name is not None:
-        yield name
-        return
-    names = _UNCONFIRMED_PART_NAMES.get(location, [])
-    try:
-        names.remove(name := preferred_name or "")
-    except ValueError:
+    for name in dict.fromkeys([*own_names, *reversed(stored_names), *reversed(failed_names.copy())]):
+        if (lock := failed_names.get(name)) is None:
+            continue
+        if not lock.acquire(timeout=_NAME_LOCK_TIMEOUT_SECONDS if name in own_names else 0):
+            if name in own_names:
+                raise StoreOutageError(f"another write is still replacing the failed part {name}; try again")
+            continue
         try:
-            name = names.pop()
-        except IndexError:
-            name = uuid.uuid4().hex
+            if name in failed_names:
+                yield name
+                failed_names.pop(name, None)
+                return
+        finally:
+            lock.release()
+    name = uuid.uuid4().hex
     try:
         yield name
     except BaseException as error:
         if not isinstance(error, ConflictError):
-            _FAILED_PART_NAMES.setdefault(location, set()).add(name)
-        _UNCONFIRMED_PART_NAMES.setdefault(location, []).append(name)
+            failed_names[name] = threading.Lock()
         raise
-    _FAILED_PART_NAMES.get(location, set()).discard(name)
 
 
 def _check_part_name(name: str | None) -> None:

@@ -490,3 +490,38 @@ def test_root_of_days_may_link_to_sealed_exports(tmp_path: Path) -> None:
     assert [file.path for file in find_outcome_files(root, window=datetime.date(2027, 2, 2))] == [
         str(export / "a.csv")
     ]
+
+
+@pytest.mark.parametrize(
+    "copies_metadata",
+    [
+        False,
+        pytest.param(
+            True,
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="open bug: the copy equals a refused upload"
+            ),
+        ),
+    ],
+)
+def test_repeated_seal_takes_a_copied_part(tmp_path: Path, day: Path, copies_metadata: bool) -> None:
+    def serve_metadata(request: StoreRequest) -> StoreResponse | None:
+        if request.method == "PUT" and request.path.endswith("/_SUCCESS") and is_failing:
+            return StoreResponse(403)
+        is_copy = request.path.endswith("copied.egrows")
+        if request.method != "HEAD" or (is_copy and not copies_metadata):
+            return None
+        response = answer_request(tmp_path / request.path, request)
+        return response._replace(headers=(*response.headers, ("x-amz-meta-egressgatesha256", "0" * 64)))
+
+    write_table(day / "a.egrows", {"unit": ["a"]})
+    with serve_object_store(tmp_path, serve_metadata) as template:
+        url, is_failing = template.format(f"bucket/{day.name}"), True
+        with pytest.raises(InputError):
+            seal_outcomes(url)
+        write_table(day / "copied.egrows", {"unit": ["b"]})
+        write_table(day / "refused.egrows", {"unit": ["c"]})
+        is_failing = False
+        report = seal_outcomes(url)
+    assert "parts are left out" in report.warnings[0]
+    assert report.excluded_files == ["refused.egrows"]

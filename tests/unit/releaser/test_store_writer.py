@@ -13,11 +13,13 @@ import pytest
 from cryptography.hazmat.primitives.asymmetric import rsa
 from cryptography.hazmat.primitives.serialization import Encoding, NoEncryption, PrivateFormat
 
-from egressgate.errors import ConflictError, InputError
+from egressgate.errors import ConflictError, InputError, UnavailableError
+from egressgate.releaser import seal_outcomes
 from egressgate.releaser.sources.marker import parse_marker
 from egressgate.releaser.sources.object_store import ObjectStore
 from egressgate.releaser.writer import OutcomeWriter
 from tests.support.object_store import (
+    CONNECTION_RESET,
     SECRET_KEY,
     StoreRequest,
     StoreResponse,
@@ -288,3 +290,44 @@ def test_completing_a_day_downloads_no_large_part_of_any_writer(tmp_path: Path) 
         OutcomeWriter(url, WINDOW).mark_complete()
         assert methods == {"PUT", "HEAD"}
         assert compute_values(PLAN, url) == {"q": pytest.approx([5000, 10_000])}
+
+
+def test_token_is_replaced_after_concurrent_failed_writes(tmp_path: Path) -> None:
+    def rotate_token(token: str) -> None:
+        path.write_text(f"[default]\naws_access_key_id=a\naws_secret_access_key=b\naws_session_token={token}")
+
+    def refuse_expired_token(request: StoreRequest) -> StoreResponse | None:
+        return None if request.headers["x-amz-security-token"] == "valid" else StoreResponse(400)
+
+    def generate_rows() -> Iterator[dict[str, int]]:
+        yield from [{"unit": 1}] * 2
+        with pytest.raises(InputError):
+            writer.write_rows([])  # As in another thread.
+
+    with (
+        serve_object_store(tmp_path, refuse_expired_token) as template,
+        pytest.MonkeyPatch.context() as patch,
+    ):
+        patch.delenv("AWS_ACCESS_KEY_ID")
+        patch.setenv("AWS_SHARED_CREDENTIALS_FILE", str(path := tmp_path / "credentials"))
+        rotate_token("expired")
+        writer = OutcomeWriter("s3://" + template.format("bucket/rotated").partition("@")[2], WINDOW)
+        with pytest.raises(InputError):
+            writer.write_rows(generate_rows())
+        rotate_token("valid")
+        assert (tmp_path / writer.write_rows([])).exists()
+
+
+@pytest.mark.parametrize(
+    ("response", "is_outage"),
+    [(StoreResponse(503), True), (CONNECTION_RESET, True), (StoreResponse(403), False)],
+    ids=["overload", "reset", "denial"],
+)
+def test_only_an_outage_is_retryable(tmp_path: Path, response: StoreResponse, is_outage: bool) -> None:
+    with serve_object_store(tmp_path, lambda _: response) as template:
+        url = template.format("bucket") + "&retry_limit_seconds=0"
+        for call in (lambda: OutcomeWriter(url, WINDOW).write_rows([], "a"), lambda: seal_outcomes(url)):
+            with pytest.raises(InputError) as error:
+                call()
+            assert isinstance(error.value, UnavailableError) == is_outage
+            assert error.value.exit_code == (75 if is_outage else 2)

@@ -385,5 +385,6 @@ def test_addresses_that_polars_exports_for_objects_are_refused(writer: OutcomeWr
         [(8).to_bytes(8, "little"), None],
         [(8).to_bytes(8, "big")],
         [None, b"12345678"],
+        [(1_800_000_000_000).to_bytes(8, "little")],  # A timestamp in milliseconds.
     ):
         assert count_units(pa.table({"unit": pa.array(labels, pa.binary(8))}))[0] == 1

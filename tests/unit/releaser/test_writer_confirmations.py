@@ -12,7 +12,7 @@ import numpy as np
 import pyarrow as pa
 import pytest
 
-from egressgate.errors import InputError
+from egressgate.errors import InputError, UnavailableError
 from egressgate.privacy.plan import Query
 from egressgate.releaser.parts import local_day
 from egressgate.releaser.writer import OutcomeWriter
@@ -130,3 +130,43 @@ def test_retry_takes_the_name_of_its_own_part_among_several_failed_writes(tmp_pa
         OutcomeWriter(tmp_path, WINDOW).write_rows(generate_rows())
     write_unit(tmp_path, "a")
     assert compute_values(COUNT_PLAN, tmp_path) == {"q": [1]}
+
+
+def test_retry_counts_once_beside_a_write_that_publishes_nothing(tmp_path: Path) -> None:
+    def generate_rows() -> Iterator[dict[str, str]]:
+        yield from [{"unit": "b"}] * 2
+        write_unit(tmp_path, "a")  # The retry, as in another thread.
+        raise RuntimeError
+
+    fail_after_publishing(tmp_path, "a")
+    with pytest.raises(RuntimeError):
+        OutcomeWriter(tmp_path, WINDOW).write_rows(generate_rows())
+    assert compute_values(COUNT_PLAN, tmp_path) == {"q": [1]}
+
+
+def test_retry_is_not_confirmed_while_another_write_has_its_name(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    def retry_and_fail(*_: object) -> None:
+        monkeypatch.setattr(local_day.LocalDay, "publish_part", publish_part)
+        with pytest.raises(UnavailableError, match="another write"):
+            write_unit(tmp_path, "a")
+        raise OSError
+
+    fail_after_publishing(tmp_path, "a")
+    publish_part = local_day.LocalDay.publish_part
+    monkeypatch.setattr(local_day.LocalDay, "publish_part", retry_and_fail)
+    monkeypatch.setattr("egressgate.releaser.writer._NAME_LOCK_TIMEOUT_SECONDS", 0, raising=False)
+    with pytest.raises(OSError):
+        write_unit(tmp_path, "b")
+    write_unit(tmp_path, "a")
+    assert compute_values(COUNT_PLAN, tmp_path) == {"q": [1]}
+
+
+def test_retry_that_a_sealed_day_confirmed_is_not_replaced(tmp_path: Path) -> None:
+    fail_after_publishing(tmp_path, "a")
+    (writer := OutcomeWriter(tmp_path, WINDOW)).mark_complete()
+    write_unit(tmp_path, "a")
+    (writer.directory / "_SUCCESS").unlink()
+    write_unit(tmp_path, "b")
+    assert compute_values(COUNT_PLAN, tmp_path) == {"q": [2]}

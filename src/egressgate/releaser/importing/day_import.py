@@ -23,7 +23,7 @@ from egressgate.releaser.sources.file_names import is_ignored_path
 from egressgate.releaser.sources.imported_files import IMPORT_FILE_NAMES
 from egressgate.releaser.sources.locations import is_url, resolve_location
 from egressgate.releaser.sources.marker import MARKER_FILE_NAME, Marker, check_base_version, read_marker
-from egressgate.releaser.sources.store import convert_file_errors
+from egressgate.releaser.sources.store import convert_file_errors, make_outages_retryable
 from egressgate.releaser.sources.table_formats import check_enclosing_directories
 from egressgate.releaser.sources.table_paths import (
     TABLES_DIRECTORY_NAME,
@@ -129,6 +129,7 @@ class _OutputDay:
                     path.unlink()
 
 
+@make_outages_retryable()
 def import_outcomes(
     source: TableSource,
     window: datetime.date,

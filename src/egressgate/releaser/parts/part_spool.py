@@ -3,10 +3,11 @@
 A large part is a read-only mapping of an unnamed temporary file, so the kernel can evict its pages.
 """
 
+import math
 import mmap
 import zlib
 from collections.abc import Callable, Iterable
-from tempfile import SpooledTemporaryFile, TemporaryFile
+from tempfile import SpooledTemporaryFile
 from typing import Any, BinaryIO, cast
 
 from egressgate.errors import InputError
@@ -20,8 +21,10 @@ PartData = bytes | memoryview
 
 
 class _PartFile(SpooledTemporaryFile[bytes]):
+    max_size_bytes: float
+
     def write(self, data: Any) -> int:
-        if (size_bytes := self.tell() + memoryview(data).nbytes) > MAX_PART_SIZE_BYTES:
+        if (size_bytes := self.tell() + memoryview(data).nbytes) > self.max_size_bytes:
             raise InputError(
                 f"the part exceeds an object store's limit of {MAX_PART_SIZE_BYTES:,} bytes; "
                 "divide the rows among several calls"
@@ -36,8 +39,9 @@ class _PartFile(SpooledTemporaryFile[bytes]):
             self.write(chunk)
 
 
-def spool_part(write_content: Callable[[BinaryIO], object]) -> PartData:
+def spool_part(write_content: Callable[[BinaryIO], object], *, has_size_limit: bool = True) -> PartData:
     with _PartFile(MAX_MEMORY_SIZE_BYTES) as file:
+        file.max_size_bytes = MAX_PART_SIZE_BYTES if has_size_limit else math.inf
         write_content(cast(BinaryIO, file))
         size_bytes = file.tell()
         file.seek(0)
@@ -45,14 +49,6 @@ def spool_part(write_content: Callable[[BinaryIO], object]) -> PartData:
             return file.read()
         file.flush()
         return memoryview(mmap.mmap(file.fileno(), size_bytes, access=mmap.ACCESS_READ))
-
-
-def map_part(write_content: Callable[[BinaryIO], object]) -> PartData:
-    """Like `spool_part`, without an object store's size limit. The content must not be empty."""
-    with TemporaryFile() as file:
-        write_content(cast(BinaryIO, file))
-        file.flush()
-        return memoryview(mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ))
 
 
 def download_part(store: Store, entry: FileEntry) -> PartData:

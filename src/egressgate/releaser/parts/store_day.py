@@ -24,8 +24,9 @@ looks for the markers. The part's creator looks for that flag after them, and so
 
 import hashlib
 import os
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from contextlib import suppress
+from itertools import compress
 from pathlib import PurePosixPath
 from typing import TYPE_CHECKING, BinaryIO, NamedTuple
 
@@ -216,14 +217,29 @@ class StoreDay:
                         return
         raise OSError(f"the store refused {_MAX_ATTEMPT_COUNT} conditional writes")
 
-    def read_earlier_parts(self) -> tuple[str, ...] | UnsetType:
+    def list_unconfirmed_parts(self, entries: Mapping[str, FileEntry]) -> list[str]:
+        """Return the names in `entries` of the parts that writers uploaded after a seal that failed.
+
+        A part without a recorded digest was copied here, unless the store drops that of every upload.
+        """
+        if (earlier_parts := self._read_earlier_parts()) is UNSET:
+            return []
+        names = list(filter(is_writer_part, entries.keys() - earlier_parts))
+        pending_entry = self._store.find_file(self._pending_path) if names else None
+        if pending_entry is None or not self._store.fetch_recorded_digest(pending_entry):
+            return names
+        later_entries = [entries[name] for name in names]
+        digests = map_requests(self._store.fetch_recorded_digest, later_entries, is_local=False)
+        return list(compress(names, digests))
+
+    def _read_earlier_parts(self) -> tuple[str, ...] | UnsetType:
         """Return every part that a writer may have confirmed, if a seal that failed has recorded them."""
         return (self._read_pending_marker() or Marker()).earlier_parts
 
     def replace_marker(self, manifest: Marker, confirm_manifest: Callable[[], Marker]) -> None:
         """Complete the day with `confirm_manifest` as step 2. If it raises, completion stays pending."""
         store, path = self._store, self._marker_path
-        earlier_parts = self.read_earlier_parts()
+        earlier_parts = self._read_earlier_parts()
         pending_marker = replace(
             manifest, egressgate_format=PENDING_MANIFEST_FORMAT, earlier_parts=earlier_parts
         )

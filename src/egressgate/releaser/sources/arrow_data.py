@@ -15,8 +15,9 @@ from egressgate.releaser.sources.lengths import find_length
 from egressgate.releaser.sources.outcome_file import OutcomeFile
 from egressgate.releaser.sources.store import FileEntry, Store
 
-# Linux maps Python's objects into this range. One random 8-byte ID in 2**19 is an aligned address in it.
-_MIN_MAPPED_ADDRESS, _MAX_USER_ADDRESS = 2**38, 2**48
+# Linux maps Python's objects at the top of the address space, which has 47 bits on x86-64 and usually 48 on
+# ARM64. One random 8-byte ID in 2**19 is an aligned address there. A millisecond timestamp has 41 bits.
+_ADDRESS_BIT_COUNTS = 47, 48, id(object()).bit_length()
 
 
 class ArrowExporter(Protocol):
@@ -157,7 +158,7 @@ def _refuse_object_addresses(batch: pa.RecordBatch, parameter_name: str) -> None
     for name, column in zip(batch.schema.names, batch.columns, strict=True):
         if column.type == pa.binary(8) and len(cells := column.view(pa.uint64()).drop_null()):
             addresses = cells.to_pylist()
-            if _MIN_MAPPED_ADDRESS <= max(addresses) < _MAX_USER_ADDRESS and not any(
+            if max(addresses).bit_length() in _ADDRESS_BIT_COUNTS and not any(
                 address % 8 for address in addresses
             ):
                 raise InputError(

@@ -21,7 +21,12 @@ from egressgate.releaser.sources.hedging import Hedger
 from egressgate.releaser.sources.marker import MARKER_FILE_NAME, read_marker
 from egressgate.releaser.sources.object_listing import UnconfirmedListingError, fetch_first_page, list_objects
 from egressgate.releaser.sources.replaced_keys import restore_replaced_keys
-from egressgate.releaser.sources.store import BadRequestError, FileEntry, build_change_error
+from egressgate.releaser.sources.store import (
+    BadRequestError,
+    FileEntry,
+    TransientStoreError,
+    build_change_error,
+)
 from egressgate.releaser.sources.store_urls import BucketUrl, build_clients
 
 if TYPE_CHECKING:
@@ -42,6 +47,7 @@ _CUT_LISTING_MESSAGE = "Error getting list response body"
 _URL_PATTERN = re.compile(r"https?://[^\s)]+")
 # The client reports a refused listing as a generic error.
 _DENIAL_PATTERN = re.compile(r"status code: (401|403) ")
+_TRANSIENT_PATTERN = re.compile(r"status code: (408|429|50[0234]) |HTTP error: ")
 # The client retries a request with its first token, which can expire meanwhile.
 _EXPIRY_PATTERN = re.compile(r"after \d+ retries.*status code: 401 ")
 
@@ -248,7 +254,9 @@ class ObjectStore:
         with suppress(TimeoutError):
             async with asyncio.timeout(timeout_seconds):
                 return await self._uploads.run_request(upload_with_retries, delay_seconds)
-        raise OSError(f"the upload of {size_bytes} bytes did not finish in {timeout_seconds:.0f} s")
+        raise TransientStoreError(
+            f"the upload of {size_bytes} bytes did not finish in {timeout_seconds:.0f} s"
+        )
 
     async def _fetch_metadata(self, key: str) -> "ObjectMeta":
         return await self._run_hedged_call(self._reads, lambda: obstore.head_async(self._clients.reads, key))
@@ -305,7 +313,7 @@ class ObjectStore:
     def _convert_errors(self) -> Iterator[None]:
         try:
             yield
-        except UnconfirmedListingError:
+        except (UnconfirmedListingError, TransientStoreError):
             raise
         except (BaseError, OSError) as error:
             summary = _URL_PATTERN.sub("URL", str(error).partition("\n\nDebug source:")[0])
@@ -320,6 +328,8 @@ class ObjectStore:
                 raise PermissionError(message) from None
             if "status code: 400 " in summary:
                 raise BadRequestError(message) from None
+            if _TRANSIENT_PATTERN.search(summary) and "InvalidCertificate" not in str(error):
+                raise TransientStoreError(message) from None
             raise (FileNotFoundError if isinstance(error, FileNotFoundError) else OSError)(message) from None
 
 

@@ -4,13 +4,25 @@ from collections.abc import Hashable, Iterator, Sequence
 from contextlib import contextmanager
 from typing import NamedTuple, Protocol
 
-from egressgate.errors import FileChangedError, InputError
+from egressgate.errors import FileChangedError, InputError, UnavailableError
 
 MAX_FILE_COUNT = 1_000_000
 
 
 class BadRequestError(OSError):
     """HTTP status 400. S3 gives it for an expired session token, and names no cause in a reply to HEAD."""
+
+
+class TransientStoreError(OSError):
+    """A request timed out, lost its connection, or got a status that asks for a retry."""
+
+
+class StoreOutageError(InputError):
+    """An object store is unreachable or overloaded. A reader holds the day back, as for a damaged file."""
+
+
+class RetryableStoreError(UnavailableError, InputError):
+    """What a producer gets for an outage. It is also an InputError, which programs for 0.5.0 catch."""
 
 
 class FileEntry(NamedTuple):
@@ -68,5 +80,16 @@ def convert_file_errors(name: str) -> Iterator[None]:
     """Turn an error of a store into an InputError that starts with `name`."""
     try:
         yield
+    except TransientStoreError as error:
+        raise StoreOutageError(f"{name}: {error}") from None
     except (OSError, ValueError) as error:
         raise InputError(f"{name}: {error}") from None
+
+
+@contextmanager
+def make_outages_retryable() -> Iterator[None]:
+    """Distinguish an outage from invalid rows, which a producer would discard."""
+    try:
+        yield
+    except StoreOutageError as error:
+        raise RetryableStoreError(str(error)) from None
