@@ -19,8 +19,10 @@ import msgspec
 from egressgate.api.replica_serials import refuse_replaced_replicas
 from egressgate.audit.bundles.records import FILES_BUNDLE_FORMAT, VerdictRecord
 from egressgate.audit.bundles.writer import BundleWriter
+from egressgate.audit.checks.arrivals import ArrivalRules
 from egressgate.audit.checks.erasures import find_unlogged_windows
 from egressgate.audit.checks.log_copy import Eviction, create_site_history
+from egressgate.audit.checks.observations import Observations
 from egressgate.audit.checks.periods import assess_forfeits, assess_recoveries
 from egressgate.audit.checks.receipts import ReceiptIndex
 from egressgate.audit.checks.usage import assess_usage, find_merged_position, list_versions
@@ -190,6 +192,7 @@ class Auditor:
 
     def build_report(self) -> AuditReport:
         """Return what has been verified so far, without any request."""
+        self._store_file_arrivals()
         report = build_report(
             self._records,
             self._collect_findings(),
@@ -198,6 +201,22 @@ class Auditor:
             self._payloads.checked_positions,
         )
         return msgspec.structs.replace(report, proposals=self._proposals.list_pending())
+
+    def _store_file_arrivals(self) -> None:
+        """Keep the deliveries of files that a report shows, even if no cross-check has reached the journals.
+
+        After a later erasure, the receipt alone would no longer confirm them. A journal can refute only the
+        delivery of an inline payload, so that is not stored here.
+        """
+        site, receipts = self._records.site, self._records.receipts
+        ranges = [
+            (generation, each.leaf_index, each.leaf_index + 1)
+            for generation, end in receipts.get_delivered_sizes().items()
+            if (start := receipts.observations.decided_sizes.get(generation, 0)) < end
+            for each in ArrivalRules(site, receipts, generation).iterate_arrivals(start, end)
+            if each.entry.file and each.is_confirmed
+        ]
+        receipts.store_observations(self._store, Observations(delivered_ranges=ranges))
 
     def build_summary(self) -> AuditReport:
         """Like `build_report`, but with no `releases` and no `versions`."""

@@ -1,7 +1,6 @@
 """The endpoints of erasure: proofs for a former shard, statements, and the sizes that versions have read."""
 
 import asyncio
-import datetime
 from collections.abc import Awaitable, Callable, Mapping
 
 import msgspec
@@ -156,6 +155,7 @@ def _select_common_windows(selections: Selections, ledgers: Mapping[int, SiteLed
     """Return the windows of which no generation keeps a payload.
 
     An ended log's late `erase` binds no successor, but counts if each successor has closed its windows.
+    A successor without `closed_through` has opened no period, so it has no release.
     """
     windows = selections[max(selections)].windows
     ranges = [
@@ -163,9 +163,9 @@ def _select_common_windows(selections: Selections, ledgers: Mapping[int, SiteLed
         for generation, selection in selections.items()
         for each in selection.windows.ranges
         if all(
-            Erase(last_window=ledger.closed_through or datetime.date.min).covers_range(each)
+            Erase(last_window=ledger.closed_through).covers_range(each)
             for later, ledger in ledgers.items()
-            if later > generation
+            if later > generation and ledger.closed_through is not None
         )
     ]
     policy = combine_erasure_policies([ErasurePolicy(ranges=(*windows.ranges, *ranges))])

@@ -7,6 +7,7 @@
 
 import asyncio
 import contextlib
+import functools
 import logging
 import statistics
 from collections.abc import Callable
@@ -101,12 +102,13 @@ class RestoreCheck:
             await self._backoff.run_attempt(self._ask_members)
         self._set_checked()
         if is_unchecked and self._replica.store.state.chain.enrolment.is_model_log:  # Merges use the time.
-            await self._correct_slow_time()
+            correct_time = functools.partial(self._correct_slow_time, asyncio.get_running_loop().time())
+            while not await self._backoff.run_attempt(correct_time):
+                pass  # A record of `model recover` can commit first, and the replicas then reject this one.
 
-    async def _correct_slow_time(self) -> None:
+    async def _correct_slow_time(self, check_time: float) -> None:
         """Date the check's result again if the witnesses' first cosignatures show that its clock was slow."""
         loop, publisher = asyncio.get_running_loop(), self._get_publisher()
-        check_time = loop.time()
         await self._replica.wait_as_leader(lambda: publisher.last_round is not None)
         if (first_round := publisher.last_round) is None or (result := self._get_result()) is None:
             return
