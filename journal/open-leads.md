@@ -126,13 +126,12 @@ Beyond [what the manual lists as never run](../docs/deployment.md#what-was-valid
 | Rosters | A group that is restored to before a replacement may accept the replaced certificate on its peer port, until the new replica connects or the log is recovered |
 | Standard witnesses | One on an abandoned branch never rejoins, and audits would not warn. A successor waits with only "HTTP 403" until they register its origin |
 | Commands | `site close` without its key does not say that it stopped releases. An offline `node move --disk-destroyed` omits `replica-serials.json` from its steps |
-| Merges | A site's own plan can add a tensor of up to 128 MiB, and so defer other sites until `model publish --drop-tensor`. `model verify` cannot prove that an update's deferral excused its age |
+| Merges | `model verify` cannot prove that an update's deferral excused its age |
 | Shards | A site's own read of its mirror may return a payload for about 1 s past its retention |
 | Stores | A large file on a network mount relies on the page cache to give its hasher and its reader the same bytes. |
 | Imports | An import's origin omits a catalog's address and Azure's account from the environment. On a local disk, an unsealed import that pauses between its check and its rename may replace another source's file. A reload behind a foreign table is not detected |
 | Rosters | Audits miss a link that only the model log's witnesses hold |
 | Backups | A roster change that exits with 75 and is never resumed leaves no `roster-entries.json` |
-| Cadence | A successor cannot know a weekly plan whose approval is in no surviving entry. A day that waits for the next period may get one attempt |
 | Upgrades | No check changes a log's format or covers the shards' new routes, `algorithm = 4`, a pending move, the byte cap or the producers' declarations |
 | Audits | Beyond a round trip of about 450 ms, one audit may warn `journal-unavailable` |
 | Upgrades | A certificate that was renewed after the last write of a replica of 0.5.0 may leave it unverified at the upgrade |

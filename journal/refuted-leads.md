@@ -25,3 +25,5 @@ Each was a suspected loss or wrong answer. "Read" means that the code or the man
 | A policy change that commits just after a period's boundary waits for the next period | Only if its period length has just ceased to be the present one. The result equals that of the same command after the boundary, and the reply lists it as pending. A lower epsilon alone applies at once | Real processes, with the boundary between the check and the commit: three changes, and a control |
 | `vendor add-shard`, `add-witness-group` and `renew-certificates` accept a directory from before a new vendor key | They work offline, and succeed. No site reaches the new nodes, because `vendor propose` and `vendor enrol` exit with 2 | Real processes |
 | A dry run does not show that the scheduler needs `field_quoting` | True, but no wrong answer: it predicts `release`, which reads such files. The manual lists the declarations that it checks, and states this hold | Real processes, with a file that has Spark's part name |
+| A day that waits for the next period may get only one attempt | That attempt sends it whole. If the scheduler misses it, the day is reported as expired, like any that leaves `catch_up_days` | Simulated site, with the period's start on the last day of the catch-up |
+| One site's wide tensor defers other sites | The merge names the cause and its remedy, and loses nothing. After `model publish --drop-tensor`, it used the deferred releases | Simulated vendor, with a reduced limit |

@@ -10,4 +10,4 @@
 
 **Test.** `test_successor_refuses_the_sunday_of_a_predecessor_week` in `tests/unit/releaser/test_cadence_changes.py`.
 
-**Cost.** A site whose query was ever weekly gives up that query's Sunday, which is usually forfeited already. A weekly plan whose approval is in no surviving entry stays unknown.
+**Cost.** A site whose query was ever weekly gives up that query's Sunday, which is usually forfeited already. A weekly plan whose approval is in no surviving entry stays unknown, and `test_successor_refuses_the_sunday_of_a_weekly_plan_in_lost_entries` is expected to fail.

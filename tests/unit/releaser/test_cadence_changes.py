@@ -12,6 +12,7 @@ from egressgate.ledger.commands import SetBudget, Withdraw
 from egressgate.ledger.period import SECONDS_PER_DAY, convert_to_date
 from egressgate.owner.policy import build_approval
 from egressgate.privacy.plan import parse_plan_toml
+from tests.support.known_issues import mark_known_issue, require_promise
 from tests.support.site_log import MIXED_PLAN_TOML, PLAN_TOML, START_DATE, WEEKLY_PLAN_TOML
 from tests.unit.gate.test_recovery import sign_successor
 from tests.unit.releaser.site import ClientSite, run_scenario
@@ -131,6 +132,32 @@ def test_successor_refuses_the_sunday_of_a_predecessor_week(was_weekly: bool) ->
         assert admissions == [True, not was_weekly, True]
 
     run_scenario(check_days, plan_toml=WEEKLY_PLAN_TOML if was_weekly else PLAN_TOML, log_format=3)
+
+
+@mark_known_issue("journal/bugs/successor_releases_weekly_rows_as_sunday.md")
+def test_successor_refuses_the_sunday_of_a_weekly_plan_in_lost_entries() -> None:
+    async def check_sunday(site: ClientSite) -> None:
+        end_age_days = (START_DATE - convert_to_date((await site.fetch_ledger()).period.end)).days
+        await advance_days(site, -end_age_days - 3)
+        backups = [host.drive.take_backup() for host in site.gates]
+        site.keys.ledger = await site.fetch_ledger()
+        site.schedule = site.keys.ledger.get_schedule()
+        for host in site.shards:
+            host.kill_process()
+        await approve_plan(site, WEEKLY_PLAN_TOML)  # Producers write Monday's rows to the Sunday.
+        await advance_days(site, 2)
+        await approve_plan(site, PLAN_TOML)
+        await site.release_window(end_age_days + 1)
+        await site.restore_gates(backups)
+        for host in site.shards:
+            host.start_process()
+        reply = await site.call_gate("owner", RECOVER, Empty())
+        await site.call_gate("owner", START_SUCCESSOR, sign_successor(site, reply.last_witnessed))
+        await advance_days(site, 12)
+        assert await submit_query(site, end_age_days - 2, "tasks")
+        require_promise(not await submit_query(site, end_age_days - 3, "tasks"), "the Sunday is admitted")
+
+    run_scenario(check_sunday, plan_toml=PLAN_TOML, log_format=3)
 
 
 def test_only_queries_of_the_weekly_rows_are_refused() -> None:
