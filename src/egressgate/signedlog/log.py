@@ -511,7 +511,15 @@ class SignedLog(Generic[State]):
             raise RefusedError(self.halt_reason)
         # The mirror, which holds all that left, stands in for the witnesses.
         chain = self.store.state.chain
-        if chain.enrolment.mirror is not None and not await self.get_mirror().inspect_mirror(chain):
+        try:
+            is_prefix = chain.enrolment.mirror is None or await self.get_mirror().inspect_mirror(chain)
+        except VerificationError as error:
+            if error.check != "roster-fork":  # A restored log can end with a roster that was abandoned.
+                raise
+            raise RefusedError(
+                f"the mirror has rosters that this log lacks; {describe_recovery(chain)} first"
+            ) from error
+        if not is_prefix:
             raise RefusedError(
                 f"the mirror has entries that this log lacks; {describe_recovery(chain)} first"
             )

@@ -23,7 +23,11 @@ from tests.simulation.admin.cluster import SITE_NAME
 from tests.simulation.admin.command_runner import CommandKilled, CommandResult
 from tests.simulation.admin.directories import read_snapshot, write_files
 from tests.simulation.admin.facts import HOLDERS, SHARDS, Fact, Selection
-from tests.simulation.admin.recovery_check import check_files_are_copied, is_refill_sufficient
+from tests.simulation.admin.recovery_check import (
+    check_files_are_copied,
+    check_successor_is_needed,
+    record_recovery_start,
+)
 from tests.simulation.admin.simulation import ClusterBackup, Simulation
 from tests.simulation.admin.stale_reader import StaleReader
 from tests.simulation.runtime.disk import EMPTY_BACKUP, Backup
@@ -363,7 +367,7 @@ def recover_gate(simulation: Simulation, option: str = "", *flags: str) -> Comma
         oracle.begin_override()
     for fact in oracle.list_facts("restore"):
         fact.is_void = True  # Even a recovery that fails may have ended the wait.
-    recovery, needs_no_successor = oracle.add_fact("recovery"), is_refill_sufficient(simulation)
+    recovery = record_recovery_start(simulation)
     arguments = ("gate", "recover", *([f"--{option}"] if option else []), *flags)
     key_files = set(simulation.cluster.site_directory.glob("gate-*/keys/*"))
     result = simulation.run_as("owner", *arguments)
@@ -398,7 +402,7 @@ def recover_gate(simulation: Simulation, option: str = "", *flags: str) -> Comma
         if result.output["successor"]:
             simulation.counts["successors"] += 1
             require(simulation.counts["restores of gate"], "needless-successor", f"{result.output}")
-            require(recovery.restored_holders or not needs_no_successor, "log-forked", f"{result.output}")
+            check_successor_is_needed(simulation, recovery, result.output)
     return result
 
 

@@ -1,7 +1,30 @@
 """What a successful `gate recover` has established."""
 
+from typing import Any, NamedTuple
+
+from tests.simulation.admin.facts import Fact
 from tests.simulation.admin.simulation import Simulation
 from tests.simulation.system.checks import require
+
+
+class _RecoveryStart(NamedTuple):
+    is_refill_sufficient: bool
+    pending_checkpoints: set[bytes]  # A witness may still cosign them, although the gate was restored.
+
+
+def record_recovery_start(simulation: Simulation) -> Fact:
+    pending_checkpoints = simulation.sent_checkpoints - simulation.cosigned_checkpoints
+    start = _RecoveryStart(is_refill_sufficient(simulation), pending_checkpoints)
+    return simulation.oracle.add_fact("recovery", start)
+
+
+def check_successor_is_needed(simulation: Simulation, recovery: Fact, output: dict[str, Any]) -> None:
+    """`recovery` may only report the successor, so judge the recovery that started it."""
+    recovery = simulation.successor_recovery or recovery
+    start: _RecoveryStart = recovery.value
+    has_later_cosignature = not start.pending_checkpoints.isdisjoint(simulation.cosigned_checkpoints)
+    is_needed = recovery.restored_holders or has_later_cosignature or not start.is_refill_sufficient
+    require(is_needed, "log-forked", f"{output}")
 
 
 def is_refill_sufficient(simulation: Simulation) -> bool:

@@ -55,6 +55,9 @@ class Simulation:
         self.proposal_sha256: str | None = None
         self.audited_retentions: set[Fact] = set()  # A recovery can read them from the auditor's copy.
         self._open_submissions: dict[Fact, Submission] = {}  # Their releaser is running, or was killed.
+        self.sent_checkpoints: set[bytes] = set()  # The texts that gates have sent to a running witness.
+        self.cosigned_checkpoints: set[bytes] = set()
+        self.successor_recovery: Fact | None = None  # The last recovery that asked the gate for a successor.
         self.world.network.request_observers.append(self._observe_request)
         self.world.network.response_observers.append(self._observe_response)
         for host in cluster.list_hosts("gate"):
@@ -153,6 +156,10 @@ class Simulation:
         if process is not None and process.is_alive:
             self.message_count += not source.startswith("witness")
             self.oracle.observe_request(self.cluster.find_group(destination), request)
+            if request.path == "/add-checkpoint" and source.startswith("gate"):
+                self.sent_checkpoints.add(request.body.split(b"\n\n")[1])
+            if request.path == "/v1/successor":
+                self.successor_recovery = next(reversed(self.oracle.list_facts("recovery")), None)
             if request.path == "/v1/finish-recovery":  # The gate then admits a request that is still waiting.
                 for submission in self._open_submissions.values():
                     submission.prohibitions = [
@@ -161,4 +168,6 @@ class Simulation:
 
     def _observe_response(self, source: str, destination: str, request, response) -> None:
         self.message_count += not source.startswith("witness")
+        if request.path == "/add-checkpoint" and response.status == 200:
+            self.cosigned_checkpoints.add(request.body.split(b"\n\n")[1])
         self.oracle.observe_response(self.cluster.find_group(destination), request, response)
