@@ -16,6 +16,8 @@ from egressgate.errors import (
 from egressgate.gate.deliverable_entries import get_deliverable_size
 from egressgate.gate.file_delivery import FileDeliverer
 from egressgate.gate.periods import GateLog
+from egressgate.gate.restore_wait import require_settled_restore
+from egressgate.ledger.entries import ReleaseEntry
 from egressgate.ledger.log_state import Leaf
 from egressgate.ledger.roster import Mirror
 from egressgate.node.backoff import Backoff
@@ -208,6 +210,9 @@ class Deliverer:
         leaves, checkpoint = self._read_range(generation, start)
         try:
             retained = await omit_erased_payloads(self._log, generation, leaves)
+            decode_entry = self._log.store.state.decode_entry
+            if any(leaf.payload and isinstance(decode_entry(leaf.entry), ReleaseEntry) for leaf in retained):
+                require_settled_restore(self._log)
             reply = await self._log.get_mirror().send_leaves(start, retained, checkpoint)
         except (NotLeaderError, CorruptStateError):
             raise

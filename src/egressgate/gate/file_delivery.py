@@ -8,6 +8,7 @@ from typing import NamedTuple
 from egressgate.api.shard import MirrorHead
 from egressgate.errors import EgressGateError, UnavailableError
 from egressgate.gate.periods import GateLog
+from egressgate.gate.restore_wait import require_settled_restore
 from egressgate.ledger.roster import Mirror
 from egressgate.node.backoff import Backoff
 from egressgate.signedlog.mirror_upload import upload_missing_files
@@ -79,6 +80,7 @@ class FileDeliverer:
 
     async def _upload_files(self) -> None:
         mirror, head, first_new_index = self._pending.pop(generation := next(iter(self._pending)))
+        require_settled_restore(self._log)
         try:
             later_head = await upload_missing_files(
                 self._log, mirror, generation, head, first_new_index, self._record_progress

@@ -1,9 +1,11 @@
 """A gate that was restored from `node backup` admits no release until `gate recover` has read its sources.
 
 The witnesses and the shards may have been restored too, and only the owner's archive has an unwitnessed stop.
+It sends no release's payload either, because the restore may have lost that payload's erasure.
 """
 
 from egressgate.api.recovery import RESTORED_REASON
+from egressgate.errors import UnavailableError
 from egressgate.gate.periods import GateLog
 
 
@@ -13,3 +15,8 @@ def is_restore_settled(log: GateLog) -> bool:
 
 def describe_restore_delay(log: GateLog) -> str | None:
     return RESTORED_REASON if log.restore_check.needs_recovery else log.restore_check.delay_reason
+
+
+def require_settled_restore(log: GateLog) -> None:
+    if not is_restore_settled(log):
+        raise UnavailableError(describe_restore_delay(log) or "the leader is checking for a restore")
