@@ -58,6 +58,33 @@ At the same commit, all ten checks of `tests/upgrade` passed against 0.5.0. `mak
 
 At `12540647`, after further fixes, the 171 scripts with their adaptations, their 21 variants and the ten upgrade checks all passed again. The rest was not repeated.
 
+## The load check
+
+Two independent testers (models) ran two sites on real processes under random faults, with moves, erasures and restores. A checker that shares no code with the product compared each answer with the recorded traffic.
+It excuses no known bug, and is the same for both series. **Every run had findings.** Three more runs of the first series did not start, because of their output names, and were repeated.
+
+| Series | Runs | Releases | Faults | Moves | `policy erase` | Restores of a gate, a shard and the model log |
+| --- | --- | --- | --- | --- | --- | --- |
+| First | 25 at `12d4de9a`, 6 at `c9737452` | 8,672 | 3,218 | 61 | 290 | 128, 38, 10 |
+| Second | 12 at `2269ad09`, 2 at `dedfb5ea` with the fix below | 3,371 | 1,251 | 28 | 92 | 55, 17, 8 |
+
+Each count is of findings, with the runs in brackets. Samples of each kind were traced by hand, and a script compared those of the second series with the faults and the traffic.
+
+| Finding | First | Second | Verdict |
+| --- | --- | --- | --- |
+| An erased file is logged as lost | 431 (25) | 88 (12) | [Fixed in reports](bugs/refill_reports_erased_file_as_lost.md). In the second series only the entry remains, as the protocol defines it |
+| A delivered and then erased release is `unconfirmed` | 255 (27) | 127 (14) | As the manual defines it. In the second series, 123 had lost a sender's journal. For 4 files, no journal had a next upload to that shard before their retention ended |
+| A lost journal causes no `journal-gap` | 84 (9) | 22 (1) | [Fixed for a move](bugs/move_hides_journal_gap.md), and [open for a shard's refill](bugs/refill_hides_journal_gap.md) |
+| `delivered_at` is seconds late, or moves by 1 s | 2 (1) | 10 (3) | [Open](bugs/refill_moves_delivery_time.md). Five of the ten are small payloads whose shard and gate were both restored, which was a known issue for an auditor that had not seen them |
+| `delivered_at` becomes null after a move | 2 (1) | 0 | Fixed |
+| `mirror-behind` without a restore | 1 (1) | 0 | Fixed |
+| Unerased files are lost | 15 (1) | 0 | Both shards and then the gate lost every disk during a slow refill. The log shows the loss |
+| `audit show` calls an erased file lost | 0 | 1 (1) | True, because the gate was restored too. The checker expects other words |
+| Nodes that the harness itself had killed | 6 (2) | 0 | The harness was corrected |
+
+No run noised a release twice, exceeded a cap, forked a log or merged a release twice. No load restored the witnesses together with a gate.
+Of three leads, one was the time above, and one [a bug that is now fixed](bugs/restored_gate_resends_erased_payload.md). An unreadable `loss-time` stops its shard replica, as the manual says of a file whose first, middle and last pages fail, and the other two replicas still delivered.
+
 ## Changed tests
 
 The same model reviewed each change to an existing test or oracle from `d507b9f1` to `12d4de9a`. It also ran 21 former cases, most of them expected failures, unchanged on the new code.

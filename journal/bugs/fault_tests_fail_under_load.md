@@ -8,3 +8,5 @@
 | The search for secrets on the nodes' disks raised `FileNotFoundError` | A shard replica renamed a partial file between the listing and the read | The search lists again until no new file appears, so it reads the file under its new name |
 
 No assertion changed. The sweeps passed on four cores that six busy loops shared. Neither fix has a test of its own, or a cost in the product.
+
+**Review.** An independent tester (a model) read both changes, and found them as strict: the sweep still ends only after five misses, and the search skips only a file that is gone when it is read.
