@@ -68,7 +68,7 @@ It excuses no known bug, and is the same for both series. **Every run had findin
 | First | 25 at `12d4de9a`, 6 at `c9737452` | 8,672 | 3,218 | 61 | 290 | 128, 38, 10 |
 | Second | 12 at `2269ad09`, 2 at `dedfb5ea` with the fix below | 3,371 | 1,251 | 28 | 92 | 55, 17, 8 |
 
-Each count is of findings, with the runs in brackets. Samples of each kind were traced by hand, and a script compared those of the second series with the faults and the traffic.
+Each count is of findings, with the runs in brackets. The testers traced samples of each kind, and a script compared those of the second series with the faults and the traffic.
 
 | Finding | First | Second | Verdict |
 | --- | --- | --- | --- |
