@@ -140,3 +140,16 @@ These ranges overlap too, and the night's median p50 is again about 10% higher. 
 A certificate's revocation now waits out the replicas' roster check of 1 s. `k26_revocations_exhaust_roster_chain`, which revokes in a loop, took 267 s before, and now exceeds its runner's 600 s.
 
 [The adapter night](where-the-time-goes.md#did-060-lengthen-the-tail) ties with that of 0.5.0 on one machine, and its shard uses about 8% more CPU time. On separate machines, its last site took longer in every pair.
+
+The whole round, from 0.5.0 to `09bf17ec`, was timed again in the same way. Each cell has three alternating runs.
+
+| Figure, s | 0.5.0 | `09bf17ec` |
+| --- | --- | --- |
+| A wide day's CPU time without hashing | 0.84, 0.60, 0.57 | 0.70, 0.64, 0.67 |
+| `benchmarks.duplicate_rows`, without an option | 0.73, 0.73, 0.64 | 0.69, 0.76, 0.89 |
+| With `row_id_column` | 1.04, 0.99, 0.88 | 0.96, 1.03, 1.13 |
+| With `unit_pattern` | 0.91, 0.87, 0.82 | 1.06, 1.03, 1.15 |
+| The small night's p50 | 0.205, 0.218, 0.202 | 0.235, 0.195, 0.252 |
+| Its p99 | 0.425, 0.351, 0.352 | 0.399, 0.328, 0.423 |
+
+Only `unit_pattern` is outside the range of 0.5.0, by about 20%. The further pass of `equal_rows = "never"` was not timed here.
