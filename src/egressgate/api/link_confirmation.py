@@ -43,7 +43,7 @@ class Confirmation(NamedTuple):
             if chain.rosters[self.link_count].last_witnessed is not None:
                 command = "model recover" if chain.enrolment.is_model_log else "gate recover"
                 detail += f"; if it overrode them, run `egressgate {command}` of version 0.6.0 or later"
-            return AuthorizationError(detail)
+            return AuthorizationError(f"{detail}; {get_confirmation_advice(chain)}")
         return UnavailableError(
             f"{subject} is not confirmed: no delivered entry has it, and too few witnesses of its "
             f"predecessor have answered this service; {get_confirmation_advice(chain)}"

@@ -76,9 +76,7 @@ class LinkRule:
         if not chain.rosters[confirmation.link_count - 1].lists_reader(signer):
             error = confirmation.build_error(chain)
             if is_replica and is_refill:
-                raise AuthorizationError(
-                    f"{error}; {get_confirmation_advice(chain)}" if confirmation.is_denied else str(error)
-                )
+                raise AuthorizationError(str(error))
             raise error
         if stored := self._find_contradicted_chain(chain, snapshot):
             held_count = await self._confirmer.count_witness_links(chain, stored.roster, replica_key)

@@ -10,6 +10,7 @@ import msgspec
 
 from egressgate.api.node_status import StopVerdict, build_replica_verdict
 from egressgate.errors import ActionNeededError, InputError, UnavailableError
+from egressgate.ledger.chain import RosterChain
 from egressgate.ledger.roster import Roster
 from egressgate.raft.node import RaftNode
 from egressgate.signedlog.keyring import Keyring
@@ -96,23 +97,42 @@ class KeyCheck:
             logger.warning("transferring leadership: key_directory of this member lacks %s", vkey)
             await self._node.transfer_leadership(follower_ids[missing_keys.index(b"")])
 
-    async def transfer_to_key_holder(self, roster: Roster) -> None:
-        """Raise `UnavailableError` after trying a transfer, if only a follower has its key of `roster`."""
-        await self._transfer_unless_held([each.key for each in roster.replicas])
+    async def transfer_to_key_holder(self, chain: RosterChain) -> None:
+        """Raise `UnavailableError` after trying a transfer, if a shard may accept only a follower's key.
+
+        The key must be in the last roster of `chain`, and in a witnessed one, which favours the oldest key.
+        """
+        vkeys = [each.key for each in chain.roster.replicas]
+        await self._transfer_unless_held(vkeys)
+        listed_keys = [each.key for roster in chain.rosters for each in roster.replicas]
+        own_roster_count = listed_keys.count(vkeys[self._node.member_id])
+        for member_id in self._list_linked_followers():
+            is_older = listed_keys.count(vkeys[member_id]) > own_roster_count
+            if is_older and await self._is_key_held(member_id, vkeys[member_id]):
+                await self._node.transfer_leadership(member_id)
+                raise UnavailableError(
+                    f"member {member_id} must lead: the shard has refused the newer key of this one"
+                )
 
     async def _transfer_unless_held(self, vkeys: Sequence[str]) -> None:
         """`vkeys` has, by member ID, the key that each member would need as the leader."""
         if self._keyring.find_key(vkey := vkeys[self._node.member_id]) is not None:
             return
-        for member_id in filter(self._node.has_link, self._node.list_current_followers()):
-            request, reply = msgspec.msgpack.encode(_KeysRequest((vkeys[member_id],))), b""
-            with suppress(UnavailableError):
-                reply = await self._node.call_member(member_id, request, PEER_TIMEOUT_SECONDS)
-            if any(reply):
+        for member_id in self._list_linked_followers():
+            if await self._is_key_held(member_id, vkeys[member_id]):
                 await self._node.transfer_leadership(member_id)
                 raise UnavailableError(
                     f"member {member_id} must lead: key_directory of this one lacks {vkey}"
                 )
+
+    def _list_linked_followers(self) -> list[int]:
+        return list(filter(self._node.has_link, self._node.list_current_followers()))
+
+    async def _is_key_held(self, member_id: int, vkey: str) -> bool:
+        request = msgspec.msgpack.encode(_KeysRequest((vkey,)))
+        with suppress(UnavailableError):
+            return any(await self._node.call_member(member_id, request, PEER_TIMEOUT_SECONDS))
+        return False
 
     async def lacks_keys(self, roster: Roster) -> bool:
         """Return whether the members cannot sign under `roster`, even if the silent ones have their keys."""

@@ -122,7 +122,11 @@ class MirrorCheck:
                 if accepts_revoked_keys and head.checkpoint not in self._proven_notes:
                     self._keep_witnessed_head(head, chain)
                     await self._commit_proof()
-                if head.checkpoint not in self._proven_notes:
+                # A superseded branch has keys that `chain` omits. The refill verifies its entries.
+                may_be_superseded = accepts_revoked_keys and any(
+                    each.generation > generation and each.supersessions for each in chain.rosters
+                )
+                if head.checkpoint not in self._proven_notes and not may_be_superseded:
                     raise self._build_error(generation, head)
             elif generation != own_generation:
                 raise UnavailableError("the shard reported a successor log, and did not show it")

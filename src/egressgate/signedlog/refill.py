@@ -524,7 +524,7 @@ class Refiller:
 
     async def transfer_to_key_holder(self, archived: RosterChain) -> None:
         """The shard accepts only keys of the newest roster, which a halted log may not hold itself."""
-        await self._replica.key_check.transfer_to_key_holder(self.select_chain(archived).roster)
+        await self._replica.key_check.transfer_to_key_holder(self.select_chain(archived))
 
     async def recheck_log(self) -> Rollback | None:
         """Return the proof that the log is still incomplete, if there is one. Raise if that is unknown."""

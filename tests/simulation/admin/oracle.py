@@ -248,6 +248,8 @@ class Oracle(FactTable):
                 self._revoked_requests.add(request.headers["egressgate-nonce"])
         if request.path == "/add-checkpoint" and b"/model-log/" in (text := request.body.split(b"\n\n")[1]):
             self._record_sent_model_checkpoint(text)
+        if link := _find_model_link(group, request):
+            self._record_sent_model_checkpoint(link)
         if group in SHARDS and request.path == "/v1/deliver":
             delivery = msgspec.msgpack.decode(inflate_body(request.headers.items(), request.body))
             origin, size, *_ = delivery["checkpoint"].decode().split("\n")
@@ -276,6 +278,8 @@ class Oracle(FactTable):
             for fact in self.list_facts("release") if b"/model-log/" not in text else ():
                 if "gate" in fact.holders or not fact.is_confirmed:
                     fact.value.witness_groups.add(group)
+        elif link := _find_model_link(group, request):
+            self._record_checkpoint(link)
         elif group in SHARDS and request.path == "/v1/deliver":
             self._record_delivery(group, request, msgspec.msgpack.decode(response.body))
         elif group == "model-log" and request.path == "/v1/add-roster":
@@ -400,6 +404,16 @@ class Oracle(FactTable):
             for fields in map(json.loads, other.sent_entries.values())
         )
         return fact
+
+
+def _find_model_link(group: str, request: Any) -> bytes | None:
+    """Return the model log's roster change in a witness's `request`. Like a checkpoint, it proves an entry."""
+    if group.startswith("witnesses") and request.path == "/v1/add-roster":
+        message = msgspec.msgpack.decode(inflate_body(request.headers.items(), request.body))
+        for note in message["roster_notes"][-1:]:
+            if "/model-log/" in note and json.loads(note.split("\n")[1])["epoch"]:
+                return note.encode()
+    return None
 
 
 def _convert_to_date(time_seconds: float) -> datetime.date:
