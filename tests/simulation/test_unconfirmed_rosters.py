@@ -2,7 +2,7 @@
 
 import pytest
 
-from tests.simulation.admin import actions
+from tests.simulation.admin import actions, vendor_credentials  # noqa: F401 (it registers actions)
 from tests.simulation.admin.fixed_sequences import run_check_after
 from tests.simulation.admin.schedule import run_steps
 from tests.simulation.admin.simulation import Simulation
@@ -45,3 +45,15 @@ def test_revocation_that_restored_witnesses_deny_names_its_remedy(simulation: Si
     chain_file = simulation.cluster.site_directory / "owner/archive/rosters.json"
     assert simulation.run_as("operator", "vendor", "confirm-rosters", chain_file).exit_code == 0
     assert actions.recover_gate(simulation).exit_code == 0
+
+
+def test_operator_confirms_a_witness_move_that_restored_witnesses_deny() -> None:
+    steps = (
+        "backup a; rotate-auditor; set-witnesses 1; backup b; restore a gate owner shard-0 witnesses; "
+        "rotate-replicas 012; restore b gate"
+    )
+    assert run_steps(10013603, parse_steps(steps)).counts["confirmations by the operator"] == 1
+
+
+def test_oracle_counts_a_lost_roster_of_the_model_log_that_no_checkpoint_covers() -> None:
+    run_steps(10001770, parse_steps("backup a; interrupt@17; revoke-operator; restore a shard-0 model-log"))

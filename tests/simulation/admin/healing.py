@@ -6,6 +6,7 @@ import json
 import re
 from collections.abc import Callable
 
+from egressgate.owner.archive import read_chain_file
 from tests.simulation.admin import actions
 from tests.simulation.admin.cluster import RECHECK_INTERVAL_SECONDS
 from tests.simulation.admin.command_runner import CommandResult
@@ -84,16 +85,23 @@ def _repeat_command(
 
 
 def _run_with_confirmation(simulation: Simulation, run_command: Callable[[], CommandResult]) -> CommandResult:
-    """The operator may help only if the shard has lost a rotation whose former keys are deleted."""
+    """The operator may help only a restored shard, if former keys are deleted or witnesses deny a move."""
     result, counts = run_command(), simulation.counts
     has_lost_keys = "delete-retired-keys" in simulation.options and counts["restores of gate"]
     is_shard_restored = counts["restores of shard-0"] or counts["restores of shard-1"]
-    if has_lost_keys and is_shard_restored and "vendor confirm-rosters" in str(result):
+    is_denied = counts["restores of witnesses"] and "its predecessor lack it" in str(result)
+    may_confirm = has_lost_keys or (is_denied and _has_changed_witnesses(simulation))
+    if may_confirm and is_shard_restored and "vendor confirm-rosters" in str(result):
         _confirm_rosters(simulation)
         if not simulation.cluster.groups["witnesses-0"]:
             _override_lost_witnesses(simulation)
         return run_command()
     return result
+
+
+def _has_changed_witnesses(simulation: Simulation) -> bool:
+    rosters = read_chain_file(simulation.cluster.site_directory / "owner/archive/rosters.json").rosters
+    return any(each.witnesses != rosters[-1].witnesses for each in rosters)
 
 
 def _confirm_rosters(simulation: Simulation) -> None:
@@ -140,7 +148,10 @@ def _recover_model_log(simulation: Simulation) -> bool:
     if simulation.oracle.is_model_log_lost:
         return actions.recover_model_log(simulation).exit_code == 0
     if simulation.counts["restores of model-log"]:
-        _repeat_command("model-recover", lambda: actions.recover_model_log(simulation))
+        result = _repeat_command("model-recover", lambda: actions.recover_model_log(simulation), 3)
+        if result.exit_code != 0:  # A witness can answer a request from before the restore meanwhile.
+            require(simulation.oracle.is_model_log_lost, "healed-model-recover-fails", str(result))
+            return False
     return True
 
 
