@@ -407,7 +407,7 @@ class Oracle(FactTable):
 
 
 def _find_model_link(group: str, request: Any) -> bytes | None:
-    """Return the model log's roster change in a witness's `request`. Like a checkpoint, it proves an entry."""
+    """Return the model log's new roster in a witness's `request`. Like a checkpoint, it proves an entry."""
     if group.startswith("witnesses") and request.path == "/v1/add-roster":
         message = msgspec.msgpack.decode(inflate_body(request.headers.items(), request.body))
         for note in message["roster_notes"][-1:]:
