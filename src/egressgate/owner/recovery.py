@@ -339,7 +339,7 @@ async def _wait_for_unwitnessed_start(session: LogSession, roster_notes: RosterN
 
 async def _report_successor(session: LogSession, started: Successor | None) -> Successor | None:
     """Return the cost of `started`, or of a successor that no run has reported and no resume has followed."""
-    reply = await fetch_policy(session)
+    reply = await (_fetch_successor_policy(session, started.origin) if started else fetch_policy(session))
     roster = reply.ledger.chain.roster
     copies = session.archive.list_commands(roster.generation, SUCCESSOR_START_SEQUENCE)
     # An archive from before the successor lacks its start, and may have an abandoned command instead.
@@ -349,7 +349,7 @@ async def _report_successor(session: LogSession, started: Successor | None) -> S
         return None
     while reply.ledger.needs_period(0):  # The session's deadline bounds the loop.
         await asyncio.sleep(POLL_INTERVAL_SECONDS)
-        reply = await fetch_policy(session)
+        reply = await _fetch_successor_policy(session, roster.origin)
     period = summarize_policy(reply).period
     successor = msgspec.structs.replace(
         started or Successor(origin=roster.origin),
@@ -362,6 +362,15 @@ async def _report_successor(session: LogSession, started: Successor | None) -> S
             session, roster.generation, copies[0].note, copies[0].payload
         )  # Archives its proof.
     return successor
+
+
+async def _fetch_successor_policy(session: LogSession, origin: str) -> gate.PolicyReply:
+    reply = await fetch_policy(session)
+    if reply.ledger.chain.roster.origin != origin:
+        raise ConflictError(
+            f"the gate no longer serves the log {origin}; run `egressgate gate recover` again"
+        )
+    return reply
 
 
 async def _count_lost_entries(session: LogSession, chain: RosterChain) -> int:

@@ -121,6 +121,7 @@ class LogStore(Generic[State]):
         self._checkpoints: Table[StoreCheckpoint] = create_table("checkpoints", StoreCheckpoint)  # By size.
         self._receipts: Table[ReceiptRow] = create_table("receipts", ReceiptRow)  # By size.
         self._indexes: Table[int] = create_table("leaf_indexes", int)  # By lookup key.
+        self._indexes.verify_index()  # `state` lists no payload losses, so no read detects a hidden one.
         self._read_subtree = functools.lru_cache(_CACHED_SUBTREE_COUNT)(self._read_uncached_subtree)
         self._recent_segment: tuple[int, _Segment] | None = None
         self._recent_indexes: tuple[int, dict[str, int]] = (0, {})

@@ -35,6 +35,12 @@ class Table(Generic[Value]):
         self._unwritten: list[tuple[int, Iterable[tuple[Key, Value]]]] = []
         self._decoder = msgspec.msgpack.Decoder(tuple[int, Key, value_type])
 
+    def verify_index(self) -> None:
+        """Raise `CorruptStateError` if SQLite's index hides a row. The cost is linear in the rows."""
+        (result,) = self._database.execute(f"PRAGMA integrity_check({self._name})").fetchone()
+        if result != "ok":
+            raise CorruptStateError(f"table {self._name} is damaged: {result}")
+
     def write_values(self, generation: int, items: Iterable[tuple[Key, Value]]) -> None:
         self.buffer_values(generation, items)
         self.flush_values()

@@ -5,7 +5,7 @@ import functools
 
 from egressgate.api import shard
 from egressgate.api.rosters import ADD_ROSTER, add_rosters
-from egressgate.errors import AuthorizationError
+from egressgate.errors import AuthorizationError, ConflictError, UnavailableError
 from tests.simulation.outcome import RunSummary
 from tests.simulation.runtime.host import Host
 from tests.simulation.runtime.loop import run_simulation
@@ -15,6 +15,8 @@ from tests.simulation.system.schedule import forbid_error_logs
 from tests.support.site_log import WITNESS_KEYS
 from tests.support.witness_links import send_endorsed_chain
 from tests.unit.aggregator.vendor import create_witness
+
+WITNESS_TIMEOUT_TEXT = "too few witnesses of its predecessor have answered"
 
 
 class RosterSchedule(ShardSchedule):
@@ -38,11 +40,17 @@ class RosterSchedule(ShardSchedule):
     async def _read_head(self, member_id: int, site: SiteHistory) -> None:
         branch = site.sent_branches[0]
         if self._random.random() < 0.3:
-            await add_rosters(
-                lambda page: self.shard.call_signed(member_id, ADD_ROSTER, page, branch.key),
-                branch.checkpoints[branch.sizes[-1]][1],
-                first_epoch=1,
-            )
+            try:
+                await add_rosters(
+                    lambda page: self.shard.call_signed(member_id, ADD_ROSTER, page, branch.key),
+                    branch.checkpoints[branch.sizes[-1]][1],
+                    first_epoch=1,
+                )
+            except ConflictError as error:
+                # A replica's key gets this error type if the shard's query of the witnesses times out.
+                if WITNESS_TIMEOUT_TEXT in str(error):
+                    raise UnavailableError(str(error)) from error
+                raise
             self._revoked_origins.add(branch.origin)
             self._counts["early revocations"] += site.confirmed_size < branch.replacement_size
         elif branch.origin in self._revoked_origins:

@@ -3,7 +3,12 @@
 import sqlite3
 from contextlib import closing
 
+import pytest
+
 from egressgate.errors import CorruptStateError
+from egressgate.ledger.entries import format_loss_key
+from egressgate.ledger.site_ledger import SiteLedger
+from egressgate.signedlog.store import LogStore
 from egressgate.storage.tables import Table
 
 PAGE_SIZE_BYTES = 512
@@ -38,3 +43,24 @@ def test_flipped_bit_in_the_index_never_returns_the_value_of_another_key():
                 except CorruptStateError:
                     error_count += 1
     assert error_count > 0
+
+
+def test_log_store_refuses_an_index_that_hides_a_payload_loss():
+    def load_store(database: sqlite3.Connection) -> LogStore[SiteLedger]:
+        store = LogStore(SiteLedger, lambda _: b"", lambda: None, CorruptStateError)
+        store.load_state(database)
+        return store
+
+    key = format_loss_key(0, 6)
+    with closing(sqlite3.connect(":memory:")) as database:
+        open_table(database).write_values(0, [(key, 15)])
+        database.commit()
+        image = bytearray(database.serialize())
+        assert load_store(database).find_index(0, key) == 15
+
+    image[image.rindex(key.encode())] ^= 1  # The index page follows the table page.
+    with closing(sqlite3.connect(":memory:")) as database:
+        database.deserialize(image)
+        assert open_table(database).find_value(0, key) is None
+        with pytest.raises(CorruptStateError, match="table leaf_indexes is damaged"):
+            load_store(database)
