@@ -1,8 +1,10 @@
-"""A witness that is down during a recovery, and alone holds a roster that the restore lost."""
+"""A witness that is down during a recovery, and alone holds a roster or a checkpoint that the restore lost."""
 
 from tests.simulation.admin import actions
 from tests.simulation.admin.fixed_sequences import run_check_after
+from tests.simulation.admin.shrinking import find_failure
 from tests.simulation.admin.simulation import Simulation
+from tests.simulation.admin.steps import parse_steps
 from tests.support.known_issues import mark_known_issue, require_promise
 
 
@@ -17,3 +19,15 @@ def test_returning_witness_halts_no_recovered_gate(simulation: Simulation) -> No
     actions.cancel_roster_change(simulation)
     assert actions.rotate_auditor_key(simulation).exit_code == 0
     require_promise(result.exit_code == 0, result)
+
+
+@mark_known_issue("a repeated recovery succeeds, and a witness's lost checkpoint then halts the gate")
+def test_returning_checkpoint_halts_no_recovered_gate() -> None:
+    steps = (
+        "backup b0; down witnesses 123; plan tasks; restore b0 gate; up witnesses; down witnesses 0; "
+        "down shard-0; plan tasks; restore b0 gate shard-0; audit; partition@65 gate witnesses; "
+        "recover; wait 2"
+    )
+    failure = find_failure(20100019, parse_steps(steps))
+    assert failure is None or "witness-0-0:1 holds a checkpoint" in str(failure), failure
+    require_promise(failure is None, failure)

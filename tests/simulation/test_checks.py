@@ -4,12 +4,17 @@ import asyncio
 import datetime
 import random
 from types import SimpleNamespace
-from unittest.mock import patch
+from unittest.mock import AsyncMock, patch
 
 import pytest
 
+from egressgate.gate import sequencer
+from egressgate.ledger.commands import SetRetention
+from egressgate.owner import recovery
+from egressgate.owner.successor import draft_successor
 from egressgate.raft.storage import ENTRY_FILE_NAME
 from egressgate.shard.file_quorum import CompleteSizes, FileQuorum
+from egressgate.signedlog.mirror_copy import CopyResult, MirrorCopier
 from tests.simulation.admin.budget_check import Budget
 from tests.simulation.admin.oracle import Oracle
 from tests.simulation.admin.schedule import run_steps
@@ -41,6 +46,35 @@ STEPS_BY_SEED = {
 @pytest.mark.parametrize("seed", STEPS_BY_SEED)
 def test_promises_hold_in_a_shrunk_sequence(seed: int) -> None:
     assert run_steps(seed, parse_steps(STEPS_BY_SEED[seed])).counts["commands with exit code 0"] > 0
+
+
+def draft_without_retention(*arguments):
+    draft = draft_successor(*arguments)
+    return draft._replace(actions=[each for each in draft.actions if not isinstance(each[0], SetRetention)])
+
+
+MUTATIONS_BY_CHECK = {
+    "released-after-restore": (
+        (sequencer, "is_restore_settled", lambda _: True),
+        "deploy node-backup; backup a; restore a gate; wait 1; interrupt@11; release 4; wait 5",
+    ),
+    "retention-lost": (
+        (recovery, "draft_successor", draft_without_retention),
+        "retain 400; audit; backup a; down shard-0; retain 10; restore a gate",
+    ),
+    "log-forked": (
+        (MirrorCopier, "copy_generation", AsyncMock(return_value=CopyResult())),
+        "backup a; release 0; restore a gate",
+    ),
+}
+
+
+@pytest.mark.parametrize("check", MUTATIONS_BY_CHECK)
+def test_corrected_check_catches_a_planted_defect(check: str) -> None:
+    patch_arguments, steps = MUTATIONS_BY_CHECK[check]
+    run_steps(0, parse_steps(steps))
+    with patch.object(*patch_arguments), pytest.raises(ViolationError, match=f"^{check}"):
+        run_steps(0, parse_steps(steps))
 
 
 def test_wait_for_repair_outlasts_damage_that_its_own_read_finds() -> None:

@@ -525,6 +525,8 @@ def restore_backup(simulation: Simulation, name: str, *holders: str) -> None:
         start_hosts(simulation, holder)
         simulation.oracle.restore_holder(holder, backup.facts[holder] if backup else set())
         simulation.counts[f"restores of {holder}"] += 1
+        if holder == "gate":
+            simulation.checkpoints_before_restore = set(simulation.sent_checkpoints)
         if holder == "gate" and backup and "node-backup" in simulation.options:
             simulation.oracle.add_fact("restore").confirm_holders("gate")
     simulation.oracle.record_loss()

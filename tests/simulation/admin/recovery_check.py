@@ -13,7 +13,7 @@ class _RecoveryStart(NamedTuple):
 
 
 def record_recovery_start(simulation: Simulation) -> Fact:
-    pending_checkpoints = simulation.sent_checkpoints - simulation.cosigned_checkpoints
+    pending_checkpoints = simulation.checkpoints_before_restore - simulation.cosigned_checkpoints
     start = _RecoveryStart(is_refill_sufficient(simulation), pending_checkpoints)
     return simulation.oracle.add_fact("recovery", start)
 

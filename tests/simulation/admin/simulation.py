@@ -56,6 +56,7 @@ class Simulation:
         self.audited_retentions: set[Fact] = set()  # A recovery can read them from the auditor's copy.
         self._open_submissions: dict[Fact, Submission] = {}  # Their releaser is running, or was killed.
         self.sent_checkpoints: set[bytes] = set()  # The texts that gates have sent to a running witness.
+        self.checkpoints_before_restore: set[bytes] = set()  # `sent_checkpoints` at the gate's last restore.
         self.cosigned_checkpoints: set[bytes] = set()
         self.successor_recovery: Fact | None = None  # The last recovery that asked the gate for a successor.
         self.world.network.request_observers.append(self._observe_request)
