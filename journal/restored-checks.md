@@ -36,3 +36,14 @@ An independent tester (a model) read these changes, and restored nothing.
 | `722a634e` | Looser, and right if the auditor's key is gone, as the runbook says. But it passed `--skip-model-log` after any restore of the owner's directory, and so could hide [a bug](bugs/recovery_cannot_read_usage_under_unwitnessed_roster.md), which is fixed. It still does not check that the key is gone |
 | `8cc7bb8f` | Stricter: it deletes a wait |
 | `3d974b46`, `ac5de209`, `b1a2d56e`, `12540647`, `b798b812`, `3c7fcb40`, `43faff46`, `05398e75`, `e197ad38` | They add tests, and change no assertion |
+
+Another reviewer (a model) judged the later changes.
+
+| Commit | Verdict |
+| --- | --- |
+| `49e02780` | Right: a refill has no erased payload. Four planted defects test the comparisons that replace the old one |
+| `9bc666ff` | Right: a waiting request is admitted once the recovery has finished, a recovery reads the auditor's copy of a retention, and equal times show no order. `released-after-restore` and `retention-lost` now each have a planted defect |
+| `e448d166` | Right: a witness can cosign a lost checkpoint after the restore, and a recovery can report an earlier one's successor. But `log-forked` also excused checkpoints that the restored gate sent. It no longer does, and has a planted defect |
+| `ca3f30fa` | Looser, and right: healing runs `model recover` or `vendor confirm-rosters` only after a restore and the matching error, as the runbook says. With restored witnesses, it would hide a needless confirmation; a fixed sequence without them covers that |
+| `f495fdc4`, `803a7855` | Looser, and right: a witness's roster of the model log proves an entry, as a checkpoint does. `model recover` may fail only if the log and its mirror both lost one. The operator confirms only a witness move that restored witnesses deny |
+| `e3accf6a` | Right: either side's clocks may be wrong. The test requires exit code 75, and then the same charge, for both sides |
