@@ -1,4 +1,4 @@
-"""A witness that is down during a recovery, and alone holds a roster or a checkpoint that the restore lost."""
+"""A witness that is down during a recovery, and alone holds a lost roster or checkpoint."""
 
 from tests.simulation.admin import actions
 from tests.simulation.admin.fixed_sequences import run_check_after
