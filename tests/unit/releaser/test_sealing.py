@@ -17,7 +17,7 @@ import pyarrow as pa
 import pytest
 
 from egressgate.cli.main import run_command
-from egressgate.errors import ConflictError, FileChangedError, InputError
+from egressgate.errors import ConflictError, FileChangedError, InputError, UnavailableError
 from egressgate.releaser import OutcomeWriter, compute_totals, seal_outcomes, sealing
 from egressgate.releaser.parts import local_day, store_day
 from egressgate.releaser.sources.files import find_outcome_files
@@ -525,3 +525,23 @@ def test_repeated_seal_takes_a_copied_part(tmp_path: Path, day: Path, copies_met
         report = seal_outcomes(url)
     assert "parts are left out" in report.warnings[0]
     assert report.excluded_files == ["refused.egrows"]
+
+
+def test_retry_is_not_refused_while_a_refused_write_has_replaced_its_part(tmp_path: Path, day: Path) -> None:
+    def publish_and_fail(*arguments: Any) -> None:
+        publish_part(*arguments)
+        raise OSError("the reply was lost")
+
+    publish_part = store_day.StoreDay.publish_part
+    with serve_object_store(tmp_path) as template:
+        writer = OutcomeWriter(template.format("bucket"), datetime.date(2027, 2, 10))
+        with mock.patch.object(store_day.StoreDay, "publish_part", publish_and_fail), pytest.raises(OSError):
+            writer.write_rows([{"unit": "a"}])
+        writer.mark_complete()
+        (path,) = day.glob("*.egrows")
+        sealed_data = path.read_bytes()
+        write_table(path, {"unit": ["b"]})  # Another write's upload, which that write has yet to undo.
+        with pytest.raises(UnavailableError, match="not restored yet"):
+            writer.write_rows([{"unit": "a"}])
+        path.write_bytes(sealed_data)
+        assert writer.write_rows([{"unit": "a"}]).name == path.name

@@ -58,6 +58,7 @@ from egressgate.releaser.sources.marker import (
 from egressgate.releaser.sources.store import (
     BadRequestError,
     FileEntry,
+    StoreOutageError,
     build_change_error,
     convert_file_errors,
 )
@@ -113,16 +114,27 @@ class StoreDay:
             return find_stored_copy(self._store, path, data) is not None
 
     def has_sealed_part(self, name: str, data: PartData) -> bool:
-        """Raise InputError if that depends on the next seal."""
-        with convert_file_errors(path := f"{self.directory}/{name}"):
+        """Raise InputError if that depends on the next seal, or on another write that the seal refuses."""
+        with convert_file_errors(path := f"{self.directory}/{name}"), suppress(FileChangedError):
             marker = self._finish_completion()
-            if marker is None or (entry := find_stored_copy(self._store, path, data)) is None:
+            if marker is None or (stored_entry := self._store.find_file(path)) is None:
                 return False
-            if includes_file(self._store, marker, name, entry):
-                return True
-            if marker != read_marker(self._store, self._marker_path):
-                raise OSError(_PENDING_SEAL_MESSAGE)
-        return False
+            if (entry := find_stored_copy(self._store, path, data)) is not None:
+                if includes_file(self._store, marker, name, entry):
+                    return True
+                if marker != read_marker(self._store, self._marker_path):
+                    raise OSError(_PENDING_SEAL_MESSAGE)
+                return False
+            if (
+                name not in marker.sha256_digests
+                or includes_file(self._store, marker, name, stored_entry)
+                or marker != read_marker(self._store, self._marker_path)
+            ):
+                return False
+        raise StoreOutageError(
+            f"{path} was replaced during sealing and is not restored yet; "
+            "try again, and run `outcomes seal` if the error persists"
+        )
 
     def _publish_data(self, name: str, data: PartData, check_conflicts: Callable[[], None]) -> None:
         check_conflicts()
