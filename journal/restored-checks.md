@@ -47,3 +47,4 @@ Another reviewer (a model) judged the later changes.
 | `ca3f30fa` | Looser, and right: healing runs `model recover` or `vendor confirm-rosters` only after a restore and the matching error, as the runbook says. With restored witnesses, it would hide a needless confirmation; a fixed sequence without them covers that |
 | `f495fdc4`, `803a7855` | Looser, and right: a witness's roster of the model log proves an entry, as a checkpoint does. `model recover` may fail only if the log and its mirror both lost one. The operator confirms only a witness move that restored witnesses deny |
 | `e3accf6a` | Right: either side's clocks may be wrong. The test requires exit code 75, and then the same charge, for both sides |
+| `f066d923` | Right: the `rosters` simulator treats one conflict, a timeout of the witness query, as unavailability. Any other conflict still fails |
