@@ -4,6 +4,7 @@ These are suspected bugs that nobody has reproduced, untested areas, and speed w
 
 | Part | Lead |
 | --- | --- |
+| Disks | A bit that flips in an SQLite index while a replica runs may hide a logged loss from it [until its next start](bugs/damaged_index_hides_payload_loss.md) |
 | `node check-stop` | It does not test links between peers, their clocks or their disks, and a running shard replica notices a deleted file only in its scrub. A witness queries one log for each distinct quorum, and after a lost disk covers only the logs that it has learned again. Groups of five, a peer without its key and a real load balancer were not run |
 | Releaser | A releaser of 0.3.0 that has no request at the gate at any time during a pause may send its old totals afterwards, as with gates of 0.3.0 |
 | Keys | The hint to copy a key also appears if `key_file` wrongly names another role's key |

@@ -109,7 +109,7 @@ Three are still known issues, two only need their fleet's shard to answer, 14 pa
 
 ## Simulators
 
-The goal was 20,000 new `admin` seeds and 5,000 of each other simulator. A loaded machine ran far fewer, all from 9,000,000 up, and none on the final commit. The table counts finished batches of 50.
+The goal is 20,000 new `admin` seeds and 5,000 of each other simulator, without a failure. It is not met. The first runs shared a loaded machine, and used seeds from 9,000,000 up. The table counts finished batches of 50.
 
 | Simulator | `12d4de9a` | `d28c0fa5` | `6a1381d0` | `722a634e` | Total |
 | --- | --- | --- | --- | --- | --- |
@@ -141,3 +141,37 @@ Every failure:
 | `admin` 9003108, in an unfinished batch | `722a634e` | `healed-rotation-fails` | [A product bug](bugs/returning_witness_halts_recovered_gate.md), open |
 
 From `d28c0fa5`, the runs had [the restored checks](restored-checks.md).
+
+### Larger runs
+
+Two runs used 320 cores. Each was ended before its slowest machines had finished the last simulators.
+
+| Commit | First seed | `admin` | Each other `admin-*` | Each other simulator | Failures |
+| --- | --- | --- | --- | --- | --- |
+| `e2ed209b` | 10,000,000 | 20,000 | 5,000 | 4,875 to 5,000 | 68, of which 30 in `admin` |
+| `9494c881`, after the fixes below | 11,000,000 | 20,000 | 1,000 | 475 to 975 | [3, all in `admin`, open](bugs/recovery_fails_after_restores_across_roster_change.md) |
+
+The `admin-*` simulators share the steps of `admin`, so one seed often fails in several. These are the first run's causes, and [another model reviewed](restored-checks.md) each changed check.
+
+| Seeds, of `admin` unless named | Cause |
+| --- | --- |
+| 10000905, 10015538, 10016536, 10018522 | [A leader without its key never transferred](bugs/leader_without_key_never_transfers.md); fixed |
+| 10001960, 10003295, 10004075, 10005029, 10014803, 10017263, 10017923, 10019768 | [The usage was read under an unwitnessed roster](bugs/recovery_cannot_read_usage_under_unwitnessed_roster.md); fixed |
+| 10001324, 10015955 | The same after the witnesses lost that roster. The error now names `vendor confirm-rosters`, which healing runs |
+| 10002308, 10011431, 10013252 | [No witness held the leader's key](bugs/unwitnessed_leader_key_blocks_recovery.md); fixed |
+| 10008183 | [A superseded branch blocked a refill](bugs/superseded_branch_blocks_refill.md); fixed |
+| 10000366, 10009047 | [An error named no remedy](bugs/denied_revocation_names_no_remedy.md); fixed, and healing follows it |
+| 10001655 of `admin-files`, 10001714, 10002800, 10009468 | [`model recover` stopped the leader](bugs/model_recover_stops_leader_with_slow_clock.md); fixed |
+| 10017195 | [An override reported a fork](bugs/override_of_restored_branch_reports_fork.md); fixed |
+| `admin-erasure` 10004691 | [A send in a rotation's second was a violation](bugs/send_in_rotation_second_is_violation.md); fixed |
+| `admin-erasure` 10002161, 10002405, 10002813 | [An incomplete audit forgot a delivery](bugs/incomplete_audit_forgets_file_delivery.md); fixed |
+| `admin-erasure` 10001118, 10004977 | [An idle successor hid an erasure](bugs/idle_successor_hides_late_erase.md); fixed |
+| `files` 10003182 | [A damaged index hid a loss](bugs/damaged_index_hides_payload_loss.md); now found at a replica's start |
+| `restore` 10000175 | [A restore removed the successor before its report](bugs/restore_during_successor_report.md); fixed |
+| 10010199 | [A shard replica's minority entry halts a recovered gate](bugs/returning_shard_replica_halts_recovered_gate.md); open |
+| 10000696, 10009202, 10013603 | Healing omitted a step that the error prescribes: `vendor confirm-rosters` or `model recover` |
+| 10008509 (`released-after-restore`) | The oracle's error: a killed releaser's waiting request was admitted after the recovery |
+| `admin-recovery` 10000883 (`retention-lost`) | The oracle's error: the recovery restored a retention that only the auditor's copy held |
+| 10012682, `admin-erasure` 10001454, 10002371 (`log-forked`) | The oracle's errors: an earlier recovery had needed the successor, or witnesses cosigned a checkpoint in flight after the restore |
+| `admin-vendor` 10001770 | The oracle's error: the model log and its mirror had both lost a roster, which needs a newer backup |
+| `rosters` 10000627, 10002391 | [The simulator's error](bugs/roster_simulator_rejects_witness_timeout.md) |
