@@ -85,6 +85,8 @@ Each count is of findings, with the runs in brackets. The testers traced samples
 No run noised a release twice, exceeded a cap, forked a log or merged a release twice. No load restored the witnesses together with a gate.
 Of three leads, one was the time above, and one [a bug that is now fixed](bugs/restored_gate_resends_erased_payload.md). An unreadable `loss-time` stops its shard replica, as the manual says of a file whose first, middle and last pages fail, and the other two replicas still delivered.
 
+At `3fc0b4e7`, the 171 scripts and their 21 variants passed again with the same adaptations, and so did the ten upgrade checks. `.ci/run` passed in 1,434 s.
+
 ## Changed tests
 
 The same model reviewed each change to an existing test or oracle from `d507b9f1` to `12d4de9a`. It also ran 21 former cases, most of them expected failures, unchanged on the new code.
