@@ -10,4 +10,4 @@
 
 **Test.** `test_former_vendor_key_does_not_fill_the_list_of_shards` and `test_former_vendor_keys_service_proposal_blocks_nothing` in `integration/test_leak_responses.py`, and `unit/aggregator/test_used_shards.py`.
 
-**Cost.** A directory without its `registry/proposals/` cancels a pending move that only a former key has signed. Revocations still ask each shard that a thief invented for an admitted site, which took minutes for 1,024 on a loaded machine.
+**Cost.** A directory without its `registry/proposals/` cancels a pending move from before the rotation. Revocations still ask each shard that a thief invented for an admitted site, which took minutes for 1,024 on a loaded machine.

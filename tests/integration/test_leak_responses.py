@@ -33,6 +33,7 @@ from egressgate.provision import vendor
 from egressgate.provision.layout import SiteLayout
 from egressgate.provision.site import initialize_site
 from egressgate.tlog.keys import KeyType, generate_signing_key
+from egressgate.tlog.note import Note, parse_note
 from egressgate.transport.config import load_config
 from egressgate.transport.group_client import ShardClient
 from tests.integration.test_proposals import (
@@ -151,11 +152,27 @@ def test_former_vendor_keys_service_proposal_blocks_nothing(cluster: MachineClus
     assert list(list_proposals(cluster)) == ["vendor-key"]
 
 
-def test_repeated_propose_cancels_a_move_that_a_revoked_operator_replayed(cluster: MachineCluster) -> None:
-    async def read_note(session: Session) -> str:
-        page = await session.model_log_client.call_leader(READ_PROPOSAL_PAGE, ProposalPageRequest(index=0))
-        return page.proposals[0]
+async def read_note(session: Session) -> str:
+    page = await session.model_log_client.call_leader(READ_PROPOSAL_PAGE, ProposalPageRequest(index=0))
+    return page.proposals[0]
 
+
+def test_changed_signatures_of_a_replaced_proposal_restore_no_move(cluster: MachineCluster) -> None:
+    add_shard(cluster)
+    rotate_vendor_key(cluster)
+    propose_services(cluster, "--site", SITE, "--shard", "shard-1")
+    move = parse_note(run_operation(cluster.operator_config, read_note).encode())
+    propose_services(cluster, "--site", SITE, "--shard", "shard-0")
+    cancellation = parse_note(run_operation(cluster.operator_config, read_note).encode())
+    for lines in ((move.signatures[0], cancellation.signatures[1]), move.signatures * 2):
+        with pytest.raises(VerificationError, match="signature"):
+            store_proposal(cluster, Note(move.text, lines).encode().decode())
+    for lines in (move.signatures[1:], move.signatures[::-1]):
+        store_proposal(cluster, Note(move.text, lines).encode().decode())
+        assert propose_services(cluster) == {}
+
+
+def test_repeated_propose_cancels_a_move_that_a_revoked_operator_replayed(cluster: MachineCluster) -> None:
     add_shard(cluster)
     propose_services(cluster, "--site", SITE, "--shard", "shard-1")
     note = run_operation(cluster.operator_config, read_note)

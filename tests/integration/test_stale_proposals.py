@@ -19,7 +19,6 @@ from tests.integration.test_proposals import (
     start_vendor_nodes,
 )
 from tests.support.cluster import SITE, TODAY, run_cli
-from tests.support.known_issues import mark_known_issue, require_promise
 from tests.support.machines import MachineCluster, allocate_addresses
 
 
@@ -83,7 +82,6 @@ def test_move_is_cancelled_after_the_owner_has_removed_a_witness(
     assert propose_services(cluster) == list_proposals(cluster) == {}
 
 
-@mark_known_issue("without the registry's copy, a former key's proposal cannot be told from a thief's")
 def test_restored_registry_keeps_a_move_that_a_former_key_signed(
     cluster: MachineCluster,  # noqa: F811
     tmp_path: Path,
@@ -92,7 +90,8 @@ def test_restored_registry_keeps_a_move_that_a_former_key_signed(
     rotate_vendor_key(cluster)
     pending_sites = propose_services(cluster, "--site", SITE, "--shard", "shard-1")
     shutil.rmtree(tmp_path / "vendor/registry/proposals")
-    require_promise(propose_services(cluster) == pending_sites, "the move is cancelled")
+    assert propose_services(cluster) == pending_sites
+    assert cluster.run_as("owner", "roster", "accept-proposal", pending_sites[SITE])["changes"]
 
 
 def test_removed_site_erases_after_two_witness_replacements(cluster: MachineCluster) -> None:  # noqa: F811

@@ -1,7 +1,7 @@
 """Proposes the vendor's present shards, witnesses and URLs to sites that are already enrolled."""
 
 import functools
-from collections.abc import Collection, Sequence
+from collections.abc import Collection, Iterable, Sequence
 from pathlib import Path
 
 import msgspec
@@ -9,7 +9,7 @@ from msgspec.structs import replace
 
 from egressgate.aggregator.config import OperatorConfig
 from egressgate.aggregator.credential_checks import require_newest_credentials
-from egressgate.aggregator.proposal_archive import ArchivedServiceProposal
+from egressgate.aggregator.proposal_archive import ArchivedServiceProposal, compute_note_digests
 from egressgate.aggregator.proposals import (
     fetch_service_proposals,
     fetch_site_chains,
@@ -22,7 +22,6 @@ from egressgate.aggregator.session import Session, run_operation
 from egressgate.aggregator.used_shards import record_used_shards
 from egressgate.api.rosters import ADD_FIRST_LINK, ChainRequest
 from egressgate.errors import InputError, NotFoundError, RefusedError
-from egressgate.ledger.canonical import compute_digest
 from egressgate.ledger.chain import RosterChain
 from egressgate.ledger.roster import Mirror, Witness
 from egressgate.ledger.service_proposal import (
@@ -40,6 +39,7 @@ from egressgate.provision.vendor import (
     load_vendor_key,
     load_vendor_record,
 )
+from egressgate.tlog.note import Note, parse_note
 from egressgate.transport.config import load_config
 from egressgate.transport.group_client import ShardClient
 
@@ -108,9 +108,8 @@ class _ServiceProposer:
         }
         if unknown_sites := set(sites).difference(each.site for each in enrolments.values()):
             raise NotFoundError(f"the registry has no site named {', '.join(sorted(unknown_sites))}")
-        removed_sites = select_removed_sites(
-            await session.model_log_client.fetch_chain(), enrolments.values()
-        )
+        model_chain = await session.model_log_client.fetch_chain()
+        removed_sites = select_removed_sites(model_chain, enrolments.values())
         if sites and removed_sites:
             raise RefusedError(
                 f"nothing was proposed: the vendor has removed {', '.join(sorted(removed_sites))}"
@@ -132,7 +131,7 @@ class _ServiceProposer:
                 result.skipped_sites.append(enrolment.site)
                 continue
             try:
-                record = self._build_record(chain, previous_records.get(slot))
+                record = self._build_record(chain, model_chain, previous_records.get(slot))
             except InputError:  # The vendor may have deleted a key or a shard that only a removed site needs.
                 if not is_removed:
                     raise
@@ -150,33 +149,46 @@ class _ServiceProposer:
         return result
 
     def _build_record(
-        self, chain: RosterChain, previous: ArchivedServiceProposal | None
+        self, chain: RosterChain, model_chain: RosterChain, stored: ArchivedServiceProposal | None
     ) -> ArchivedServiceProposal:
-        digests = {*previous.replaced_digests, compute_digest(previous.note.encode())} if previous else set()
+        previous = stored
         # Without a serial it is not the registry's copy, so a leaked former key may have signed it.
         if previous and not previous.serial and not select_signature(previous.note, self._config.vendor_key):
             previous = None
         previous_proposal = previous.parse_proposal() if previous else None
         proposal = self._build_proposal(chain, previous_proposal)
-        # An owner can log any key, and that must not stop the proposals to other sites.
-        known_keys = [key for key in list_vendor_keys(chain) if key in self._config.vendor_keys]
-        note = (
-            select_signature(previous.note, known_keys[-1])
-            if previous and previous.serial and proposal == previous_proposal
-            else None
+        signed_note = (
+            previous.note if previous and previous.serial and proposal == previous_proposal else None
         )
-        note = note or proposal.sign_note(self._load_key(known_keys[-1]))
+        # The newest key's signature distinguishes the note from one by a leaked former key.
+        note = self._sign_proposal(proposal, map(self._find_newest_key, (chain, model_chain)), signed_note)
+        digests = set(stored.replaced_digests if stored else ())
+        if stored and stored.note != note:
+            digests |= compute_note_digests(stored.note)
         known_urls: tuple[str, ...] | None = self._first_model_log_urls
         if previous is not None:
             is_known = previous.site_has_model_log_urls or judge_services(previous, chain) == "accepted"
             known_urls = previous.parse_proposal().model_log_urls if is_known else None
         return ArchivedServiceProposal(
             note=note,
-            replaced_digests=tuple(sorted(digests - {compute_digest(note.encode())})),
+            replaced_digests=tuple(sorted(digests)),
             serial=previous.serial if previous else 0,
             changes_roster=bool(describe_roster_changes(proposal, chain)),
             site_has_model_log_urls=known_urls == proposal.model_log_urls,
         )
+
+    def _find_newest_key(self, chain: RosterChain) -> str:
+        """An owner can log any key, and that must not stop the proposals to other sites."""
+        return [key for key in list_vendor_keys(chain) if key in self._config.vendor_keys][-1]
+
+    def _sign_proposal(self, proposal: ServiceProposal, keys: Iterable[str], signed_note: str | None) -> str:
+        """A key whose signature of `proposal` is in `signed_note` is not loaded."""
+        notes = [
+            (signed_note and select_signature(signed_note, key)) or proposal.sign_note(self._load_key(key))
+            for key in dict.fromkeys(keys)
+        ]
+        lines = tuple(parse_note(note.encode()).signatures[0] for note in notes)
+        return Note(proposal.encode_text(), lines).encode().decode()
 
     def _build_proposal(self, chain: RosterChain, previous: ServiceProposal | None) -> ServiceProposal:
         site = chain.enrolment.site

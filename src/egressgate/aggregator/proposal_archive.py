@@ -8,9 +8,10 @@ from egressgate.aggregator.config import OperatorConfig
 from egressgate.api.targeted_proposals import TargetedProposals
 from egressgate.api.vendor import ProposalRequest
 from egressgate.errors import InputError, UpgradeNeededError
-from egressgate.ledger.service_proposal import ServiceProposal
-from egressgate.ledger.statement import parse_statement
+from egressgate.ledger.canonical import compute_digest
+from egressgate.ledger.service_proposal import ServiceProposal, parse_service_proposal
 from egressgate.storage.files import write_file
+from egressgate.tlog.note import Note, parse_note
 
 _FORMAT = 1
 _PLAN_FILE_NAME = "plan.json"
@@ -20,14 +21,20 @@ _PAGE_FILE_NAME = "services-{}.json"
 
 class ArchivedServiceProposal(msgspec.Struct, frozen=True, kw_only=True):
     note: str
-    replaced_digests: tuple[str, ...] = ()  # Of the notes that were proposed to the site earlier.
+    replaced_digests: tuple[str, ...] = ()  # `compute_note_digests` of the site's earlier proposals.
     serial: int = 0  # As in `ProposalSerials`, or 0 if it is unknown.
     # What was known at the time of the proposal. A site's log does not show its URLs of the model log.
     changes_roster: bool = False
     site_has_model_log_urls: bool = False
 
     def parse_proposal(self) -> ServiceProposal:
-        return parse_statement(self.note, ServiceProposal).body
+        return parse_service_proposal(self.note)
+
+
+def compute_note_digests(note: str) -> set[str]:
+    """Return the digest of `note` with each signature alone, because a replay can omit or reorder them."""
+    signed = parse_note(note.encode())
+    return {compute_digest(Note(signed.text, (line,)).encode()) for line in signed.signatures}
 
 
 class _ArchiveFile(msgspec.Struct, frozen=True, kw_only=True):

@@ -22,7 +22,11 @@ from egressgate.aggregator.inventory import (
 )
 from egressgate.aggregator.mirror_heads import batch_by_shard
 from egressgate.aggregator.model_log_client import ModelLogClient
-from egressgate.aggregator.proposal_archive import ArchivedServiceProposal, ProposalArchive
+from egressgate.aggregator.proposal_archive import (
+    ArchivedServiceProposal,
+    ProposalArchive,
+    compute_note_digests,
+)
 from egressgate.aggregator.session import Session
 from egressgate.api import proposals
 from egressgate.errors import UnavailableError, VerificationError
@@ -30,7 +34,7 @@ from egressgate.ledger.canonical import compute_digest
 from egressgate.ledger.chain import RosterChain
 from egressgate.ledger.partial_approval import is_partial_approval, list_removed_queries
 from egressgate.ledger.roster import Enrolment, Mirror
-from egressgate.ledger.service_proposal import ServiceProposal, describe_roster_changes
+from egressgate.ledger.service_proposal import ServiceProposal, describe_roster_changes, select_site_note
 from egressgate.ledger.site_removal import find_removal
 from egressgate.ledger.statement import select_signature
 from egressgate.ledger.vendor_trust import find_pending_authority, list_authorities, list_vendor_keys
@@ -113,7 +117,8 @@ async def _reconcile_page(
         or (
             repairs_page
             and serials.get(slot, 0) <= record.serial
-            and compute_digest(notes[slot].encode()) in record.replaced_digests
+            and notes[slot] != record.note
+            and not compute_note_digests(notes[slot]).isdisjoint(record.replaced_digests)
         )
     }
     if lost_notes:
@@ -246,7 +251,8 @@ def judge_services(
             return (
                 "accepted" if is_known or proposal.model_log_urls == unchanged_model_log_urls else "unknown"
             )
-    return "pending" if select_signature(record.note, list_vendor_keys(chain)[-1]) else "not-proposed"
+    site_note = select_site_note(record.note)
+    return "pending" if select_signature(site_note, list_vendor_keys(chain)[-1]) else "not-proposed"
 
 
 def _uses_public_url(proposal: ServiceProposal) -> bool:

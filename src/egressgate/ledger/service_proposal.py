@@ -14,6 +14,7 @@ from egressgate.ledger.roster import MAX_WITNESS_COUNT, Enrolment, Mirror, Url, 
 from egressgate.ledger.statement import Statement, parse_statement
 from egressgate.ledger.vendor_trust import list_vendor_keys
 from egressgate.tlog.keys import parse_verifier_key
+from egressgate.tlog.note import Note, parse_note
 
 
 class ServiceProposal(Statement, frozen=True, kw_only=True):
@@ -35,6 +36,16 @@ class ServiceProposal(Statement, frozen=True, kw_only=True):
         if (mirror := self.parse_enrolment().mirror) is None:
             raise VerificationError("service-proposal", "the proposed enrolment names no mirror")
         return mirror
+
+
+def select_site_note(stored_note: str) -> str:
+    """Keep the first signature. If its key is a former one, the vendor's newest key has added a second."""
+    note = parse_note(stored_note.encode())
+    return Note(note.text, note.signatures[:1]).encode().decode()
+
+
+def parse_service_proposal(stored_note: str) -> ServiceProposal:
+    return parse_statement(select_site_note(stored_note), ServiceProposal).body
 
 
 def verify_service_proposal(note: str, chain: RosterChain) -> ServiceProposal:

@@ -8,15 +8,16 @@ from egressgate.api import proposals
 from egressgate.api.log import Empty
 from egressgate.api.proposals import PAGE_SLOT_COUNT, ProposalPage, ProposalPageRequest, ProposalSerials
 from egressgate.api.vendor import OPERATOR_ROLES
-from egressgate.errors import InputError
-from egressgate.ledger.service_proposal import ServiceProposal
-from egressgate.ledger.statement import parse_statement, verify_any_signer
+from egressgate.errors import InputError, SignatureError
+from egressgate.ledger.service_proposal import parse_service_proposal, select_site_note
 from egressgate.ledger.vendor_trust import list_vendor_keys
 from egressgate.lineage.model_ledger import ModelLedger
 from egressgate.modellog.mirror import ModelMirror
 from egressgate.modellog.operator_settings import list_setting_names
 from egressgate.modellog.proposal_revision import RevisionTracker
 from egressgate.signedlog.log import SignedLog
+from egressgate.tlog.keys import parse_verifier_key
+from egressgate.tlog.note import parse_note, verify_signatures
 from egressgate.transport.interfaces import Request
 from egressgate.transport.router import Router
 
@@ -41,9 +42,9 @@ class ProposalEndpoints:
         self, request: proposals.SiteProposalRequest, _: Request
     ) -> proposals.SiteProposalReply:
         note = (await self._load_notes(request.slot // PAGE_SLOT_COUNT)).get(request.slot)
-        if note and parse_statement(note, ServiceProposal).body.parse_enrolment().origin != request.origin:
+        if note and parse_service_proposal(note).parse_enrolment().origin != request.origin:
             note = None
-        return proposals.SiteProposalReply(proposal=note)
+        return proposals.SiteProposalReply(proposal=note and select_site_note(note))
 
     async def _read_page(self, request: ProposalPageRequest, _: Request) -> ProposalPage:
         notes = await self._load_notes(request.index, accepts_loss=request.accepts_loss)
@@ -51,10 +52,15 @@ class ProposalEndpoints:
 
     async def _update_page(self, page: ProposalPage, _: Request) -> Empty:
         notes = await self._load_notes(page.index, accepts_loss=True)
-        vendor_keys = list_vendor_keys(self._log.store.state.chain)
+        vendor_keys = list(map(parse_verifier_key, list_vendor_keys(self._log.store.state.chain)))
         for slot, note in page.proposals.items():
-            verify_any_signer(note, ServiceProposal, vendor_keys)
-            enrolment = parse_statement(note, ServiceProposal).body.parse_enrolment()
+            # `vendor propose` relies on each signature line of a stored note.
+            signed = parse_note(note.encode())
+            if len(verify_signatures(signed, vendor_keys)) != len(signed.signatures):
+                raise SignatureError(
+                    "service-proposal-signature", f"the proposal for slot {slot} is not signed by the vendor"
+                )
+            enrolment = parse_service_proposal(note).parse_enrolment()
             if (enrolment.slot, slot // PAGE_SLOT_COUNT) != (slot, page.index):
                 raise InputError(
                     f"the proposal for {enrolment.site} is not for slot {slot} of page {page.index}"
