@@ -11,4 +11,4 @@ The script still failed after that, because the rosters before a delivery are jo
 
 **Test.** `unit/audit/test_release_states.py`: `test_delivery_to_the_next_shard_hides_no_lost_journal`. It failed without the fix.
 
-**Cost.** One more field of `observations`. A refill of the same shard may still hide a lost journal from a new auditor; that was not tried.
+**Cost.** One more field of `observations`. A refill of the same shard [needed another fix](refill_hides_journal_gap.md).

@@ -177,6 +177,8 @@ class SendRecord(msgspec.Struct, frozen=True, array_like=True):
     earlier_roster_notes: tuple[str, ...] | None = None
     # In a delivery of chunks: False, or True in the copy that follows a reply which lists no missing chunk.
     is_file_complete: bool | None = None
+    # In a delivery of leaves or chunks: the size of the replica's newest receipt. Entries below it had left.
+    receipted_size: int | None = None
 
 
 class JournalRequest(Message, frozen=True, kw_only=True):

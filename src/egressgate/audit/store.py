@@ -155,7 +155,8 @@ class AuditStore:
         provisional one that precedes the gate's by more than the clocks can differ.
         """
         span = (generation, after_size, max(notes))
-        is_stored = notes.items() <= dict(self._read_records("receipt", *span)).items()
+        added_notes = self._omit_redating_receipts(generation, after_size, notes, read_time)
+        is_stored = added_notes.items() <= dict(self._read_records("receipt", *span)).items()
         if is_stored and not list(self._read_records("provisional-receipt", *span)):
             return  # An audit that finds nothing new takes no write lock.
         with self._open_transaction("IMMEDIATE"):
@@ -170,10 +171,33 @@ class AuditStore:
             stored = dict(self._read_records("receipt", *span))
             rows = [
                 (generation, size, note)
-                for size, note in notes.items()
+                for size, note in added_notes.items()
                 if size not in stored or (stored[size] != note and read_time(note) < read_time(stored[size]))
             ]
             self._connection.executemany("REPLACE INTO records VALUES ('receipt', ?, ?, ?)", rows)
+
+    def _omit_redating_receipts(
+        self, generation: int, after_size: int, notes: dict[int, bytes], read_time: Callable[[bytes], int]
+    ) -> dict[int, bytes]:
+        """Omit each note that precedes a committed, covering receipt by at most `MAX_CLOCK_SKEW_SECONDS`.
+
+        A refilled gate has the receipts that it had skipped, and may have another shard replica's times.
+        """
+        statement = (
+            "SELECT number, data FROM records AS r WHERE kind = 'receipt' AND generation = ? AND number >= ? "
+            "AND NOT EXISTS (SELECT 1 FROM records WHERE kind = 'provisional-receipt' "
+            "AND generation = r.generation AND number = r.number) ORDER BY number LIMIT 1"
+        )
+        stored = dict(self._read_records("receipt", generation, after_size, max(notes)))
+        return {
+            size: note
+            for size, note in notes.items()
+            if stored.get(size) == note
+            or not any(
+                0 < read_time(covering_note) - read_time(note) <= MAX_CLOCK_SKEW_SECONDS
+                for _, covering_note in list(self._query_rows(statement, generation, size))
+            )
+        }
 
     def add_provisional_receipts(self, generation: int, notes: dict[int, bytes]) -> None:
         """Durably add those of the shard's `notes`, by size, that follow every stored receipt."""

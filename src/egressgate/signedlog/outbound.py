@@ -167,6 +167,7 @@ class Outbound:
         self.limit_witness_calls = self._witness_timeouts.limit_calls
         self.relays: Relays | None = None
         self.count_omitted_links: Callable[[], int] = lambda: 0  # Requests name these by their digest.
+        self.get_receipted_size: Callable[[int], int] = lambda _: 0  # Its argument is a generation.
         self.can_relay_rosters: Callable[[], bool] = lambda: False  # A relay of 0.4.0 rejects `roster_note`.
         self.can_relay_branches: Callable[[], bool] = lambda: False  # One of 0.5.0 rejects the earlier links.
         self.recovery_chain: RosterChain | None = None  # It replaces each branch that it may read.
@@ -731,6 +732,8 @@ class Outbound:
         """
         if via is None or self.relays is None:
             description = description | {"earlier_roster_notes": earlier_notes or None}
+            if "start" in description or "chunk_digests" in description:
+                description["receipted_size"] = self.get_receipted_size(description["generation"])
             return _JournalledClient(
                 self._environment,
                 self.journal,

@@ -106,6 +106,7 @@ class LogReplica(Generic[State]):
         self.key_check = KeyCheck(self.node, peers, self.store, keyring, self.calls)
         self.connection_check = ConnectionCheck(self.node, self.store, environment, self.outbound, self.calls)
         self.outbound.count_omitted_links = lambda: self.count_witnessed_links() * self.has_roster_digests()
+        self.outbound.get_receipted_size = self._get_receipted_size
         self.outbound.relays = RelayClient(self.node, self.calls, environment.random)
         self.relay_server = RelayServer(self.node, self.calls, self.outbound)
         self.node.set_call_handler(self.calls.handle_call)
@@ -119,6 +120,10 @@ class LogReplica(Generic[State]):
         self._peers = peers
         self._timing = settings.timing
         self._enforced_roster_note = ""
+
+    def _get_receipted_size(self, generation: int) -> int:
+        """A relay may not have applied the first record of `generation` yet."""
+        return self.store.heads[generation].delivered_size if generation < len(self.store.heads) else 0
 
     def count_witnessed_links(self) -> int:
         return max((head.checkpoint.epoch + 1 for head in self.store.heads if head.checkpoint), default=0)

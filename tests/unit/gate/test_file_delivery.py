@@ -13,7 +13,13 @@ from egressgate.node.peer_files import PeerFiles
 from egressgate.signedlog.outbound import Outbound
 from tests.simulation.runtime.disk import EMPTY_BACKUP
 from tests.simulation.runtime.loop import wait_until
-from tests.unit.gate.test_owner_recovery import change_roster, open_session, start_new_shard
+from tests.unit.gate.test_owner_recovery import (
+    change_roster,
+    kill_hosts,
+    open_session,
+    restore_hosts,
+    start_new_shard,
+)
 from tests.unit.gate.test_payload_replication import (
     PAYLOAD_SIZE_BYTES,
     commit_release,
@@ -92,6 +98,26 @@ async def test_uplink_carries_one_journalled_copy(site):
     ]
     assert [(each.is_file_complete, each.max_send_count) for each in records[-2:]] == [(False, 1), (True, 0)]
     assert records[0].is_file_complete is False
+
+
+@simulate_wide_site
+async def test_refill_of_a_shard_is_journalled_as_a_repeat(site):
+    def list_repeat_flags():
+        records = [each for host in site.gates for each in host.program.log.read_send_journal(0).records]
+        size = site.find_leader().program.log.store.head.size
+        return {
+            (bool(each.chunk_digests), each.receipted_size == size)
+            for each in records
+            if each.chunk_digests or each.start is not None
+        }
+
+    await commit_release(site)
+    await wait_for_receipt(site)
+    assert list_repeat_flags() == {(False, False), (True, False)}
+    kill_hosts(site.shards)
+    restore_hosts(site.shards)
+    await asyncio.sleep(900)
+    assert list_repeat_flags() == {(False, False), (True, False), (False, True), (True, True)}
 
 
 @pytest.mark.parametrize("peer_delay_seconds", [0, 0.7])

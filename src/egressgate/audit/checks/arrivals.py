@@ -129,8 +129,14 @@ class ArrivalRules:
         sends = self._sends_by_index.get(index, ())
         if not sends and contains_position(self._observations.sent_ranges, self._generation, index):
             return False  # An auditor up to 0.5.0 read the delivery in a journal that has since been lost.
-        return self._has_all_journals and not any(
-            not send.chunk_ranges and send.mirror_key in ("", receipt.mirror_key) for send in sends
+        deliveries = [send for send in sends if not send.chunk_ranges]
+        # A receipt ends where a delivery does, so a delivery that ends after `receipt` is not its own.
+        return self._has_all_journals and (
+            all(send.is_repeat(index) for send in deliveries)
+            or not any(
+                send.mirror_key in ("", receipt.mirror_key) and send.end <= receipt.size
+                for send in deliveries
+            )
         )
 
     def _is_confirmed(self, index: int, entry: ReleaseEntry, receipt: VerifiedReceipt) -> bool:
@@ -203,13 +209,16 @@ class ArrivalRules:
     def _find_upload_time(self, index: int, entry: ReleaseEntry, receipt: VerifiedReceipt) -> int | None:
         """Return the time of the file's last request, if the journals determine it."""
         uploads = self._list_complete_uploads(index, entry, receipt) if self._has_all_journals else []
+        uploads = [send for send in uploads if not send.is_repeat(index)]
         chunk_ranges: list[Range] = []
         last_time = 0
         for send in uploads:
             if _covers_file(chunk_ranges, entry) and send.first_time - last_time > MAX_CLOCK_SKEW_SECONDS:
                 return None  # The earlier upload failed, or else the shard has lost the file since.
             chunk_ranges, last_time = chunk_ranges + send.chunk_ranges, max(last_time, send.last_time)
-        if not uploads or any(send.may_repeat and send.last_time == last_time for send in uploads):
+        if not _covers_file(chunk_ranges, entry):
+            return None
+        if any(send.may_repeat and send.last_time == last_time for send in uploads):
             return None
         if all(send.is_file_complete is False for send in uploads) or self._is_followed_by_gap(index):
             return None  # The upload may have failed, and a lost record may have its repeat.

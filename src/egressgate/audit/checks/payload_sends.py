@@ -25,6 +25,11 @@ class PayloadSend(msgspec.Struct, array_like=True):
     may_repeat: bool  # The last record also covers requests of the following hour.
     # Whether a reply showed the whole file on the shard. None if a gate up to 0.5.0 wrote a record.
     is_file_complete: bool | None = None
+    receipted_size: int = 0  # As in `SendRecord`, and at most `end`. It is 0 for a gate up to 0.5.0.
+
+    def is_repeat(self, index: int) -> bool:
+        """Return whether the gate already had a receipt for entry `index`, as in a refill or a move."""
+        return index < self.receipted_size
 
     def omits_payload(self, index: int) -> bool:
         byte_index, bit_index = divmod(index - self.start, 8)
@@ -72,7 +77,7 @@ class JournalSends(msgspec.Struct, kw_only=True):
 
 
 def _get_subject(send: PayloadSend) -> tuple[object, ...]:
-    return *msgspec.structs.astuple(send)[:5], bool(send.chunk_ranges)
+    return *msgspec.structs.astuple(send)[:5], bool(send.chunk_ranges), max(send.start, send.receipted_size)
 
 
 def _convert_record(record: SendRecord, mirror_keys: dict[str, str]) -> PayloadSend | None:
@@ -97,4 +102,5 @@ def _convert_record(record: SendRecord, mirror_keys: dict[str, str]) -> PayloadS
         record.time,
         record.max_send_count > 1,
         record.is_file_complete,
+        min(end, record.receipted_size or 0),
     )
