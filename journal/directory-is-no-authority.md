@@ -48,7 +48,7 @@ Each time, the gate then released while another replica was down, and the audit 
 
 Shards and witnesses have no log that could allocate a serial, and a gate's log may be down. One above the directory's would equal the serial of a move that a restore
 has lost. So the serial is at least the time in milliseconds. That is the order of two moves which [the earlier attempt](bugs/restored_move_fences_wrong_copy.md) lacked.
-It needs a right clock only if the directory is restored too. Every move of a witness raises its serial, or the token of an undone move would stop its only copy.
+It needs a right clock only if the directory is restored too and [no node answers](bugs/slow_clock_fences_new_copy.md). Every move of a witness raises its serial, or the token of an undone move would stop its only copy.
 [A copy that reaches no peer](undecidable-returning-witness.md) cannot be stopped.
 
 ## The releaser's file

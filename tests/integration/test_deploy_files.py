@@ -18,6 +18,7 @@ from egressgate.aggregator.config import OperatorConfig
 from egressgate.audit.config import AuditorConfig
 from egressgate.ledger.chain import Trust
 from egressgate.modellog.config import ModelLogConfig
+from egressgate.node import highest_serial
 from egressgate.owner.config import OwnerConfig
 from egressgate.owner.token_key import TokenKeyConfig
 from egressgate.releaser.config import ReleaserConfig
@@ -96,7 +97,7 @@ def test_http_page_names_every_endpoint_and_no_other():
     modules = [
         importlib.import_module(f"{api.__name__}.{module.name}")
         for module in pkgutil.iter_modules(api.__path__)
-    ]
+    ] + [highest_serial]
     paths = {
         value.path for module in modules for value in vars(module).values() if isinstance(value, Endpoint)
     }

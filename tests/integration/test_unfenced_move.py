@@ -14,8 +14,10 @@ from unittest.mock import Mock
 import pytest
 from msgspec.structs import replace
 
+from egressgate.admin.issued_serials import fetch_highest_serial
 from egressgate.admin.moves import move_node
 from egressgate.admin.retirement import NodeFilesConfig
+from egressgate.admin.roster_changes import RosterEditor
 from egressgate.aggregator.config import OperatorConfig
 from egressgate.api.witness import (
     EXCHANGE_FENCING_TOKENS,
@@ -24,9 +26,11 @@ from egressgate.api.witness import (
     FencingTokens,
     LogQuery,
 )
+from egressgate.cli import node as node_commands
 from egressgate.cluster.local import DEFAULT_PLAN
 from egressgate.errors import UnavailableError
 from egressgate.node.environment import Environment
+from egressgate.node.highest_serial import read_clock_serial
 from egressgate.provision import organisation
 from egressgate.provision.layout import Address
 from egressgate.transport.certificates import read_identity
@@ -219,6 +223,49 @@ def create_witness_service(directory: Path) -> FencedWitnessService:
     environment = Environment(**{field.name: Mock() for field in dataclasses.fields(Environment)})
     config = load_config(directory / "witness-0/node.toml", WitnessConfig)
     return FencedWitnessService(config, load_signing_key(config.key_file), environment)
+
+
+def move_with_clock_offset(
+    cluster: MachineCluster,
+    name: str,
+    machine_number: int,
+    offset_hours: int,
+    monkeypatch: pytest.MonkeyPatch,
+) -> int:
+    """Run `node move --disk-destroyed` with a wrong clock, and return the serial of the new copy."""
+    clock_serial = read_clock_serial() + offset_hours * 3_600_000
+    monkeypatch.setattr(organisation, "read_clock_serial", lambda: clock_serial)
+    address = allocate_addresses(machine_number)[0].format_socket(0)
+    node_commands.move_node(
+        name, address, cluster.operator_config, is_disk_destroyed=True, allows_direct_sites=True
+    )
+    return read_identity(cluster.operator_config.parent / name / "tls/certificate.pem").serial
+
+
+@pytest.mark.parametrize(("name", "peer_name"), [("witness-0", "witness-1"), ("shard-0-0", "shard-0-1")])
+def test_move_with_a_slow_clock_exceeds_the_serial_of_an_undone_move(
+    cluster: MachineCluster, monkeypatch: pytest.MonkeyPatch, name: str, peer_name: str
+) -> None:
+    with undo_changes(cluster.operator_config.parent):
+        undone_serial = move_with_clock_offset(cluster, name, 15, 0, monkeypatch)
+    cluster.start_nodes([peer_name])
+    assert move_with_clock_offset(cluster, name, 16, -1, monkeypatch) > undone_serial
+
+
+@pytest.mark.parametrize(("name", "peer_name"), [("witness-0", "witness-1"), ("shard-0-0", "shard-0-1")])
+def test_move_exceeds_the_serial_of_an_undone_move_with_a_fast_clock(
+    cluster: MachineCluster, monkeypatch: pytest.MonkeyPatch, name: str, peer_name: str
+) -> None:
+    cluster.start_nodes([peer_name])
+    monkeypatch.setattr(organisation, "read_clock_serial", lambda: read_clock_serial() + 3_600_000)
+    with undo_changes(directory := cluster.operator_config.parent):
+        move_as_destroyed(cluster, name)
+        undone_serial = read_identity(directory / name / "tls/certificate.pem").serial
+    cluster.start_nodes([name])
+    vendor = RosterEditor(cluster.operator_config).organisation
+    (layout,) = (each for each in vendor.layout.list_nodes() if each.name == name)
+    wait_until(lambda: fetch_highest_serial(vendor, layout) == undone_serial)
+    assert move_with_clock_offset(cluster, name, 16, 0, monkeypatch) > undone_serial
 
 
 @mark_known_issue("journal/bugs/slow_clock_fences_new_copy.md")

@@ -77,6 +77,7 @@ def move_node(
     retirement_code: str | None,
     *,
     allows_direct_sites: bool = False,
+    fetch_highest_serial: Callable[[Organisation, NodeLayout], int] = lambda *_: 0,
     finish_move: Callable[[], None] = lambda: None,
     report_move: Callable[[MoveResult], None] = lambda _: None,
 ) -> MoveResult:
@@ -84,7 +85,7 @@ def move_node(
 
     `retirement_code` is None only if the disk of the node's old machine is destroyed. `finish_move` is the
     caller's last step under the lock, and `report_move` follows without it. Until that has returned, a
-    repeated call runs both again.
+    repeated call runs both again. A new serial exceeds the result of `fetch_highest_serial`.
     """
     chain = RosterEditor(config_file).read_archived_chain()
     mirror = chain.enrolment.mirror
@@ -121,6 +122,7 @@ def move_node(
         editor, serial = ConfigEditor(), _read_serial(old_tls)
         # A witness's peers may hold the minimum serial of a move that a restore has undone.
         if retirement_code is None or new.role == "witness":
+            serial = max(serial, fetch_highest_serial(organisation, old))
             serial = organisation.allocate_serial(new.directory_name, serial)
         if retirement_code is None:
             _edit_minimum_serials(editor, organisation, new, serial)

@@ -60,26 +60,28 @@ def call_own_node(
         if identity is None or (identity.role, identity.name) != (expected.role, expected.name):
             raise InputError(f"the server at {url} is not {config.name}; run the command on its machine")
 
-    return asyncio.run(_call_node(config.tls, url, endpoint, timeout_seconds, check_server))
+    return asyncio.run(
+        call_node(config.tls, url, Call(endpoint, Empty(), None), timeout_seconds, check_server)
+    )
 
 
 async def fetch_version(tls: TlsConfig, url: str, timeout_seconds: float) -> str:
     try:
-        return (await _call_node(tls, url, READ_BUILD_INFO, timeout_seconds)).version
+        return (await call_node(tls, url, Call(READ_BUILD_INFO, Empty(), None), timeout_seconds)).version
     except NotFoundError:
         return _UNREPORTED_VERSION
 
 
-async def _call_node(
+async def call_node(
     tls: TlsConfig,
     url: str,
-    endpoint: Endpoint[Empty, Reply],
+    call: Call[Reply],
     timeout_seconds: float,
     check_server: CheckServer | None = None,
 ) -> Reply:
     """The host name is not checked, because a certificate need not list the node's `listen` address."""
     context = ReloadableContext(functools.partial(create_client_context, tls, check_hostname=False))
-    http, call = PooledHttpClient(context, tls), Call(endpoint, Empty(), None)
+    http = PooledHttpClient(context, tls)
     try:
         request = replace(call.request, check_server=check_server)
         return call.decode_reply(await http.send_request(url, request, timeout_seconds))

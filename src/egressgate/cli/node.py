@@ -5,7 +5,7 @@ from typing import Annotated
 import typer
 from msgspec.structs import asdict, replace
 
-from egressgate.admin import moves, node_status, retirement, roster_urls
+from egressgate.admin import issued_serials, moves, node_status, retirement, roster_urls
 from egressgate.admin.roster_changes import RosterEditor
 from egressgate.cli import node_backup
 from egressgate.cli.common import (
@@ -113,6 +113,7 @@ def move_node(
         Address.parse_text(address),
         retirement_code,
         allows_direct_sites=allows_direct_sites,
+        fetch_highest_serial=issued_serials.fetch_highest_serial,
         report_move=report_move,
     )
 

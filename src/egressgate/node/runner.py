@@ -23,6 +23,7 @@ from egressgate.errors import EgressGateError, InputError
 from egressgate.node.core_dumps import disable_core_dumps
 from egressgate.node.disk import open_disk
 from egressgate.node.environment import Environment, Service
+from egressgate.node.highest_serial import HighestSerialHandler
 from egressgate.node.logs import configure_logging, get_log_stream, log_version
 from egressgate.node.marker_owner import delete_foreign_marker
 from egressgate.node.monitoring import create_monitoring_router
@@ -170,7 +171,8 @@ async def _serve_node(
             state.contexts += [network.server_context, network.client_context]
             state.metric_sources.append(network.collect_metrics)
         state.contexts.append(http.context)  # Last, so that an invalid `outbound.ca_file` delays no other.
-        server = await stack.enter_async_context(serve_http(config.listen, service, context))
+        handler = HighestSerialHandler(service, network)
+        server = await stack.enter_async_context(serve_http(config.listen, handler, context))
         state.metric_sources.append(server.collect_metrics)
         context.on_authority_removed = server.retire_connections
         if config.metrics_listen is not None:

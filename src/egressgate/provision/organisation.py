@@ -8,7 +8,6 @@ import functools
 import itertools
 import os
 import shutil
-import time
 from collections.abc import Iterator, Sequence
 from contextlib import AbstractContextManager, contextmanager
 from dataclasses import dataclass
@@ -26,6 +25,7 @@ from egressgate.gate.config import GateConfig
 from egressgate.ledger.chain import RosterChain
 from egressgate.ledger.roster import Replica, Roster, Witness
 from egressgate.modellog.config import ModelLogConfig
+from egressgate.node.highest_serial import read_clock_serial
 from egressgate.node.revocations import (
     REVOCATIONS_FILE_NAME,
     Revocations,
@@ -362,11 +362,6 @@ class Organisation:
         data = read_bounded_file(self.log_directory / name, "file", MAX_INPUT_FILE_BYTES)
         write_file(target_directory / name, data, is_secret=name.endswith(".key"))
         return target_directory / name
-
-
-def read_clock_serial() -> int:
-    """Return the time in milliseconds. It exceeds the serials that a restored directory lacks."""
-    return int(time.time() * 1000)
 
 
 def _is_replaceable(path: Path) -> bool:

@@ -311,6 +311,12 @@ class TlsPeerNetwork:
         links = self._peers[member_id].links
         return links[-1].serial if links else None
 
+    def get_highest_serial(self) -> int:
+        """Return the highest serial that this replica requires of a peer, or that a link's peer has."""
+        peers = self._peers.values()
+        link_serials = [link.serial for peer in peers for link in peer.links]
+        return max([*link_serials, *(peer.minimum_serial for peer in peers)], default=0)
+
     def set_minimum_serial(self, member_id: int, serial: int) -> None:
         if member_id == self._config.member_id:
             return

@@ -11,6 +11,7 @@ import contextlib
 import dataclasses
 import hashlib
 import itertools
+import random
 from http import HTTPStatus
 
 from msgspec.structs import replace
@@ -58,8 +59,7 @@ class FencedWitnessService(WitnessService):
         self._token_key = key
         # By a listed witness's key, or None for any other sender. Not durable, because the peers repeat them.
         self._peer_tokens: dict[VerifierKey | None, list[bytes]] = {}
-        credentials = Credentials(key, _AUDIENCE, key.verifier, environment.random, bytes(NONCE_SIZE_BYTES))
-        self._call = Call(EXCHANGE_FENCING_TOKENS, FencingTokens(tokens=self._destroyed_tokens), credentials)
+        self._call = create_exchange_call(key, self._destroyed_tokens, environment.random)
         self._unchecked_urls = set(config.peer_urls)  # They have answered no exchange since the start.
         self._fenced = asyncio.Event()
         self._check_marker()
@@ -113,9 +113,7 @@ class FencedWitnessService(WitnessService):
             self._unchecked_urls.discard(peer_url)
 
     def _is_fenced_by(self, token: bytes) -> bool:
-        serial = int.from_bytes(token[:_SERIAL_BYTES])
-        is_outdated = serial > self._own_serial and token == _compute_serial_token(self._token_key, serial)
-        return is_outdated or token == self._own_token
+        return parse_token_serial(self._token_key, token) > self._own_serial or token == self._own_token
 
     async def _wait_until_fenced(self) -> None:
         await self._fenced.wait()
@@ -139,6 +137,19 @@ class FencedWitnessService(WitnessService):
                 f"this copy of {self._config.name} was replaced by `node move --disk-destroyed`, and another "
                 "has run with its key; delete this copy, or move the witness back with `node move`"
             )
+
+
+def create_exchange_call(
+    key: SigningKey, tokens: list[bytes], generator: random.Random
+) -> Call[FencingTokens]:
+    credentials = Credentials(key, _AUDIENCE, key.verifier, generator, bytes(NONCE_SIZE_BYTES))
+    return Call(EXCHANGE_FENCING_TOKENS, FencingTokens(tokens=tokens), credentials)
+
+
+def parse_token_serial(key: SigningKey, token: bytes) -> int:
+    """Return the minimum serial that `token` names for `key`, or 0 if it names none."""
+    serial = int.from_bytes(token[:_SERIAL_BYTES])
+    return serial if token == _compute_serial_token(key, serial) else 0
 
 
 def _merge_tokens(*token_lists: list[bytes]) -> list[bytes]:
