@@ -13,4 +13,4 @@ Independent testers (models) read these in the code. Each but the last was then 
 | An Arrow struct whose tensors are all null raises no alert | Refuted: it raises `no_matching_tensors`, with or without `tables` | | |
 | A relation or a generator over a consumed source | It yields the same calls as one over a shorter source, so nothing can detect it | None | |
 
-Speed was not measured. The check of addresses converts each 8-byte binary column to Python integers.
+**Cost.** The check of addresses converts each 8-byte binary column to Python integers. Speed was not measured.

@@ -8,9 +8,9 @@
 
 **Fix.** Without `unit_pattern`, a nested type of the unit column beside such a text file holds the day back. Only a schema and a file's name decide that. Skipping nested texts in CSV would have turned correct days of only CSV files into noise, and requiring a pattern for every nested unit would have held correct days of only Parquet files.
 
-**Still open** for a nested unit in `write_rows` or JSON Lines beside a CSV file. Only cells show that it is nested, and they must not hold a day back. `unit_pattern` prevents it.
+A nested unit in `write_rows` or JSON Lines beside a CSV file [was fixed later](object_unit_counts_again_in_csv.md).
 
-**Test.** `test_nested_unit_beside_a_text_file_is_refused_unless_unattended_with_a_pattern`. It and two more tests of `test_units.py` required such a day to be sent, which was the bug, and now make the same assertions under a pattern. `test_object_unit_in_rows_and_in_csv_counts_once` is expected to fail.
+**Test.** `test_nested_unit_beside_a_text_file_is_refused_unless_unattended_with_a_pattern`. It and two more tests of `test_units.py` required such a day to be sent, which was the bug, and now make the same assertions under a pattern.
 
 **Cost.** A text file that one unit causes can hold such a day back until the site sets a pattern.
 
