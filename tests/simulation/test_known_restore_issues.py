@@ -18,9 +18,7 @@ def test_recovered_gate_noises_no_window_that_no_source_holds(simulation: Simula
     require_promise(len(digests) == 1, f"{len(digests)} payloads of one window and query were sent")
 
 
-@mark_known_issue("no source of `gate recover` has the release")
-@run_check_after(f"deploy node-backup; backup a; release 0; restore a {SITE_GROUPS}")
-def test_recovery_counts_a_branch_that_no_source_holds(simulation: Simulation) -> None:
+def check_recovered_spend(simulation: Simulation) -> None:
     sent_rho = compute_sent_rho(simulation)
     assert sent_rho > 0
     assert actions.recover_gate(simulation).exit_code == 0
@@ -29,6 +27,18 @@ def test_recovery_counts_a_branch_that_no_source_holds(simulation: Simulation) -
     except ViolationError as error:
         assert "spend-omitted" in str(error)
         raise BrokenPromiseError(error) from error
+
+
+@mark_known_issue("no source of `gate recover` has the release")
+@run_check_after(f"deploy node-backup; backup a; release 0; restore a {SITE_GROUPS}")
+def test_recovery_counts_a_branch_that_no_source_holds(simulation: Simulation) -> None:
+    check_recovered_spend(simulation)
+
+
+@mark_known_issue("witnesses hold only a size and a root, and no source has the higher budget")
+@run_check_after("backup a; budget 12 quarter; release 2; release 4; restore a gate shard-0 owner")
+def test_recovery_counts_the_spend_under_a_lost_budget(simulation: Simulation) -> None:
+    check_recovered_spend(simulation)
 
 
 @mark_known_issue("a disk snapshot has no restore record, so the gate does not wait for the owner's archive")

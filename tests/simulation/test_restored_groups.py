@@ -61,8 +61,12 @@ def test_restore_keeps_an_unwitnessed_stop(simulation: Simulation) -> None:
 def test_owner_stops_a_gate_that_waits_for_its_recovery(simulation: Simulation) -> None:
     actions.pause_releases(simulation)
     assert simulation.oracle.list_facts("stop")[0].is_confirmed
-    assert actions.resume_releases(simulation).exit_code == 0
+    result = actions.resume_releases(simulation)
+    assert result.exit_code == 75 and "must run `egressgate gate recover`" in str(result), result
     assert_release_waits_for_recovery(simulation)
+    assert actions.recover_gate(simulation).output["is_stopped"]
+    assert actions.resume_releases(simulation).exit_code == 0
+    assert actions.release_window(simulation, "0").exit_code == 0
 
 
 @pytest.mark.parametrize("member_index", range(3))
@@ -216,6 +220,15 @@ def test_entry_of_an_unrecovered_gate_ends_no_deferral(step: str) -> None:
         assert result.exit_code == 75 and "may have lost a withdrawal" in str(result), result
 
     check_merge()
+
+
+@run_check_after(
+    f"deploy node-backup; release 0; backup a; withdraw 2 0; audit; restore a {SITE_GROUPS} model-log owner; "
+    "recover-model; wait 5; withdraw 9 9; wait 5"
+)
+def test_command_ends_no_deferral_if_only_the_auditor_has_the_withdrawal(simulation: Simulation) -> None:
+    result = actions.merge_releases(simulation)
+    assert result.exit_code == 75 and "may have lost a withdrawal" in str(result), result
 
 
 @pytest.mark.parametrize(

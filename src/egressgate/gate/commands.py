@@ -21,6 +21,7 @@ from egressgate.gate.periods import (
     update_command_time,
 )
 from egressgate.gate.policy_version import check_policy_version, get_policy_version
+from egressgate.gate.restore_wait import require_settled_restore
 from egressgate.gate.withdrawals import exceeds_date, find_command_index, select_withdrawal_time
 from egressgate.ledger.commands import (
     Action,
@@ -69,6 +70,8 @@ async def submit_command(
     if is_new := sequence >= log.store.state.next_sequence:
         if isinstance(command.action, Pause):
             await hold_pause(log, command_note)
+        else:
+            require_settled_restore(log)
         if isinstance(command.action, Withdraw) and exceeds_date(command.action, log.store.state.time):
             await log.request_round()  # An extrapolated time can lag behind midnight.
         async with log.open_draft(is_time_required=False) as draft:

@@ -37,6 +37,7 @@ from egressgate.owner.config import OwnerConfig
 from egressgate.owner.erasure import build_retention, submit_retention
 from egressgate.owner.evidence import AuditedLog, Evidence, describe_uncounted_copy
 from egressgate.owner.files import hold_lock
+from egressgate.owner.legacy_recovery import submit_deferred_budget
 from egressgate.owner.limits import CheckSteps, estimate_gate_time, submit_activation, submit_limits
 from egressgate.owner.lost_moves import fetch_lost_chains
 from egressgate.owner.lost_rotation import restore_owner_rotation
@@ -321,6 +322,7 @@ class Owner(LogClient):
             uncounted_reason = await describe_uncounted_copy(session, ledger.chain, evidence)
             if pending_restore is not None and not (merged_reason or uncounted_reason):
                 await session.call_endpoint(FINISH_RECOVERY, pending_restore)
+                await submit_deferred_budget(session)
             progress = await wait_for_copies(session)
             return msgspec.structs.replace(
                 recovery,

@@ -205,7 +205,8 @@ async def _attempt_recovery(
     else:
         started = await _start_successor(session, refill, refill.last_witnessed, evidence, replace_key)
     session.archive.remove_lost_branches()  # After a crash before this, the next run rotates once more.
-    await submit_deferred_budget(session)
+    if not await is_awaiting_recovery(session):  # Such a gate logs no budget before `FINISH_RECOVERY`.
+        await submit_deferred_budget(session)
     return Recovery(
         refilled_count=refill.refilled_count,
         successor=await _report_successor(session, started),
