@@ -14,4 +14,4 @@
 **Cost.** The other branch's releases are charged and never merged. Each merge reads that generation whole. New entries of any other ended generation are read twice.
 
 **What remains.** Audits report `usage-root` for the earlier version. A vendor's false root gives the auditor the same bytes, and log format 3 has no entry in which the owner could adopt that tree.
-`test_audit_succeeds_after_a_recovery_from_replaced_merged_entries` is expected to fail.
+[A later fix](audit_rejects_accepted_merged_branch.md) names that tree in the successor.

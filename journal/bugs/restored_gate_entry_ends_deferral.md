@@ -13,4 +13,4 @@ A signed pause does not count, because a gate can hold one in its backup. Holdin
 
 **Cost.** A roster change no longer ends a deferral, so a closed site withdraws a past range instead. `test_command_of_a_closed_site_ends_its_deferral` does that now. A merge decodes one more field of each release.
 
-**What remains.** If the owner's archive was restored to before the withdrawal too, a command before `gate recover` confirms the mirror, although the auditor's state may hold that withdrawal.
+The case in which the owner's archive is restored too [was fixed later](command_of_unrecovered_gate_ends_deferral.md).
