@@ -40,7 +40,7 @@ The requests have their own offset in each journal, so an upgraded auditor reads
 
 - If a gate and its shard are restored together to before a delivery, its repeat looks like a late first one to a new auditor.
 - In a journal of 0.5.0, a failed upload looks like a successful one, so it can date a file after a restore.
-- A file's time is that of the shard's last reply, by the clock of the replica that sent it. [A clock that goes wrong](bugs/file_is_dated_by_wrong_clock_or_repeat.md) between the entry and the file misdates it.
+- A file's time is that of the shard's last reply, by the clock of the replica that sent it. In a gate of 0.5.0, [a clock that goes wrong](bugs/file_is_dated_by_wrong_clock_or_repeat.md) between the entry and the file misdates it.
 - `release` and `fleet status` read no journal, so they [know less than an audit](bugs/erased_payload_is_reported_delivered.md) of an erased file.
 
 Two leads were refuted by reading. A failed upload does not count as delivered when its retention ends, which `test_failed_upload_is_no_delivery_if_no_entry_of_its_log_erases_it` shows.

@@ -2,12 +2,15 @@
 
 **Found by** an independent tester (a model), who read the code. Its test reproduced it.
 
-**How it showed.** A file gets a wrong `delivered_at` if the clock of the sending replica goes wrong after its entry. If a gate and its shard are restored to before a delivery, a new auditor dates it at the repeat.
+**How it showed.** A file got a wrong `delivered_at` if the clock of the sending replica went wrong after its entry. If a gate and its shard are restored to before a delivery, a new auditor dates it at the repeat.
 
-**Cause.** A journal has only the clock of its replica, and such a restore removes every record of the first delivery.
+**Cause.** A journal had only the clock of its replica, and such a restore removes every record of the first delivery.
 
-**Fix.** None. The agreed time cannot replace that clock, because a leader has none after a clock step, and a relay never has one. After the restore, the journals and receipts equal those of a late first delivery. An auditor that saw the first delivery keeps its time.
+**Fix.** The shard states its time in each reply to chunks, and a replica journals a file's completion only if its own clock is within 600 s of that. The file's time is otherwise unknown.
+The agreed time cannot replace the replica's clock, because a leader has none after a clock step, and a relay never has one.
 
-**Test.** `test_file_has_the_time_of_its_first_delivery_or_none` is an expected failure.
+**What remains.** A gate of 0.5.0 makes no such comparison. No fix is possible for the restore of both groups from snapshots: the journals, receipts and checkpoints then equal those of a late first delivery. An auditor that saw the first delivery keeps its time.
 
-**Cost.** None.
+**Test.** `test_completion_is_journalled_only_at_a_time_that_the_shard_confirms` failed without the fix. `test_file_has_the_time_of_its_first_delivery_or_none` is the expected failure of what remains.
+
+**Cost.** One reply header. A file also has no time if the shard's clock is the wrong one.

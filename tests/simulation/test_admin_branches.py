@@ -11,6 +11,7 @@ from egressgate.api.witness import READ_KNOWN_CHECKPOINTS, LogQuery
 from egressgate.ledger.chain import verify_chain
 from egressgate.owner.client import Owner
 from egressgate.owner.recovery import build_next_roster
+from egressgate.signedlog.outbound import Outbound
 from egressgate.tlog.keys import KeyType, generate_signing_key
 from egressgate.transport.rpc import call_endpoint
 from tests.simulation.admin import actions, schedule
@@ -189,6 +190,21 @@ def test_audit_verifies_the_reads_under_a_superseded_branch_of_several_rosters(m
 def test_audit_verifies_the_reads_under_a_superseded_branch_of_many_rosters(monkeypatch):
     report = audit_superseded_branch(monkeypatch, "; ".join(["rotate-replicas 012"] * 8))
     assert "unverifiable-send" not in [each["check"] for each in report["warnings"]]
+
+
+def test_audit_verifies_the_reads_of_a_branch_through_a_relay_of_0_5_0(monkeypatch):
+    create_client, relay_ids = Outbound._create_note_client, []
+
+    def create_relayed_client(outbound, via, note, description, earlier_notes=()):
+        outbound.can_relay_branches = lambda: False
+        if earlier_notes and via is None:
+            relay_ids.append(via := outbound._list_relay_ids()[0])
+        return create_client(outbound, via, note, description, earlier_notes)
+
+    monkeypatch.setattr(Outbound, "_create_note_client", create_relayed_client)
+    report = audit_superseded_branch(monkeypatch, "rotate-replicas 01")
+    checks = {each["check"] for each in report["warnings"] + report["violations"]}
+    assert relay_ids and checks.isdisjoint({"unverifiable-send", "undecided-send", "unjustified-send"})
 
 
 @pytest.mark.parametrize("holder", ["shard-0", "owner"], ids=["successor", "roster"])

@@ -7,7 +7,7 @@ from typing import Any
 import msgspec
 from msgspec.structs import replace
 
-from egressgate.api.log import MAX_ROSTER_CHAIN_BYTES
+from egressgate.api.log import MAX_ROSTER_CHAIN_BYTES, SERVER_TIME_HEADER
 from egressgate.api.rosters import ChainRequest
 from egressgate.errors import AuthorizationError, InputError, VerificationError
 from egressgate.ledger.chain import RosterChain, RosterNotes, verify_chain
@@ -53,6 +53,7 @@ class SiteAdmission:
         self.run_in_worker = environment.run_in_worker
         self._vendor_key = vendor_key
         self._get_revocations = environment.get_revocations
+        self._get_time_seconds = environment.get_time_seconds
         self._require_service = require_service
         self._authorize_signer = authorize_signer
         self._find_chain = find_chain
@@ -113,7 +114,10 @@ class SiteAdmission:
             self._sites.pop(signer, None)  # A revoked key must not use its former site's share.
             raise
         share.charge_client(client, len(response.body))
-        return replace(response, headers={**response.headers, ACCEPT_ENCODING_HEADER: DEFLATE_CODING})
+        headers = {**response.headers, ACCEPT_ENCODING_HEADER: DEFLATE_CODING}
+        if is_chunk_path(endpoint.path):
+            headers[SERVER_TIME_HEADER] = str(int(self._get_time_seconds()))
+        return replace(response, headers=headers)
 
     async def _admit_request(
         self, endpoint: Endpoint[Any, Any], request: Request, signer: VerifierKey

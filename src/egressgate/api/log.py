@@ -17,6 +17,7 @@ LEADER_HEADER = "egressgate-leader-id"
 # In a read of the send journal: 2 if the reader can check `ADD_ROSTER` to a shard, and any `roster_base`;
 # 3 if it can also check `ADD_ERASURE_PROOF`.
 JOURNAL_VERSION_HEADER = "egressgate-journal-version"
+SERVER_TIME_HEADER = "egressgate-time"  # In a reply to a site's request for chunks, in seconds since 1970.
 
 
 class Message(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):

@@ -18,6 +18,7 @@ import msgspec
 from egressgate.api import shard, witness
 from egressgate.api.erasure import ADD_ERASURE_PROOF, ErasureProof
 from egressgate.api.gate import SendRecord
+from egressgate.api.log import SERVER_TIME_HEADER
 from egressgate.api.roster_proof import SignedReport, build_shard_query
 from egressgate.api.rosters import ADD_ROSTER, ChainRequest, add_rosters, call_with_chain, select_first_epoch
 from egressgate.api.usage_evidence import CONFIRM_MODEL_USAGE, ModelClaimsRequest
@@ -34,7 +35,7 @@ from egressgate.ledger.canonical import MAX_COUNT
 from egressgate.ledger.chain import RosterChain, RosterNotes, verify_chain
 from egressgate.ledger.log_state import Leaf, build_genesis_leaf, is_payload_omitted, verify_payload_digest
 from egressgate.ledger.payload_file import PayloadFile, compute_chunk_digests, count_chunks
-from egressgate.ledger.roster import Mirror, Roster, Witness
+from egressgate.ledger.roster import MAX_CLOCK_SKEW_SECONDS, Mirror, Roster, Witness
 from egressgate.lineage.usage_claims import UsageClaim
 from egressgate.node.environment import Environment
 from egressgate.signedlog.keyring import Keyring
@@ -90,7 +91,10 @@ _Result = TypeVar("_Result")
 
 
 class _JournalledClient:
-    """An `HttpClient` that journals each request with the description of what it carries."""
+    """An `HttpClient` that journals each request with the description of what it carries.
+
+    With `relay`, that client sends the request, and its follower journals it too.
+    """
 
     def __init__(
         self,
@@ -99,6 +103,7 @@ class _JournalledClient:
         awaited_servers: AwaitedServers,
         get_chain: Callable[[], RosterChain],
         roster_note: str | None,
+        relay: HttpClient | None,
         /,
         **description: Any,
     ) -> None:
@@ -107,6 +112,7 @@ class _JournalledClient:
         self._awaited_servers = awaited_servers
         self._get_chain = get_chain
         self._roster_note = roster_note
+        self._relay = relay
         self._description = description
 
     async def send_request(self, base_url: str, request: Request, timeout_seconds: float) -> Response:
@@ -130,11 +136,22 @@ class _JournalledClient:
         self._journal.record_request(record)
         await asyncio.sleep(0)  # The requests of one round then share one sync.
         await self._journal.sync_records()  # A power loss would remove an unsynced record without a trace.
+        if self._relay is not None:
+            return await self._relay.send_request(base_url, request, timeout_seconds)
         exchange = self._environment.http.send_request(base_url, request, timeout_seconds)
         response = await self._awaited_servers.track_request(base_url, request.path, exchange)
-        if record.chunk_digests and _is_file_complete(response):
-            self._journal.record_completion(record, int(self._environment.get_time_seconds()))
+        time_seconds = int(self._environment.get_time_seconds())
+        if record.chunk_digests and _is_file_complete(response) and _confirms_time(response, time_seconds):
+            self._journal.record_completion(record, time_seconds)
         return response
+
+
+def _confirms_time(response: Response, time_seconds: int) -> bool:
+    """Return whether the shard's clock agrees with `time_seconds`. A shard of 0.5.0 states no time."""
+    with contextlib.suppress(ValueError):
+        shard_seconds = int(response.headers.get(SERVER_TIME_HEADER, time_seconds))
+        return abs(shard_seconds - time_seconds) <= MAX_CLOCK_SKEW_SECONDS
+    return False
 
 
 def _is_file_complete(response: Response) -> bool:
@@ -730,24 +747,30 @@ class Outbound:
 
         `earlier_notes` connect it to the log's chain.
         """
-        if via is None or self.relays is None:
-            description = description | {"earlier_roster_notes": earlier_notes or None}
-            if "start" in description or "chunk_digests" in description:
-                description["receipted_size"] = self.get_receipted_size(description["generation"])
-            return _JournalledClient(
-                self._environment,
-                self.journal,
-                self.awaited_servers,
-                self._get_approving_chain,
-                note,
-                **description,
-            )
-        if note and note != self._get_chain().notes[0] and self.can_relay_rosters():
-            description = description | {"roster_note": note.encode()}
-        # No audit reads the model log's journals, and its features do not reveal a replica of 0.5.0.
-        if earlier_notes and not self._get_chain().enrolment.is_model_log and self.can_relay_branches():
-            description = description | {"earlier_roster_notes": msgspec.msgpack.encode(earlier_notes)}
-        return self.relays.create_client(via, **description)
+        relay = None
+        if via is not None and self.relays is not None:
+            relayed = dict(description)
+            if note and note != self._get_chain().notes[0] and self.can_relay_rosters():
+                relayed["roster_note"] = note.encode()
+            # No audit reads the model log's journals, and its features do not reveal a replica of 0.5.0.
+            if not earlier_notes or self._get_chain().enrolment.is_model_log:
+                return self.relays.create_client(via, **relayed)
+            if self.can_relay_branches():
+                relayed["earlier_roster_notes"] = msgspec.msgpack.encode(earlier_notes)
+                return self.relays.create_client(via, **relayed)
+            relay = self.relays.create_client(via, **relayed)  # Only this replica's record has the links.
+        description = description | {"earlier_roster_notes": earlier_notes or None}
+        if "start" in description or "chunk_digests" in description:
+            description["receipted_size"] = self.get_receipted_size(description["generation"])
+        return _JournalledClient(
+            self._environment,
+            self.journal,
+            self.awaited_servers,
+            self._get_approving_chain,
+            note,
+            relay,
+            **description,
+        )
 
     def _create_credentials(self, chain: RosterChain, audience: str, reply_key: str) -> Credentials:
         key = self._select_request_key(chain, audience)

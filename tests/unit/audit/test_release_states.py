@@ -440,11 +440,11 @@ def test_erased_file_may_have_been_sent_until_every_journal_is_read(file_site: F
         assert ("no record of" in format_report(report, ReleaseFilter(), False)) == (expected is False)
 
 
-@mark_known_issue("a journal has only its replica's clock, and a restore removes its records without a trace")
-@pytest.mark.parametrize("cause", ["wrong clock", "restore of the gate and the shard"])
+@mark_known_issue("a gate of 0.5.0 checks no clock, and a restore removes journal records without a trace")
+@pytest.mark.parametrize("cause", ["wrong clock in 0.5.0", "restore of the gate and the shard"])
 def test_file_has_the_time_of_its_first_delivery_or_none(file_site: FileSite, cause: str) -> None:
     site, receipt, later_seconds = file_site, file_site.log.sign_receipt(), 3 * SECONDS_PER_DAY
-    if cause == "wrong clock":
+    if cause == "wrong clock in 0.5.0":
         site.journal_chunks(site.file_indexes[-1], time=site.log.time_seconds + later_seconds)
     else:
         backup = list(site.journals[0])

@@ -100,6 +100,23 @@ async def test_uplink_carries_one_journalled_copy(site):
     assert records[0].is_file_complete is False
 
 
+@pytest.mark.parametrize("offset_seconds", [300, 3 * 86_400, -3600])
+def test_completion_is_journalled_only_at_a_time_that_the_shard_confirms(offset_seconds):
+    @simulate_wide_site
+    async def run_scenario(site):
+        def step_clock(_):
+            leader.clock_skew_seconds = offset_seconds
+
+        leader = site.find_leader()
+        record_uploads(site, step_clock)
+        await commit_release(site)
+        await wait_for_receipt(site)
+        records = leader.program.log.read_send_journal(0).records
+        assert any(each.is_file_complete for each in records) == (offset_seconds == 300)
+
+    run_scenario()
+
+
 @simulate_wide_site
 async def test_refill_of_a_shard_is_journalled_as_a_repeat(site):
     def list_repeat_flags():

@@ -9,7 +9,7 @@ a request is unverifiable: it is no violation, and no audit is proven until the 
 """
 
 import hashlib
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from contextlib import suppress
 from itertools import pairwise
 
@@ -110,6 +110,8 @@ class JournalState(msgspec.Struct, kw_only=True):
     may_lack_roster: bool = False
     may_lack_tree: bool = False
     deferred_without_evidence: list[SendRecord] = []  # Those of `deferred` that were read in that state.
+    # The URL and digest of the newest requests that `replica_notes` justified.
+    branch_requests: list[tuple[str, bytes]] = []
 
     def record_gap(self) -> None:
         self.gap_count += 1
@@ -211,7 +213,9 @@ class SendChecker:
             state.counted_sequence = 0
         return has_more
 
-    def retry_deferred(self, state: JournalState) -> None:
+    def retry_deferred(self, state: JournalState, states: Sequence[JournalState]) -> None:
+        """`states` are those of all replicas. A relay of 0.5.0 lacks links that its leader has journalled."""
+        branch_requests = {request for each in states for request in each.branch_requests}
         self._set_replica_notes(state, state.replica_notes)
         state.signed_trees = [tree for tree in state.signed_trees if not self._has_tree(tree)]
         deferred, state.deferred = state.deferred, []
@@ -222,7 +226,13 @@ class SendChecker:
             checker = self._get_replica_checker(notes) if notes else self
             checker = checker if record.url in checker._paths_by_url else self
             has_evidence = record not in without_evidence and record.signed_tree != b""
-            checker._apply_record(state, record, was_approved=record in approved, has_evidence=has_evidence)
+            checker._apply_record(
+                state,
+                record,
+                was_approved=record in approved,
+                has_evidence=has_evidence,
+                is_justified=not has_evidence and (record.url, record.sha256) in branch_requests,
+            )
         if not state.deferred:
             state.delivery_notes = {}
 
@@ -257,6 +267,8 @@ class SendChecker:
                     is_justified = checker._verify_record(state, record, path, has_evidence)
                     if path == shard.DELIVER.path and not is_justified and (record.epoch or 0) < len(notes):
                         state.delivery_notes[record.sha256] = notes  # The copy lacks its entries so far.
+            if is_justified and (request := (record.url, record.sha256)) not in state.branch_requests:
+                state.branch_requests = [*state.branch_requests, request][-MAX_DEFERRED_COUNT:]
             if path is not None and record.url not in self._paths_by_url:
                 state.unlogged_urls = sorted({*state.unlogged_urls, record.url.removesuffix(path)})
         self._apply_record(

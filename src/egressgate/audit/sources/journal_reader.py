@@ -250,7 +250,7 @@ class JournalReader:
         """
         checker = SendChecker(self._site.history, self._store, chain, is_chain_final=False)
         for state in states:
-            checker.retry_deferred(state)
+            checker.retry_deferred(state, states)
         cursors: list[list[_Cursor]] = [list(each) for each in zip(states, journals, strict=True)]
         failures = await self._read_pages(cursors, checker, chain, timeout_seconds)
         for member_id in range(len(states)) - failures.keys():
@@ -268,7 +268,7 @@ class JournalReader:
                     is_log_complete=self._site.is_confirmed and not is_halted,
                 )
                 for state in states:
-                    checker.retry_deferred(state)
+                    checker.retry_deferred(state, states)
         return failures, checker.needs_newer_chain, chain
 
     async def _read_pages(
