@@ -5,7 +5,7 @@ from pathlib import Path
 import pytest
 
 from egressgate.audit.reports.report import ReleaseRow
-from egressgate.ledger.commands import Pause
+from egressgate.ledger.commands import Erase, Pause
 from egressgate.ledger.period import SECONDS_PER_DAY
 from tests.support.audit_site import FakeSite, list_checks
 from tests.support.known_issues import mark_known_issue, require_promise
@@ -104,3 +104,15 @@ def test_refill_from_another_shard_replica_keeps_an_audited_delivery_time(site: 
     expected = find_last_release(site).delivered_at
     site.gate[0].receipts[-1] = earlier_receipt
     assert expected and find_last_release(site).delivered_at == expected
+
+
+@mark_known_issue("only a send journal shows that a file arrived before its erasure")
+def test_new_auditor_confirms_an_erased_file_without_its_journal(tmp_path: Path) -> None:
+    site = FileSite(tmp_path).run_nights()
+    site.log.time_seconds += SECONDS_PER_DAY
+    site.log.append_command(Erase())
+    site.publish_checkpoint()
+    site.deliver_log()
+    lose_journals(site)
+    row = find_last_release(site)
+    require_promise(row.delivery == "delivered", row)
