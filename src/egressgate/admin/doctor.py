@@ -20,6 +20,7 @@ from egressgate.audit.sources.model_reader import get_model_witness_url
 from egressgate.errors import EgressGateError
 from egressgate.gate.config import GateConfig
 from egressgate.ledger.chain import RosterChain, Trust, verify_chain
+from egressgate.ledger.revocation import compute_minimum_serials
 from egressgate.owner.client import Owner
 from egressgate.owner.files import read_json_file
 from egressgate.provision.layout import NODE_CONFIG_FILE_NAME, Address
@@ -202,6 +203,11 @@ def _examine_site(owner_config_file: Path) -> _Findings:
     layout_nodes = load_site_record(directory).layout.list_nodes()
     nodes = [node for node in layout_nodes if node.role == "gate" or node.url in roster_urls]
     findings.add_versions(owner.config.tls, [node.address.url for node in nodes])
+    if owner_serial := compute_minimum_serials(chain.notes).get("owner"):
+        gate_urls = [node.address.url for node in nodes if node.role == "gate"]
+        findings.checks += asyncio.run(
+            doctor_checks.check_revocation_files(owner.config.tls, gate_urls, owner_serial)
+        )
     for node in nodes:
         config_name = f"{node.directory_name}/{NODE_CONFIG_FILE_NAME}"
         config = load_config(directory / config_name, GateConfig if node.role == "gate" else WitnessConfig)

@@ -14,16 +14,19 @@ from typing import Literal
 
 import msgspec
 
-from egressgate.admin.node_status import fetch_version
+from egressgate.admin.node_status import call_node, fetch_version
 from egressgate.errors import EgressGateError, NotFoundError
 from egressgate.ledger.roster import CLOCK_TOLERANCE_SECONDS
 from egressgate.node import disk
+from egressgate.node.highest_serial import READ_HIGHEST_SERIAL, HighestSerialRequest
+from egressgate.node.revocations import REVOCATIONS_FILE_NAME
 from egressgate.transport import certificates
 from egressgate.transport.config import NodeConfig, OutboundConfig, TlsConfig, parse_address
 from egressgate.transport.error_body import decode_error
 from egressgate.transport.http_client import create_outbound_client
 from egressgate.transport.interfaces import HttpClient, Request, Response
 from egressgate.transport.resolver import Resolver
+from egressgate.transport.rpc import Call
 from egressgate.transport.tls import create_client_context
 
 PROBE_TIMEOUT_SECONDS = 5.0
@@ -80,6 +83,25 @@ async def check_versions(tls: TlsConfig, urls: Iterable[str]) -> list[Check]:
         return None
 
     return [check for check in await asyncio.gather(*map(check_version, urls)) if check]
+
+
+async def check_revocation_files(tls: TlsConfig, urls: Iterable[str], owner_serial: int) -> list[Check]:
+    """Report each replica that answers, and whose file admits an owner's serial below `owner_serial`."""
+    detail = (
+        f"its tls/{REVOCATIONS_FILE_NAME} lacks the revocation of the owner's certificate, which a restore "
+        "could undo; run `egressgate roster write-serials`, and copy that file to the replica"
+    )
+
+    async def check_file(url: str) -> Check | None:
+        with contextlib.suppress(EgressGateError):
+            call = Call(READ_HIGHEST_SERIAL, HighestSerialRequest(), None)
+            if (
+                await call_node(tls, url, call, PROBE_TIMEOUT_SECONDS)
+            ).minimum_operator_serial < owner_serial:
+                return Check("certificate", url, "failed", detail)
+        return None
+
+    return [check for check in await asyncio.gather(*map(check_file, urls)) if check]
 
 
 def _check_expiry(subject: str, expiry_time_seconds: float) -> Check:

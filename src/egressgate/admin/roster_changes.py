@@ -275,10 +275,14 @@ class RosterEditor:
 
         return self._change_once("raise-serials", prepare_serials)
 
-    def write_serials(self) -> Path:
-        """Write the replicas' serials for the log's client, as the log states them. Return the file."""
-        chain, _ = self._client.run_operation(self._fetch_chain)
-        return self.organisation.write_replica_serials(chain)
+    def write_serials(self) -> tuple[Path, bool]:
+        """Write the replicas' serials for the log's client, and the revocations for the nodes, from the log.
+
+        Return the client's file, and whether the nodes' files were written.
+        """
+        with self.organisation.hold_lock(self._timeout_seconds):
+            chain, _ = self._client.run_operation(self._fetch_chain)
+            return self.organisation.write_replica_serials(chain), self._write_revocations(chain)
 
     def set_services(
         self, enrolment_note: str, witnesses: tuple[Witness, ...], description: str
@@ -525,25 +529,29 @@ class RosterEditor:
         organisation = self.organisation
         install_auditor_key(organisation, chain)
         organisation.write_policy_file(chain)
-        serial, removals = compute_minimum_serials(chain.notes).get("operator", 0), map_removals(chain.notes)
-        if not chain.enrolment.is_model_log:
-            if owner_serial := compute_minimum_serials(chain.notes).get("owner", 0):
-                organisation.write_revocations(Revocations(minimum_operator_serial=owner_serial))
-        elif serial or removals:
-            if (revocations := organisation.read_revocations()).has_newest_key(chain):
-                organisation.write_revocations(
-                    replace(revocations, minimum_operator_serial=serial, removed_sites=dict(removals))
-                )
-            else:
-                logger.warning(
-                    "this directory predates `vendor rotate-key`; copy no revocations.json from it"
-                )
+        self._write_revocations(chain)
         try:
             organisation.write_replica_serials(chain)
         except OSError as error:  # The directory may be the client's own, and the roster is logged.
             logger.warning(
                 "cannot write %s: %s; run `roster write-serials`", organisation.serials_file, error
             )
+
+    def _write_revocations(self, chain: RosterChain) -> bool:
+        """Return whether `chain` has a revocation that `revocations.json` now holds."""
+        organisation = self.organisation
+        serial = compute_minimum_serials(chain.notes).get(organisation.client_roles[0], 0)
+        removals = map_removals(chain.notes) if chain.enrolment.is_model_log else {}
+        if not serial and not removals:
+            return False
+        revocations = organisation.read_revocations() if chain.enrolment.is_model_log else Revocations()
+        if chain.enrolment.is_model_log and not revocations.has_newest_key(chain):
+            logger.warning("this directory predates `vendor rotate-key`; copy no revocations.json from it")
+            return False
+        organisation.write_revocations(
+            replace(revocations, minimum_operator_serial=serial, removed_sites=dict(removals))
+        )
+        return True
 
     def _read_pending_change(self) -> PendingChange | None:
         return read_json_file(self._pending_file, PendingChange) if self._pending_file.exists() else None

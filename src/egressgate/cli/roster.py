@@ -34,6 +34,7 @@ app = create_app(
     "operator.toml). Earlier proofs stay valid. After a timeout, repeat the command with --resume."
 )
 
+_REVOCATIONS_STEP = " Copy each node's tls/revocations.json to its machine, so that no restore undoes this."
 _CONFIG = "--config acme/owner.toml"
 
 PrepareOption = Annotated[
@@ -161,9 +162,7 @@ def revoke_certificate(
     if role == "auditor":
         instruction += " If its directory leaked, also run `roster rotate-key auditor`."
     elif role in ("owner", "operator"):
-        instruction += (
-            " Copy each node's tls/revocations.json to its machine, so that no restore undoes this."
-        )
+        instruction += _REVOCATIONS_STEP
     _print_change(result, instruction, is_json, prepared_files=f"{directory} to the {role}'s machine")
 
 
@@ -233,9 +232,13 @@ def write_serials(
     timeout_seconds: TimeoutOption = DEFAULT_TIMEOUT_SECONDS,
     is_json: JsonOption = False,
 ) -> None:
-    """Write replica-serials.json from the log's roster. A releaser sends no totals without that file."""
-    path = RosterEditor(config, timeout_seconds).write_serials()
-    print_result({"serials_file": path}, f"Copy {path} to each machine that runs that client.", is_json)
+    """Write replica-serials.json from the log's roster. A releaser sends no totals without that file.
+
+    If the owner's or the operator's certificate was revoked, also write each node's tls/revocations.json.
+    """
+    path, has_revocations = RosterEditor(config, timeout_seconds).write_serials()
+    text = f"Copy {path} to each machine that runs that client." + _REVOCATIONS_STEP * has_revocations
+    print_result({"serials_file": path, "has_revocations": has_revocations}, text, is_json)
 
 
 @app.command("cancel", epilog=format_example(f"egressgate roster cancel {_CONFIG}"))

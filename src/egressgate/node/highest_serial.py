@@ -4,10 +4,12 @@ Every node answers from memory, without a quorum or a check for revocations: TLS
 """
 
 import time
+from collections.abc import Callable
 from typing import Annotated
 
 import msgspec
 
+from egressgate.node.revocations import Revocations
 from egressgate.transport.http_server import RequestHandler
 from egressgate.transport.interfaces import Request, Response
 from egressgate.transport.peer_network import TlsPeerNetwork
@@ -23,6 +25,7 @@ class HighestSerialRequest(msgspec.Struct, frozen=True):
 
 class HighestSerial(msgspec.Struct, frozen=True, kw_only=True):
     serial: Annotated[int, msgspec.Meta(ge=0, le=MAX_REPORTED_SERIAL)]
+    minimum_operator_serial: int  # As in the node's `revocations.json`.
 
 
 # Role owner or operator. The maximum of the node's clock serial and of the serials of its group's members.
@@ -37,7 +40,13 @@ def read_clock_serial() -> int:
 class HighestSerialHandler:
     """Serves `READ_HIGHEST_SERIAL`, and passes every other request to `service`."""
 
-    def __init__(self, service: RequestHandler, network: TlsPeerNetwork | None) -> None:
+    def __init__(
+        self,
+        service: RequestHandler,
+        network: TlsPeerNetwork | None,
+        get_revocations: Callable[[], Revocations],
+    ) -> None:
+        self._get_revocations = get_revocations
         self._service = service
         self._network = network
         self._router = Router()
@@ -54,4 +63,7 @@ class HighestSerialHandler:
 
     async def _read_serial(self, _message: HighestSerialRequest, _: Request) -> HighestSerial:
         peer_serial = self._network.get_highest_serial() if self._network else 0
-        return HighestSerial(serial=max(read_clock_serial(), peer_serial))
+        return HighestSerial(
+            serial=max(read_clock_serial(), peer_serial),
+            minimum_operator_serial=self._get_revocations().minimum_operator_serial,
+        )

@@ -171,7 +171,7 @@ async def _serve_node(
             state.contexts += [network.server_context, network.client_context]
             state.metric_sources.append(network.collect_metrics)
         state.contexts.append(http.context)  # Last, so that an invalid `outbound.ca_file` delays no other.
-        handler = HighestSerialHandler(service, network)
+        handler = HighestSerialHandler(service, network, environment.get_revocations)
         server = await stack.enter_async_context(serve_http(config.listen, handler, context))
         state.metric_sources.append(server.collect_metrics)
         context.on_authority_removed = server.retire_connections
