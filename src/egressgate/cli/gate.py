@@ -175,7 +175,10 @@ def _describe_recovery(recovery: Recovery) -> str:
     if successor.closed_through is None:
         lines.append("The site stays closed.")
     else:
-        lines.append(f"Closed for good: every unreleased window up to {successor.closed_through}.")
+        lines.append(
+            f"Closed for good: every unreleased window up to {successor.closed_through}, "
+            "and the Sunday of that week."
+        )
         lines.append(
             "Releases are paused. Review `egressgate policy show`, then run `egressgate policy resume`."
         )

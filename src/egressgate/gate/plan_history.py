@@ -18,7 +18,6 @@ from egressgate.ledger.entries import (
     CommandEntry,
     PeriodEntry,
     ReleaseEntry,
-    format_command_key,
     format_release_key,
 )
 from egressgate.ledger.log_state import Entry
@@ -33,7 +32,7 @@ class _Approval(NamedTuple):
 
 
 class PlanHistory:
-    """The plans of the newest generation. Earlier ones matter only in the week of a recovery."""
+    """The plans of the newest generation. A recovery closes each window that an earlier plan can affect."""
 
     def __init__(self, log: GateLog) -> None:
         self._log = log
@@ -78,6 +77,13 @@ class PlanHistory:
     ) -> dict[str, str]:
         """Return the reason for each daily query among `names` whose rows of `window` were weekly."""
         week, plan, refusals = list_week_days(window), decode_plan(plan_bytes), {}
+        if window == week[-1] and week[0] <= (self._log.store.state.closed_through or window) < window:
+            reason = (
+                f"{CADENCE_REASON_PREFIX}entries that a recovery lost may have made the rows of window "
+                f"{window} part of the week {week[0]} to {window}, so they cannot be released as one day"
+            )
+            queries = filter(None, map(plan.queries_by_name.get, names))
+            return {query.name: reason for query in queries if query.cadence == "day"}
         for other_bytes in set(self._iterate_week_plans(window, today)) - {plan_bytes}:
             weekly_rows = _WeeklyRows(decode_plan(other_bytes))
             for query in filter(None, map(plan.queries_by_name.get, names)):
@@ -92,8 +98,6 @@ class PlanHistory:
         """Yield each plan for whose week the rows of `window` may have been written or released."""
         week = list_week_days(window)
         sunday = week[-1]
-        if window == sunday and week[0] <= (self._log.store.state.closed_through or sunday) < sunday:
-            yield from self._iterate_predecessor_plans()  # Lost entries may have approved any of them again.
         if len(self._plans) < 2:
             return
         for day in {window, sunday}:
@@ -108,15 +112,6 @@ class PlanHistory:
             names = (query.name for query in decode_plan(plan_bytes).queries if query.cadence == "week")
             if any(self._find_release_plan(sunday, name) == digest for name in names):
                 yield plan_bytes
-
-    def _iterate_predecessor_plans(self) -> Iterator[bytes]:
-        store = self._log.store
-        for generation in range(store.generation):
-            for sequence in itertools.count():
-                if (index := store.find_index(generation, format_command_key(sequence))) is None:
-                    break
-                if plan_bytes := store.read_leaf(generation, index)[0].payload:
-                    yield plan_bytes
 
     def _find_release_plan(self, window: datetime.date, name: str) -> str | None:
         """Return the plan digest of the release of query `name` for `window`, if there is one."""

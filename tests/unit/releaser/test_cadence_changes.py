@@ -12,7 +12,6 @@ from egressgate.ledger.commands import SetBudget, Withdraw
 from egressgate.ledger.period import SECONDS_PER_DAY, convert_to_date
 from egressgate.owner.policy import build_approval
 from egressgate.privacy.plan import parse_plan_toml
-from tests.support.known_issues import mark_known_issue, require_promise
 from tests.support.site_log import MIXED_PLAN_TOML, PLAN_TOML, START_DATE, WEEKLY_PLAN_TOML
 from tests.unit.gate.test_recovery import sign_successor
 from tests.unit.releaser.site import ClientSite, run_scenario
@@ -129,12 +128,11 @@ def test_successor_refuses_the_sunday_of_a_predecessor_week(was_weekly: bool) ->
         await advance_days(site, 12)
         ages_days = [end_age_days - count for count in (2, 3, 10)]  # A Saturday and two Sundays.
         admissions = [await submit_query(site, age_days, "tasks") for age_days in ages_days]
-        assert admissions == [True, not was_weekly, True]
+        assert admissions == [True, False, True]
 
     run_scenario(check_days, plan_toml=WEEKLY_PLAN_TOML if was_weekly else PLAN_TOML, log_format=3)
 
 
-@mark_known_issue("journal/bugs/successor_releases_weekly_rows_as_sunday.md")
 def test_successor_refuses_the_sunday_of_a_weekly_plan_in_lost_entries() -> None:
     async def check_sunday(site: ClientSite) -> None:
         end_age_days = (START_DATE - convert_to_date((await site.fetch_ledger()).period.end)).days
@@ -155,7 +153,7 @@ def test_successor_refuses_the_sunday_of_a_weekly_plan_in_lost_entries() -> None
         await site.call_gate("owner", START_SUCCESSOR, sign_successor(site, reply.last_witnessed))
         await advance_days(site, 12)
         assert await submit_query(site, end_age_days - 2, "tasks")
-        require_promise(not await submit_query(site, end_age_days - 3, "tasks"), "the Sunday is admitted")
+        assert not await submit_query(site, end_age_days - 3, "tasks")
 
     run_scenario(check_sunday, plan_toml=PLAN_TOML, log_format=3)
 
