@@ -6,7 +6,7 @@
 
 **Cause.** Types were compared only for a query with `dimension` or undeclared `tensors`, and only flat lists of numbers had a size.
 
-**Fix.** The schemas are compared with every `sum` and `vector_sum` of their table. [One file's type does not decide](inferred_vector_type_holds_day.md).
+**Fix.** The schemas are compared with every `sum` and `vector_sum` of their table. [One file's type does not decide, and none does with `"skip"`](inferred_vector_type_holds_day.md).
 
 **Test.** `test_type_that_contradicts_the_plan_holds_the_day_back` and `test_declaration_does_not_excuse_a_type_of_another_length`.
 

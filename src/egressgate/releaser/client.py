@@ -67,7 +67,11 @@ from egressgate.releaser.sources.client_calls import ClientCalls
 from egressgate.releaser.sources.export_settings import refuse_exported_files
 from egressgate.releaser.sources.files import FileListing, Outcomes, find_outcome_files
 from egressgate.releaser.sources.marker import check_base_version
-from egressgate.releaser.sources.schema_checks import check_table_schemas, check_vector_types
+from egressgate.releaser.sources.schema_checks import (
+    check_table_schemas,
+    check_vector_types,
+    refuse_inferred_sizes,
+)
 from egressgate.releaser.sources.store import FileEntry
 from egressgate.releaser.totals import compute_totals_in_thread
 from egressgate.transport.config import load_config
@@ -509,14 +513,16 @@ class ReleaseClient:
         """Return each declaration that is missing, and that only the scheduler requires."""
         if (schedule := self.config.schedule) is None:
             return []
-        queries, warnings = decode_plan(due_plan).queries, []
-        for check_declaration in (
+        plan, queries, warnings = decode_plan(encoded_plan), decode_plan(due_plan).queries, []
+        checks = [
             functools.partial(refuse_exported_files, files, queries, self._read_options, schedule),
-            functools.partial(
-                check_table_schemas, files, decode_plan(encoded_plan), queries, is_unattended=True
-            ),
-            functools.partial(check_vector_types, files, decode_plan(encoded_plan), queries),
-        ):
+            functools.partial(check_table_schemas, files, plan, queries, is_unattended=True),
+        ]
+        if schedule.ambiguous_rows is None:
+            checks.append(functools.partial(refuse_inferred_sizes, files, queries))
+        if schedule.ambiguous_rows != "skip":
+            checks.append(functools.partial(check_vector_types, files, plan, queries))
+        for check_declaration in checks:
             try:
                 check_declaration()
             except InputError as error:

@@ -24,11 +24,13 @@ class ReadOptions:
     `unit_type`, or does not wholly match the RE2 `unit_pattern`.
     With `row_id_column`, a repeated row counts once. With `has_distinct_rows`, no unit can make two files
     equal, so those are an InputError in any pass. With `has_valid_rows`, so is an ambiguous row.
+    With `has_ambiguous_rows`, a vector type may be inferred from one, so an unattended pass compares none.
     """
 
     is_unattended: bool = False
     has_distinct_rows: bool = False
     has_valid_rows: bool = False
+    has_ambiguous_rows: bool = False
     row_id_column: str | None = None
     unit_type: UnitType = "string"
     unit_pattern: str | None = None

@@ -174,7 +174,8 @@ def compute_file_totals(
         )
         for table, table_files in files_by_table.items()
     }
-    if options.is_unattended:  # The readers have reported any damaged schema by now.
+    # The readers have reported any damaged schema by now.
+    if options.is_unattended and not options.has_ambiguous_rows:
         check_vector_types(files, whole_plan, layout.queries, options.has_valid_rows)
     return _merge_totals(totals_by_table, plan, layout.queries, files, causes)
 

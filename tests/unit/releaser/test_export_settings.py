@@ -73,15 +73,30 @@ def test_day_that_release_refuses_is_held_back_if_the_site_rules_out_ambiguous_r
     check_released_ages(tmp_path, expected_ages, unit_pattern="c[0-9]+", ambiguous_rows=ambiguous_rows)
 
 
-@pytest.mark.parametrize("name", ["a.parquet", "a.arrow", "a.egtable"])
-def test_only_a_fixed_size_in_a_schema_holds_back_a_day(tmp_path: Path, name: str) -> None:
+@pytest.mark.parametrize(
+    ("name", "ambiguous_rows", "expected_ages"),
+    [
+        *((name, "skip", [1, 2, 3, 4]) for name in ("a.parquet", "a.arrow", "a.egtable")),
+        ("a.egtable", "never", [1, 3, 4]),
+        ("a.egtable", None, [3, 4]),
+        ("import.parquet", None, [1, 3, 4]),  # The source table declares its type.
+    ],
+)
+def test_only_the_site_decides_whether_a_fixed_size_holds_back_a_day(
+    tmp_path: Path,
+    caplog: pytest.LogCaptureFixture,
+    name: str,
+    ambiguous_rows: str | None,
+    expected_ages: list[int],
+) -> None:
     columns = [
         pa.array([VECTOR], pa.list_(pa.float32(), 4)),
-        pa.array([VECTOR[:3]], pa.list_(pa.float32(), 3)),
         # An exporter that infers types can derive these from one unit's cell.
+        pa.array([VECTOR[:3]], pa.list_(pa.float32(), 3)),
         pa.array(["n/a"]),
         pa.array([None], pa.float64()),
     ]
     for age_days, column in enumerate(columns, 1):
         export_day(tmp_path, age_days, name, {"contract_id": ["c1"], "update": column})
-    check_released_ages(tmp_path, [1, 3, 4])
+    check_released_ages(tmp_path, expected_ages, ambiguous_rows=ambiguous_rows)
+    assert ("set ambiguous_rows" in caplog.text) == (1 not in expected_ages)

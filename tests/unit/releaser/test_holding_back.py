@@ -153,7 +153,7 @@ def test_wrong_declaration_holds_back_the_day_whoever_completes_it(
 
 
 def test_declarations_of_all_writers_apply(day: Path, complete_day: CompleteDay) -> None:
-    write_gradients(day, "reviews", "x", [1], tables={"reviews": {}})
+    write_gradients(day, "reviews", "x", [1], tables={"reviews": {}, "g": {}})
     write_gradients(day, "g", "x", [TENSORS], tables={"g": {"x": SHAPES}})
     complete_day(day)
     assert read_scheduled_day(TENSOR_PLAN, day)[0] == [1] * 83
@@ -599,16 +599,28 @@ def test_size_that_an_exporter_inferred_from_one_unit_holds_no_day_back(
     assert is_held_back(build_plan(query), day, has_valid_rows=True)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bugs/inferred_vector_type_holds_day.md"
-)
 def test_size_that_an_exporter_inferred_from_the_only_unit_holds_no_day_back(day: Path) -> None:
     write_table(day / "a.parquet", {"unit": [1], "x": pa.array([[1] * 3], pa.list_(pa.float32(), 3))})
     seal_outcomes(day)
-    assert not is_held_back(build_plan(FLAT_QUERY), day)
+    values, warnings = read_scheduled_day(build_plan(FLAT_QUERY), day, has_ambiguous_rows=True)
+    assert values == [0, 0] and any(warning.startswith("no_matching_tensors: ") for warning in warnings)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/undeclared_row_decides_day.md")
+@pytest.mark.parametrize("has_row", [False, True])
+@pytest.mark.parametrize("tables", [None, {"other": {}}, {"other": {}, "g": {}}])
+def test_writer_of_an_unread_table_must_name_the_table_of_another_writer(
+    day: Path, complete_day: CompleteDay, tables: Any, has_row: bool
+) -> None:
+    write_gradients(day, "other", "x", [1], tables=tables)
+    if has_row:
+        write_gradients(day, "g", "x", [TENSORS], tables={"g": {"x": SHAPES}})
+    complete_day(day)
+    assert is_held_back(TENSOR_PLAN, day) == ("g" not in (tables or ()))
+    (day / "_SUCCESS").unlink()
+    OutcomeWriter(day.parent, WINDOW, tables={"g": {"x": SHAPES}}).mark_complete()
+    assert read_scheduled_day(TENSOR_PLAN, day)[0] == [has_row] * 83
+
+
 def test_only_row_of_an_undeclared_table_does_not_decide_whether_the_day_leaves(tmp_path: Path) -> None:
     plan, verdicts = build_plan(Query(name="q", kind="count", table="t", clip_norm=1)), set()
     for has_row in (False, True):

@@ -47,6 +47,7 @@ from egressgate.releaser.sources.day_directories import DayDirectories, DayVersi
 from egressgate.releaser.sources.export_settings import refuse_exported_files
 from egressgate.releaser.sources.file_names import redact_partition_values
 from egressgate.releaser.sources.marker import MARKER_FILE_NAME, Marker
+from egressgate.releaser.sources.schema_checks import refuse_inferred_sizes
 from egressgate.releaser.sources.store import FileEntry
 from egressgate.releaser.sources.table_paths import find_table_name
 from egressgate.releaser.sums.register import is_current_entry, list_register_entries
@@ -102,6 +103,7 @@ class Scheduler:
             is_unattended=True,
             has_distinct_rows=config.equal_rows == "never",
             has_valid_rows=config.ambiguous_rows == "never",
+            has_ambiguous_rows=config.ambiguous_rows == "skip",
         )
         self._directories = DayDirectories(config.get_location())
         self._sent_days = SentDays(sent_days_file)
@@ -461,7 +463,10 @@ class Scheduler:
         listing_seconds = asyncio.get_running_loop().time() - start_seconds
         register_entries = await asyncio.to_thread(list_register_entries, self._read_options.unit_register)
         due_plan = encode_due_plan(encoded_plan, window) or encoded_plan
-        refuse_exported_files(files, decode_plan(due_plan).queries, self._read_options, self._config)
+        queries = decode_plan(due_plan).queries
+        refuse_exported_files(files, queries, self._read_options, self._config)
+        if self._config.ambiguous_rows is None:
+            await asyncio.to_thread(refuse_inferred_sizes, files, queries)
         limit_mib = max(
             MIN_MEMORY_LIMIT_MIB, self._read_options.memory_limit_mib - _count_held_mib(held_days)
         )

@@ -42,9 +42,9 @@ def check_table_schemas(
     """
     for query in queries:
         if query.table is not None:
-            _check_table_name(files, plan, query)
+            _check_table_name(files, plan, query, is_unattended)
         if not _compare_declarations(files, plan, query) and query.tensors and is_unattended:
-            _check_undeclared_table(files, plan, query)
+            _check_undeclared_table(files, query)
 
 
 def check_vector_types(
@@ -76,6 +76,28 @@ def check_vector_types(
                 raise error
 
 
+def refuse_inferred_sizes(files: FileListing, queries: Collection[Query]) -> None:
+    """Raise InputError if only the types of a writer's parts state a vector's size, even the correct one.
+
+    Polars infers that size from cells, so only `ambiguous_rows` can say whether a wrong one holds a day back.
+    """
+
+    def has_fixed_size(query: Query, file: OutcomeFile) -> bool:
+        layouts = _select_layouts(_read_column_types(file), query) if file.format == "egtable" else ()
+        return any(layout.value_count for layout in layouts)
+
+    for query in queries:
+        if query.kind != "vector_sum" or query.where or _is_declared_column(files, query):
+            continue
+        table_files = [file for file in files if file.table == query.table]
+        if table_files and all(has_fixed_size(query, file) for file in table_files):
+            raise InputError(
+                f"{table_files[0].path}: column {query.column!r} is a list of a fixed size, which may be "
+                'inferred from one cell; set ambiguous_rows in [schedule] to "never" if the agent validates '
+                'each cell, or to "skip" if a real outcome can have another length'
+            )
+
+
 def list_omitted_tensors(files: FileListing, query: Query) -> list[str]:
     """Return the tensors of `query` that writers declared, and that no cell of the day has."""
     names: set[str] | None = None
@@ -91,14 +113,19 @@ def list_omitted_tensors(files: FileListing, query: Query) -> list[str]:
     return sorted(names or ())
 
 
-def _check_table_name(files: FileListing, plan: Plan, query: Query) -> None:
-    """A writer without rows stores no declaration, so only a marker's own `tables` must name every table."""
+def _check_table_name(files: FileListing, plan: Plan, query: Query, is_unattended: bool) -> None:
+    """A marker's own `tables` names every table. Without it, so does a writer of a table that no query reads.
+
+    That name may be misspelled. An unattended pass takes neither the files of `query` nor another writer's
+    declaration as evidence that it is not, because both exist only if they have a row.
+    """
     tables_by_path = dict(files.producer_tables)
-    if not is_declared_table(files, query.table) and all(file.table != query.table for file in files):
+    has_table = is_declared_table(files, query.table) or any(file.table == query.table for file in files)
+    if not tables_by_path and (is_unattended or not has_table):
         known_tables = {MAIN_TABLE_KEY, *(each.table for each in plan.queries)}
         for path, schemas in files.table_schemas.items():
-            if schemas.keys() - known_tables:  # The name may be misspelled.
-                tables_by_path.setdefault(path, set(schemas))
+            if schemas.keys() - known_tables:
+                tables_by_path[path] = set(schemas)
     for path, tables in tables_by_path.items():
         if query.table not in tables:
             raise InputError(
@@ -106,6 +133,20 @@ def _check_table_name(files: FileListing, plan: Plan, query: Query) -> None:
                 f"only {sorted(tables - {MAIN_TABLE_KEY})}; if the name is right, add it to `tables`, remove "
                 f"_SUCCESS and call mark_complete, and otherwise {_REMEDY}"
             )
+    if query.tensors and is_unattended and not files.producer_tables:
+        names = [name for name in list_unknown_tables(files, plan) if not is_declared_table(files, name)]
+        if names:
+            raise InputError(
+                f"the day has tables that no query reads, {names}, and nothing declares them; if the table "
+                f"{query.table!r} of query {query.name!r} is named correctly, add both to OutcomeWriter's "
+                "`tables`, or to egressgate_tables in the marker, and check and send this day with "
+                "`egressgate release`"
+            )
+
+
+def _is_declared_column(files: FileListing, query: Query) -> bool:
+    schemas = (each.get(query.table or MAIN_TABLE_KEY, {}) for each in files.table_schemas.values())
+    return any(normalize_label(column) == _get_column(query) for schema in schemas for column in schema)
 
 
 def _compare_declarations(files: FileListing, plan: Plan, query: Query) -> bool:
@@ -129,12 +170,9 @@ def _compare_declarations(files: FileListing, plan: Plan, query: Query) -> bool:
     return False
 
 
-def _check_undeclared_table(files: FileListing, plan: Plan, query: Query) -> None:
+def _check_undeclared_table(files: FileListing, query: Query) -> None:
     """The schema of each Parquet or Arrow file serves as the declaration."""
     table_files = [file for file in files if file.table == query.table]
-    may_be_misspelled = query.table and not table_files and not is_declared_table(files, query.table)
-    if may_be_misspelled and (tables := list_unknown_tables(files, plan)):
-        raise _build_declaration_error(f"the day has only tables that no query reads, {tables}", query)
     is_local = all(file.is_local for file in table_files)
     map_requests(partial(_check_file_schema, query), table_files, is_local)
 
