@@ -12,4 +12,7 @@
 
 **Cost.** A repeated upload writes one empty object, and sealing downloads that part. A retry by a writer of 0.5.0 with equal content sets no flag, so it is not protected.
 
+**No fix is possible for that writer.** Its retry only reads, so the store is the same whether or not it has returned. The first attempt is that agent's own call, in code of 0.5.0, and no seal can prevent its DELETE.
+The agent must be upgraded.
+
 **Review.** An independent tester (a model) agrees: `test_parts_are_read_back_from_the_store` and `test_upload_is_repeated_after_a_connection_reset` are as strict as before: both still compare the exact set of objects, and the fix needs the flag.

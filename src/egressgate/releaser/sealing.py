@@ -96,7 +96,7 @@ def seal_outcomes(
         size_bytes=sum(entry.size_bytes for entry in entries),
         base_version=base_version,
         excluded_files=excluded_paths,
-        warnings=warnings + _list_warnings(previous, manifest, files is None),
+        warnings=warnings + _list_warnings(previous, manifest),
     )
 
 
@@ -122,8 +122,7 @@ def _select_present_files(lookup: Lookup, previous: Marker) -> FileListing:
     if previous.parts is not None:
         excluded_paths.update(filter(is_writer_part, entries.keys() - listed_paths))
     elif not lookup.store.is_local:
-        day = StoreDay(cast("ObjectStore", lookup.store), lookup.path)
-        excluded_paths.update(day.list_unconfirmed_parts(entries))
+        StoreDay(cast("ObjectStore", lookup.store), lookup.path).refuse_unconfirmed_parts(entries)
     checker.excluded_entries = {entries[path] for path in excluded_paths & entries.keys()}
     scopes[0].sidecars.pop(MARKER_FILE_NAME, None)
     checker.check_scopes(scopes)
@@ -205,16 +204,10 @@ def _publish_manifest(lookup: Lookup, manifest: Marker, previous: Marker) -> Non
     day.replace_marker(manifest, lambda: add_writer_records(store, path, manifest, check_files()))
 
 
-def _list_warnings(previous: Marker, manifest: Marker, has_selected_files: bool) -> list[str]:
+def _list_warnings(previous: Marker, manifest: Marker) -> list[str]:
     warnings = (
         [] if manifest.parts else ["the manifest lists no file, so the day is released as an empty table"]
     )
-    paths = list(filter(is_writer_part, manifest.excluded_paths or ()))
-    if paths and has_selected_files and previous.parts is None:
-        warnings.append(
-            f"{len(paths):,} of OutcomeWriter's parts are left out, such as {paths[0]}; "
-            "if their writes were confirmed, list the day's files with --files-from"
-        )
     changed_paths = previous.list_paths() ^ manifest.list_paths() | {
         path
         for path, digest in manifest.sha256_digests.items()

@@ -1,4 +1,4 @@
-"""Known issues of a seal in an object store beside an agent of 0.5.0."""
+"""A seal in an object store beside an agent of 0.5.0."""
 
 import datetime
 from pathlib import Path
@@ -20,7 +20,6 @@ def day(tmp_path: Path) -> Path:
     return directory
 
 
-@mark_known_issue("journal/bugs/refused_write_of_old_agent_is_sealed.md")
 @pytest.mark.parametrize("is_marked_by_writer", [False, True])
 def test_refused_part_of_an_old_agent_is_left_out(
     tmp_path: Path, day: Path, is_marked_by_writer: bool
@@ -42,11 +41,11 @@ def test_refused_part_of_an_old_agent_is_left_out(
             seal_outcomes(url)
         write_table(day / "refused.egrows", {"unit": ["b"]})  # As a writer of 0.5.0 does before its error.
         is_failing = False
-        if is_marked_by_writer:
-            OutcomeWriter(template.format("bucket"), datetime.date(2027, 2, 10)).mark_complete()
-        else:
-            seal_outcomes(url)
-        require_promise((row_count := count_rows(url)) == 1, row_count)
+        writer = OutcomeWriter(template.format("bucket"), datetime.date(2027, 2, 10))
+        with pytest.raises(InputError, match=r"refused\.egrows.*--files-from"):
+            writer.mark_complete() if is_marked_by_writer else seal_outcomes(url)
+        seal_outcomes(url, ["a.egrows"])
+        assert count_rows(url) == 1
 
 
 @mark_known_issue("journal/bugs/concurrent_retry_loses_confirmed_part.md")

@@ -459,7 +459,7 @@ def test_retry_of_a_part_that_the_sealed_day_excludes_is_refused(day: Path) -> N
 
 
 @pytest.mark.parametrize("failure_count", [1, 2])
-def test_part_that_arrives_after_a_failed_seal_is_left_out(
+def test_part_that_arrives_after_a_failed_seal_needs_a_list_of_files(
     tmp_path: Path, day: Path, failure_count: int
 ) -> None:
     def refuse_marker(request: StoreRequest) -> StoreResponse | None:
@@ -471,12 +471,14 @@ def test_part_that_arrives_after_a_failed_seal_is_left_out(
         url, is_failing = template.format(f"bucket/{day.name}"), True
         for index in range(failure_count):
             with pytest.raises(InputError):
-                seal_outcomes(url)
+                seal_outcomes(url, ["a.egrows"] if index else None)
             # A writer of 0.5.0 uploads its part, and only then raises an error for the pending marker.
             write_table(day / f"refused-{index}.egrows", {"unit": ["b"]})
         write_table(day / "export.csv", {"unit": ["c"]})
         is_failing = False
-        assert len(seal_outcomes(url).excluded_files) == failure_count
+        with pytest.raises(InputError, match=rf"{failure_count} of OutcomeWriter's parts .*--files-from"):
+            seal_outcomes(url)
+        assert len(seal_outcomes(url, ["a.egrows", "export.csv"]).excluded_files) == failure_count
         assert count_rows(url) == 2
 
 
@@ -492,39 +494,35 @@ def test_root_of_days_may_link_to_sealed_exports(tmp_path: Path) -> None:
     ]
 
 
-@pytest.mark.parametrize(
-    "copies_metadata",
-    [
-        False,
-        pytest.param(
-            True,
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="open bug: the copy equals a refused upload"
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("copies_metadata", [False, True])
 def test_repeated_seal_takes_a_copied_part(tmp_path: Path, day: Path, copies_metadata: bool) -> None:
     def serve_metadata(request: StoreRequest) -> StoreResponse | None:
-        if request.method == "PUT" and request.path.endswith("/_SUCCESS") and is_failing:
-            return StoreResponse(403)
-        is_copy = request.path.endswith("copied.egrows")
-        if request.method != "HEAD" or (is_copy and not copies_metadata):
+        name = request.path.rpartition("/")[2]
+        if request.method == "PUT":
+            metadata[name] = [each for each in request.headers.items() if each[0].startswith("x-amz-meta-")]
+            return StoreResponse(403) if name == "_SUCCESS" and is_failing else None
+        if request.method != "HEAD":
             return None
         response = answer_request(tmp_path / request.path, request)
-        return response._replace(headers=(*response.headers, ("x-amz-meta-egressgatesha256", "0" * 64)))
+        return response._replace(headers=(*response.headers, *metadata.get(name, ())))
 
+    metadata = {"refused.egrows": [("x-amz-meta-egressgatesha256", "0" * 64)]}  # As 0.5.0 uploads it.
     write_table(day / "a.egrows", {"unit": ["a"]})
     with serve_object_store(tmp_path, serve_metadata) as template:
         url, is_failing = template.format(f"bucket/{day.name}"), True
         with pytest.raises(InputError):
             seal_outcomes(url)
-        write_table(day / "copied.egrows", {"unit": ["b"]})
+        writer = OutcomeWriter(template.format("source"), datetime.date(2027, 2, 10))
+        (tmp_path / writer.write_rows([{"unit": "b"}], "copied")).rename(day / "copied.egrows")
+        if not copies_metadata:
+            del metadata["copied.egrows"]
         write_table(day / "refused.egrows", {"unit": ["c"]})
         is_failing = False
-        report = seal_outcomes(url)
-    assert "parts are left out" in report.warnings[0]
-    assert report.excluded_files == ["refused.egrows"]
+        with pytest.raises(InputError, match=r"1 of OutcomeWriter's parts .* refused\.egrows"):
+            seal_outcomes(url)
+        (day / "refused.egrows").unlink()
+        seal_outcomes(url)
+        assert count_rows(url) == 2
 
 
 def test_retry_is_not_refused_while_a_refused_write_has_replaced_its_part(tmp_path: Path, day: Path) -> None:

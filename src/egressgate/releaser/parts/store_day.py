@@ -33,7 +33,7 @@ from typing import TYPE_CHECKING, BinaryIO, NamedTuple
 from msgspec import UNSET, UnsetType
 from msgspec.structs import replace
 
-from egressgate.errors import ConflictError, FileChangedError
+from egressgate.errors import ConflictError, FileChangedError, InputError
 from egressgate.releaser.parts.completion import (
     PENDING_MARKER_FILE_NAME,
     build_completion_error,
@@ -219,34 +219,48 @@ class StoreDay:
             with suppress(FileExistsError, *([FileNotFoundError] if entry else [])):
                 store.write_file(path, data, entry)
                 return
+            entry = None
             with suppress(FileChangedError):
-                if (entry := store.find_file(path)) is not None:
-                    stored_data = read_list_file(store, entry)
+                if (stored_entry := store.find_file(path)) is not None:
+                    stored_data = read_list_file(store, stored_entry)
                     if (
                         stored_data == data
                         or parse_marker(stored_data, path, PENDING_MANIFEST_FORMAT).parts is None
                     ):
                         return
+                    if marker.parts is None and store.find_file(self._marker_path) is None:
+                        entries = store.list_files(str(self.directory))
+                        self.refuse_unconfirmed_parts(
+                            {each.path.removeprefix(f"{self.directory}/"): each for each in entries}
+                        )
+                entry = stored_entry
         raise OSError(f"the store refused {_MAX_ATTEMPT_COUNT} conditional writes")
 
-    def list_unconfirmed_parts(self, entries: Mapping[str, FileEntry]) -> list[str]:
-        """Return the names in `entries` of the parts that writers uploaded after a seal that failed.
+    def refuse_unconfirmed_parts(self, entries: Mapping[str, FileEntry]) -> None:
+        """Raise InputError if a writer of 0.5.0 may have left one of `entries` after a seal that failed.
 
-        A part without a recorded digest was copied here, unless the store drops that of every upload.
+        Its call then raised an error, but a copy of a confirmed part has the same content and metadata.
         """
         if (earlier_parts := self._read_earlier_parts()) is UNSET:
-            return []
-        names = list(filter(is_writer_part, entries.keys() - earlier_parts))
+            return
+        names = sorted(filter(is_writer_part, entries.keys() - earlier_parts))
         pending_entry = self._store.find_file(self._pending_path) if names else None
-        if pending_entry is None or not self._store.fetch_recorded_digest(pending_entry):
-            return names
-        later_entries = [entries[name] for name in names]
-        digests = map_requests(self._store.fetch_recorded_digest, later_entries, is_local=False)
-        return list(compress(names, digests))
+        if pending_entry and self._store.fetch_recorded_digest(pending_entry):  # The store keeps metadata.
+            later_entries = [entries[name] for name in names]
+            names = list(compress(names, map_requests(self._store.is_old_upload, later_entries, False)))
+        if names:
+            raise InputError(
+                f"{self.directory}: {len(names):,} of OutcomeWriter's parts arrived after `outcomes seal` "
+                f"had started, such as {names[0]}, and their writes may have failed; list the files whose "
+                "writes were confirmed with `outcomes seal --files-from`"
+            )
 
     def _read_earlier_parts(self) -> tuple[str, ...] | UnsetType:
-        """Return every part that a writer may have confirmed, if a seal that failed has recorded them."""
-        return (self._read_pending_marker() or Marker()).earlier_parts
+        """Return the parts that no writer left with an error, if a seal has failed or is running."""
+        marker = self._read_pending_marker() or Marker()
+        if marker.egressgate_format == PENDING_MANIFEST_FORMAT and marker.earlier_parts is UNSET:
+            return (*(marker.parts or ()), *(marker.excluded_paths or ()))  # It precedes the second listing.
+        return marker.earlier_parts
 
     def replace_marker(self, manifest: Marker, confirm_manifest: Callable[[], Marker]) -> None:
         """Complete the day with `confirm_manifest` as step 2. If it raises, completion stays pending."""
