@@ -10,7 +10,7 @@ from collections.abc import Callable, Hashable, Iterable, Iterator, Mapping
 from contextlib import contextmanager, nullcontext, suppress
 from functools import partial
 from pathlib import Path
-from typing import TYPE_CHECKING, Any, BinaryIO, cast
+from typing import TYPE_CHECKING, Any, BinaryIO, NamedTuple, cast
 
 from msgspec import UNSET
 
@@ -58,9 +58,16 @@ if TYPE_CHECKING:
 
 _PART_NAME_PATTERN = re.compile(r"[A-Za-z0-9][A-Za-z0-9_-]{0,127}")
 _PART_SUFFIXES = frozenset((ROW_PART_SUFFIX, TABLE_PART_SUFFIX, ".jsonl", ".parquet"))
-# The names of the writes without `name` whose outcome is unknown. A write that reuses one holds its lock.
+
+
+class _FailedWrite(NamedTuple):
+    lock: threading.Lock  # A write that reuses the name holds it.
+    endpoint: Hashable  # Two stores can have equal paths, and one store can have several endpoints.
+
+
+# The names of the writes without `name` whose outcome is unknown.
 # A retry may use a new OutcomeWriter. No location has more names than concurrent writes.
-_FAILED_PART_NAMES: dict[Hashable, dict[str, threading.Lock]] = {}
+_FAILED_PART_NAMES: dict[Hashable, dict[str, _FailedWrite]] = {}
 os.register_at_fork(after_in_child=_FAILED_PART_NAMES.clear)  # Two processes must not take one name.
 _NAME_LOCK_TIMEOUT_SECONDS = 60.0
 
@@ -237,7 +244,10 @@ class OutcomeWriter:
             data = spool_part(write_content, has_size_limit=False)
             write_content = operator.methodcaller("write", data)
             own_names = list(filter(has_copy, stored_names))
-        names = nullcontext(name) if name else _choose_part_name(failed_names, own_names, stored_names)
+        endpoint = self._day.endpoint if isinstance(self._day, StoreDay) else None
+        names = (
+            nullcontext(name) if name else _choose_part_name(failed_names, own_names, stored_names, endpoint)
+        )
         try:
             with names as part_name:
                 self._day.publish_part(
@@ -252,7 +262,7 @@ class OutcomeWriter:
 
 @contextmanager
 def _choose_part_name(
-    failed_names: dict[str, threading.Lock], own_names: list[str], stored_names: list[str]
+    failed_names: dict[str, _FailedWrite], own_names: list[str], stored_names: list[str], endpoint: Hashable
 ) -> Iterator[str]:
     """Yield the name of a failed write, or else a new one. `own_names` hold the caller's content.
 
@@ -260,8 +270,11 @@ def _choose_part_name(
     the name first, it replaces only unconfirmed rows. It may also fail, so the retry waits for its outcome.
     """
     for name in dict.fromkeys([*own_names, *reversed(stored_names), *reversed(failed_names.copy())]):
-        if (lock := failed_names.get(name)) is None:
+        if (write := failed_names.get(name)) is None or (
+            write.endpoint != endpoint and name not in stored_names
+        ):
             continue
+        lock = write.lock
         if not lock.acquire(timeout=_NAME_LOCK_TIMEOUT_SECONDS if name in own_names else 0):
             if name in own_names:
                 raise StoreOutageError(f"another write is still replacing the failed part {name}; try again")
@@ -278,7 +291,7 @@ def _choose_part_name(
         yield name
     except BaseException as error:
         if not isinstance(error, ConflictError):
-            failed_names[name] = threading.Lock()
+            failed_names[name] = _FailedWrite(threading.Lock(), endpoint)
         raise
 
 

@@ -2,6 +2,7 @@
 
 import base64
 import datetime
+import enum
 import itertools
 import json
 from collections.abc import Callable
@@ -704,3 +705,32 @@ def test_search_for_repetitions_converts_columns_not_cells(
     )
     assert not is_held_back(COUNT_PLAN, day, has_distinct_rows=True)
     assert list_cells.call_count < 100
+
+
+class Name(str, enum.Enum):  # noqa: UP042  # Unlike that of a StrEnum, its `str` is not its value.
+    TABLE, UNIT, COLUMN, FIRST, SECOND = "g", "unit", "x", "a", "b"
+
+
+@pytest.mark.parametrize("form", ["rows", "mapping", "arrow-column"])
+def test_member_of_a_string_enum_is_its_value_in_any_name(day: Path, form: str) -> None:
+    cell = {Name.FIRST: TENSORS["a"], Name.SECOND: TENSORS["b"]}
+    writer = OutcomeWriter(day.parent, WINDOW, tables={Name.TABLE: {Name.COLUMN: cell}})
+    if form == "rows":
+        writer.write_rows([{Name.UNIT: "u", Name.COLUMN: cell}], table_name=Name.TABLE)
+    else:
+        cells = [cell] if form == "mapping" else pa.array([FLAT_TENSORS])
+        writer.write_table({Name.UNIT: ["u"], Name.COLUMN: cells}, table_name=Name.TABLE)
+    assert read_scheduled_day(TENSOR_PLAN, day) == ([1] * 83, [])
+
+
+@pytest.mark.parametrize("is_arrow", [False, True])
+def test_declaration_applies_to_its_column_in_any_letter_case(day: Path, is_arrow: bool) -> None:
+    def write_cells(cells: list[Any]) -> None:
+        columns = {"unit": range(len(cells)), " X": cells}
+        writer.write_table(pa.table(columns) if is_arrow else columns, table_name="g")
+
+    writer, tensors = OutcomeWriter(day.parent, WINDOW, tables={"g": {"x": SHAPES}}), FLAT_TENSORS
+    with pytest.raises(InputError, match="another length"):
+        write_cells([[0.5] * 82])
+    write_cells([(tensors if is_arrow else TENSORS) | {name: None} for name in "ab"])
+    assert read_scheduled_day(TENSOR_PLAN, day) == ([1] * 83, [])

@@ -543,3 +543,46 @@ def test_retry_is_not_refused_while_a_refused_write_has_replaced_its_part(tmp_pa
             writer.write_rows([{"unit": "a"}])
         path.write_bytes(sealed_data)
         assert writer.write_rows([{"unit": "a"}]).name == path.name
+
+
+def test_replacement_is_not_refused_while_the_next_seal_would_take_it(tmp_path: Path, day: Path) -> None:
+    def overlap_seal(request: StoreRequest) -> StoreResponse | None:
+        if request.method != "PUT" or not request.path.endswith("/a.egrows") or not is_replacing:
+            return None
+        if (day / "_SUCCESS").exists():
+            return StoreResponse(403)  # The request would restore the sealed part.
+        seal_outcomes(day)
+        return None
+
+    rows, is_replacing = [{"unit": "a"}, {"unit": "b"}], False
+    with serve_object_store(tmp_path, overlap_seal) as template:
+        writer = OutcomeWriter(template.format("bucket"), datetime.date(2027, 2, 10))
+        writer.write_rows(rows[:1], "a")
+        is_replacing = True
+        for _ in range(2):
+            with pytest.raises(UnavailableError, match="not restored yet"):
+                writer.write_rows(rows, "a")
+        seal_outcomes(url := template.format(f"bucket/{day.name}"))
+        writer.write_rows(rows, "a")
+        assert count_rows(url) == 2
+
+
+@pytest.mark.parametrize("is_same_store", [False, True])
+def test_retry_counts_once_beside_an_equal_path_at_another_endpoint(
+    tmp_path: Path, day: Path, is_same_store: bool
+) -> None:
+    def publish_and_fail(*arguments: Any) -> None:
+        publish_part(*arguments)
+        raise OSError("the reply was lost")
+
+    publish_part, window = store_day.StoreDay.publish_part, datetime.date(2027, 2, 10)
+    (tmp_path / "other/bucket").mkdir(parents=True)
+    other_root = tmp_path if is_same_store else tmp_path / "other"
+    with serve_object_store(tmp_path) as template, serve_object_store(other_root) as other_template:
+        writer, other = (OutcomeWriter(each.format("bucket"), window) for each in (template, other_template))
+        with mock.patch.object(store_day.StoreDay, "publish_part", publish_and_fail), pytest.raises(OSError):
+            writer.write_rows([{"unit": "a"}])
+        other.write_rows([{"unit": "a"}])
+        if not is_same_store:
+            writer.write_rows([{"unit": "a"}])
+    assert len(list(day.glob("*.egrows"))) == 1

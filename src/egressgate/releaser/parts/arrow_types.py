@@ -7,6 +7,7 @@ import pyarrow as pa
 
 from egressgate.errors import InputError
 from egressgate.releaser.parts.python_cells import prepare_cells
+from egressgate.releaser.parts.table_schemas import format_name
 
 LIST_TYPES = (pa.ListType, pa.LargeListType, pa.FixedSizeListType, pa.ListViewType, pa.LargeListViewType)
 TEXT_TYPES = (pa.string(), pa.large_string(), pa.string_view())
@@ -80,9 +81,9 @@ def build_arrow_table(columns: Mapping[str, Any]) -> pa.Table:
         is_polars = hasattr(column, "to_arrow") and not column.dtype.is_object()
         try:
             if isinstance(column, pa.Array | pa.ChunkedArray) or is_polars:
-                arrays[str(name)] = column.to_arrow() if is_polars else column
+                arrays[format_name(name)] = column.to_arrow() if is_polars else column
             else:
-                arrays[str(name)] = _convert_column(column)
+                arrays[format_name(name)] = _convert_column(column)
         except (pa.ArrowException, TypeError, ValueError, OverflowError, RecursionError) as error:
             raise InputError(
                 f"column {name!r} of table needs one Arrow type, because another column has one "

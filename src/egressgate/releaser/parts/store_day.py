@@ -80,6 +80,7 @@ class _Upload(NamedTuple):
 class StoreDay:
     def __init__(self, store: "ObjectStore", directory: str) -> None:
         self.directory = PurePosixPath(directory)
+        self.endpoint = store.get_endpoint()
         self._store = store
         self._marker_path = f"{directory}/{MARKER_FILE_NAME}"
         self._pending_path = f"{directory}/{PENDING_MARKER_FILE_NAME}"
@@ -114,22 +115,20 @@ class StoreDay:
             return find_stored_copy(self._store, path, data) is not None
 
     def has_sealed_part(self, name: str, data: PartData) -> bool:
-        """Raise InputError if that depends on the next seal, or on another write that the seal refuses."""
+        """Raise InputError if that depends on the next seal, or on a replacement that is not undone."""
         with convert_file_errors(path := f"{self.directory}/{name}"), suppress(FileChangedError):
             marker = self._finish_completion()
             if marker is None or (stored_entry := self._store.find_file(path)) is None:
                 return False
-            if (entry := find_stored_copy(self._store, path, data)) is not None:
-                if includes_file(self._store, marker, name, entry):
-                    return True
-                if marker != read_marker(self._store, self._marker_path):
+            entry = find_stored_copy(self._store, path, data)
+            if entry is not None and includes_file(self._store, marker, name, entry):
+                return True
+            if marker != read_marker(self._store, self._marker_path):
+                if entry is not None:
                     raise OSError(_PENDING_SEAL_MESSAGE)
                 return False
-            if (
-                name not in marker.sha256_digests
-                or includes_file(self._store, marker, name, stored_entry)
-                or marker != read_marker(self._store, self._marker_path)
-            ):
+            # The next seal takes any object under a listed name, even that of a refused write.
+            if name not in marker.sha256_digests or includes_file(self._store, marker, name, stored_entry):
                 return False
         raise StoreOutageError(
             f"{path} was replaced during sealing and is not restored yet; "

@@ -11,6 +11,7 @@ from typing import TYPE_CHECKING, Any
 
 from egressgate.errors import InputError
 from egressgate.privacy.plan import normalize_label
+from egressgate.releaser.parts.table_schemas import format_name
 from egressgate.releaser.sources.lengths import find_length
 from egressgate.releaser.sums.cell_text import NARROW_INTEGER_LIMITS
 
@@ -105,7 +106,7 @@ def _list_columns(table: Any) -> dict[str, Any]:
                 f"column {name!r} of table must be a sequence of cells, not {type(column).__name__}; "
                 'use a list, an array or a Series, as from DataFrame.to_dict("list")'
             )
-    _check_column_names([str(name) for name, _ in items])
+    _check_column_names([format_name(name) for name, _ in items])
     lengths = {name: len(column) for name, column in items}
     if len(set(lengths.values())) > 1:
         raise InputError(f"the columns of table differ in length: {lengths}")

@@ -23,6 +23,19 @@ def get_table_key(table_name: str | None) -> str:
     return MAIN_TABLE_KEY if table_name is None else normalize_table_name(table_name)
 
 
+def format_name(name: object) -> str:
+    """Return the text of a column's or a tensor's name. `str` gives CLASS.MEMBER for a `(str, Enum)`."""
+    return str.__str__(name) if isinstance(name, str) else str(name)
+
+
+def find_declared_shapes(schema: TableSchema, column: object) -> dict[str, tuple[int, ...]] | None:
+    """Match `column` as the releaser does, without regard to letter case or surrounding spaces."""
+    if column in schema or not schema:
+        return schema.get(format_name(column))
+    label = normalize_label(format_name(column))
+    return next((shapes for name, shapes in schema.items() if normalize_label(name) == label), None)
+
+
 def _get_shape(value: Any) -> tuple[int, ...]:
     return tuple(getattr(value, "shape", value))
 
@@ -57,7 +70,8 @@ def refuse_unreadable_columns(
         previous_errors, errors = errors or dict.fromkeys([*row.keys(), *schema], ""), {}
         for column, previous_error in previous_errors.items():
             cell = row.get(column)
-            if column in schema and (cell is None or (isinstance(cell, float) and math.isnan(cell))):
+            is_null = cell is None or (isinstance(cell, float) and math.isnan(cell))
+            if is_null and find_declared_shapes(schema, column) is not None:
                 errors[column] = previous_error
             elif error := _find_column_error(column, cell, schema, row.keys()):
                 errors[column] = error
@@ -88,10 +102,11 @@ def _build_column_error(column: str, error: str) -> InputError:
 
 def _find_column_error(column: str, cell: Any, schema: TableSchema, columns: Collection[str]) -> str | None:
     """A part may omit a declared column, but not have that column's tensors under another name."""
-    if (error := _find_cell_error(cell, schema.get(column))) or column in schema or not schema:
+    declared_shapes = find_declared_shapes(schema, column)
+    if (error := _find_cell_error(cell, declared_shapes)) or declared_shapes is not None or not schema:
         return error
     if _has_tensors(cell):
-        names = {normalize_label(str(each)) for each in columns}
+        names = {normalize_label(format_name(each)) for each in columns}
         for name, shapes in schema.items():
             if normalize_label(name) not in names and _find_cell_error(cell, shapes) is None:
                 return f"the tensors that tables declares for the absent column {name!r}"

@@ -9,6 +9,7 @@ from array import ArrayType
 from collections.abc import Iterable, Iterator, Mapping
 from contextlib import suppress
 from decimal import Decimal
+from functools import cache, partial
 from numbers import Real
 from typing import Any, BinaryIO, NamedTuple
 
@@ -17,6 +18,7 @@ from numpy.typing import NDArray
 
 from egressgate.releaser.parts.part_format import ROW_PART_MAGIC
 from egressgate.releaser.parts.row_encoding import encode_row_frames
+from egressgate.releaser.parts.table_schemas import find_declared_shapes
 from egressgate.releaser.parts.tensor_format import (
     CellType,
     CellWriter,
@@ -55,10 +57,11 @@ def _extract_vector_cells(
     rows: Iterable[Mapping[str, Any]], schema: TableSchema, writer: CellWriter
 ) -> Iterator[dict[str, Any]]:
     """Write the vector cells of each row before the next is requested, and yield the column part's rows."""
+    find_shapes = cache(partial(find_declared_shapes, schema))
     for index, row in enumerate(rows):
         yield {
             column: None
-            if writer.write_cell(index, _encode_cell(column, cell, schema.get(column, {})))
+            if writer.write_cell(index, _encode_cell(column, cell, find_shapes(column) or {}))
             else cell
             for column, cell in row.items()
         }

@@ -15,7 +15,7 @@ from egressgate.privacy.plan import MAX_QUERY_VALUE_COUNT
 from egressgate.releaser.parts.arrow_types import LIST_TYPES, TEXT_TYPES, has_tensor_type, is_number_type
 from egressgate.releaser.parts.part_format import TABLE_PART_MAGIC
 from egressgate.releaser.parts.table_encoding import encode_table_frames
-from egressgate.releaser.parts.table_schemas import refuse_unreadable_cells
+from egressgate.releaser.parts.table_schemas import find_declared_shapes, refuse_unreadable_cells
 from egressgate.releaser.parts.tensor_format import (
     CellLayout,
     CellType,
@@ -63,9 +63,10 @@ def refuse_unreadable_tensors(table: pa.Table, schema: TableSchema) -> None:
 
     for field, column in zip(table.schema, table.columns, strict=True):
         if (schema or has_tensor_type(field.type)) and _has_vectors(field.type):
+            is_declared = find_declared_shapes(schema, field.name) is not None
             refuse_unreadable_cells(
                 field.name,
-                (describe_cell(cell, field.name in schema) for cell in column if cell.is_valid),
+                (describe_cell(cell, is_declared) for cell in column if cell.is_valid),
                 schema,
                 table.column_names,
             )
@@ -89,7 +90,7 @@ def _extract_vector_columns(table: pa.Table, schema: TableSchema, writer: CellWr
             writer.add_layout(layout)
         if not has_vectors:
             continue
-        shapes = schema.get(field.name)
+        shapes = find_declared_shapes(schema, field.name)
         inline_rows = [
             None if writer.write_cell(row_index, encode_arrow_cell(field.name, cell, shapes)) else row_index
             for row_index, cell in enumerate(table[index])

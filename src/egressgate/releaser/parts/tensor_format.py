@@ -25,6 +25,7 @@ from egressgate.releaser.parts.part_format import (
     FrameContent,
     write_frames,
 )
+from egressgate.releaser.parts.table_schemas import format_name
 from egressgate.releaser.sources.concurrency import submit_call
 from egressgate.releaser.sums.cell_text import MAX_UNIT_SIZE_BYTES
 
@@ -107,7 +108,7 @@ def encode_tensors(
     if cell is None or not _is_valid_name(column):
         return None
     if isinstance(cell, Mapping):
-        tensors = {str(name): tensor for name, tensor in cell.items() if tensor}
+        tensors = {format_name(name): tensor for name, tensor in cell.items() if tensor}
         is_valid, is_flat = len(tensors) == len(cell) and all(map(_is_valid_name, cell)), False
     elif isinstance(cell.shape, tuple) and cell.shape:
         tensors, is_valid, is_flat = {"": cell}, cell.value_count == cell.shape[-1], True
@@ -119,12 +120,15 @@ def encode_tensors(
     has_integers = all(tensor.has_integers for tensor in tensors.values())
     is_inline = value_count <= (_MAX_INLINE_INTEGER_COUNT if has_integers else _MAX_INLINE_VALUE_COUNT)
     if not is_valid or value_count > MAX_QUERY_VALUE_COUNT:
-        return EncodedCell(CellLayout(str(column), "float64", 0, ()), memoryview(b""), is_inline)
+        return EncodedCell(CellLayout(format_name(column), "float64", 0, ()), memoryview(b""), is_inline)
     names = sorted(tensors)
     dtype, data = concatenate_tensors([tensors[name] for name in names])
     shapes = None if is_flat else tuple((name, tensors[name].shape) for name in names)
     return EncodedCell(
-        CellLayout(str(column), dtype, value_count, shapes), data, is_inline, frozenset(omitted_tensors)
+        CellLayout(format_name(column), dtype, value_count, shapes),
+        data,
+        is_inline,
+        frozenset(omitted_tensors),
     )
 
 

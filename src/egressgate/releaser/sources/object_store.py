@@ -77,6 +77,13 @@ class ObjectStore:
     def __hash__(self) -> int:
         return hash(self._url)
 
+    def get_endpoint(self) -> tuple[str | None, ...]:
+        """Return what selects the server and the account. Credentials and timeouts do not."""
+        url, options = self._url, dict(self._url.options)
+        if url.scheme.startswith("abfs"):
+            return url.user, options.get("blob_storage_authority", url.host)
+        return url.scheme, options.get("endpoint_override")
+
     def find_file(self, path: str) -> FileEntry | None:
         if key := _get_key(path):
             with suppress(FileNotFoundError):
