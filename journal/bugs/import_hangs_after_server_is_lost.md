@@ -9,7 +9,7 @@
 **Fix.** The connection probes after 30 s of silence, and ends after 60 s without an acknowledgement. A URI's own parameters override that.
 
 **Test.** `test_postgres_connection_probes_a_silent_server` reads the socket's timer, and fails without the fix. The script dropped packets in the
-sender's own queue, which Linux takes for local congestion, so that no probe counts. That form still hangs, and `import_hangs_behind_dropping_queue.py` is its expected failure. A copy that drops them on arrival, as a
+sender's own queue, which Linux takes for local congestion, so that no probe counts. That form has [its own fix](import_hangs_behind_dropping_queue.md). A copy that drops them on arrival, as a
 lost server does, hangs without the fix and passes with it.
 
 **Cost.** None.

@@ -6,10 +6,9 @@
 
 **Cause.** The planning request named no snapshot. pyiceberg's model of the reply rejects a null partition value.
 
-**Fix.** The request names the snapshot. A reply that pyiceberg rejects is reported as such, with the advice to plan on the client, which reads that table.
+**Fix.** The request names the snapshot. The import widens the type of a partition value in pyiceberg's models to include null, and reports any other reply that they reject as such.
+Planning on the client instead was rejected, because a catalog may plan on the server to apply its access rules.
 
-**Still open.** That import fails until the setting is changed. Planning on the client by default was rejected, because a catalog may plan on the server to apply its access rules. `test_catalog_may_plan_a_null_partition` is expected to fail.
+**Test.** `test_catalog_plans_the_snapshot_that_the_import_reports` and `test_catalog_may_plan_a_null_partition`.
 
-**Test.** `test_catalog_plans_the_snapshot_that_the_import_reports`.
-
-**Cost.** None.
+**Cost.** The import depends on one more private name of pyiceberg, whose minor version is pinned.

@@ -24,12 +24,12 @@ import pyarrow.parquet as pq
 import pytest
 from adbc_driver_postgresql.dbapi import connect
 from deltalake import DeltaTable, write_deltalake
-from pyiceberg.catalog import load_catalog
+from pyiceberg.catalog import load_catalog, rest
 from pyiceberg.catalog.noop import NoopCatalog
-from pyiceberg.catalog.rest.scan_planning import RESTDataFile
+from pyiceberg.catalog.rest.scan_planning import RESTDataFile, ScanTasks
 from pyiceberg.conversions import to_bytes
 from pyiceberg.manifest import DataFileContent, FileFormat
-from pyiceberg.table import DataScan
+from pyiceberg.table import DataScan, FileScanTask
 from pyiceberg.typedef import Record
 from pyiceberg.types import DateType, LongType
 
@@ -1085,19 +1085,34 @@ def test_catalog_plans_the_snapshot_that_the_import_reports(iceberg, import_day,
     monkeypatch.setattr(DataScan, "_plan_files_server_side", plan_files)
     monkeypatch.setattr(DataScan, "_should_use_server_side_planning", lambda _: True)
     assert import_day(iceberg.create_source(), should_seal=False).row_count == 1
-    monkeypatch.setattr(DataScan, "_plan_files_server_side", lambda _: RESTDataFile(partition=[None]))
+    monkeypatch.setattr(DataScan, "_plan_files_server_side", lambda _: RESTDataFile())
     with pytest.raises(InputError, match="scan-planning-mode"):
         import_day(iceberg.create_source())
 
 
-@pytest.mark.xfail(
-    strict=True, raises=InputError, reason="open bug: pyiceberg rejects a null partition value"
-)
 def test_catalog_may_plan_a_null_partition(iceberg, import_day, monkeypatch):
+    def plan_files(_):
+        reply = {"status": "completed", "file-scan-tasks": [{"data-file": file}]}
+        text = json.dumps(reply | {"delete-files": [file | {"content": "position-deletes"}]})
+        assert ScanTasks.model_validate_json(text).delete_files[0].partition == [None]
+        tasks = rest._PLANNING_RESPONSE_ADAPTER.validate_json(text).file_scan_tasks
+        return [FileScanTask.from_rest_response(each, []) for each in tasks]
+
     iceberg.append_rows(build_rows([1]).append_column("region", pa.nulls(1, pa.string())), "region")
     (task,) = iceberg.table.scan().plan_files()
     file = {"spec-id": task.file.spec_id, "partition": [None], "content": "data", "file-format": "parquet"}
     file |= {"file-path": task.file.file_path, "file-size-in-bytes": 1, "record-count": 1}
     monkeypatch.setattr(NoopCatalog, "supports_server_side_planning", lambda _: True)
-    monkeypatch.setattr(DataScan, "plan_files", lambda _: [RESTDataFile.model_validate(file) and task])
+    monkeypatch.setattr(DataScan, "plan_files", plan_files)
     assert import_day(iceberg.create_source()).row_count == 1
+
+
+def test_slow_query_outlasts_the_keepalive_timeout(postgres, import_day):
+    postgres.append_rows(build_rows([1]))
+    with connect(postgres.uri, autocommit=True) as connection, connection.cursor() as cursor:
+        cursor.execute(
+            f"CREATE VIEW {postgres.name}_slow AS SELECT unit, day FROM {postgres.name}, pg_sleep(6)"
+        )
+    keepalives = "keepalives_idle=1&keepalives_interval=1&keepalives_count=2&tcp_user_timeout=0"
+    uri = f"{postgres.uri}{'&' if '?' in postgres.uri else '?'}{keepalives}"
+    assert import_day(extras.create_postgresql_source(uri, f"{postgres.name}_slow")).row_count == 1

@@ -8,7 +8,7 @@ import threading
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import Future
 from contextlib import contextmanager
-from functools import partial
+from functools import cache, partial
 from pathlib import Path
 from typing import NamedTuple, TypeVar
 
@@ -103,15 +103,29 @@ def _plan_in_catalog(scan: DataScan) -> list[FileScanTask]:
     """Without a snapshot's ID, the catalog would plan its newest."""
     if (snapshot_id := scan.table_metadata.current_snapshot_id) is None:
         return []
+    _allow_null_partition_values()
     try:
         return _call_catalog(lambda: list(scan.update(snapshot_id=snapshot_id).plan_files()))
     except ValueError as error:
         if type(error).__name__ != "ValidationError":
             raise
         raise InputError(
-            "pyiceberg rejects the catalog's scan plan, as it does for a null partition value; "
-            "set the catalog's scan-planning-mode to client"
+            "pyiceberg rejects the catalog's scan plan; set the catalog's scan-planning-mode to client"
         ) from None
+
+
+@cache
+def _allow_null_partition_values() -> None:
+    """pyiceberg's models of a scan plan reject them. Each model is rebuilt after those that it contains."""
+    from pyiceberg.catalog import rest
+    from pyiceberg.catalog.rest import scan_planning as models
+
+    file_models = models.RESTDataFile, models.RESTPositionDeleteFile, models.RESTEqualityDeleteFile
+    for file_model in file_models:
+        file_model.model_fields["partition"].annotation = list[models.PrimitiveTypeValue | None]
+    for model in (*file_models, models.RESTFileScanTask, models.ScanTasks, models.PlanCompleted):
+        model.model_rebuild(force=True)
+    rest._PLANNING_RESPONSE_ADAPTER = type(rest._PLANNING_RESPONSE_ADAPTER)(models.PlanningResponse)
 
 
 def _call_catalog(call: Callable[[], Result]) -> Result:

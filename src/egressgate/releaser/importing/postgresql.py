@@ -12,6 +12,7 @@ from adbc_driver_postgresql.dbapi import connect
 
 from egressgate.errors import InputError, UnavailableError
 from egressgate.releaser.importing.postgresql_types import COLUMNS_QUERY, PostgresColumn
+from egressgate.releaser.importing.socket_watchdog import watch_new_sockets
 from egressgate.releaser.importing.source import Comparison, TableSnapshot, build_sql_predicate
 
 _CONNECT_TIMEOUT_SECONDS = 30
@@ -56,7 +57,7 @@ def open_snapshot(uri: str, table_name: str) -> Iterator[TableSnapshot]:
         )
     os.environ.setdefault("PGCONNECT_TIMEOUT", str(_CONNECT_TIMEOUT_SECONDS))
     uri = f"{match['address']}?{'&'.join(filter(None, (_KEEPALIVE_QUERY, match['query'])))}"
-    with connect(uri, autocommit=True) as connection, connection.cursor() as cursor:
+    with watch_new_sockets(), connect(uri, autocommit=True) as connection, connection.cursor() as cursor:
         _begin_transaction(cursor)
         table, is_lockable = _find_table(cursor, table_name)
         if not is_lockable:  # A query waits for the same lock as LOCK TABLE, but also takes the snapshot.

@@ -1,4 +1,4 @@
-"""`outcomes import --sql` does not end if the importing machine's own queue drops its packets.
+"""Exits with 0 if `outcomes import --sql` ends although the importing machine's own queue drops its packets.
 
 Linux takes such a drop for local congestion, so no keepalive probe counts. The URI shortens the keepalive
 timeouts. In `control`, the interface goes down instead. It needs a network namespace and `tc`.
@@ -10,7 +10,7 @@ import subprocess
 import sys
 import tempfile
 
-SERVER_HOST, TIMEOUT_SECONDS = "127.0.0.1", 15
+SERVER_HOST, TIMEOUT_SECONDS = "127.0.0.1", 60
 KEEPALIVES = "keepalives_idle=1&keepalives_interval=1&keepalives_count=2&tcp_user_timeout=3000"
 
 
