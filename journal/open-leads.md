@@ -4,14 +4,12 @@ These are suspected bugs that nobody has reproduced, untested areas, and speed w
 
 | Part | Lead |
 | --- | --- |
-| Disks | A bit that flips in an SQLite index while a replica runs may hide a logged loss from it [until its next start](bugs/damaged_index_hides_payload_loss.md) |
 | `node check-stop` | It does not test links between peers, their clocks or their disks, and a running shard replica notices a deleted file only in its scrub. A witness queries one log for each distinct quorum, and after a lost disk covers only the logs that it has learned again. Groups of five, a peer without its key and a real load balancer were not run |
 | Releaser | A releaser of 0.3.0 that has no request at the gate at any time during a pause may send its old totals afterwards, as with gates of 0.3.0 |
 | Keys | The hint to copy a key also appears if `key_file` wrongly names another role's key |
 | Audits | `replica_notes` may be stale after a downgrade |
 | Witnesses | A proxy that holds token exchanges without a reply may block a catch-up |
 | Raft | The repair of a damaged entry is untried with five replicas, and after EIO |
-| Shards | The message of `site close` may omit the quota if the site has reached it |
 | Object stores | Writes to Google Cloud Storage, and the expiry of Google and Azure tokens, are untried. So are Azure's hierarchical namespace, and unusual characters in its names |
 | Disks | The send journal's `ftruncate` past an unreadable page has run only with injected errors, not on a real file system with a bad page |
 | Memory | A Parquet column with a long text in its dictionary, and later pages in a delta encoding, may make the other columns exceed the limit |
@@ -36,8 +34,7 @@ Beyond [what the manual lists as never run](../docs/deployment.md#what-was-valid
 ## Payload files on shards
 
 - A burst of adapters [behind nginx](bulk-path-check.md) was not measured.
-- The final bundle of `site close`, and probably a change of witnesses, wait for a receipt, and so for a file that the quota refuses. A shard's full disk was tried only in the simulator.
-- A shard replica without space for a file does not answer that it lacks it, so no loss is logged until it has space. The files of a dropped branch are never deleted.
+- A shard's full disk was tried only in the simulator.
 - A merge of files was not timed beside one of inline payloads on a quiet machine. It also downloads the files of sites that `--max-input-bytes` then defers.
 - The independent checker does not verify a bundle's seal.
 
@@ -79,14 +76,13 @@ Beyond [what the manual lists as never run](../docs/deployment.md#what-was-valid
 - `node backup` replays the whole log, at about 35 MiB/s for small payloads. SIGKILL leaves its `.egressgate-*.tmp`.
 - Not tested: a new authority after the newest one's key is lost, a successor log after a new authority, and the cost to a large merge of the shard's extra majority read.
 - The first shard's key cannot be replaced. Nobody has followed the rows of "A key leaked" for the vendor's nodes as whole procedures.
-- An auditor that has read a payload, and never saw a retracted statement, may say `stored` although a refill lacked it.
 - The evidence for usage records, the heartbeats during a transfer, and the audit without gates have had no independent tester. A version's exclusions are not checked at submission.
 - `vendor remove-site` is untried with an offline owner key and with many removed sites.
 - A releaser learns of its site's removal only in format 3, and `releaser serve` a night late, which no test covers. An audit without gates needs its earlier state directory.
 - The history checker does not accept payloads that the vendor expired.
 - Each erasure rewrites the whole of `mirrors.log`. At 693 MiB on a quiet machine, one small night of six was 27% slower, against a limit of 20%; a year of 340 sites is 2.3 GiB.
 - A [refill](shard-refill.md) of small payloads takes four times a plain copy, against a target of three. Only its own tests and its benchmark have logs that are long enough for a transfer. A merge probably waits 5 s for a stopped shard that has no site.
-- No test erases the payloads of a dropped branch. Erasure beside a shard replica of 0.4.0 was run once, and has no test.
+- No test erases the inline payloads of a dropped branch. Erasure beside a shard replica of 0.4.0 was run once, and has no test.
 
 ## The adapter night
 
@@ -122,13 +118,13 @@ Beyond [what the manual lists as never run](../docs/deployment.md#what-was-valid
 | Part | Lead |
 | --- | --- |
 | Recovery | Beside a run with `--skip-lost-witnesses`, a plain recovery may [omit a quorum of tree lists](bugs/overlapping_recoveries_share_options.md), and so a branch's spend |
-| Reports | With a slow clock at the shard, `fleet status` may say `delivered` of an omitted payload in a backlog of several requests. A shard's refill may hide a lost journal from a new auditor |
+| Reports | A shard's refill may hide a lost journal from a new auditor |
 | Rosters | [What the confirmation of links leaves open](witnessed-links.md) |
 | Rosters | A group that is restored to before a replacement may accept the replaced certificate on its peer port, until the new replica connects or the log is recovered |
 | Standard witnesses | One on an abandoned branch never rejoins, and audits would not warn. A successor waits with only "HTTP 403" until they register its origin |
 | Commands | `site close` without its key does not say that it stopped releases. An offline `node move --disk-destroyed` omits `replica-serials.json` from its steps |
 | Merges | `model verify` cannot prove that an update's deferral excused its age |
-| Shards | A site's own read of its mirror may return a payload for about 1 s past its retention |
+| Shards | An erasure may miss the inline payloads of a dropped successor log that only one replica held, if no other branch has that generation |
 | Stores | A large file on a network mount relies on the page cache to give its hasher and its reader the same bytes. |
 | Imports | An import's origin omits a catalog's address and Azure's account from the environment. On a local disk, an unsealed import that pauses between its check and its rename may replace another source's file. A reload behind a foreign table is not detected |
 | Rosters | Audits miss a link that only the model log's witnesses hold |
@@ -139,5 +135,5 @@ Beyond [what the manual lists as never run](../docs/deployment.md#what-was-valid
 | Raft | Five replicas with BBR, whose links dropped at once to 2 Mbit/s with a queue of 1.2 s, had one election: in 1 of 1 runs on 0.5.0, and 1 of 2 on 0.6.0. The disk probe writes zeros, which a compressing file system makes fast |
 | Timeouts | A resumed roster that is already logged may get the short witness timeouts. `model recover` never doubles a former shard's timeout. A last attempt with almost no time left may replace the server's reason |
 | Restores | After an abandoned move to a retired shard, every `gate recover` may need `--skip-former-shard` |
-| Space | A refused merge leaves staged files on the shard. The model log counts files that its followers already hold. Logs without a slot bypass the quota |
+| Space | The model log counts files that its followers already hold. Logs without a slot bypass the quota |
 | Releaser | A catch-up's reduced memory limit may hold a valid day back for one attempt, and an old day that cannot be sent may delay newer ones. A `char(n)` window column may lose PostgreSQL's partition pruning |

@@ -27,3 +27,5 @@ Each was a suspected loss or wrong answer. "Read" means that the code or the man
 | A dry run does not show that the scheduler needs `field_quoting` | True, but no wrong answer: it predicts `release`, which reads such files. The manual lists the declarations that it checks, and states this hold | Real processes, with a file that has Spark's part name |
 | A day that waits for the next period may get only one attempt | That attempt sends it whole. If the scheduler misses it, the day is reported as expired, like any that leaves `catch_up_days` | Simulated site, with the period's start on the last day of the catch-up |
 | One site's wide tensor defers other sites | The merge names the cause and its remedy, and loses nothing. After `model publish --drop-tensor`, it used the deferred releases | Simulated vendor, with a reduced limit |
+| A change of witnesses waits for a file that the quota refuses | It needs no receipt, and succeeds. Only `site close` waits, and [names the quota](bugs/site_close_omits_quota.md) | Real processes, in that bug's test |
+| A refused merge leaves staged files on the shard | They stay only until the next version, because a refill may need them before. The manual states this | Read, and [a run with an unnamed file](model-files.md) |

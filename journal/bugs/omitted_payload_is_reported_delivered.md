@@ -11,4 +11,4 @@ If the shard's clock was 120 s slow, or a restore then lost the erasure, the rep
 
 **Test.** `unit/gate/test_file_readers.py`: `test_no_payload_is_omitted_for_an_unwitnessed_erasure`. It failed without the fix.
 
-**Cost.** The releases in the same request wait for the witnesses too. If a backlog needs several requests and the shard's clock is slow, `fleet status` may still say `delivered`; that was not tried.
+**Cost.** The releases in the same request wait for the witnesses too. A backlog of several requests needed [another fix](fleet_status_reports_omitted_payload.md).

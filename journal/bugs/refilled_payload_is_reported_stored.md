@@ -10,4 +10,7 @@
 
 **Test.** `unit/audit/test_erasure.py`: `test_payload_that_a_refill_lacked_is_not_stored_for_a_new_auditor`. It failed without the fix.
 
-**Cost.** None. An auditor that read the payload earlier, and made no audit between the expiry and both refills, may still say `stored`; that was not tried.
+**Cost.** None.
+
+**Still open.** An auditor that read the payload earlier, and made no audit between the expiry and both refills, says `stored`. The strict expected failure is `test_payload_that_a_refill_lacked_is_not_stored_for_an_earlier_auditor`.
+That auditor reads only the mirror's head, and a receipt does not list omitted payloads. A fix needs a new signed statement, or a download of the whole mirror in each audit. Neither was built.

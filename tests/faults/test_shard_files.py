@@ -7,9 +7,11 @@ from pathlib import Path
 
 import pytest
 
+from egressgate.admin.roster_changes import RosterEditor
+from egressgate.provision.vendor import load_vendor_record
 from tests.faults.cluster import FaultyCluster
 from tests.faults.scenario import GATE, SHARD, Scenario
-from tests.support.cluster import TODAY, run_cli, wait_until
+from tests.support.cluster import SITE, TODAY, run_cli, wait_until
 
 PAYLOAD_SIZE_BYTES = 4 * 2**20
 DIMENSION = PAYLOAD_SIZE_BYTES // 8
@@ -137,3 +139,20 @@ def test_full_quota_delays_a_file_but_no_withdrawal(cluster: FaultyCluster) -> N
     assert release_adapter(cluster, 2)["status"] == "delivered"
     result = cluster.run_as("operator", "model", "merge", "--label", "first")
     assert (result["release_count"], result["exclusion_counts"]) == (1, {"withdrawn": 1})
+
+
+def test_full_quota_delays_only_the_final_bundle_and_names_itself(
+    cluster: FaultyCluster, tmp_path: Path
+) -> None:
+    set_quota(cluster, 3)
+    wait_until(lambda: release_adapter(cluster, 1, "--timeout", "3", exit_code=75)["reason"])
+    witnesses = load_vendor_record(cluster.directory / "vendor").witness_groups[0][:3]
+    assert RosterEditor(cluster.get_config("owner")).set_witnesses(witnesses).roster.epoch == 1
+    close = ("site", "close", "--confirm", SITE, "--export", tmp_path / "final.jsonl")
+
+    def fetch_close_error() -> str:
+        return cluster.run_as("owner", *close, "--timeout", 3, expected_exit_code=75)["error"]["message"]
+
+    wait_until(lambda: "is closed" in (message := fetch_close_error()) and "site_quota_mib" in message)
+    cluster.run_as("owner", "policy", "erase", "--all", "--yes")
+    cluster.run_as("owner", *close)

@@ -6,14 +6,20 @@ import time
 from pathlib import Path
 
 from egressgate.admin.owner_audit import load_auditor_config
+from egressgate.api.gate import GET_DELIVERY, DeliveryState
+from egressgate.api.log import Empty
 from egressgate.audit.auditor import open_auditor
 from egressgate.audit.config import AuditorConfig
 from egressgate.audit.reports.report import AuditReport
 from egressgate.errors import InputError, UnavailableError, VerificationError
 from egressgate.owner.client import Owner
 from egressgate.storage.files import resolve_output_path
-from egressgate.transport.awaited_servers import limit_operation
+from egressgate.transport.awaited_servers import OperationTimeoutError, limit_operation
+from egressgate.transport.http_client import create_internal_client
+from egressgate.transport.rpc import call_endpoint
 from egressgate.transport.timing import DEFAULT_TIMEOUT_SECONDS, MAX_BACKOFF_SECONDS
+
+_REASON_TIMEOUT_SECONDS = 1.0  # It follows the command's timeout.
 
 
 def close_site(
@@ -35,8 +41,13 @@ def close_site(
     message = f"{site} is closed, but its audit or a receipt is outstanding; run this again for the bundle"
 
     async def export_before_deadline() -> AuditReport:
-        async with limit_operation(deadline - time.monotonic(), message):
-            return await _export_final_bundle(auditor_config, bundle_file)
+        try:
+            async with limit_operation(deadline - time.monotonic(), message):
+                return await _export_final_bundle(auditor_config, bundle_file)
+        except OperationTimeoutError as error:
+            if reason := await _fetch_delay_reason(owner):
+                error.args = (f"{error}. The gate reports: {reason}",)
+            raise
 
     try:
         return asyncio.run(export_before_deadline())
@@ -44,6 +55,17 @@ def close_site(
         raise UnavailableError(
             f"{site} is closed, but {bundle_file} was not written: {error}; run this again for the bundle"
         ) from error
+
+
+async def _fetch_delay_reason(owner: Owner) -> str | None:
+    """Ask every replica, because only the leader knows why a delivery fails."""
+    async with create_internal_client(owner.config.tls, ["gate"]) as http:
+        calls = (
+            call_endpoint(http, url, GET_DELIVERY, Empty(), _REASON_TIMEOUT_SECONDS)
+            for url in owner.config.gate_urls
+        )
+        states = await asyncio.gather(*calls, return_exceptions=True)
+    return next(filter(None, (each.delay_reason for each in states if isinstance(each, DeliveryState))), None)
 
 
 async def _export_final_bundle(config: AuditorConfig, bundle_file: Path) -> AuditReport:

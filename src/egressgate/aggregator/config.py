@@ -5,6 +5,7 @@ from pathlib import Path
 from egressgate.ledger.chain import TrustAnchor
 from egressgate.ledger.roster import Mirror
 from egressgate.transport.config import Config, OutboundConfig, TlsConfig
+from egressgate.transport.redaction import redact_url
 
 
 class FormerVendorKey(Config, frozen=True, kw_only=True):
@@ -29,6 +30,14 @@ class OperatorConfig(Config, frozen=True, kw_only=True):
     former_vendor_keys: tuple[FormerVendorKey, ...] | None = None  # Oldest first.
     # Set by a local cluster only: a text file with the offset of simulated time, in seconds.
     clock_file: Path | None = None
+
+    def __post_init__(self) -> None:
+        """The operator's requests name no shard, so another one would answer that it lacks the site."""
+        shards_by_url: dict[str, Mirror] = {}
+        for shard in self.shards:
+            for url in shard.urls:
+                if (other := shards_by_url.setdefault(url.rstrip("/").lower(), shard)).key != shard.key:
+                    raise ValueError(f"{other.shard} and {shard.shard} both have the URL {redact_url(url)}")
 
     @property
     def vendor_keys(self) -> tuple[str, ...]:

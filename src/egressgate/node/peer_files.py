@@ -6,7 +6,7 @@ import contextlib
 import functools
 import math
 import weakref
-from collections.abc import Awaitable, Callable, Sequence
+from collections.abc import Awaitable, Callable, Iterator, Sequence
 
 import msgspec
 
@@ -56,6 +56,14 @@ async def download_missing_chunks(
             await copy_range(range(index, index + 1))
         if await store.list_missing_chunks(file) == missing:
             raise UnavailableError(f"payload {file.sha256} was damaged while it was copied")
+
+
+@contextlib.contextmanager
+def _convert_invalid_copy(file: PayloadFile) -> Iterator[None]:
+    try:
+        yield
+    except VerificationError as error:
+        raise UnavailableError(f"a member's copy of payload {file.sha256} is invalid: {error}") from error
 
 
 class _RequestLimit:
@@ -143,6 +151,16 @@ class PeerFiles:
             if index in chunks:
                 await self._copy_range(store, file, list(member_ids), range(index, index + 1))
 
+    async def read_chunk(
+        self, store: PayloadStore, file: PayloadFile, member_ids: Sequence[int], index: int
+    ) -> bytes:
+        """Return a member's chunk `index` without storing it, or nothing if every member lacks it."""
+        request = msgspec.msgpack.encode(PeerChunksRequest(store.directory_name, file, index, index + 1))
+        if data := await self._fetch_first_copy(request, list(member_ids)):
+            with _convert_invalid_copy(file):
+                file.verify_chunks(index, require_chunk_count(range(index, index + 1), data))
+        return data
+
     def is_member_silent(self, member_id: int) -> bool:
         """Return whether no bytes of chunks are arriving from the member."""
         return self._peers.read_link_state(member_id).bulk_silence_seconds >= MIN_CHUNK_OVERDUE_SECONDS
@@ -177,12 +195,8 @@ class PeerFiles:
                 raise
             data = b""
         if data:
-            try:
+            with _convert_invalid_copy(file):
                 await store.write_chunks(file, chunks.start, require_chunk_count(chunks, data))
-            except VerificationError as error:
-                raise UnavailableError(
-                    f"a member's copy of payload {file.sha256} is invalid: {error}"
-                ) from error
         elif len(chunks) == 1:
             raise NotFoundError(f"no member has chunk {chunks.start} of payload {file.sha256}")
         else:  # Each member may lack a different chunk of the range.

@@ -204,6 +204,8 @@ class ShardFileRepairer:
         with contextlib.suppress(NotFoundError, UnreadableFileError):
             return await store.read_chunks(logged.file, chunks)
         self._files.schedule_check(logged.key)
+        if not self._has_search_space(logged):
+            return await self._relay_chunks(logged, chunks)
         is_search_final = await self._search_peers(logged)
         try:
             return await store.read_chunks(logged.file, chunks)
@@ -217,6 +219,27 @@ class ShardFileRepairer:
             store.require_readable(logged.file)
             return b""
         return await store.read_chunks(logged.file, chunks)
+
+    async def _relay_chunks(self, logged: LoggedFile, chunks: range) -> bytes:
+        """Like `read_chunks`, but store nothing. A gate logs a loss only after an answer."""
+        store, parts = self._files.open_store(logged.key), []
+        peers = self._quorum.group.peers
+        member_ids = [member_id for member_id, peer in peers.items() if peer not in self._quorum.silent_peers]
+        for index in chunks:
+            try:
+                parts.append(await store.read_chunks(logged.file, range(index, index + 1)))
+            except (NotFoundError, UnreadableFileError) as error:
+                if data := await self._peer_files.read_chunk(store, logged.file, member_ids, index):
+                    parts.append(data)
+                elif isinstance(error, NotFoundError) and len(member_ids) == len(peers):
+                    return b""
+                else:
+                    raise UnavailableError(f"{error}, and no other replica has sent it") from error
+        return b"".join(parts)
+
+    def _has_search_space(self, logged: LoggedFile) -> bool:
+        position = (logged.generation, logged.leaf_index)
+        return self._files.is_reserved(logged.key, position) or self._files.has_space(logged.file)
 
     async def _search_peers(self, logged: LoggedFile) -> bool:
         """Collect chunks from all peers, also from partial files. The search may outlast the call.
@@ -236,7 +259,7 @@ class ShardFileRepairer:
         member_ids = [member_id for member_id, peer in peers.items() if peer not in self._quorum.silent_peers]
         with contextlib.suppress(EgressGateError):
             position = (logged.generation, logged.leaf_index)
-            if not (self._files.is_reserved(logged.key, position) or self._files.has_space(logged.file)):
+            if not self._has_search_space(logged):
                 raise UnavailableError(f"the disk has no space for payload {logged.file.sha256}")
             is_stored = False
             with contextlib.suppress(UnreadableFileError):

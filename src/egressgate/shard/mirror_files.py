@@ -246,10 +246,20 @@ class MirrorFiles:
             )
             require_loaded()
 
+    def list_orphan_names(self, key: str) -> list[str]:
+        """Return the names of the stored files that no leaf of this replica names."""
+        logged_names = {
+            file.name
+            for mirror in self._get_snapshot(key).mirrors
+            for row in self.iterate_rows(mirror)
+            for file in row.files
+        }
+        return [name for name in self.open_store(key).list_names() if name not in logged_names]
+
     async def delete_erased_files(self, key: str) -> None:
         """Delete all but the files of retained releases, so also those of a dropped branch.
 
-        This replica must be verified for `key`.
+        This replica must be verified for `key`, and must have replaced that branch.
         """
         store, retained_names = self.open_store(key), set[str]()
         erased_names = set(store.list_names())

@@ -88,13 +88,7 @@ class ModelFileStager:
 
     def _list_orphans(self, key: str) -> list[str]:
         self._quorum.log.require_loaded()
-        logged_names = {
-            file.name
-            for mirror in self._quorum.store.get_snapshot(key).mirrors
-            for row in self._files.iterate_rows(mirror)
-            for file in row.files
-        }
-        return [name for name in self._files.open_store(key).list_names() if name not in logged_names]
+        return self._files.list_orphan_names(key)
 
     def _start_staging(self, logged: LoggedFile) -> None:
         self._orphans[logged.key].pop(logged.file.name, None)

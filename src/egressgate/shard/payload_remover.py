@@ -1,9 +1,10 @@
 """Removes erased payloads from this replica's disk: it deletes their files, and compacts the log."""
 
 import asyncio
+import contextlib
 import logging
 from collections import Counter
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 
 from msgspec.structs import replace
 
@@ -19,6 +20,7 @@ from egressgate.shard.records import (
     encode_record,
 )
 from egressgate.shard.repair import REPAIR_INTERVAL_SECONDS
+from egressgate.shard.snapshot import Snapshot
 from egressgate.shard.store import ShardStore, count_plan_charge
 from egressgate.transport.interfaces import Worker
 
@@ -37,6 +39,7 @@ class PayloadRemover:
         run_in_worker: Worker,
         is_verified: Callable[[str], bool],
         has_peer_records: Callable[[], bool],
+        confirm_state: Callable[[str], Awaitable[Snapshot]],
     ) -> None:
         self.removed: dict[str, Selections] = {}  # By key: what this process has found absent from the disk.
         self.compaction_count = 0
@@ -45,6 +48,7 @@ class PayloadRemover:
         self._run_in_worker = run_in_worker
         self._is_verified = is_verified
         self._has_peer_records = has_peer_records
+        self._confirm_state = confirm_state
         self._deleted: dict[str, Selections] = {}  # Like `removed`, for the files of an unfinished pass.
         self._is_caught_up = self._lacks_space = False
 
@@ -101,14 +105,18 @@ class PayloadRemover:
 
     async def _remove_payloads(self, selections: dict[str, Selections]) -> None:
         """Each step can be repeated. No selected payload is stored again, so one pass is enough."""
+        postponed_keys = set()
         for key, selection in selections.items():
             if self._deleted.get(key) != selection:
                 await self._log.yield_to_appends()
-                self._log.require_loaded()
+                if not await self._confirm_orphans(key):
+                    postponed_keys.add(key)
+                    continue
                 if not self._is_verified(key):
                     raise UnavailableError(f"this replica is catching up on {key}")
                 await self._store.files.delete_erased_files(key)
                 self._deleted[key] = selection
+        selections = {key: each for key, each in selections.items() if key not in postponed_keys}
         self._log.require_loaded()
         if not all(map(self._is_verified, selections)):
             raise UnavailableError("this replica is catching up")
@@ -124,6 +132,17 @@ class PayloadRemover:
             await self._compact_log(uncompacted)
         self.removed |= selections
         self._deleted.clear()
+        if postponed_keys:
+            raise UnavailableError(f"this replica is replacing a dropped branch of {min(postponed_keys)}")
+
+    async def _confirm_orphans(self, key: str) -> bool:
+        """Return False if a majority's leaves may name a file that this replica's do not, as after a drop."""
+        self._log.require_loaded()
+        if not self._store.files.list_orphan_names(key):
+            return True
+        with contextlib.suppress(UnavailableError):
+            return (await self._confirm_state(key)).mirrors == self._store.get_snapshot(key).mirrors
+        return False
 
     async def _compact_log(self, selections: dict[str, ErasedPayloads]) -> None:
         """Strip every record of the origins in `selections`, also those that no segment names."""

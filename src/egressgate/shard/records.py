@@ -27,6 +27,8 @@ class MirrorLeaves(msgspec.Struct, frozen=True, array_like=True, omit_defaults=T
     # The shard that took the delivery, if `start` is 0. The genesis entry of a site that has moved names
     # another one. Release 0.2.0 ignores the field.
     shard: str | None = None
+    # The releases that arrived without their inline payload. Release 0.5.0 ignores the field.
+    omitted_indexes: tuple[int, ...] = ()
 
 
 class AppendModelLeaves(MirrorLeaves, frozen=True, tag="model-mirror/1"):

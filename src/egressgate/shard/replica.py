@@ -140,6 +140,7 @@ class ShardReplica:
             environment.run_in_worker,
             lambda key: self.verification.is_verified(key),
             self._has_peer_records,
+            self._quorum.confirm_state,
         )
 
     async def run(self) -> None:

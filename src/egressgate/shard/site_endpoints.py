@@ -34,6 +34,7 @@ from egressgate.errors import (
 from egressgate.ledger.abandoned_branches import find_witnessed_checkpoint
 from egressgate.ledger.chain import RosterChain, RosterNotes, verify_chain
 from egressgate.ledger.commands import Receipt
+from egressgate.ledger.entries import ReleaseEntry
 from egressgate.ledger.formats import LOG_FORMAT, LogFeature
 from egressgate.ledger.log_state import Leaf, LogState
 from egressgate.ledger.roster import CLOCK_TOLERANCE_SECONDS
@@ -57,6 +58,7 @@ from egressgate.shard.records import (
 )
 from egressgate.shard.removed_sites import decline_payloads, enforce_removal
 from egressgate.shard.replica import ShardReplica
+from egressgate.shard.retention import RetentionClock
 from egressgate.shard.segments import LoggedFile
 from egressgate.shard.snapshot import (
     ERASURE_KEY_PREFIX,
@@ -92,9 +94,10 @@ class _AuthorizedRead(NamedTuple):
 
 
 class SiteEndpoints:
-    def __init__(self, replica: ShardReplica) -> None:
+    def __init__(self, replica: ShardReplica, retention: RetentionClock) -> None:
         self.delivery_count = 0  # Those that this replica has answered.
         self._replica = replica
+        self._retention = retention
         self._store = replica.store
         self.admission = SiteAdmission(
             replica.settings.vendor_key,
@@ -305,6 +308,7 @@ class SiteEndpoints:
             self._replica.require_feature(FILES_FEATURE)
         if isinstance(replay.ledger, SiteLedger):
             decline_payloads(self._replica, replay.ledger, delivery.start)
+            record = replace(record, omitted_indexes=_list_omitted_indexes(delivery))
         # A slow clock here must not date the receipt before its leaves.
         time_seconds = max(self._replica.get_time_seconds(), replay.ledger.time)
         return self._replica.store_record(replace(record, time=time_seconds), replay)
@@ -475,6 +479,7 @@ class SiteEndpoints:
                 fails_closed=not is_probe and self._may_lack_revocation(snapshot, signer),
                 recovery_chain=chain if is_replica else None,
             )
+            await self._retention.advance_sites([snapshot.key])
         later_notes = chain.notes[len(request_chain.notes) :] if request.roster_base else ()
         return _AuthorizedRead(snapshot, mirror, request_chain, later_notes, is_replica)
 
@@ -583,6 +588,17 @@ class SiteEndpoints:
 
 def _count_links(snapshot: Snapshot) -> int:
     return len(snapshot.chain.notes) if snapshot.chain else 0
+
+
+def _list_omitted_indexes(delivery: shard.Delivery) -> tuple[int, ...]:
+    return tuple(
+        index
+        for index, leaf in enumerate(delivery.leaves, delivery.start)
+        if not leaf.payload
+        and leaf.entry.startswith(b'{"type":"release"')
+        and isinstance(entry := SiteLedger.decode_entry(leaf.entry), ReleaseEntry)
+        and not entry.file
+    )
 
 
 def _continues_mirror(delivery: shard.Delivery, mirror: MirrorState[LogState] | None) -> bool:

@@ -165,7 +165,9 @@ class _SiteHistory:
                         if entry.base_version is not None:
                             releases.base_versions.add(entry.base_version)
                         # A refilled gate also logs the loss of each erased file.
-                        if await self._may_lack_payload(snapshot.key, mirror, record, entry):
+                        if leaf_index in record.omitted_indexes or await self._may_lack_payload(
+                            snapshot.key, mirror, record, entry
+                        ):
                             releases.erased_queries.append(entry.query)
                         elif entry.file and not snapshot.is_file_needed(mirror.generation, leaf_index):
                             releases.lost_queries.append(entry.query)

@@ -154,6 +154,8 @@ class ShardStore:
         find_plan = functools.cache(self.find_plan)
         for mirror in mirrors:
             self._set_mirror(_insert_plan(mirror, find_plan), record_index=0)
+            if mirror.conflicts:
+                self._schedule_orphan_removal(mirror)
             if mirror.file_leaf_count:
                 self.files.schedule_check(mirror.ledger.chain.enrolment.origin)
         for key, link_count in list(totals.advance_link_counts.items()):
@@ -214,8 +216,14 @@ class ShardStore:
             if type(record) is DropBranch:
                 self.dropped_branch_count += 1
                 self.erasures.stored.compacted.clear()  # The branch's commands no longer strip new records.
+                self._schedule_orphan_removal(mirror)
             if (key := mirror.ledger.chain.enrolment.origin) in self.files.keys:
                 self.files.schedule_check(key)
+
+    def _schedule_orphan_removal(self, mirror: MirrorState[Any]) -> None:
+        """`PayloadRemover` deletes a dropped branch's files. The model log's orphans may be staged ones."""
+        if not (enrolment := mirror.ledger.chain.enrolment).is_model_log:
+            self.erasures.changed_keys[enrolment.origin] = None
 
     def finish_batch(self) -> None:
         """Do nothing: requests wait for a sync or for a peer, not for a change of state."""

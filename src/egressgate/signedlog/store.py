@@ -15,6 +15,7 @@ from egressgate.ledger.entries import format_loss_key
 from egressgate.ledger.log_state import Leaf, format_roster_key
 from egressgate.signedlog.draft import Draft, State
 from egressgate.signedlog.file_index import LogFileIndex
+from egressgate.signedlog.leaf_index import LeafIndex
 from egressgate.signedlog.records import (
     STOP_SETTING,
     AppendLeaves,
@@ -120,8 +121,7 @@ class LogStore(Generic[State]):
         self._segments: Table[_Segment] = create_table("segments", _Segment)  # By end.
         self._checkpoints: Table[StoreCheckpoint] = create_table("checkpoints", StoreCheckpoint)  # By size.
         self._receipts: Table[ReceiptRow] = create_table("receipts", ReceiptRow)  # By size.
-        self._indexes: Table[int] = create_table("leaf_indexes", int)  # By lookup key.
-        self._indexes.verify_index()  # `state` lists no payload losses, so no read detects a hidden one.
+        self._indexes = LeafIndex(database, self._schedule_rebuild)
         self._read_subtree = functools.lru_cache(_CACHED_SUBTREE_COUNT)(self._read_uncached_subtree)
         self._recent_segment: tuple[int, _Segment] | None = None
         self._recent_indexes: tuple[int, dict[str, int]] = (0, {})
@@ -161,8 +161,9 @@ class LogStore(Generic[State]):
             self._states.write_values(0, [(0, self.state)])
             self._saved_state = self.state
         self._heads.write_values(0, [(0, self.heads)])
-        for table in (self._segments, self._checkpoints, self._receipts, self._indexes):
+        for table in (self._segments, self._checkpoints, self._receipts):
             table.flush_values()
+        self._indexes.save_state()
         self.files.save_state()
 
     def _append_leaves(self, record_index: int, record: AppendLeaves) -> None:
@@ -186,7 +187,7 @@ class LogStore(Generic[State]):
 
         segment = _Segment(record.start, state.size, record_index, b"".join(draft.hashes))
         self._segments.buffer_values(record.generation, [(segment.end, segment)])
-        self._indexes.buffer_values(record.generation, draft.indexes.items())
+        self._indexes.add_indexes(record.generation, draft.indexes)
         self._recent_segment, self._recent_record = (record.generation, segment), (record_index, record)
         self._recent_indexes = (record.generation, draft.indexes)
         self.heads += [Head(settings=self.head.settings)] * (record.generation - self.generation)
@@ -214,7 +215,7 @@ class LogStore(Generic[State]):
                 for key in self.state.decode_entry(entry).list_lookup_keys()
             }
             self._segments.buffer_values(generation, [(segment.end, segment)])
-            self._indexes.buffer_values(generation, indexes.items())
+            self._indexes.add_indexes(generation, indexes)
             head = replace(head, file_leaf_count=head.file_leaf_count + self.files.add_record(record))
         if checkpoint.size > head.witnessed_size:
             self._checkpoints.buffer_values(generation, [(checkpoint.size, checkpoint)])
@@ -265,9 +266,9 @@ class LogStore(Generic[State]):
         )
         self._segments.delete_values_after(generation, size)
         self._checkpoints.delete_values_after(generation, size)
-        self._indexes.delete_values_after(generation, "")
+        self._indexes.delete_generation(generation)
         self._segments.buffer_values(generation, [(size, last_segment)] if last_segment else [])
-        self._indexes.buffer_values(generation, indexes.items())
+        self._indexes.add_indexes(generation, indexes)
         self._read_subtree.cache_clear()
         self._recent_segment, self._recent_indexes, self._recent_record = None, (0, {}), None
         return draft.state
@@ -318,7 +319,7 @@ class LogStore(Generic[State]):
         """Return the index of the newest committed leaf that has `lookup_key`."""
         if self._recent_indexes[0] == generation and lookup_key in self._recent_indexes[1]:
             return self._recent_indexes[1][lookup_key]
-        return self._indexes.find_value(generation, lookup_key)
+        return self._indexes.find_index(generation, lookup_key)
 
     def is_payload_lost(self, generation: int, index: int) -> bool:
         """Return whether a committed entry logs the loss of the file of leaf `index`.
@@ -333,7 +334,7 @@ class LogStore(Generic[State]):
         )
 
     def list_key_suffixes(self, generation: int, prefix: str) -> list[str]:
-        """Return the rest of each committed lookup key that extends `prefix`."""
+        """Return the rest of each committed lookup key that extends `prefix`, which ends with a slash."""
         return self._indexes.list_key_suffixes(generation, prefix)
 
     def find_roster_index(self, epoch: int) -> int | None:

@@ -5,7 +5,7 @@ Each row holds one checksummed value that repeats the row's key, so a flipped bi
 
 import operator
 import sqlite3
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Iterator
 from typing import Any, Generic, TypeVar
 
 import msgspec
@@ -35,11 +35,12 @@ class Table(Generic[Value]):
         self._unwritten: list[tuple[int, Iterable[tuple[Key, Value]]]] = []
         self._decoder = msgspec.msgpack.Decoder(tuple[int, Key, value_type])
 
-    def verify_index(self) -> None:
-        """Raise `CorruptStateError` if SQLite's index hides a row. The cost is linear in the rows."""
+    def iterate_verified_keys(self) -> Iterator[tuple[int, Key]]:
+        """Return each row's generation and key. Raise `CorruptStateError` if SQLite's index hides a row."""
         (result,) = self._database.execute(f"PRAGMA integrity_check({self._name})").fetchone()
         if result != "ok":
             raise CorruptStateError(f"table {self._name} is damaged: {result}")
+        return self._database.execute(f"SELECT generation, key FROM {self._name}")
 
     def write_values(self, generation: int, items: Iterable[tuple[Key, Value]]) -> None:
         self.buffer_values(generation, items)
@@ -72,15 +73,6 @@ class Table(Generic[Value]):
     def list_values_after(self, generation: int, key: int, max_count: int) -> list[Value]:
         """Return the values whose keys are above `key`, in key order."""
         return [value for _, value in self._select_items(">", generation, key, max_count)]
-
-    def list_key_suffixes(self, generation: int, prefix: str) -> list[str]:
-        """Return the rest of each key that extends `prefix`, in key order."""
-        suffixes, key = [], prefix
-        while (items := self._select_items(">", generation, key, 1)) and (key := str(items[0][0])).startswith(
-            prefix
-        ):
-            suffixes.append(key.removeprefix(prefix))
-        return suffixes
 
     def _select_items(
         self, comparison: str, generation: int, key: Key, max_count: int

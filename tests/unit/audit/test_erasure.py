@@ -20,6 +20,7 @@ from egressgate.ledger.period import SECONDS_PER_DAY
 from egressgate.lineage.usage import Exclusion
 from egressgate.tlog.keys import SigningKey
 from tests.support.audit_site import GATE_URLS, SHARD_URL, TIMEOUT_SECONDS, FakeSite, LogView, list_checks
+from tests.support.known_issues import mark_known_issue, require_promise
 from tests.support.site_log import SHARD_KEY, VENDOR_KEY, SiteLogBuilder
 
 
@@ -255,3 +256,13 @@ def test_payload_that_a_refill_lacked_is_not_stored_for_a_new_auditor(site: Eras
     remove_payloads(site.mirror[0])
     site.journals, site.journal_id = [[], [], []], "second"
     assert {row.vendor_copy for row in site.run_audit().releases} == {None}
+
+
+@mark_known_issue("a receipt does not say which payloads a refill omitted")
+def test_payload_that_a_refill_lacked_is_not_stored_for_an_earlier_auditor(site: ErasingSite) -> None:
+    site.run_audit()
+    remove_payloads(site.gate[0])
+    remove_payloads(site.mirror[0])
+    site.journals, site.journal_id = [[], [], []], "second"
+    copies = {row.vendor_copy for row in site.run_audit().releases}
+    require_promise("stored" not in copies, copies)

@@ -165,7 +165,7 @@ async def test_gate_refills_an_emptied_shard_in_several_deliveries(site):
 async def test_lost_index_row_is_rebuilt_instead_of_released_again(site):
     first = await site.release_window()
     await site.release_window(1)
-    site.find_leader().program.log.store._indexes._database.execute("DELETE FROM leaf_indexes")
+    site.find_leader().program.log.store._indexes._table._database.execute("DELETE FROM leaf_indexes")
     assert [each.payload for each in await site.release_window()] == [each.payload for each in first]
     assert (await site.fetch_ledger()).size == 8
 

@@ -8,6 +8,7 @@ import pytest
 from egressgate.errors import CorruptStateError
 from egressgate.ledger.entries import format_loss_key
 from egressgate.ledger.site_ledger import SiteLedger
+from egressgate.signedlog.leaf_index import LeafIndex
 from egressgate.signedlog.store import LogStore
 from egressgate.storage.tables import Table
 
@@ -64,3 +65,32 @@ def test_log_store_refuses_an_index_that_hides_a_payload_loss():
         assert open_table(database).find_value(0, key) is None
         with pytest.raises(CorruptStateError, match="table leaf_indexes is damaged"):
             load_store(database)
+
+
+def test_log_store_detects_a_row_that_is_hidden_after_the_start():
+    keys = [format_loss_key(0, 6), "release/2027-02-01/tasks", "command/0"]
+    with closing(sqlite3.connect(":memory:")) as database:
+        open_table(database).write_values(0, [(key, 15) for key in keys])
+        database.commit()
+        store = LogStore(SiteLedger, lambda _: b"", lambda: None, CorruptStateError)
+        store.load_state(database)
+        image = bytearray(database.serialize())
+        for key in keys:
+            image[image.rindex(key.encode()) + len(key) - 1] ^= 1
+        database.deserialize(image)
+        for key in keys:
+            with pytest.raises(CorruptStateError, match="lacks the logged key"):
+                store.find_index(0, key)
+        assert store.list_key_suffixes(0, "release/2027-02-01/") == ["tasks"]
+
+
+def test_leaf_index_separates_prefixes_and_generations():
+    with closing(sqlite3.connect(":memory:")) as database:
+        index = LeafIndex(database, CorruptStateError)
+        index.add_indexes(0, {"a/y": 1, "a/x": 2, "b/x": 3})
+        index.add_indexes(1, {"a/x": 4})
+        assert [index.find_index(0, key) for key in ("a/y", "b/x", "b/y", "b/z")] == [1, 3, None, None]
+        assert [index.list_key_suffixes(each, "a/") for each in (0, 1, 2)] == [["x", "y"], ["x"], []]
+        index.delete_generation(0)
+        for each in (index, LeafIndex(database, CorruptStateError)):
+            assert [each.find_index(generation, "a/x") for generation in (0, 1)] == [None, 4]

@@ -14,7 +14,7 @@ from egressgate.aggregator.statistics_export import export_statistics
 from egressgate.aggregator.versions import merge_releases
 from egressgate.api import shard
 from egressgate.errors import AuthorizationError, NotFoundError, UnavailableError, VerificationError
-from egressgate.ledger.commands import Close, Receipt, Withdraw
+from egressgate.ledger.commands import Close, Erase, Receipt, Withdraw
 from egressgate.ledger.statement import parse_statement
 from egressgate.limits import CHUNK_SIZE_BYTES
 from egressgate.node.peer_files import PeerFiles
@@ -31,7 +31,8 @@ from egressgate.transport.timing import CALL_TIMEOUT_SECONDS
 from tests.simulation.runtime.disk import EMPTY_BACKUP, FakeDirectory
 from tests.simulation.runtime.network import FakePeerNetwork
 from tests.support.site_log import PLAN_TOML, START_DATE
-from tests.unit.aggregator.vendor import run_scenario, simulate_vendor
+from tests.unit.aggregator.vendor import build_delivery, run_scenario, simulate_vendor
+from tests.unit.shard.test_endpoints import fork_log
 from tests.unit.shard.test_quota import restart_shard
 
 PAYLOAD_SIZE_BYTES = 4 * 2**20
@@ -499,3 +500,87 @@ async def test_replica_stops_if_a_forwarded_file_fails_to_sync_after_its_sender_
         assert process.is_alive
         await asyncio.sleep(3 * CALL_TIMEOUT_SECONDS)
     assert not process.is_alive
+
+
+@simulate_vendor(site_count=1)
+async def test_replicas_without_space_answer_that_they_lack_a_chunk_and_serve_the_others(vendor):
+    index = append_wide_night(site := vendor.sites[0])
+    await vendor.deliver_log(site)
+    (file, payload), mirror = get_payload(site, index), vendor.enrolments[0].mirror
+    with mock.patch.object(ChunkForwarder, "start_calls", return_value=[]):
+        for start in (0, 1):
+            chunk, url = payload[file.locate_chunks(range(start, start + 1))], mirror.urls[start]
+            await send_chunks(vendor, site, index, start, chunk, mirror=replace(mirror, urls=(url,)))
+    for host in vendor.shards[0]:
+        host.drive.capacity_bytes = 2**20
+    await restart_shard(vendor)
+
+    async def read_chunks(start, end):
+        request = shard.MirrorChunksRequest(
+            roster_notes=site.ledger.roster_notes,
+            generation=0,
+            index=index,
+            file_index=0,
+            start=start,
+            end=end,
+        )
+        return (await vendor.call_shard(site, shard.READ_MIRROR_CHUNKS, request)).data
+
+    assert await read_chunks(2, 3) == await read_chunks(1, 3) == b""
+    assert await read_chunks(0, 2) == payload[: 2 * CHUNK_SIZE_BYTES]
+    vendor.shards[0][2].kill_process()
+    with pytest.raises(UnavailableError):
+        await read_chunks(2, 3)
+
+
+@pytest.mark.parametrize("has_erasure", [False, True])
+def test_dropped_branch_loses_its_own_file_and_keeps_a_shared_one(has_erasure):
+    @simulate_vendor(site_count=1)
+    async def drop_branch(vendor):
+        site, hosts = vendor.sites[0], vendor.shards[0]
+        _, shared_payload = get_payload(site, await deliver_wide_night(vendor, 2))
+        if has_erasure:
+            site.append_command(Erase(last_window=START_DATE - datetime.timedelta(days=5)))
+            await vendor.deliver_log(site)
+        await asyncio.sleep(6)
+        fork, backups = fork_log(site), [host.drive.take_backup() for host in hosts]
+        _, dropped_payload = get_payload(site, await deliver_wide_night(vendor, 1))
+        await asyncio.sleep(6)
+        dropped_backup = hosts[0].drive.take_backup()
+        for host, backup in zip(hosts, backups, strict=True):
+            host.restore_backup(backup)
+        await vendor.start_hosts(hosts)
+        fork.append_command(Withdraw())
+        await vendor.deliver_log(fork)
+        await asyncio.sleep(6)
+        hosts[0].restore_backup(dropped_backup)
+        with mock.patch.object(PeerFiles, "fetch_file", side_effect=UnavailableError("the copy failed")):
+            hosts[0].start_process()
+            await asyncio.sleep(30)
+        assert hosts[0].program.replica.store.dropped_branch_count == 1
+        assert list_holders(vendor, shared_payload) == hosts
+        assert not list_holders(vendor, dropped_payload)
+
+    drop_branch()
+
+
+@simulate_vendor(site_count=1)
+async def test_verified_replica_keeps_its_files_while_it_replaces_a_dropped_branch(vendor):
+    site, hosts, network = vendor.sites[0], vendor.shards[0], vendor.world.network
+    _, payload = get_payload(site, await deliver_wide_night(vendor, 2))
+    site.append_command(Erase(last_window=START_DATE - datetime.timedelta(days=5)))
+    size, fork = (await vendor.deliver_log(site)).size, fork_log(site)
+    await asyncio.sleep(6)
+    fork.append_command(Withdraw())
+    site.append_command(Close())
+    network.block_links([hosts[0].name], [host.name for host in hosts[1:]])
+    first, second = (replace(vendor.mirrors[0], urls=(host.url,)) for host in hosts[:2])
+    with pytest.raises(UnavailableError):
+        await vendor.call_shard(fork, shard.DELIVER, build_delivery(fork, size), mirror=first)
+    await vendor.call_shard(site, shard.DELIVER, build_delivery(site, size), mirror=second)
+    with mock.patch.object(PeerFiles, "fetch_file", side_effect=UnavailableError("the copy failed")):
+        network.heal_links()
+        network.faults.base_latency_seconds = 0.05  # The drop is synced before the other branch arrives.
+        await asyncio.sleep(30)
+    assert hosts[0].program.replica.store.dropped_branch_count == 1
+    assert list_holders(vendor, payload) == hosts
