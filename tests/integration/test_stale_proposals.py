@@ -3,10 +3,16 @@
 import shutil
 from pathlib import Path
 
+from msgspec.structs import replace
+
+from egressgate.aggregator.config import OperatorConfig
+from egressgate.ledger.service_proposal import ServiceProposal
 from egressgate.provision.layout import SiteLayout
 from egressgate.provision.site import REQUEST_FILE_NAME, initialize_site
-from egressgate.provision.vendor import VENDOR_FILE_NAME, load_vendor_record
-from tests.integration.test_leak_responses import cluster, rotate_vendor_key  # noqa: F401
+from egressgate.provision.vendor import VENDOR_FILE_NAME, load_vendor_key, load_vendor_record
+from egressgate.tlog.keys import KeyType, generate_signing_key
+from egressgate.transport.config import load_config
+from tests.integration.test_leak_responses import cluster, rotate_vendor_key, store_proposal  # noqa: F401
 from tests.integration.test_proposals import (
     accept_proposal,
     add_shard,
@@ -18,7 +24,7 @@ from tests.integration.test_proposals import (
     read_chain,
     start_vendor_nodes,
 )
-from tests.support.cluster import SITE, TODAY, run_cli
+from tests.support.cluster import SITE, TODAY, run_cli, wait_until
 from tests.support.machines import MachineCluster, allocate_addresses
 
 
@@ -92,6 +98,38 @@ def test_restored_registry_keeps_a_move_that_a_former_key_signed(
     shutil.rmtree(tmp_path / "vendor/registry/proposals")
     assert propose_services(cluster) == pending_sites
     assert cluster.run_as("owner", "roster", "accept-proposal", pending_sites[SITE])["changes"]
+
+
+def add_unknown_witness(cluster: MachineCluster) -> None:  # noqa: F811
+    """Log a fifth witness under the vendor's name."""
+    text = run_cli("roster", "show", "--witnesses", "--config", cluster.get_config("owner")).stdout
+    key = generate_signing_key("vendor.example/witness-9", KeyType.COSIGNATURE).verifier.encode()
+    table = f'[[witness]]\nkey = "{key}"\nurl = "https://{format_addresses(19)}"\noperator = "other"\n'
+    (witness_file := cluster.directory / "witnesses.toml").write_text(
+        text[text.index("[[witness]]") :] + table
+    )
+    cluster.run_as("owner", "roster", "set-witnesses", witness_file)
+
+
+def test_added_witness_hides_no_proposal_and_fails_no_fleet_proposal(cluster: MachineCluster) -> None:  # noqa: F811
+    propose_services(cluster)
+    rotate_vendor_key(cluster)
+    add_unknown_witness(cluster)
+    assert list(list_proposals(cluster)) == ["vendor-key"]
+    assert [each["kind"] for each in cluster.run_as("auditor", "audit")["proposals"]] == ["vendor-key"]
+    wait_until(lambda: list_acceptances(cluster) == ["not-proposed"])
+    assert list(cluster.run_as("operator", "vendor", "propose")["refused_sites"]) == [SITE]
+    cluster.run_as("operator", "vendor", "propose", "--site", SITE, expected_exit_code=1)
+
+
+def test_invalid_service_proposal_hides_no_vendor_key(cluster: MachineCluster) -> None:  # noqa: F811
+    config, chain = load_config(cluster.operator_config, OperatorConfig), read_chain(cluster)
+    key = load_vendor_key(config)
+    enrolment = replace(chain.enrolment, owner_key=chain.roster.log_key).sign_note(key)
+    proposal = ServiceProposal(enrolment=enrolment, witnesses=(), model_log_urls=config.model_log_urls)
+    store_proposal(cluster, proposal.sign_note(key))
+    rotate_vendor_key(cluster)
+    assert list(list_proposals(cluster)) == ["vendor-key"]
 
 
 def test_removed_site_erases_after_two_witness_replacements(cluster: MachineCluster) -> None:  # noqa: F811

@@ -21,7 +21,7 @@ from egressgate.aggregator.removed_sites import select_removed_sites
 from egressgate.aggregator.session import Session, run_operation
 from egressgate.aggregator.used_shards import record_used_shards
 from egressgate.api.rosters import ADD_FIRST_LINK, ChainRequest
-from egressgate.errors import InputError, NotFoundError, RefusedError
+from egressgate.errors import InputError, NotFoundError, RefusedError, VerificationError
 from egressgate.ledger.chain import RosterChain
 from egressgate.ledger.roster import Mirror, Witness
 from egressgate.ledger.service_proposal import (
@@ -47,6 +47,7 @@ from egressgate.transport.group_client import ShardClient
 class PublishedProposals(msgspec.Struct, frozen=True, kw_only=True):
     pending_sites: dict[str, str] = {}  # The digest of each proposal that would change its site's roster.
     skipped_sites: list[str] = []  # No shard showed their roster.
+    refused_sites: dict[str, str] = {}  # Why no proposal fits each site's roster.
 
 
 def propose_services(
@@ -135,6 +136,11 @@ class _ServiceProposer:
             except InputError:  # The vendor may have deleted a key or a shard that only a removed site needs.
                 if not is_removed:
                     raise
+                continue
+            except VerificationError as error:  # An owner can log any witness under the vendor's name.
+                if sites:
+                    raise
+                result.refused_sites[enrolment.site] = str(error)
                 continue
             if (mirror := (proposal := record.parse_proposal()).parse_mirror()) != chain.enrolment.mirror:
                 await _store_first_link(session, mirror, chain)

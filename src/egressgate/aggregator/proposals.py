@@ -245,12 +245,14 @@ def judge_services(
         return "not-proposed"
     if chain is None:
         return "unknown"
-    with contextlib.suppress(VerificationError):  # The owner has since added witnesses of the vendor.
+    try:
         if not describe_roster_changes(proposal := record.parse_proposal(), chain):
             is_known = record.changes_roster or record.site_has_model_log_urls or _uses_public_url(proposal)
             return (
                 "accepted" if is_known or proposal.model_log_urls == unchanged_model_log_urls else "unknown"
             )
+    except VerificationError:  # The owner has since added witnesses of the vendor, and cannot accept it.
+        return "not-proposed"
     site_note = select_site_note(record.note)
     return "pending" if select_signature(site_note, list_vendor_keys(chain)[-1]) else "not-proposed"
 

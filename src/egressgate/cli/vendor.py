@@ -349,6 +349,10 @@ def propose_services(
             f"warning: no shard showed the roster of {', '.join(result.skipped_sites)}; "
             "propose again after their first delivery"
         )
+    for site, reason in result.refused_sites.items():
+        print_progress(
+            f"warning: nothing was proposed to {site}, whose witnesses this directory lacks: {reason}"
+        )
     table = format_table(("SITE", "PENDING PROPOSAL"), list(result.pending_sites.items()))
     print_result(result, table if result.pending_sites else "No roster needs a change.", is_json)
 

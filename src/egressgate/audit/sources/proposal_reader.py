@@ -1,6 +1,7 @@
 """Reads what the vendor proposes to a site. A proposal is no evidence, so it never affects a verdict."""
 
 import functools
+import logging
 from collections.abc import Callable
 from contextlib import suppress
 
@@ -28,6 +29,8 @@ Proposals = tuple[PlanProposal | None, ServiceProposal | None]
 
 # A watch reads the proposals in one of this many cross-checks, which by default is about once an hour.
 CROSS_CHECKS_PER_READ = 14
+
+logger = logging.getLogger(__name__)
 
 
 class ProposalReader:
@@ -70,12 +73,9 @@ class ProposalReader:
         """Return the proposals that the verified log has not accepted, or None if they are unknown."""
         if self._proposals is None or (log := self._site.newest_copy) is None:
             return None
-        try:
-            return list_pending_proposals(
-                self._proposals, log.state.chain, log.state.newest_plan, self._model_log.urls
-            ) + list_trust_proposals(self._get_model_chain(), log.state.chain)
-        except VerificationError:  # `policy show` gives the reason.
-            return None
+        return list_pending_proposals(
+            self._proposals, log.state.chain, log.state.newest_plan, self._model_log.urls
+        ) + list_trust_proposals(self._get_model_chain(), log.state.chain)
 
 
 async def fetch_service_note(
@@ -128,7 +128,11 @@ async def fetch_proposals(
     ).proposal
     plan = parse_statement(note, PlanProposal).verify_signer(list_vendor_keys(chain)[-1]) if note else None
     note = await fetch_service_note(model_log, chain, timeout_seconds)
-    return plan, verify_service_proposal(note, chain) if note else None
+    try:
+        return plan, verify_service_proposal(note, chain) if note else None
+    except VerificationError as error:  # A leaked vendor key must not hide the proposal of its successor.
+        logger.warning("the vendor's service proposal is invalid, and is ignored: %s", error)
+        return plan, None
 
 
 def list_pending_proposals(
@@ -146,9 +150,12 @@ def list_pending_proposals(
         pending.append(
             PendingProposal("plan", plan.plan_sha256, changes, "egressgate policy review-proposal")
         )
-    if services is not None and (changes := describe_changes(services, chain, model_log_urls)):
-        sha256 = services.compute_sha256()
-        pending.append(
-            PendingProposal("services", sha256, changes, f"egressgate roster accept-proposal {sha256}")
-        )
+    with suppress(
+        VerificationError
+    ):  # The owner has since added witnesses of the vendor, and cannot accept it.
+        if services is not None and (changes := describe_changes(services, chain, model_log_urls)):
+            sha256 = services.compute_sha256()
+            pending.append(
+                PendingProposal("services", sha256, changes, f"egressgate roster accept-proposal {sha256}")
+            )
     return pending
