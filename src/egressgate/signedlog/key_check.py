@@ -97,18 +97,27 @@ class KeyCheck:
             logger.warning("transferring leadership: key_directory of this member lacks %s", vkey)
             await self._node.transfer_leadership(follower_ids[missing_keys.index(b"")])
 
-    async def transfer_to_key_holder(self, chain: RosterChain) -> None:
+    async def transfer_to_key_holder(self, chain: RosterChain, shard_roster: Roster | None) -> None:
         """Raise `UnavailableError` after trying a transfer, if a shard may accept only a follower's key.
 
-        The key must be in the last roster of `chain`, and in a witnessed one, which favours the oldest key.
+        The shard accepts a key of `shard_roster`, the last that it stores. Any other key must be in the last
+        roster of `chain`, and in a witnessed one, which favours the oldest key.
         """
         vkeys = [each.key for each in chain.roster.replicas]
         await self._transfer_unless_held(vkeys)
         listed_keys = [each.key for roster in chain.rosters for each in roster.replicas]
-        own_roster_count = listed_keys.count(vkeys[self._node.member_id])
+
+        async def rank_member(member_id: int) -> tuple[bool, int]:
+            is_known = shard_roster and await self._is_key_held(
+                member_id, shard_roster.replicas[member_id].key
+            )
+            return bool(is_known), listed_keys.count(vkeys[member_id])
+
+        own_rank = await rank_member(self._node.member_id)
         for member_id in self._list_linked_followers():
-            is_older = listed_keys.count(vkeys[member_id]) > own_roster_count
-            if is_older and await self._is_key_held(member_id, vkeys[member_id]):
+            if await rank_member(member_id) > own_rank and await self._is_key_held(
+                member_id, vkeys[member_id]
+            ):
                 await self._node.transfer_leadership(member_id)
                 raise UnavailableError(
                     f"member {member_id} must lead: the shard has refused the newer key of this one"
@@ -129,6 +138,8 @@ class KeyCheck:
         return list(filter(self._node.has_link, self._node.list_current_followers()))
 
     async def _is_key_held(self, member_id: int, vkey: str) -> bool:
+        if member_id == self._node.member_id:
+            return self._keyring.find_key(vkey) is not None
         request = msgspec.msgpack.encode(_KeysRequest((vkey,)))
         with suppress(UnavailableError):
             return any(await self._node.call_member(member_id, request, PEER_TIMEOUT_SECONDS))

@@ -4,11 +4,13 @@ import asyncio
 import collections
 import contextlib
 import dataclasses
+import functools
 import itertools
 import statistics
 from collections.abc import AsyncIterator, Callable, Iterator, Mapping, Sequence
 from typing import Any, NamedTuple
 
+from egressgate.api.shard import MirrorPage
 from egressgate.api.witness import CosignedTree, LogReport
 from egressgate.errors import (
     AuthorizationError,
@@ -16,6 +18,7 @@ from egressgate.errors import (
     EgressGateError,
     FormatError,
     NotLeaderError,
+    RefusedError,
     UnavailableError,
     VerificationError,
 )
@@ -41,6 +44,7 @@ from egressgate.signedlog.rollback_check import (
     Rollback,
     collect_chain_reports,
     describe_difference,
+    describe_recovery,
     drop_stale_reports,
     has_current_signatures,
     list_unlisted_reports,
@@ -411,19 +415,18 @@ class Refiller:
 
     async def _find_refusal(self, chain: RosterChain) -> AuthorizationError | VerificationError | None:
         """Inspect the mirror, and return a refusal that a refill can end: the shard has other rosters."""
-        refusal = None
-        for _ in self._replica.keyring.list_cosignature_keys():  # Each attempt signs with the next key.
-            try:
-                await self._inspect_chain_mirror(chain)
-            except AuthorizationError as error:
-                refusal = error
-            except VerificationError as error:
-                if error.check != "roster-fork":
-                    raise
-                return error
-            else:
-                return None
-        return refusal
+        if (mirror := chain.enrolment.mirror) is None:
+            return None
+        try:  # The shard can accept a key for its head, and refuse it for the entries that prove that head.
+            inspect_mirror = functools.partial(self._inspect_chain_mirror, chain)
+            await self._replica.outbound.call_with_each_key(chain, mirror, inspect_mirror)
+        except AuthorizationError as error:
+            return error
+        except VerificationError as error:
+            if error.check != "roster-fork":
+                raise
+            return error
+        return None
 
     async def _keep_shard_chain(self, mirror: Mirror, mirrored: RosterChain) -> bool:
         """Return whether that has added `mirrored` to the proof of a rollback."""
@@ -451,20 +454,20 @@ class Refiller:
                     request_chains[mirror] = shard_branches.get(mirror.shard, naming_chain)
         mirrors = list(request_chains)
 
-        async def probe_shard(mirror: Mirror) -> None:
-            request_chain = request_chains[mirror]
-            async with self._limit_probe(chain, mirror, refill):
-                try:
-                    page = await replica.outbound.call_with_each_key(
-                        request_chain,
-                        mirror,
-                        lambda: replica.outbound.fetch_mirror_page(request_chain, 0, MAX_COUNT, mirror),
-                    )
-                except VerificationError as error:
-                    if error.check == "roster-fork" and await self._discover_shard_branch(chain, mirror):
-                        mirrors.remove(mirror)  # The next pass reads it.
-                        return
+        @contextlib.asynccontextmanager
+        async def defer_forked_shard(mirror: Mirror) -> AsyncIterator[None]:
+            """Any request can be refused, because a shard copies a branch that one of its replicas holds."""
+            try:
+                yield
+            except VerificationError as error:
+                if error.check != "roster-fork" or not await self._discover_shard_branch(chain, mirror):
                     raise
+                mirrors.remove(mirror)  # The next pass reads it.
+
+        async def probe_shard(mirror: Mirror) -> None:
+            async with self._limit_probe(chain, mirror, refill), defer_forked_shard(mirror):
+                request_chain, page = await self._probe_with_each_chain(request_chains[mirror], mirror)
+                request_chains[mirror] = request_chain
                 if page.later_roster_notes:  # Even a former shard gets each witnessed roster.
                     notes = request_chain.notes + page.later_roster_notes
                     await self._keep_shard_chain(mirror, verify_chain(notes))
@@ -474,6 +477,21 @@ class Refiller:
                         mirrored = await replica.outbound.fetch_mirror_chain(request_chain, mirror)
                         if len(mirrored.notes) > len(request_chain.notes):
                             await self._keep_shard_chain(mirror, mirrored)
+
+        async def copy_generation(mirror: Mirror, generation: int) -> Branch | None:
+            result = await self.copier.copy_generation(chain, generation, mirror, request_chains[mirror])
+            refill.refilled_count += result.copied_count
+            refill.shared_sizes[generation] = max(result.shared_size, refill.shared_sizes.get(generation, 0))
+            if result.conflicting_branch is not None:
+                mirrored = result.conflicting_branch.state.chain
+                # The rosters of an ended generation can be a prefix of a superseded branch.
+                if (
+                    mirror == chain.enrolment.mirror
+                    and generation >= request_chains[mirror].roster.generation
+                    and mirrored.notes[-1] not in replica.store.state.roster_notes
+                ):
+                    await self._keep_shard_chain(mirror, mirrored)
+            return result.conflicting_branch
 
         def list_readable_shards() -> list[Mirror]:
             return [mirror for mirror in mirrors if mirror.key not in refill.shard_failures]
@@ -489,33 +507,51 @@ class Refiller:
                     if chain.enrolment.is_model_log:
                         refill.refilled_count += await copy_model_log(replica, chain, mirror)
                         continue
-                    result = await self.copier.copy_generation(
-                        chain, generation, mirror, request_chains[mirror]
-                    )
-                    refill.refilled_count += result.copied_count
-                    refill.shared_sizes[generation] = max(
-                        result.shared_size, refill.shared_sizes.get(generation, 0)
-                    )
-                    if result.conflicting_branch is not None:
-                        branches.append(result.conflicting_branch)
-                        mirrored = result.conflicting_branch.state.chain
-                        # The rosters of an ended generation can be a prefix of a superseded branch.
-                        if (
-                            mirror == chain.enrolment.mirror
-                            and generation >= request_chains[mirror].roster.generation
-                            and mirrored.notes[-1] not in replica.store.state.roster_notes
-                        ):
-                            await self._keep_shard_chain(mirror, mirrored)
+                    async with defer_forked_shard(mirror):
+                        if (branch := await copy_generation(mirror, generation)) is not None:
+                            branches.append(branch)
             refill.conflicting_branches += branches
             if branches and generation == replica.store.generation:
                 await replica.node.confirm_leadership()
                 report = Report(MIRROR_SOURCE, chain, branches[0].state.build_checkpoint())
                 self._get_publisher().keep_report(report)
 
+    async def _probe_with_each_chain(
+        self, chain: RosterChain, mirror: Mirror
+    ) -> tuple[RosterChain, MirrorPage]:
+        """Return a chain under which `mirror` accepts a key, preferably `chain`, and its empty page.
+
+        A shard whose rosters precede a fork refuses each key that the witnesses' branch has revoked.
+        """
+        outbound, rollback = self._replica.outbound, self._get_publisher().rollback
+
+        async def probe_chain(request_chain: RosterChain) -> tuple[RosterChain, MirrorPage]:
+            fetch_page = functools.partial(outbound.fetch_mirror_page, request_chain, 0, MAX_COUNT, mirror)
+            return request_chain, await outbound.call_with_each_key(request_chain, mirror, fetch_page)
+
+        try:
+            return await probe_chain(chain)
+        except AuthorizationError:
+            branches = {
+                report.chain.notes: report.chain
+                for report in (rollback.reports if rollback else ())
+                if report.witness_key and find_fork_epoch(chain.notes, report.chain.notes)
+            }
+            for branch in branches.values():
+                with contextlib.suppress(AuthorizationError, VerificationError):
+                    return await probe_chain(branch)
+            raise
+
     async def inspect_mirror(self, archived: RosterChain | None = None) -> bool:
         """Return False, with the log halted, if its mirror holds entries that it lacks."""
         head_chain = self._find_head_chain(archived)
-        return head_chain is not None and await self._inspect_chain_mirror(head_chain)
+        try:
+            return head_chain is not None and await self._inspect_chain_mirror(head_chain)
+        except VerificationError as error:
+            if error.check != "roster-fork":
+                raise
+            advice = describe_recovery(self._replica.store.state.chain)
+            raise RefusedError(f"the mirror has rosters that this log lacks; {advice} first") from error
 
     async def _inspect_chain_mirror(self, chain: RosterChain) -> bool:
         return chain.enrolment.mirror is None or await self._get_mirror().inspect_mirror(
@@ -524,7 +560,12 @@ class Refiller:
 
     async def transfer_to_key_holder(self, archived: RosterChain) -> None:
         """The shard accepts only keys of the newest roster, which a halted log may not hold itself."""
-        await self._replica.key_check.transfer_to_key_holder(self.select_chain(archived))
+        chain, shard_roster = self.select_chain(archived), None
+        with contextlib.suppress(UnavailableError, VerificationError):
+            replies = await self._replica.outbound.fetch_known_checkpoints(chain, 0, get_mirror(chain))
+            if notes := max((each.roster_notes for each in replies), key=len):
+                shard_roster = verify_chain(notes).verify_anchor(chain.anchor).roster
+        await self._replica.key_check.transfer_to_key_holder(chain, shard_roster)
 
     async def recheck_log(self) -> Rollback | None:
         """Return the proof that the log is still incomplete, if there is one. Raise if that is unknown."""
