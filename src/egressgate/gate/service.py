@@ -67,6 +67,7 @@ from egressgate.gate.reads import ReadEndpoints
 from egressgate.gate.recovery_progress import ProgressReader
 from egressgate.gate.release import find_released_queries, run_release
 from egressgate.gate.restore_wait import describe_restore_delay
+from egressgate.gate.returned_entries import copy_returned_entries_forever
 from egressgate.gate.roster_delivery import ROSTER_DELIVERY_FEATURE, deliver_rosters_forever
 from egressgate.gate.sequencer import Sequencer
 from egressgate.gate.stop import STOP_FEATURE, log_stops_forever, read_stop_state, stop_releases
@@ -204,6 +205,7 @@ class GateService:
                 self._deliverer.deliver_forever,
                 self._deliverer.files.deliver_forever,
                 self._late_entry_copier.copy_forever,
+                functools.partial(copy_returned_entries_forever, self.log),
                 functools.partial(
                     self.log.search_files_forever, functools.partial(log_payload_loss, self.log)
                 ),
