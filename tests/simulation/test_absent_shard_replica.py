@@ -51,7 +51,7 @@ def test_gate_that_is_restored_to_after_a_recovery_copies_nothing(simulation: Si
     ],
 )
 def test_returning_shard_replica_ends_no_pause(requires_no_halt: bool) -> None:
-    @run_check_after("pause; " + LOST_ENTRY_STEPS.format(command="resume"))
+    @run_check_after("pause; wait 1; " + LOST_ENTRY_STEPS.format(command="resume"))
     def check_pause(simulation: Simulation) -> None:
         recover_and_start_replica(simulation)
         policy = read_policy(simulation)

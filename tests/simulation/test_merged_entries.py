@@ -2,6 +2,9 @@
 
 import pytest
 
+from egressgate.owner import merged_entries
+from egressgate.tlog.keys import KeyType, generate_signing_key
+from egressgate.tlog.note import sign_text
 from tests.simulation.admin import actions
 from tests.simulation.admin.command_runner import CommandResult
 from tests.simulation.admin.fixed_sequences import run_check_after
@@ -110,9 +113,37 @@ def test_restored_gate_starts_no_successor_while_the_auditor_key_is_missing(simu
     assert actions.audit_site(simulation).exit_code == 0
 
 
-@mark_known_issue("only a successor can name a merged tree, and a gate from disk snapshots does not wait")
 @run_check_after(LOST_MERGE_STEPS)
 def test_audit_is_proven_after_a_successor_that_could_not_read_the_usage(simulation: Simulation) -> None:
+    assert recover_without_auditor_key(simulation).output["successor"]
+    result = simulation.run_as("owner", "gate", "recover")
+    assert result.exit_code == 75 and "--accept-branch" in result.output["unfinished_reason"], result
+    assert actions.recover_gate(simulation).exit_code == 0
+    result = actions.audit_site(simulation)
+    assert result.exit_code == 0, result.output["violations"]
+    assert "usage-lost" in str(result.output["warnings"])
+    assert simulation.run_as("owner", "gate", "recover").exit_code == 0
+
+
+@run_check_after(
+    "backup a; release 0; merge; restore a gate witnesses shard-0 owner; skip-days 100; release 1; "
+    "backup b; down shard-0; release 2; restore b gate; up"
+)
+def test_later_recovery_charges_the_merged_fork_that_a_successor_skipped(simulation: Simulation) -> None:
+    def read_earlier_rho() -> int:
+        return simulation.cluster.list_hosts("gate")[0].program.log.store.state.get_earlier_rho()
+
+    assert simulation.run_as("owner", "gate", "recover", "--skip-model-log").output["successor"]
+    earlier_rho = read_earlier_rho()
+    assert actions.recover_gate(simulation).exit_code == 0
+    result = actions.audit_site(simulation)
+    assert result.exit_code == 0, result.output["violations"]
+    assert read_earlier_rho() > earlier_rho
+
+
+@mark_known_issue("a successor that begins closed has no period, and so accepts no charge")
+@run_check_after(LOST_MERGE_STEPS.replace("merge", "merge; close"))
+def test_audit_is_proven_after_a_closed_successor_that_skipped_the_usage(simulation: Simulation) -> None:
     assert recover_without_auditor_key(simulation).output["successor"]
     assert actions.recover_gate(simulation).exit_code == 0
     result = actions.audit_site(simulation)
@@ -130,3 +161,15 @@ def test_operator_confirms_a_reader_to_a_restarted_model_log_without_witnesses(
     chain_file = simulation.cluster.site_directory / "owner/archive/rosters.json"
     assert simulation.run_as("operator", "vendor", "confirm-rosters", chain_file).exit_code == 0
     assert "may have missed a revocation" not in read_warnings()
+
+
+def test_unwitnessed_tree_needs_the_auditor_key(monkeypatch) -> None:
+    @run_check_after(LOST_MERGE_STEPS)
+    def check_refusal(simulation: Simulation) -> None:
+        assert recover_without_auditor_key(simulation).output["successor"]
+        other_key = generate_signing_key("acme/auditor", KeyType.ED25519)
+        monkeypatch.setattr(merged_entries, "sign_text", lambda text, _: sign_text(text, other_key))
+        result = actions.recover_gate(simulation)
+        assert result.exit_code == 75 and "nor a current auditor's key" in str(result), result
+
+    check_refusal()

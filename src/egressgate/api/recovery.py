@@ -10,6 +10,7 @@ class TreeQuery(Message, frozen=True, kw_only=True):
     generation: Count
     head: TreeHead
     asks_witnesses: bool = False
+    skips_lost_witnesses: bool = False  # With `asks_witnesses`: no quorum needs to answer.
     asks_branch_rho: bool = False
 
 
@@ -21,7 +22,8 @@ class TreeVerdict(Message, frozen=True, kw_only=True):
 
 
 class AuditedBranch(Message, frozen=True, kw_only=True):
-    checkpoint: bytes  # The witnessed note of an ended generation's tree that the gate lacks.
+    # The note of an ended generation's tree that the gate lacks: witnessed, or signed by the auditor's key.
+    checkpoint: bytes
     rho: Count  # Of its releases that no forfeit or charge covers.
 
 

@@ -2,7 +2,7 @@
 
 from collections.abc import Iterable
 
-from egressgate.api.log import Empty, Message
+from egressgate.api.log import Message
 from egressgate.ledger.chain import RosterNotes
 from egressgate.ledger.commands import Action, BranchCharge, Withdraw, Withdrawal
 from egressgate.ledger.entries import CommandEntry
@@ -28,6 +28,11 @@ def summarize_branch(ledger: SiteLedger, entries: Iterable[CommandEntry]) -> Bra
     return BranchState(ledger=ledger, withdrawals=withdrawals)
 
 
+class PredecessorQuery(Message, frozen=True, kw_only=True, omit_defaults=True):
+    # A command of 0.5.0 omits it, and gets the option of the last refills. A leader of 0.5.0 rejects it.
+    skips_lost_witnesses: bool | None = None
+
+
 class Predecessor(Message, frozen=True, kw_only=True):
     branches: list[BranchState]  # The gate's own, and then that of each mirror that conflicts with it.
     # The state at the last receipt that covers a period entry. Lost entries can branch off anywhere after it.
@@ -40,4 +45,4 @@ class Predecessor(Message, frozen=True, kw_only=True):
 
 
 # Role owner. Leader only.
-GET_PREDECESSOR = Endpoint("/v1/predecessor", Empty, Predecessor)
+GET_PREDECESSOR = Endpoint("/v1/predecessor", PredecessorQuery, Predecessor)

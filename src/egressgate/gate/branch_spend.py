@@ -18,21 +18,22 @@ from egressgate.gate.deliverable_entries import compare_witness_trees, is_covere
 from egressgate.gate.leaf_pages import iterate_leaves
 from egressgate.gate.periods import GateLog
 from egressgate.gate.returned_branches import build_tree_charge, list_returned_branch_charges, store_lost_runs
-from egressgate.ledger.abandoned_branches import map_final_heads
+from egressgate.ledger.abandoned_branches import find_witnessed_checkpoint, map_final_heads
 from egressgate.ledger.canonical import MAX_COUNT
 from egressgate.ledger.chain import RosterChain
 from egressgate.ledger.commands import BranchCharge
 from egressgate.ledger.entries import BranchSpendEntry, ReleaseEntry
 from egressgate.ledger.formats import LogFeature
+from egressgate.ledger.revocation import list_auditor_keys
 from egressgate.ledger.roster import TreeHead
 from egressgate.ledger.site_ledger import SiteLedger
 from egressgate.signedlog.log import refuse_invalid_entry
 from egressgate.signedlog.mirror_copy import Branch
 from egressgate.signedlog.replaced_branch import find_lost_tips, find_replaced_branch
-from egressgate.tlog.checkpoint import Checkpoint
-from egressgate.tlog.keys import VerifierKey
+from egressgate.tlog.checkpoint import Checkpoint, parse_checkpoint
+from egressgate.tlog.keys import VerifierKey, parse_verifier_key
 from egressgate.tlog.merkle import compute_root
-from egressgate.tlog.note import parse_note
+from egressgate.tlog.note import parse_note, verify_signatures
 
 logger = logging.getLogger(__name__)
 
@@ -163,19 +164,27 @@ async def log_branch_spend(log: GateLog, branches: Sequence[Branch], *, asks_wit
 
 
 async def charge_audited_branch(log: GateLog, branch: AuditedBranch) -> Empty:
-    """Only a witnessed tree counts, so the owner's certificate alone cannot use up a lifetime cap."""
+    """The tree needs a witness quorum or the auditor's key, so no certificate can use up a lifetime cap."""
     await log.confirm_leadership()
-    charge = None
-    for roster in log.store.state.chain.rosters:
+    chain, charge = log.store.state.chain, None
+    auditor_keys = [parse_verifier_key(each) for each in list_auditor_keys(chain.roster)]
+    for generation in range(log.store.generation):
         with contextlib.suppress(VerificationError):
-            head = _convert_to_head(roster.verify_checkpoint(parse_note(branch.checkpoint)))
-            charge = BranchCharge(generation=roster.generation, head=head, rho=branch.rho)
-    if (
-        charge is None
-        or charge.generation >= log.store.generation
-        or has_prefix(log, charge.generation, charge.head)
-    ):
-        raise RefusedError("the checkpoint is not that of a witnessed, lost branch of an ended generation")
+            note = parse_note(branch.checkpoint)
+            head = _convert_to_head(checkpoint := parse_checkpoint(note.text))
+            if checkpoint.origin != chain.enrolment.format_origin(generation) or has_prefix(
+                log, generation, head
+            ):
+                continue
+            if find_witnessed_checkpoint(chain, generation, note) is not None:
+                charge = BranchCharge(generation=generation, head=head, rho=branch.rho)
+            elif verify_signatures(note, auditor_keys):  # Only a version's usage record shows that tree.
+                charge = build_tree_charge(generation, CosignedTree.from_checkpoint(checkpoint), branch.rho)
+    if charge is None:
+        raise RefusedError(
+            "the checkpoint is not that of a lost branch of an ended generation, or neither a witness quorum "
+            "nor a current auditor's key has signed it"
+        )
     async with log.open_draft(is_time_required=False) as draft:
         heads = {(each.generation, each.head) for each in draft.state.branch_charges}
         if (charge.generation, charge.head) not in heads:

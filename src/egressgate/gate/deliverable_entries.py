@@ -51,7 +51,7 @@ async def commit_proven_sizes(
     for generation in range(store.generation + (rollback is not None)):
         head, name = store.heads[generation], _PROVEN_SIZE_SETTING.format(generation)
         size = max(head.delivered_size, refill.shared_sizes.get(generation, 0))
-        has_conflict = any(_has_forked(chain, generation, each) for each in refill.conflicting_branches)
+        has_conflict = any(_has_forked(chain, generation, each) for each in log.refiller.conflicting_branches)
         if generation < store.generation and name in store.settings:  # Its own recovery has decided.
             size = max(size, get_deliverable_size(log, generation))
         elif head.checkpoint is not None and size < head.witnessed_size and not has_conflict:

@@ -31,7 +31,7 @@ from egressgate.ledger.log_state import LogState, format_roster_key
 from egressgate.ledger.roster import UNKNOWN_ROOT, Mirror, TreeHead
 from egressgate.signedlog.file_search import SKIPPED_SHARD_SETTING
 from egressgate.signedlog.log import refuse_invalid_entry
-from egressgate.signedlog.refill import SURVEYED_SIZE_SETTING, ShardFailure
+from egressgate.signedlog.refill import SURVEYED_SIZE_SETTING, RecoveryOptions, ShardFailure
 from egressgate.signedlog.replaced_branch import REPLACED_BRANCH_SOURCE
 from egressgate.signedlog.rollback_check import (
     ARCHIVE_SOURCE,
@@ -79,11 +79,11 @@ async def recover_from_chain(log: GateLog, request: ChainRecoveryRequest) -> Cha
     """Copy the missing leaves back from the shards, and report whether the log needs a successor."""
     await log.confirm_leadership()
     refiller, archived = log.refiller, _accept_archive(log, request.roster_notes)
-    refiller.skips_lost_witnesses, refiller.owner_keys = request.skips_lost_witnesses, request.owner_keys
-    refiller.accepted_branches = request.accepted_branches
+    refiller.has_lost_witnesses |= request.skips_lost_witnesses
     if request.skips_former_shard:
         refiller.shard_failure_counts.clear()
-    with refiller.limit_skipped_calls():
+    options = RecoveryOptions(request.skips_lost_witnesses, request.owner_keys, request.accepted_branches)
+    with refiller.apply_options(options):
         return await _refill_and_check(log, request, archived)
 
 
@@ -98,6 +98,8 @@ async def _refill_and_check(
     if RECOVERED_NOTE_SETTING in log.store.settings:  # A recovery counts the report of every witness.
         await log.commit_setting(RECOVERED_NOTE_SETTING, None)
     _, failure = await refiller.survey_witnesses(archived)
+    if failure is None and not request.skips_lost_witnesses:
+        refiller.has_lost_witnesses = False
     are_witnesses_lost = failure is not None and request.skips_lost_witnesses
     if are_witnesses_lost and archived.roster.generation > log.store.generation:
         # No witness can show that a successor replaced them.
@@ -165,7 +167,7 @@ async def _refill_and_check(
         log, chain, refill, rollback, has_skipped_shard=bool(needed_shards)
     )
     if rollback is None:
-        await log_branch_spend(log, refill.conflicting_branches, asks_witnesses=True)
+        await log_branch_spend(log, refiller.conflicting_branches, asks_witnesses=True)
         await _commit_recovered_note(log, reports)
     recovery = RecoveryReply(
         refilled_count=refill.refilled_count,
@@ -210,7 +212,7 @@ async def compare_tree(log: GateLog, query: TreeQuery) -> TreeVerdict:
     await log.confirm_leadership()
     generation, head, is_contradicted = query.generation, query.head, False
     if query.asks_witnesses and generation <= (chain := log.refiller.select_chain()).roster.generation:
-        with log.refiller.limit_skipped_calls():
+        with log.refiller.apply_options(RecoveryOptions(query.skips_lost_witnesses)):
             reports = await log.refiller.fetch_tree_reports(chain, generation, requires_quorum=True)
         tree = CosignedTree(head.size, bytes.fromhex(head.root)[:ROOT_PREFIX_BYTES])
         keys = [
@@ -221,7 +223,8 @@ async def compare_tree(log: GateLog, query: TreeQuery) -> TreeVerdict:
             and tree not in report.trees
         ]
         is_contradicted = intersects_every_quorum(chain.get_last_roster(generation), keys)
-    rho = await compute_max_rho(log, generation, head.size) if query.asks_branch_rho else 0
+    with log.refiller.limit_lost_witness_calls():
+        rho = await compute_max_rho(log, generation, head.size) if query.asks_branch_rho else 0
     return TreeVerdict(
         is_prefix=generation <= log.store.generation and has_prefix(log, generation, head),
         is_on_shard_branch=any(

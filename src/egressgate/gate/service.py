@@ -155,7 +155,9 @@ class GateService:
         router.add_endpoint(LIST_QUERY_NAMES, lambda *_: list_query_names(log), owner)
         router.add_endpoint(STOP, self._stop_releases, owner)
         router.add_endpoint(GET_WITHDRAWN, lambda message, _: predict_refusals(log, message), ("releaser",))
-        router.add_endpoint(GET_PREDECESSOR, lambda *_: successor.read_predecessor(log), owner)
+        router.add_endpoint(
+            GET_PREDECESSOR, lambda message, _: successor.read_predecessor(log, message), owner
+        )
         router.add_endpoint(
             REPORT_SERIALS, lambda message, _: record_serials(log, message), ("releaser", "owner")
         )

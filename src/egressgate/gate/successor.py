@@ -3,7 +3,7 @@
 from collections.abc import Iterable, Sequence
 
 from egressgate.api.log import Acknowledgement, Bootstrap
-from egressgate.api.successor import BranchState, Predecessor, summarize_branch
+from egressgate.api.successor import BranchState, Predecessor, PredecessorQuery, summarize_branch
 from egressgate.errors import ConflictError, RefusedError, UnavailableError
 from egressgate.gate.branch_spend import (
     WitnessedFork,
@@ -23,15 +23,18 @@ from egressgate.ledger.period import convert_to_date
 from egressgate.ledger.site_ledger import SiteLedger
 from egressgate.signedlog.draft import Draft
 from egressgate.signedlog.log import refuse_invalid_entry
+from egressgate.signedlog.refill import RecoveryOptions
 from egressgate.transport.timing import CALL_TIMEOUT_SECONDS
 
 
-async def read_predecessor(log: GateLog) -> Predecessor:
+async def read_predecessor(log: GateLog, query: PredecessorQuery) -> Predecessor:
     """Return what this gate knows of the policy and the spend that a successor must inherit."""
     await log.confirm_leadership()
     if log.halt_reason is not None and not log.refiller.has_refilled():
         raise ConflictError("the leader has changed since the refill; run `egressgate gate recover` again")
-    with log.refiller.limit_skipped_calls():
+    if (skips_lost_witnesses := query.skips_lost_witnesses) is None:
+        skips_lost_witnesses = log.refiller.has_lost_witnesses
+    with log.refiller.apply_options(RecoveryOptions(skips_lost_witnesses)):
         return await _build_predecessor(log)
 
 
@@ -91,12 +94,12 @@ async def start_successor(log: GateLog, bootstrap: Bootstrap) -> Acknowledgement
         if (forfeit := draft.state.forfeit) is None:
             raise RefusedError("a successor log needs `egressgate gate recover` of version 0.5.0 or later")
         await log.features.require_feature(FORMAT_FEATURES[draft.state.log_format])
-        with log.refiller.limit_skipped_calls():
+        with log.refiller.limit_lost_witness_calls():
             await prepare_successor(log, draft.state.chain)
         _verify_inheritance(log, forfeit, draft.state.is_closed, _list_actions(entries))
         await log.start_generation(draft)
     # The log needs nothing more from its owner. The wait only lets the command report a delay's cause.
-    with log.refiller.limit_skipped_calls():
+    with log.refiller.limit_lost_witness_calls():
         is_open = await log.wait_as_leader(lambda: not log.store.state.needs_period(0), CALL_TIMEOUT_SECONDS)
     if not is_open:
         reason = log.delay_reason or "the witnesses have not answered yet"

@@ -45,6 +45,7 @@ from egressgate.owner.lost_witnesses import fetch_witness_checkpoints
 from egressgate.owner.merged_entries import (
     FindMergedTree,
     UnreadUsageError,
+    charge_ended_trees,
     describe_merged_tree,
     list_merged_charges,
 )
@@ -294,7 +295,9 @@ class Owner(LogClient):
             if find_tree and not recovery.successor:
                 tree = None
                 try:
-                    tree = await find_tree(session, (await fetch_policy(session)).ledger.chain)
+                    chain = (await fetch_policy(session)).ledger.chain
+                    tree = await find_tree(session, chain, chain.roster.generation)
+                    await charge_ended_trees(find_tree, session, audited.copies, accepted_branches)
                 except UnavailableError as error:
                     merged_reason = str(error)
                 except UnreadUsageError as error:

@@ -81,10 +81,15 @@ async def compare_tree(
     head: TreeHead,
     *,
     asks_witnesses: bool = False,
+    skips_lost_witnesses: bool = False,
     asks_branch_rho: bool = False,
 ) -> TreeVerdict:
     query = TreeQuery(
-        generation=generation, head=head, asks_witnesses=asks_witnesses, asks_branch_rho=asks_branch_rho
+        generation=generation,
+        head=head,
+        asks_witnesses=asks_witnesses,
+        skips_lost_witnesses=skips_lost_witnesses,
+        asks_branch_rho=asks_branch_rho,
     )
     try:
         return await session.call_endpoint(COMPARE_TREE, query)
@@ -157,6 +162,8 @@ async def list_lost_copies(
     evidence: Evidence,
     charges: Sequence[BranchCharge],
     final_heads: Mapping[int, TreeHead],
+    *,
+    skips_lost_witnesses: bool,
 ) -> list[LostCopy]:
     """Compare the audited copy of each generation in `final_heads` with the gate's, and with `charges`."""
     lost_copies = []
@@ -167,7 +174,9 @@ async def list_lost_copies(
             or (await compare_tree(session, copy.generation, head)).is_prefix
         ):
             continue
-        verdict = await compare_tree(session, copy.generation, head, asks_witnesses=True)
+        verdict = await compare_tree(
+            session, copy.generation, head, asks_witnesses=True, skips_lost_witnesses=skips_lost_witnesses
+        )
         shared_size = await _find_shared_size(session, copy)
         heads = [each.head for each in charges if each.generation == copy.generation]
         # The forfeit covers one continuation of the log: that which leads to the final head.
@@ -186,13 +195,17 @@ async def list_lost_copies(
     return lost_copies
 
 
-async def charge_ended_copies(session: LogSession, evidence: Evidence) -> None:
+async def charge_ended_copies(session: LogSession, evidence: Evidence, *, skips_lost_witnesses: bool) -> None:
     """Add the audited releases that an earlier successor has omitted to the lifetime spend."""
     ledger = (await session.call_endpoint(GET_POLICY, Empty())).ledger
     if not ledger.branch_charges or ledger.is_closed:  # A successor of 0.4.0 lists no charges.
         return
     for lost in await list_lost_copies(
-        session, evidence, ledger.branch_charges, map_final_heads(ledger.chain)
+        session,
+        evidence,
+        ledger.branch_charges,
+        map_final_heads(ledger.chain),
+        skips_lost_witnesses=skips_lost_witnesses,
     ):
         if lost.charge is not None:
             branch = AuditedBranch(checkpoint=lost.copy.checkpoint, rho=lost.charge.rho)

@@ -9,12 +9,20 @@ from collections.abc import Awaitable, Callable, Collection, Sequence
 from pathlib import Path
 from typing import Any, NamedTuple
 
-from egressgate.api.gate import GET_POLICY
+from egressgate.api.gate import GET_POLICY, READ_HEAD, HeadRequest
 from egressgate.api.log import Empty
 from egressgate.api.model_log import READ_LINEAGE, READ_MODEL_HEAD, LineageRequest, ModelHeadRequest
+from egressgate.api.recovery import CHARGE_BRANCH, AuditedBranch
 from egressgate.api.rosters import ADD_ROSTER, call_with_chain
 from egressgate.api.witness import build_listed_head
-from egressgate.errors import ActionNeededError, AuthorizationError, EgressGateError, UnavailableError
+from egressgate.errors import (
+    ActionNeededError,
+    AuthorizationError,
+    EgressGateError,
+    RefusedError,
+    UnavailableError,
+)
+from egressgate.ledger.abandoned_branches import map_final_heads
 from egressgate.ledger.chain import RosterChain, RosterNotes, Trust, TrustAnchor, verify_chain
 from egressgate.ledger.commands import BranchCharge
 from egressgate.ledger.roster import Roster, TreeHead
@@ -56,23 +64,29 @@ class UnreadUsageError(EgressGateError):
 class MergedTree(NamedTuple):
     """What versions have used of one generation, and the gate lacks."""
 
+    generation: int
     # The tree is only the vendor's claim, so the auditor's key signs this note, and no key of the site's log.
     note: bytes
     head: TreeHead
     first_lost_size: int  # Of the first version's range that is no prefix of the gate's log.
     shared_head: TreeHead  # Of the range before that.
 
+    @property
+    def listed_head(self) -> TreeHead:
+        return build_listed_head(self.head.size, bytes.fromhex(self.head.root))
 
-FindMergedTree = Callable[[LogSession, RosterChain], Awaitable[MergedTree | None]]
+
+FindMergedTree = Callable[[LogSession, RosterChain, int], Awaitable[MergedTree | None]]
 
 
 async def find_lost_merged_tree(
     owner_config_file: Path,
     session: LogSession,
     chain: RosterChain,
+    generation: int,
     prepared_key_files: Sequence[Path] = (),
 ) -> MergedTree | None:
-    """Return the tree that versions have used, if the gate lacks it in the newest generation of `chain`.
+    """Return the tree that versions have used, if the gate lacks it in `generation`.
 
     `prepared_key_files` are the auditor's keys of unfinished rotations, of which `chain` may list one.
     """
@@ -84,7 +98,12 @@ async def find_lost_merged_tree(
         key = next((each for each in prepared_keys if _is_listed(each, chain.roster)), None)
         async with create_outbound_client(config.outbound) as http:
             fetch_heads = functools.partial(
-                _fetch_merged_heads, GroupClient(http, config.model_log_urls), anchor, chain, timeout_seconds
+                _fetch_merged_heads,
+                GroupClient(http, config.model_log_urls),
+                anchor,
+                chain,
+                generation,
+                timeout_seconds,
             )
             heads = None
             if key is not None:
@@ -97,13 +116,14 @@ async def find_lost_merged_tree(
     except EgressGateError as error:
         raise UnreadUsageError(_describe_unread_usage(_KEY_REMEDY, error)) from error
     lost_heads = []
-    while heads and not (await compare_tree(session, chain.roster.generation, heads[-1])).is_prefix:
+    while heads and not (await compare_tree(session, generation, heads[-1])).is_prefix:
         lost_heads.append(heads.pop())
     if not lost_heads:
         return None
     head, shared_head = lost_heads[0], heads[-1] if heads else TreeHead(0, EMPTY_ROOT.hex())
-    text = Checkpoint(chain.roster.origin, head.size, bytes.fromhex(head.root)).encode()
-    return MergedTree(Note(text, (sign_text(text, key),)).encode(), head, lost_heads[-1].size, shared_head)
+    text = Checkpoint(chain.enrolment.format_origin(generation), head.size, bytes.fromhex(head.root)).encode()
+    note = Note(text, (sign_text(text, key),)).encode()
+    return MergedTree(generation, note, head, lost_heads[-1].size, shared_head)
 
 
 async def list_merged_charges(
@@ -120,8 +140,9 @@ async def list_merged_charges(
 
     `is_restored` means that the gate was restored from `node backup`, and awaits this recovery.
     """
+    generation = chain.roster.generation
     try:
-        tree = await find_merged_tree(session, chain)
+        tree = await find_merged_tree(session, chain, generation)
     except UnreadUsageError as error:  # A halted gate can renew no key, and a successor closes every window.
         if is_restored:
             raise ActionNeededError(str(error).replace(_KEY_REMEDY, _HALTED_KEY_REMEDY)) from error
@@ -129,11 +150,57 @@ async def list_merged_charges(
         return []
     if tree is None:
         return []
-    generation, policy = chain.roster.generation, await session.call_endpoint(GET_POLICY, Empty())
+    policy = await session.call_endpoint(GET_POLICY, Empty())
     own_head = policy.last_witnessed if policy.ledger.chain.roster.generation == generation else None
-    is_forked = own_head is not None and tree.first_lost_size <= own_head.size
-    if not is_forked and tree.head.size <= last_witnessed.size:
-        return []
+    own_size = own_head.size if own_head else 0
+    charge = await _build_charge(session, tree, own_size, last_witnessed, audited_copies, accepted_branches)
+    return [charge] if charge else []
+
+
+async def charge_ended_trees(
+    find_merged_tree: FindMergedTree,
+    session: LogSession,
+    audited_copies: Sequence[AuditedCopy],
+    accepted_branches: Collection[str],
+) -> None:
+    """Log each charge of `list_merged_charges` that a successor lacks, because it had not read the usage."""
+    ledger = (await session.call_endpoint(GET_POLICY, Empty())).ledger
+    for generation, final_head in map_final_heads(ledger.chain).items():
+        charged_heads = {each.head for each in ledger.branch_charges if each.generation == generation}
+        if not charged_heads or ledger.period is None:  # The successor is of 0.4.0, or began closed.
+            continue
+        tree = await find_merged_tree(session, ledger.chain, generation)
+        if tree is None or tree.listed_head in charged_heads:
+            continue
+        heads = (await session.call_endpoint(READ_HEAD, HeadRequest(is_linearizable=True))).heads
+        own_size = sum(
+            read_checkpoint(each.checkpoint).size for each in heads if each.generation == generation
+        )
+        if charge := await _build_charge(
+            session, tree, own_size, final_head, audited_copies, accepted_branches
+        ):
+            try:
+                await session.call_endpoint(
+                    CHARGE_BRANCH, AuditedBranch(checkpoint=tree.note, rho=charge.rho)
+                )
+            except RefusedError as error:  # The model log may still accept a replaced key.
+                raise ActionNeededError(
+                    f"the merged entries are not charged; {_KEY_REMEDY}: {error}"
+                ) from error
+
+
+async def _build_charge(
+    session: LogSession,
+    tree: MergedTree,
+    own_size: int,
+    final_head: TreeHead,
+    audited_copies: Sequence[AuditedCopy],
+    accepted_branches: Collection[str],
+) -> BranchCharge | None:
+    """Return None if `final_head` explains `tree` to audits. `own_size` is that of the gate's copy."""
+    generation, is_forked = tree.generation, tree.first_lost_size <= own_size
+    if not is_forked and tree.head.size <= final_head.size:
+        return None
     is_counted = (await compare_tree(session, generation, tree.head)).is_on_shard_branch or any(
         each.generation == generation and each.has_prefix(tree.head) for each in audited_copies
     )
@@ -142,16 +209,15 @@ async def list_merged_charges(
     rho = 0
     if is_forked and not is_counted:  # The forfeit covers only a continuation of the gate's own entries.
         rho = (await compare_tree(session, generation, tree.shared_head, asks_branch_rho=True)).branch_rho
-    head = build_listed_head(tree.head.size, bytes.fromhex(tree.head.root))
-    return [BranchCharge(generation=generation, head=head, rho=rho)]
+    return BranchCharge(generation=generation, head=tree.listed_head, rho=rho)
 
 
 def describe_merged_tree(tree: MergedTree) -> str:
     return (
         f"a model version has used {tree.head.size} entries, which are not those of this log. If "
         f"the gate was restored, keep the releaser stopped, and pass --accept-branch {tree.head.root} "
-        "to start a successor log. Otherwise the vendor's claim is false: export an audit as evidence, and "
-        "pass --skip-model-log"
+        "to record their loss, which needs a successor log unless one has started. Otherwise the vendor's "
+        "claim is false: export an audit as evidence, and pass --skip-model-log"
     )
 
 
@@ -173,9 +239,14 @@ def _select_reader_notes(chain: RosterChain, key: SigningKey) -> RosterNotes:
 
 
 async def _fetch_merged_heads(
-    client: GroupClient, anchor: TrustAnchor, chain: RosterChain, timeout_seconds: float, key: SigningKey
+    client: GroupClient,
+    anchor: TrustAnchor,
+    chain: RosterChain,
+    generation: int,
+    timeout_seconds: float,
+    key: SigningKey,
 ) -> list[TreeHead]:
-    """Return the distinct ends of the versions' ranges in the newest generation, oldest first."""
+    """Return the distinct ends of the versions' ranges in `generation`, oldest first."""
     head_request = ModelHeadRequest(origin=anchor.origin, is_linearizable=True)
     head = await client.call(READ_MODEL_HEAD, head_request, timeout_seconds)
     log_key = parse_verifier_key(verify_chain(head.roster_notes).verify_anchor(anchor).roster.log_key)
@@ -199,7 +270,7 @@ async def _fetch_merged_heads(
             raise UnavailableError(f"the model log has not returned its entry {lineage.size}")
         for item in page.items:
             lineage.apply_item(item)
-            if (ranges := (lineage.cursor or ())[chain.roster.generation :]) and ranges[0].end:
+            if (ranges := (lineage.cursor or ())[generation:]) and ranges[0].end:
                 heads[TreeHead(ranges[0].end, ranges[0].root)] = None
     lineage.verify_checkpoint(head.checkpoint)
     return list(heads)

@@ -16,8 +16,15 @@ from egressgate.api.recovery import (
     PendingRestore,
     RecoveryProgress,
 )
-from egressgate.api.successor import GET_PREDECESSOR
-from egressgate.errors import ConflictError, NotFoundError, RefusedError, UnavailableError, UpgradeNeededError
+from egressgate.api.successor import GET_PREDECESSOR, Predecessor, PredecessorQuery
+from egressgate.errors import (
+    ConflictError,
+    FormatError,
+    NotFoundError,
+    RefusedError,
+    UnavailableError,
+    UpgradeNeededError,
+)
 from egressgate.ledger.abandoned_branches import find_fork_epoch, map_final_heads
 from egressgate.ledger.chain import RosterChain, RosterNotes, verify_chain
 from egressgate.ledger.commands import SUCCESSOR_START_SEQUENCE, StartSuccessor
@@ -201,9 +208,11 @@ async def _attempt_recovery(
         for roster_note in chain.notes[len(refill.roster_notes) :]:
             await session.submit_roster(roster_note)
         await _repeat_lost_revocations(session, chain, replace_key)
-        await charge_ended_copies(session, evidence)
+        await charge_ended_copies(session, evidence, skips_lost_witnesses=options.skips_lost_witnesses)
     else:
-        started = await _start_successor(session, refill, refill.last_witnessed, evidence, replace_key)
+        started = await _start_successor(
+            session, refill, refill.last_witnessed, options, evidence, replace_key
+        )
     session.archive.remove_lost_branches()  # After a crash before this, the next run rotates once more.
     if not await is_awaiting_recovery(session):  # Such a gate logs no budget before `FINISH_RECOVERY`.
         await submit_deferred_budget(session)
@@ -283,6 +292,7 @@ async def _start_successor(
     session: LogSession,
     refill: gate.RecoveryReply,
     last_witnessed: TreeHead,
+    options: gate.ChainRecoveryRequest,
     evidence: Evidence,
     replace_key: ReplaceKey,
 ) -> Successor:
@@ -290,14 +300,15 @@ async def _start_successor(
     chain = session.archive.extend_chain(refill.roster_notes, witnessed_count=0)
     list_charges = evidence.list_merged_charges
     merged_charges = await list_charges(chain, last_witnessed) if list_charges else []
-    try:
-        predecessor = await session.call_endpoint(GET_PREDECESSOR, Empty())
-    except NotFoundError as error:
-        raise UpgradeNeededError(
-            "a successor log needs every replica to be upgraded, and the leader is older than 0.5.0"
-        ) from error
+    predecessor = await _fetch_predecessor(session, options)
     final_heads = map_final_heads(chain) | {chain.roster.generation: last_witnessed}
-    lost_copies = await list_lost_copies(session, evidence, predecessor.branch_charges, final_heads)
+    lost_copies = await list_lost_copies(
+        session,
+        evidence,
+        predecessor.branch_charges,
+        final_heads,
+        skips_lost_witnesses=options.skips_lost_witnesses,
+    )
     predecessor = msgspec.structs.replace(
         predecessor, branch_charges=predecessor.branch_charges + merged_charges
     )
@@ -326,6 +337,18 @@ async def _start_successor(
         unacknowledged_commands=draft.list_unacknowledged_types(),
         differing_settings=draft.differing_settings,
     )
+
+
+async def _fetch_predecessor(session: LogSession, options: gate.ChainRecoveryRequest) -> Predecessor:
+    try:
+        with contextlib.suppress(FormatError):  # A leader of 0.5.0 rejects the field.
+            query = PredecessorQuery(skips_lost_witnesses=options.skips_lost_witnesses)
+            return await session.call_endpoint(GET_PREDECESSOR, query)
+        return await session.call_endpoint(GET_PREDECESSOR, PredecessorQuery())
+    except NotFoundError as error:
+        raise UpgradeNeededError(
+            "a successor log needs every replica to be upgraded, and the leader is older than 0.5.0"
+        ) from error
 
 
 async def _wait_for_unwitnessed_start(session: LogSession, roster_notes: RosterNotes) -> str:

@@ -8,6 +8,7 @@ import functools
 import itertools
 import statistics
 from collections.abc import AsyncIterator, Callable, Iterator, Mapping, Sequence
+from contextvars import ContextVar
 from typing import Any, NamedTuple
 
 from egressgate.api.shard import MirrorPage
@@ -60,6 +61,18 @@ SURVEYED_SIZE_SETTING = "surveyed-size/1/{}"
 _MAX_DOUBLING_COUNT = 4  # The timeout of a former shard's probe then exceeds `MAX_CALL_SECONDS`.
 
 
+class RecoveryOptions(NamedTuple):
+    """The fields of a `ChainRecoveryRequest` that relax a check. They apply to one request only."""
+
+    skips_lost_witnesses: bool = False
+    owner_keys: tuple[str, ...] = ()
+    accepted_branches: tuple[str, ...] = ()
+
+
+_DEFAULT_OPTIONS = RecoveryOptions()
+_current_options = ContextVar("recovery_options", default=_DEFAULT_OPTIONS)
+
+
 class ShardFailure(NamedTuple):
     mirror: Mirror
     error: EgressGateError
@@ -73,7 +86,7 @@ class Refill:
     shared_sizes: dict[int, int] = dataclasses.field(
         default_factory=dict
     )  # By generation, as in `CopyResult`.
-    conflicting_branches: list[Branch] = dataclasses.field(default_factory=list)
+    branches_by_shard: dict[str, list[Branch]] = dataclasses.field(default_factory=dict)  # By its key.
     # By the key of each former shard that was not read to its end.
     shard_failures: dict[str, ShardFailure] = dataclasses.field(default_factory=dict)
 
@@ -104,19 +117,33 @@ class Refiller:
         self.lacks_keys = replica.key_check.lacks_keys
         replica.outbound.can_relay_rosters = lambda: features.is_enabled(DISCARD_FEATURE)  # Of one release.
         replica.outbound.can_relay_branches = features.are_all_enabled
-        self.conflicting_branches: list[Branch] = []  # Of the last refill. A successor obeys them too.
+        self._branches_by_shard: dict[str, list[Branch]] = {}  # By key, from each shard's last refill.
         self._refill_publisher: Publisher[Any] | None = None  # Identifies the term of the last refill.
         self.archived_notes: RosterNotes = ()  # Of the last recovery. The owner logs the lost ones again.
-        self.skips_lost_witnesses = False  # Of the last recovery.
-        self.owner_keys: tuple[str, ...] = ()  # Of the last recovery's request.
-        self.accepted_branches: tuple[str, ...] = ()  # Of the last recovery's request.
+        # A recovery has declared them lost, and no later one without that option has reached a quorum.
+        self.has_lost_witnesses = False
         self.limit_witness_calls = replica.outbound.limit_witness_calls
         # By a former shard's key: how often a recovery has failed without it. Each doubles its timeout.
         self.shard_failure_counts: collections.Counter[str] = collections.Counter()
 
-    def limit_skipped_calls(self) -> contextlib.AbstractContextManager[None]:
-        """Like `limit_witness_calls`, if the owner has declared the witnesses lost."""
-        return self.limit_witness_calls() if self.skips_lost_witnesses else contextlib.nullcontext()
+    @contextlib.contextmanager
+    def apply_options(self, options: RecoveryOptions) -> Iterator[None]:
+        """Set the options of the calling task, so that an overlapping recovery keeps its own."""
+        token = _current_options.set(options)
+        try:
+            with self.limit_witness_calls() if options.skips_lost_witnesses else contextlib.nullcontext():
+                yield
+        finally:
+            _current_options.reset(token)
+
+    def limit_lost_witness_calls(self) -> contextlib.AbstractContextManager[None]:
+        """Like `limit_witness_calls`, if `has_lost_witnesses`. It waives no quorum."""
+        return self.limit_witness_calls() if self.has_lost_witnesses else contextlib.nullcontext()
+
+    @property
+    def conflicting_branches(self) -> list[Branch]:
+        """The shards' branches that the log has not adopted. A successor obeys them too."""
+        return sorted(itertools.chain(*self._branches_by_shard.values()), key=lambda each: each.generation)
 
     def has_refilled(self) -> bool:
         """Return whether a refill has finished in this term of leadership."""
@@ -156,9 +183,8 @@ class Refiller:
     async def fetch_median_time(self) -> int:
         """Return the upper median of the leader's and the witnesses' clocks, which one clock cannot set."""
         replica, chain = self._replica, self.select_chain()
-        with self.limit_skipped_calls():
-            probe_note = await self._build_probe_note(chain)
-            reports, _ = await collect_chain_reports(replica.store, replica.outbound, chain, probe_note)
+        probe_note = await self._build_probe_note(chain)
+        reports, _ = await collect_chain_reports(replica.store, replica.outbound, chain, probe_note)
         witness_times = [report.time_seconds for report in reports if report.time_seconds]
         return statistics.median_high([int(replica.environment.get_time_seconds()), *witness_times])
 
@@ -203,7 +229,8 @@ class Refiller:
             operation="report",
             straggler_seconds=STRAGGLER_SECONDS if requires_quorum else LIVE_SERVER_OVERDUE_SECONDS,
         )
-        if requires_quorum and not (self.skips_lost_witnesses or chain.roster.has_witness_quorum(reports)):
+        is_skipped = _current_options.get().skips_lost_witnesses
+        if requires_quorum and not (is_skipped or chain.roster.has_witness_quorum(reports)):
             raise UnavailableError(
                 "no witness quorum listed its trees, which can show more releases; retry when one answers, "
                 f"or pass --skip-lost-witnesses if it is lost permanently: {answers.describe_errors()}"
@@ -300,7 +327,7 @@ class Refiller:
                     continue
                 else:
                     chain = await self._find_accepted_chain(chain, archived, refusal)
-                refill.conflicting_branches = []  # The log may have adopted one since the last pass.
+                refill.branches_by_shard = {}  # The log may have adopted one since the last pass.
                 try:
                     await self._copy_shards(chain, branches, refill)
                 except AuthorizationError as error:  # Another shard may have shown the chain with its key.
@@ -311,7 +338,11 @@ class Refiller:
                         raise refusal
                     if await self._keep_lost_chain(archived, lost_chains, refill):
                         continue
-                    self.conflicting_branches = refill.conflicting_branches
+                    # An overlapping recovery may have read a shard that has failed this one.
+                    unread_keys = refill.shard_failures if self.has_refilled() else ()
+                    self._branches_by_shard = refill.branches_by_shard | {
+                        key: each for key, each in self._branches_by_shard.items() if key in unread_keys
+                    }
                     self._refill_publisher = self._get_publisher()
                     return refill
 
@@ -389,14 +420,15 @@ class Refiller:
         final_chain = read_final_chain(self._replica.store, None)
         has_left = all(each.key != mirror.key for each in chain.list_mirrors()[final_chain.roster.epoch :])
         epoch = find_fork_epoch(final_chain.notes, branch.notes)
+        options = _current_options.get()
         is_accepted = (
-            branch.head_sha256 in self.accepted_branches
+            branch.head_sha256 in options.accepted_branches
             or chain.may_read_branch(branch)
             or chain.supersedes_branch(branch)
         )
         has_former_signer = epoch and branch.rosters[epoch - 1].owner_key != chain.roster.owner_key
         if has_left and has_former_signer and not is_accepted:
-            await verify_branch_provenance(self._replica, chain, mirror, branch, self.owner_keys)
+            await verify_branch_provenance(self._replica, chain, mirror, branch, options.owner_keys)
         return await self._keep_shard_chain(mirror, branch)
 
     async def _find_accepted_chain(
@@ -510,7 +542,7 @@ class Refiller:
                     async with defer_forked_shard(mirror):
                         if (branch := await copy_generation(mirror, generation)) is not None:
                             branches.append(branch)
-            refill.conflicting_branches += branches
+                            refill.branches_by_shard.setdefault(mirror.key, []).append(branch)
             if branches and generation == replica.store.generation:
                 await replica.node.confirm_leadership()
                 report = Report(MIRROR_SOURCE, chain, branches[0].state.build_checkpoint())
