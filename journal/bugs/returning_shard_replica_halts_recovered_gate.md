@@ -1,12 +1,17 @@
-# A returning shard replica halts a recovered gate
+# A returning shard replica halted a recovered gate
 
 **Found by** the `admin` simulator, seed 10010199.
 
-**How it shows.** A delivery reaches one shard replica. The gate, the witnesses and the owner's directory are restored to before it. `gate recover` succeeds without that replica's answer, and the gate halts later.
-A second `gate recover` ends the halt, and restores the entry's policy change.
+**How it showed.** A delivery reached one shard replica. The gate, the witnesses and the owner's directory were restored to before it. `gate recover` succeeded without that replica's answer, and the gate halted later.
+A second `gate recover` ended the halt, and restored the entry's policy change.
 
 **Cause.** A recovery reads a majority of the shard. The other replicas copy the entry afterwards.
 
-**Fix.** Open, and none was tried. The halt is needed, because the entry has left the site. To avoid it, a recovery would have to wait for every replica of the shard.
+**Fix.** The gate still halts, and then copies entries that extend its log by itself, if a recovery has followed the last election that can have lost records.
 
-**Test.** `simulation/test_absent_shard_replica.py`, which is expected to fail.
+**Open.** It copies nothing into a stopped log, where a lost `resume` would start releases that the owner believes to be stopped. Nor does it after a reboot of most replicas, which it cannot tell from a restore,
+or while it has an unwitnessed entry, which a copy could discard. Waiting for every shard replica was rejected on paper, because one lost machine would then block each recovery.
+
+**Test.** `simulation/test_absent_shard_replica.py`. Its first test failed without the fix, and the case of a paused log is expected to fail.
+
+**Cost.** Two Raft records for each recovery.

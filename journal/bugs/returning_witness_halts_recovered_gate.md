@@ -1,12 +1,16 @@
-# A returning witness halts a recovered gate
+# A returning witness halted a recovered gate
 
 **Found by** the `admin` simulator, seeds 9003108 and 20100019.
 
-**How it shows.** A roster change reaches one witness, and the gate is restored to before it. That witness is down during `gate recover`, which succeeds. Once it returns, the next leader halts. A second `gate recover` ends the halt.
-In the second seed, the witness alone holds a lost checkpoint, and is down during a recovery that times out. The repeated command succeeds, although the witness has returned, and the gate then halts.
+**How it showed.** A roster change or a checkpoint reached one witness, and the gate was restored to before it. That witness did not answer `gate recover`, which succeeded. Once it returned, the gate halted.
+In the second seed, it had only just restarted.
 
-**Cause.** A recovery needs only a quorum, but a new leader halts for any witness's roster that its log lacks. Why the repeated command misses the checkpoint is not established.
+**Cause.** A witness's larger tree is [stale](../abandoned-branches.md) if a quorum cosigned the log's checkpoint later. The gate keeps only a checkpoint's first cosignatures, which preceded the restore.
+So the rule applied only once the log had grown.
 
-**Fix.** Open, and none was tried. The leader would have to tell a roster that no quorum held from one that restored witnesses have lost.
+**Fix.** If a witness has not answered, a recovery stores the note of a later round as `recovered-note/1`, and the rule uses its timestamps. Each recovery first removes that note, so it counts every witness that answers.
 
-**Test.** `simulation/test_absent_witness.py`, whose two tests are expected to fail.
+**Test.** `simulation/test_absent_witness.py`, whose first two tests failed without the fix.
+
+**Cost.** Such a recovery takes one more second, which is the resolution of a timestamp. If the shard and the other witnesses were restored too, the returning witness's checkpoint may have been final.
+It then halts nothing, as was already so after the log's next entry. Only another `gate recover` counts it.

@@ -39,7 +39,10 @@ _ADVICE = {
     "unjustified-send": Advice(
         "A gate replica sent a request that the log does not justify.", _INCIDENT_ACTION
     ),
-    "usage": Advice("The vendor's record of what a model used contradicts this site's log.", _VENDOR_ACTION),
+    "usage": Advice(
+        "The vendor's record of what a model used contradicts this site's log.",
+        f"{_VENDOR_ACTION} If the gate was ever restored, first run `egressgate gate recover`.",
+    ),
     "receipt": Advice("A receipt of the vendor does not match this site's log.", _VENDOR_ACTION),
     "unavailable gate": Advice(
         "The site's gate did not answer, so newer releases may be missing from this report.",
