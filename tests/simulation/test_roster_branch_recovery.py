@@ -1,4 +1,4 @@
-"""`gate recover` reads a shard that refuses its first roster chain or key."""
+"""`gate recover` after restores across a roster change."""
 
 import pytest
 
@@ -91,3 +91,17 @@ def test_replaced_leader_yields_to_a_member_whose_former_key_the_shard_knows(sim
 )
 def test_former_shard_is_read_under_the_branch_that_revoked_the_gate_keys(simulation: Simulation) -> None:
     require_recovery(simulation)
+
+
+@run_check_after(
+    "backup a; down shard-0; release 0; restore a gate; up; recover; resume; wait 3; down witnesses; "
+    "rotate-auditor"
+)
+def test_unwitnessed_roster_after_a_successor_costs_no_further_one(simulation: Simulation) -> None:
+    simulation.run_as("owner", "policy", "show")  # It archives the committed roster.
+    actions.restore_backup(simulation, "empty", "gate")
+    actions.start_hosts(simulation)
+    result = actions.recover_gate(simulation)
+    assert (result.exit_code, result.output["successor"]) == (0, None), result.output
+    roster = simulation.cluster.list_hosts("gate")[0].program.log.store.state.chain.roster
+    assert (roster.generation, roster.epoch) == (1, 2)

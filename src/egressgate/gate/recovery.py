@@ -342,7 +342,8 @@ def _accept_archive(log: GateLog, roster_notes: RosterNotes) -> RosterChain:
             own_chain.notes[: max(epoch, 1)]
         )  # A witnessed roster has replaced one of the archive.
     if archived.roster.generation > own_chain.roster.generation:
-        log.refiller.add_archive(ARCHIVE_SOURCE, archived)
+        epoch = next(each.epoch for each in archived.rosters if each.origin == archived.roster.origin)
+        log.refiller.add_archive(ARCHIVE_SOURCE, verify_chain(archived.notes[: epoch + 1]))
     return archived
 
 
