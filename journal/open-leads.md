@@ -117,7 +117,6 @@ Beyond [what the manual lists as never run](../docs/deployment.md#what-was-valid
 
 | Part | Lead |
 | --- | --- |
-| Recovery | Beside a run with `--skip-lost-witnesses`, a plain recovery may [omit a quorum of tree lists](bugs/overlapping_recoveries_share_options.md), and so a branch's spend |
 | Reports | A shard's refill may hide a lost journal from a new auditor |
 | Rosters | [What the confirmation of links leaves open](witnessed-links.md) |
 | Rosters | A group that is restored to before a replacement may accept the replaced certificate on its peer port, until the new replica connects or the log is recovered |

@@ -151,7 +151,7 @@ Two runs used 320 cores. Each was ended before its slowest machines had finished
 | Commit | First seed | `admin` | Each other `admin-*` | Each other simulator | Failures |
 | --- | --- | --- | --- | --- | --- |
 | `e2ed209b` | 10,000,000 | 20,000 | 5,000 | 4,875 to 5,000 | 68, of which 30 in `admin` |
-| `9494c881`, after the fixes below | 11,000,000 | 20,000 | 1,000 | 475 to 975 | [3, all in `admin`, open](bugs/recovery_fails_after_restores_across_roster_change.md) |
+| `9494c881`, after the fixes below | 11,000,000 | 20,000 | 1,000 | 475 to 975 | [3, all in `admin`, fixed since](bugs/recovery_fails_after_restores_across_roster_change.md) |
 
 The `admin-*` simulators share the steps of `admin`, so one seed often fails in several. These are the first run's causes, and [another model reviewed](restored-checks.md) each changed check.
 
