@@ -12,8 +12,9 @@ One flag for both was tried first, and still sent detected copies. Holding back 
 
 **A repetition in other files.** Under `"count"`, no fix is possible: the day has the bytes of one on which each task ran twice. Under `"never"`, each file of a repetition starts with a row of the original,
 so a further pass over every column looks for the first row of each file, and a second occurrence holds the day back. Hashing every row was rejected, because its memory grows with the day.
-The pass compares CSV, JSON Lines and Parquet files of one format and partition. It omits Arrow files, and Parquet row groups over a quarter of the memory limit, because the readers stay within that limit
-only for the plan's columns. It omits the writer's parts too. The Arrow case is an expected failure of `test_repetition_in_other_files_holds_back_a_day_of_distinct_rows`.
+The pass compares files of one format and partition, in `release` too if the site has that setting. It reads Arrow files with the releaser's own reader, which bounds each batch.
+It omits Parquet row groups over a quarter of the memory limit, and Arrow rows that the reader refuses or that have a union or a run-end encoding: holding those back would let an unread cell decide.
+It omits the writer's parts too, which have [their own rule](unnamed_write_retry_counts_twice.md). Rows in two formats cannot be compared, because a format changes their cells' text and types. The Arrow pass was not timed.
 With 200,000 rows of 64 values on one thread of a busy machine, three alternating runs took these CPU seconds:
 
 | Format | Without the pass | With it |
@@ -24,7 +25,7 @@ With 200,000 rows of 64 values on one thread of a busy machine, three alternatin
 
 In an object store, the day is downloaded again without prefetching, which was not timed.
 
-**Test.** `test_exported_day_is_held_back_until_the_site_rules_out_repeated_rows`. The other tests of the scheduler declare `"count"`.
+**Test.** `test_exported_day_is_held_back_until_the_site_rules_out_repeated_rows`, `test_unread_arrow_column_tells_rows_apart` and `test_release_refuses_a_repetition_if_the_site_rules_out_equal_rows`. The other tests of the scheduler declare `"count"`.
 
 **Cost.** A site with another exporter must add a setting when it upgrades. Until then, only its days without any file leave.
 

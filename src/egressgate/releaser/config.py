@@ -72,6 +72,7 @@ class ReleaserConfig(SiteClientConfig, frozen=True, kw_only=True):
 
     def get_read_options(self) -> ReadOptions:
         return ReadOptions(
+            has_distinct_rows=self.schedule is not None and self.schedule.equal_rows == "never",
             row_id_column=self.row_id_column,
             unit_type=self.unit_type or "string",
             unit_pattern=self.unit_pattern,

@@ -1,7 +1,7 @@
 """Lets an agent publish outcome files. It needs no gate credential, and no reader sees a partial file."""
 
 import datetime
-import operator
+import hashlib
 import os
 import re
 import threading
@@ -24,7 +24,7 @@ from egressgate.releaser.parts.part_format import (
     TABLE_PART_SUFFIX,
     write_frames,
 )
-from egressgate.releaser.parts.part_spool import PartData, spool_part
+from egressgate.releaser.parts.part_spool import PartData, SpooledPart, spool_part
 from egressgate.releaser.parts.row_encoding import encode_row, encode_row_frames
 from egressgate.releaser.parts.store_day import StoreDay
 from egressgate.releaser.parts.table_input import (
@@ -63,6 +63,7 @@ _PART_SUFFIXES = frozenset((ROW_PART_SUFFIX, TABLE_PART_SUFFIX, ".jsonl", ".parq
 class _FailedWrite(NamedTuple):
     lock: threading.Lock  # A write that reuses the name holds it.
     endpoint: Hashable  # Two stores can have equal paths, and one store can have several endpoints.
+    digests: set[bytes]  # Of each content whose write under the name has failed.
 
 
 # The names of the writes without `name` whose outcome is unknown.
@@ -240,13 +241,19 @@ class OutcomeWriter:
         stored_names, own_names = list[str](), list[str]()
         if name is None:
             stored_names = [each for each in failed_names.copy() if self._has_part(prefix + each, suffix)]
-        if stored_names:  # A retry must replace its own part, because another write may publish nothing.
-            data = spool_part(write_content, has_size_limit=False)
-            write_content = operator.methodcaller("write", data)
-            own_names = list(filter(has_copy, stored_names))
         endpoint = self._day.endpoint if isinstance(self._day, StoreDay) else None
+        data: PartData = b""
+        # A retry must replace its own part, because another write may publish nothing.
+        if name is None and (stored_names or endpoint):
+            write_content = SpooledPart(data := spool_part(write_content, has_size_limit=bool(endpoint)))
+            own_names = list(filter(has_copy, stored_names))
+            if writes := failed_names.copy():  # Its upload may still be in transit.
+                digest = hashlib.sha256(data).digest()
+                own_names += [each for each, write in writes.items() if digest in write.digests]
         names = (
-            nullcontext(name) if name else _choose_part_name(failed_names, own_names, stored_names, endpoint)
+            nullcontext(name)
+            if name
+            else _choose_part_name(failed_names, own_names, stored_names, endpoint, data)
         )
         try:
             with names as part_name:
@@ -262,9 +269,13 @@ class OutcomeWriter:
 
 @contextmanager
 def _choose_part_name(
-    failed_names: dict[str, _FailedWrite], own_names: list[str], stored_names: list[str], endpoint: Hashable
+    failed_names: dict[str, _FailedWrite],
+    own_names: list[str],
+    stored_names: list[str],
+    endpoint: Hashable,
+    data: PartData,
 ) -> Iterator[str]:
-    """Yield the name of a failed write, or else a new one. `own_names` hold the caller's content.
+    """Yield the name of a failed write, or else a new one. `own_names` were used for the same content.
 
     A write that failed may have published its part, which its retry must replace. If another write takes
     the name first, it replaces only unconfirmed rows. It may also fail, so the retry waits for its outcome.
@@ -284,6 +295,9 @@ def _choose_part_name(
                 yield name
                 failed_names.pop(name, None)
                 return
+        except BaseException:
+            write.digests.add(hashlib.sha256(data).digest())
+            raise
         finally:
             lock.release()
     name = uuid.uuid4().hex
@@ -291,7 +305,7 @@ def _choose_part_name(
         yield name
     except BaseException as error:
         if not isinstance(error, ConflictError):
-            failed_names[name] = _FailedWrite(threading.Lock(), endpoint)
+            failed_names[name] = _FailedWrite(threading.Lock(), endpoint, {hashlib.sha256(data).digest()})
         raise
 
 

@@ -7,8 +7,11 @@ from typing import Any
 import pyarrow as pa
 import pytest
 
+from egressgate.errors import InputError
 from egressgate.releaser import seal_outcomes
+from egressgate.releaser.config import ScheduleConfig
 from egressgate.releaser.options import ReadOptions
+from tests.support.site_log import START_DATE
 from tests.unit.releaser.outcomes import write_table
 from tests.unit.releaser.site import ClientSite, run_scenario
 from tests.unit.releaser.test_scheduler import list_released_ages, publish_day, run_scheduler
@@ -100,3 +103,16 @@ def test_only_the_site_decides_whether_a_fixed_size_holds_back_a_day(
         export_day(tmp_path, age_days, name, {"contract_id": ["c1"], "update": column})
     check_released_ages(tmp_path, expected_ages, ambiguous_rows=ambiguous_rows)
     assert ("set ambiguous_rows" in caplog.text) == (1 not in expected_ages)
+
+
+def test_release_refuses_a_repetition_if_the_site_rules_out_equal_rows(tmp_path: Path) -> None:
+    async def scenario(site: ClientSite) -> None:
+        client = site.create_client(schedule=ScheduleConfig(directory=tmp_path, equal_rows="never"))
+        with pytest.raises(InputError, match="first row occurs again"):
+            await client.release(tmp_path, START_DATE)
+        await client.release(pa.table({"contract_id": ["a", "b"], "update": [VECTOR] * 2}), START_DATE)
+
+    write_table(tmp_path / "first.parquet", {"contract_id": ["a", "b"], "update": [VECTOR] * 2})
+    write_table(tmp_path / "retry.parquet", {"contract_id": ["b"], "update": [VECTOR]})
+    seal_outcomes(tmp_path)
+    run_scenario(scenario)

@@ -444,14 +444,7 @@ def is_held_back(plan: Plan, day: Path, **options: Any) -> bool:
     return False
 
 
-UNCOMPARED_FORMAT = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="open bug: an Arrow batch may not fit in memory"
-)
-
-
-@pytest.mark.parametrize(
-    "suffix", ["csv", "jsonl", "parquet", pytest.param("arrow", marks=UNCOMPARED_FORMAT)]
-)
+@pytest.mark.parametrize("suffix", ["csv", "jsonl", "parquet", "arrow"])
 @pytest.mark.parametrize(
     "unit_lists",
     [
@@ -470,7 +463,7 @@ def test_repetition_in_other_files_holds_back_a_day_of_distinct_rows(
     assert not is_held_back(COUNT_PLAN, day)
 
 
-@pytest.mark.parametrize("suffix", ["csv", "jsonl", "parquet"])
+@pytest.mark.parametrize("suffix", ["csv", "jsonl", "parquet", "arrow"])
 def test_rows_that_differ_only_in_an_unread_column_or_a_partition_are_distinct(
     day: Path, suffix: str
 ) -> None:
@@ -734,3 +727,64 @@ def test_declaration_applies_to_its_column_in_any_letter_case(day: Path, is_arro
         write_cells([[0.5] * 82])
     write_cells([(tensors if is_arrow else TENSORS) | {name: None} for name in "ab"])
     assert read_scheduled_day(TENSOR_PLAN, day) == ([1] * 83, [])
+
+
+INVALID_TEXTS = pa.array([b"a", b"\xff", b"\xfe"]).view(pa.string())
+COMPARED_COLUMNS = {
+    "view": pa.array(["a", "b" * 20, None], pa.string_view()),
+    "binary-view": pa.array([b"a", b"b" * 20, b"\xff"], pa.binary_view()),
+    "invalid-text": INVALID_TEXTS,
+    "dictionary": pa.DictionaryArray.from_arrays([None, 2, 1], INVALID_TEXTS),
+    "categorical": pl.Series(["a", "b", "c"], dtype=pl.Categorical).to_arrow(),
+    "time": pa.array([0, 2**62, 2**62 + 1], pa.timestamp("ns", "UTC")),
+    "float16": pa.array(np.arange(3, dtype=np.float16)),
+    "decimal": pa.array([1, 2, 3], pa.decimal256(50, 2)),
+    "interval": pa.array([(0, 0, index) for index in range(3)], pa.month_day_nano_interval()),
+    "map": pa.array([{"k": index} for index in range(3)], pa.map_(pa.string(), pa.int8())),
+    "list-view": pa.array([[1], [1, 2], None], pa.list_view(pa.int8())),
+    "tensor": pa.FixedShapeTensorArray.from_numpy_ndarray(np.arange(12.0).reshape(3, 2, 2)),
+    "nested-view": pa.array([[{"a": each}] for each in "abc"], pa.list_(pa.struct({"a": pa.string_view()}))),
+}
+UNCOMPARED_COLUMNS = {
+    "union": pa.UnionArray.from_sparse(pa.array([0] * 3, pa.int8()), [pa.array([1, 2, 3])]),
+    "run-end": pa.RunEndEncodedArray.from_arrays([1, 2, 3], [1, 2, 3]),
+}
+
+
+@pytest.mark.parametrize("name", COMPARED_COLUMNS | UNCOMPARED_COLUMNS)
+def test_unread_arrow_column_tells_rows_apart(day: Path, name: str) -> None:
+    table = pa.table({"unit": ["u"] * 3, "other": (COMPARED_COLUMNS | UNCOMPARED_COLUMNS)[name]})
+    write_table(day / "first.arrow", table)
+    seal_outcomes(day)
+    assert read_scheduled_day(COUNT_PLAN, day, has_distinct_rows=True) == ([3], [])
+    write_table(day / "retry.arrow", table[1:])
+    seal_outcomes(day)
+    assert is_held_back(COUNT_PLAN, day, has_distinct_rows=True) == (name in COMPARED_COLUMNS)
+
+
+def test_arrow_columns_that_differ_only_in_letter_case_tell_rows_apart(day: Path) -> None:
+    write_table(day / "a.arrow", {"unit": ["u", "u"], "note": [1, 2], "Note": [3, 3]})
+    seal_outcomes(day)
+    assert read_scheduled_day(COUNT_PLAN, day, has_distinct_rows=True) == ([2], [])
+
+
+@pytest.mark.parametrize("suffix", ["parquet", "arrow"])
+def test_named_range_index_tells_rows_apart(day: Path, suffix: str) -> None:
+    pd = pytest.importorskip("pandas")
+    frame = pd.DataFrame({"unit": ["u"] * 200}).rename_axis("task")
+    write_table(day / f"first.{suffix}", pa.Table.from_pandas(frame))
+    seal_outcomes(day)
+    assert read_scheduled_day(COUNT_PLAN, day, has_distinct_rows=True) == ([8], [])
+    write_table(day / f"retry.{suffix}", pa.Table.from_pandas(frame[150:]))
+    seal_outcomes(day)
+    assert is_held_back(COUNT_PLAN, day, has_distinct_rows=True)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/undeclared_export_is_summed_twice.md"
+)
+def test_repetition_in_another_format_holds_back_a_day_of_distinct_rows(day: Path) -> None:
+    for name in ("first.csv", "retry.parquet"):
+        write_table(day / name, {"unit": range(200)})
+    seal_outcomes(day)
+    assert is_held_back(COUNT_PLAN, day, has_distinct_rows=True)

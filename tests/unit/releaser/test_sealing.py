@@ -586,3 +586,23 @@ def test_retry_counts_once_beside_an_equal_path_at_another_endpoint(
         if not is_same_store:
             writer.write_rows([{"unit": "a"}])
     assert len(list(day.glob("*.egrows"))) == 1
+
+
+def test_retry_takes_its_own_name_while_its_failed_upload_is_in_transit(tmp_path: Path, day: Path) -> None:
+    def delay_upload(request: StoreRequest) -> StoreResponse | None:
+        if request.method != "PUT" or len(uploads) == 2:
+            return None
+        uploads.append(request)
+        if len(uploads) == 1:  # As from another thread, this write fails before the first one does.
+            with pytest.raises(InputError):
+                OutcomeWriter(template.format("bucket"), window).write_rows(rows)
+        return StoreResponse(403)
+
+    uploads, rows, window = list[StoreRequest](), [{"unit": "a"}], datetime.date(2027, 2, 10)
+    with serve_object_store(tmp_path, delay_upload) as template:
+        writer = OutcomeWriter(template.format("bucket"), window)
+        with pytest.raises(InputError):
+            writer.write_rows([{"unit": "other"}])
+        writer.write_rows(rows)
+    answer_request(tmp_path / uploads[1].path, uploads[1])
+    assert len(list(day.glob("*.egrows"))) == 1

@@ -7,6 +7,7 @@ import math
 import mmap
 import zlib
 from collections.abc import Callable, Iterable
+from dataclasses import dataclass
 from tempfile import SpooledTemporaryFile
 from typing import Any, BinaryIO, cast
 
@@ -39,7 +40,19 @@ class _PartFile(SpooledTemporaryFile[bytes]):
             self.write(chunk)
 
 
+@dataclass(frozen=True)
+class SpooledPart:
+    """A `write_content` function whose result `spool_part` need not copy."""
+
+    data: PartData
+
+    def __call__(self, file: BinaryIO) -> None:
+        file.write(self.data)
+
+
 def spool_part(write_content: Callable[[BinaryIO], object], *, has_size_limit: bool = True) -> PartData:
+    if isinstance(write_content, SpooledPart):
+        return write_content.data
     with _PartFile(MAX_MEMORY_SIZE_BYTES) as file:
         file.max_size_bytes = MAX_PART_SIZE_BYTES if has_size_limit else math.inf
         write_content(cast(BinaryIO, file))

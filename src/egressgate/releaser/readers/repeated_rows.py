@@ -9,16 +9,20 @@ import threading
 from collections import Counter, defaultdict
 from collections.abc import Generator, Iterable, Iterator, Sequence
 from contextlib import closing
+from dataclasses import replace
+from functools import reduce
 from typing import NamedTuple
 
 import pyarrow as pa
 import pyarrow.parquet as pq
 
-from egressgate.errors import InputError
+from egressgate.errors import FileChangedError, InputError
 from egressgate.privacy.plan import normalize_label
 from egressgate.releaser.parts.arrow_types import TEXT_TYPES
-from egressgate.releaser.readers import delimited, json_lines
-from egressgate.releaser.readers.base import DamagedFileError
+from egressgate.releaser.parts.pandas_index import METADATA_KEY, find_range_indexes
+from egressgate.releaser.readers import arrow, delimited, json_lines
+from egressgate.releaser.readers.arrow_messages import FileRange, read_messages
+from egressgate.releaser.readers.base import DamagedFileError, build_index_columns
 from egressgate.releaser.readers.parquet_metadata import Footer, parse_row_group
 from egressgate.releaser.readers.segments import attribute_errors
 from egressgate.releaser.sources.concurrency import check_cancellation
@@ -43,7 +47,7 @@ def refuse_repeated_rows(
 ) -> None:
     groups = defaultdict(list)
     for file in files:
-        if file.format in ("csv", "jsonl", "parquet"):
+        if file.format in ("csv", "jsonl", "parquet", "arrow"):
             groups[file.format, frozenset(file.partition_values.items())].append(file)
     for group in groups.values():
         _search_group(group, layout, cancellation)
@@ -55,7 +59,7 @@ def _search_group(files: Sequence[OutcomeFile], layout: Layout, cancellation: th
         with attribute_errors(file), closing(_read_tables(file, layout)) as tables:
             for table in tables:
                 check_cancellation(cancellation)
-                yield from _digest_rows(table, layout.unit_column, key_hashes)
+                yield from _digest_rows(table, layout.unit_column, key_hashes, file.format == "arrow")
 
     paths_by_first_row: dict[_RowDigest, str] = {}
     for file in files:
@@ -78,15 +82,51 @@ def _read_tables(file: OutcomeFile, layout: Layout) -> Generator[pa.Table | pa.R
         yield from delimited.read_all_columns(file, layout)
     elif file.format == "jsonl":
         yield from json_lines.read_lines(file)
+    elif file.format == "arrow":
+        yield from _read_arrow_batches(file, layout)
     else:
         yield from _read_parquet_batches(file, layout.options.memory_limit_mib * 2**20)
+
+
+def _read_arrow_batches(file: OutcomeFile, layout: Layout) -> Iterator[pa.RecordBatch]:
+    """Rows with an unread column that the reader refuses, as for its size, are not known to be equal."""
+    with file.open_random_access() as source:
+        schema, *_ = read_messages(content := FileRange(source, 0, file.size_bytes))
+        names = tuple(map(normalize_label, schema.names))
+        if len(set(names)) < len(names) or not all(map(_is_comparable_type, schema.types)):
+            return
+        names += tuple(map(normalize_label, find_range_indexes((schema.metadata or {}).get(METADATA_KEY))))
+        try:
+            for item in arrow.read_batches(content, file, replace(layout, column_names=names)):
+                if isinstance(item, pa.RecordBatch):
+                    yield item
+        except FileChangedError:
+            raise
+        except (InputError, pa.ArrowNotImplementedError, pa.ArrowInvalid, DamagedFileError):
+            return
+
+
+def _is_comparable_type(data_type: pa.DataType) -> bool:
+    """Return whether `_list_cells` accepts it."""
+    if isinstance(data_type, pa.BaseExtensionType):
+        return _is_comparable_type(data_type.storage_type)
+    if isinstance(data_type, pa.DictionaryType):
+        return _is_comparable_type(data_type.value_type)
+    if pa.types.is_union(data_type) or pa.types.is_run_end_encoded(data_type):
+        return False
+    if pa.types.is_interval(data_type):
+        return bool(data_type == pa.month_day_nano_interval())
+    return all(_is_comparable_type(data_type.field(index).type) for index in range(data_type.num_fields))
 
 
 def _read_parquet_batches(file: OutcomeFile, memory_limit_bytes: int) -> Iterator[pa.RecordBatch]:
     """Rows with a column that pyarrow cannot decode, such as an encrypted one, are not known to be equal."""
     with file.open_random_access() as source:
         footer = Footer(source, file.size_bytes)  # pyarrow rejects some stored Arrow schemas.
+        ranges, end = find_range_indexes(footer.key_values.get(METADATA_KEY)), 0
+        ranges = {name: values for name, values in ranges.items() if len(values) == footer.row_count}
         for group in footer.iterate_row_groups():
+            start, end = end, end + parse_row_group(group, [])[0]
             try:
                 metadata = footer.template.open_reader(group).metadata
                 if metadata.row_group(0).total_byte_size > memory_limit_bytes // _ROW_GROUP_MEMORY_DIVISOR:
@@ -101,7 +141,10 @@ def _read_parquet_batches(file: OutcomeFile, memory_limit_bytes: int) -> Iterato
                 reader = pq.ParquetFile(
                     source, metadata=metadata, buffer_size=_PARQUET_BUFFER_SIZE_BYTES, pre_buffer=False
                 )
-                yield from reader.iter_batches(batch_row_count, use_threads=False)
+                for batch in reader.iter_batches(batch_row_count, use_threads=False):
+                    index_columns = build_index_columns(ranges, start, start + len(batch))
+                    start += len(batch)
+                    yield reduce(lambda each, item: each.append_column(*item), index_columns.items(), batch)
             except (pa.ArrowNotImplementedError, pa.ArrowInvalid, DamagedFileError):
                 continue
             except OSError as error:  # A store's errors have this class too.
@@ -110,7 +153,7 @@ def _read_parquet_batches(file: OutcomeFile, memory_limit_bytes: int) -> Iterato
 
 
 def _digest_rows(
-    table: pa.Table | pa.RecordBatch, unit_column: str, key_hashes: set[int] | None
+    table: pa.Table | pa.RecordBatch, unit_column: str, key_hashes: set[int] | None, may_have_views: bool
 ) -> Iterator[_RowDigest]:
     """The key, which is the unit or else the first column, selects the rows that are converted."""
     names = list(map(normalize_label, table.column_names))
@@ -124,7 +167,11 @@ def _digest_rows(
     indexes = indexes[:1] if key_hashes is None else indexes
     header = repr(names).encode()
     for start in range(0, len(indexes), _CONVERTED_ROW_COUNT):
-        rows = table.take(selected := indexes[start : start + _CONVERTED_ROW_COUNT])
+        selected = indexes[start : start + _CONVERTED_ROW_COUNT]
+        if may_have_views:  # `take` rejects them.
+            rows = pa.Table.from_batches([table.slice(index, 1) for index in selected])
+        else:
+            rows = table.take(selected)
         for index, cells in zip(selected, zip(*map(_list_cells, rows.columns), strict=True), strict=True):
             yield _RowDigest(hashes[index], hashlib.sha256(header + repr(cells).encode()).digest())
 
@@ -135,6 +182,10 @@ def _list_cells(column: pa.Array | pa.ChunkedArray) -> list[object]:
         return [cell for chunk in column.chunks for cell in _list_cells(chunk)]
     if isinstance(column, pa.ExtensionArray):
         return _list_cells(column.storage)
+    if isinstance(column, pa.DictionaryArray):
+        indexes = column.indices.to_pylist()
+        values = {each: _list_cells(column.dictionary.slice(each, 1))[0] for each in {*indexes} - {None}}
+        return list(map(values.get, indexes))
     if isinstance(column, pa.StructArray):
         return list(zip(*map(_list_cells, [column.is_valid(), *column.flatten()]), strict=True))
     if pa.types.is_nested(column.type):
