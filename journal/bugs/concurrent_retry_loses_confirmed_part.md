@@ -12,7 +12,8 @@
 
 **Cost.** A repeated upload writes one empty object, and sealing downloads that part. A retry by a writer of 0.5.0 with equal content sets no flag, so it is not protected.
 
-**No fix is possible for that writer.** Its retry only reads, so the store is the same whether or not it has returned. The first attempt is that agent's own call, in code of 0.5.0, and no seal can prevent its DELETE.
-The agent must be upgraded.
+**Attempt, undone.** That retry only reads, so the store is the same whether or not it has returned. The first call can only keep every part that precedes the pending manifest, and report an unknown outcome.
+That passed `test_refused_write_keeps_the_part_that_a_retry_of_an_old_agent_confirmed`, but an ordinary write that overlaps a seal then neither returned nor raised `ConflictError`, which failed two cases of
+`test_write_that_overlaps_a_failed_seal_is_refused_only_if_it_is_undone`. It also cannot help if the first call and the seal are of 0.5.0 too. Upgrading the agent ends the bug.
 
 **Review.** An independent tester (a model) agrees: `test_parts_are_read_back_from_the_store` and `test_upload_is_repeated_after_a_connection_reset` are as strict as before: both still compare the exact set of objects, and the fix needs the flag.

@@ -14,7 +14,7 @@ That read the day from MinIO. But an independent tester (a model) found that a s
 despite `retry_limit_seconds` ([its entry](encoded_listing_ignores_signal_and_retry_limit.md)). It also needed a second HTTP client with its own TLS and proxy settings, and let undocumented behaviour of
 obstore decide where signed requests go. It could not be tried on AWS, and covered neither Google nor Azure. The bug loses nothing and names its cause, so the attempt was the greater risk.
 
-No newer obstore than the pinned 0.12.1 existed at the last check, and any other client has the second client's costs.
+No newer obstore than the pinned 0.12.1 existed at the last check, just before 0.6.0, and any other client has the second client's costs.
 
 **Test.** `test_rejected_key_is_not_quoted`. `test_partition_value_with_a_control_character_is_read` and `test_partition_value_with_two_slashes_is_read` are expected to fail.
 

@@ -1116,3 +1116,15 @@ def test_slow_query_outlasts_the_keepalive_timeout(postgres, import_day):
     keepalives = "keepalives_idle=1&keepalives_interval=1&keepalives_count=2&tcp_user_timeout=0"
     uri = f"{postgres.uri}{'&' if '?' in postgres.uri else '?'}{keepalives}"
     assert import_day(extras.create_postgresql_source(uri, f"{postgres.name}_slow")).row_count == 1
+
+
+@pytest.mark.parametrize("is_variable", [False, True])
+def test_session_options_are_part_of_the_source(postgres, import_day, monkeypatch, is_variable):
+    postgres.append_rows(build_rows([1]))
+    import_day(postgres.create_source(), should_seal=False)
+    if is_variable:
+        monkeypatch.setenv("PGOPTIONS", "-csearch_path=other,public")
+    else:
+        postgres.uri += f"{'&' if '?' in postgres.uri else '?'}options=-csearch_path%3Dother,public"
+    with pytest.raises(ConflictError):
+        import_day(postgres.create_source())

@@ -1,8 +1,9 @@
 """Writes the manifest of a day that a producer other than OutcomeWriter has exported."""
 
+import inspect
 import os
 import posixpath
-from collections.abc import Iterable, Iterator
+from collections.abc import Collection, Iterable, Iterator
 from itertools import islice
 from pathlib import Path, PureWindowsPath
 from typing import TYPE_CHECKING, cast
@@ -135,7 +136,10 @@ def _select_named_files(lookup: Lookup, files: Iterable[Location]) -> FileListin
     if isinstance(files, str | os.PathLike):
         raise InputError("files must be a collection of paths, not one path")
     entries = lookup.outcome_entries
+    is_new_generator = inspect.isgenerator(files) and inspect.getgeneratorstate(files) == inspect.GEN_CREATED
     texts = [os.fspath(each) for each in files]
+    if entries and not (texts or is_new_generator or isinstance(files, Collection)):
+        raise InputError(f"files is empty, and may be consumed, but {lookup.name} has files; pass a list")
     named_entries = {
         entries[_find_relative_path(lookup, text)] for text in texts if not is_ignored_path(text)
     }

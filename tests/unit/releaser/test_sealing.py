@@ -606,3 +606,15 @@ def test_retry_takes_its_own_name_while_its_failed_upload_is_in_transit(tmp_path
         writer.write_rows(rows)
     answer_request(tmp_path / uploads[1].path, uploads[1])
     assert len(list(day.glob("*.egrows"))) == 1
+
+
+@pytest.mark.parametrize("is_generator", [False, True])
+def test_consumed_iterator_of_files_seals_no_empty_day(day: Path, is_generator: bool) -> None:
+    seal_outcomes(day, iter(()))  # A day without files is empty in any case.
+    write_table(day / "a.csv", {"unit": ["a"]})
+    files = (name for name in ["a.csv"]) if is_generator else iter(["a.csv"])
+    seal_outcomes(day, files)
+    with pytest.raises(InputError, match="may be consumed"):
+        seal_outcomes(day, files)
+    assert count_rows(day) == 1
+    assert seal_outcomes(day, (name for name in ())).file_count == 0

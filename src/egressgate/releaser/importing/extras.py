@@ -22,10 +22,11 @@ _ADDRESS_OPTION_NAMES = (
     "dbname",
     "user",
     "service",
+    "options",
 )
 # Each variable applies unless the address has its option.
 _POSTGRES_VARIABLES = {
-    name: f"PG{name.upper()}" for name in ("host", "hostaddr", "port", "user", "service")
+    name: f"PG{name.upper()}" for name in ("host", "hostaddr", "port", "user", "service", "options")
 } | {"dbname": "PGDATABASE"}
 _POSTGRES_URI_PATTERN = re.compile(
     r"postgres(?:ql)?://(?:(?P<user>[^:@/]*)[^@/]*@)?"
@@ -54,7 +55,7 @@ def _describe_location(location: str) -> str:
 
 
 def _hash_address(address: str) -> str:
-    """Cover the options that select a server or a database, and a user name that is no access key."""
+    """Cover the options that select a server or its data, and a user name that is no access key."""
     match = re.fullmatch(r"(\w+)://(?:([^:@/]*)[^@/]*@)?[^?]*\??(.*)", address, re.DOTALL)
     scheme, user, query = match.groups("") if match else ("", "", "")
     options = sorted(item for item in parse_qsl(query) if item[0] in _ADDRESS_OPTION_NAMES)
