@@ -121,7 +121,12 @@ def _select_present_files(lookup: Lookup, previous: Marker) -> FileListing:
     checker, scopes = ManifestChecker(), list_inner_scopes(lookup)
     excluded_paths = set(previous.excluded_paths or ())
     if previous.parts is not None:
-        excluded_paths.update(filter(is_writer_part, entries.keys() - listed_paths))
+        if names := sorted(filter(is_writer_part, entries.keys() - listed_paths - excluded_paths)):
+            raise InputError(
+                f"{lookup.path}: the marker lacks {len(names):,} of OutcomeWriter's parts, such as "
+                f"{names[0]}, which may be late copies or refused writes; list the files whose writes were "
+                "confirmed with --files-from"
+            )
     elif not lookup.store.is_local:
         StoreDay(cast("ObjectStore", lookup.store), lookup.path).refuse_unconfirmed_parts(entries)
     checker.excluded_entries = {entries[path] for path in excluded_paths & entries.keys()}

@@ -788,3 +788,16 @@ def test_repetition_in_another_format_holds_back_a_day_of_distinct_rows(day: Pat
         write_table(day / name, {"unit": range(200)})
     seal_outcomes(day)
     assert is_held_back(COUNT_PLAN, day, has_distinct_rows=True)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/struct_null_tensor_drops_row.md")
+def test_null_member_of_an_undeclared_struct_is_zero(day: Path) -> None:
+    cells = pa.array([FLAT_TENSORS, FLAT_TENSORS | {"b": None}])
+    OutcomeWriter(day.parent, WINDOW).write_table(pa.table({"unit": [1, 2], "x": cells}), table_name="g")
+    assert read_scheduled_day(TENSOR_PLAN, day)[0] == [2] * 80 + [1] * 3
+
+
+def test_further_member_of_one_struct_skips_only_its_row(day: Path) -> None:
+    cells = pa.array([FLAT_TENSORS, FLAT_TENSORS | {"c": [1.0]}])
+    OutcomeWriter(day.parent, WINDOW).write_table(pa.table({"unit": [1, 2], "x": cells}), table_name="g")
+    assert read_scheduled_day(TENSOR_PLAN, day)[0] == [1] * 83

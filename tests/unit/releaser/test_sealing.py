@@ -124,8 +124,10 @@ def test_files_that_were_left_out_stay_out_when_a_day_is_sealed_again(day: Path)
     writer.write_rows([{"unit": "a"}], "first")
     writer.mark_complete()
     write_table(day / "refused.egrows", {"unit": ["b"]})
-    for _ in range(2):
-        assert seal_outcomes(day).excluded_files == ["refused.egrows"]
+    with pytest.raises(InputError, match=r"refused\.egrows.*--files-from"):  # It may be a late copy.
+        seal_outcomes(day)
+    for files in (["first.egrows"], None):
+        assert seal_outcomes(day, files).excluded_files == ["refused.egrows"]
     assert count_rows(day) == 1
 
 
