@@ -84,7 +84,7 @@ class ReleaseOutcome(Message, frozen=True, kw_only=True):
 
     query: str
     status: Literal["delivered", "logged", "lost", "pending", "refused", "unconfirmed"]
-    is_duplicate: bool = False
+    is_duplicate: bool | None = False  # None if a refill has lost the attempt ID, which may be the request's.
     index: int | None = None
     entry: bytes | None = None
     payload: bytes | None = None  # Empty for a file, and after a refill from a shard that has erased it.

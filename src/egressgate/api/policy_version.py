@@ -13,6 +13,7 @@ from contextvars import ContextVar
 from http import HTTPStatus
 from typing import NamedTuple
 
+import msgspec
 from msgspec.structs import replace
 
 from egressgate.api.gate import GET_PLAN, GET_POLICY, RELEASE, SUBMIT_COMMAND
@@ -32,6 +33,11 @@ NEW_WINDOW_HEADER = "egressgate-if-new-window"
 PAYLOAD_FILES_HEADER = "egressgate-payload-files"
 # In a release request: the releaser reads the status `unconfirmed`, and `delivered` without a payload.
 ERASED_PAYLOADS_HEADER = "egressgate-erased-payloads"
+# In a reply with a confirmed log: its generation and size. A release request repeats the value that its
+# client had before it first sent that `attempt_id`, and accepts an `is_duplicate` of None.
+LOG_SIZE_HEADER = "egressgate-log-size"
+_LOG_SIZE_PATTERN = re.compile(r"([0-9]{1,18}),([0-9]{1,18})")
+_MAX_ATTEMPT_COUNT = 256  # Whose `LOG_SIZE_HEADER` a client keeps.
 _HEADER_PATTERN = re.compile(r"[0-9]{1,18}(,[0-9]{1,18}){4}")
 _MAX_DAY = (datetime.date.max - datetime.date(1970, 1, 1)).days
 # One for each task, because concurrent releases can share a client.
@@ -59,6 +65,15 @@ def parse_policy_version(headers: Mapping[str, str]) -> PolicyVersion | None:
     return version if version and version.day <= _MAX_DAY else None
 
 
+def parse_log_size(headers: Mapping[str, str]) -> tuple[int, int] | None:
+    match = _LOG_SIZE_PATTERN.fullmatch(headers.get(LOG_SIZE_HEADER, ""))
+    return (int(match[1]), int(match[2])) if match else None
+
+
+class _Attempt(msgspec.Struct):
+    attempt_id: bytes  # Of a `ReleaseRequest`.
+
+
 @contextmanager
 def pin_policy(ledger: SiteLedger) -> Iterator[None]:
     """In the block, a request that a command after `ledger` has outdated ends with ConflictError."""
@@ -82,6 +97,8 @@ class PolicyVersionClient:
         self._version = self._sent_version = version
         self._store_version = store_version
         self._first_stop_count: int | None = None
+        self._log_size: str | None = None  # The last `LOG_SIZE_HEADER`.
+        self._attempt_log_sizes: dict[bytes, str] = {}  # By attempt ID, the oldest first.
         self.is_leader_unchecked = True  # Until a reply shows otherwise.
         self.requires_new_window = False
 
@@ -93,6 +110,7 @@ class PolicyVersionClient:
             return await self._send_once(base_url, request, timeout_seconds)
         if request.path == RELEASE.path:
             request = _add_headers(request, {PAYLOAD_FILES_HEADER: "1", ERASED_PAYLOADS_HEADER: "1"})
+            request = self._add_log_size(request)
         if self.requires_new_window:
             request = _add_headers(request, {NEW_WINDOW_HEADER: "1"})
         pinned_position = _pinned_position.get()
@@ -115,9 +133,20 @@ class PolicyVersionClient:
             if not (is_outdated or is_superseded):
                 return response
 
+    def _add_log_size(self, request: Request) -> Request:
+        if self._log_size is None:
+            return request
+        attempt_id = msgspec.msgpack.decode(request.body, type=_Attempt).attempt_id
+        log_size = self._attempt_log_sizes.setdefault(attempt_id, self._log_size)
+        if len(self._attempt_log_sizes) > _MAX_ATTEMPT_COUNT:
+            del self._attempt_log_sizes[next(iter(self._attempt_log_sizes))]
+        return _add_headers(request, {LOG_SIZE_HEADER: log_size})
+
     async def _send_once(self, base_url: str, request: Request, timeout_seconds: float) -> Response:
         previous = self._version
         response = await self._http.send_request(base_url, request, timeout_seconds)
+        if parse_log_size(response.headers) is not None:
+            self._log_size = response.headers[LOG_SIZE_HEADER]
         is_success = response.status == HTTPStatus.OK
         if is_success and request.path in RELEASE_PATHS:
             self.is_leader_unchecked = UNCHECKED_HEADER in response.headers

@@ -150,6 +150,8 @@ def _format_releases(report: ReleaseReport) -> str:
     ]
     if any(release.duplicate for release in report.releases):
         lines.append("A duplicate shows the original release; the new input was not used.")
+    if any(release.duplicate is None for release in report.releases):
+        lines.append("The gate was refilled during this call, and cannot tell whose input the release used.")
     if diagnostics := report.diagnostics:
         lines.append(_format_row_counts(diagnostics))
         skipped = {name: query.skipped_rows for name, query in diagnostics.queries.items()}

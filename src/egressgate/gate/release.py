@@ -63,8 +63,12 @@ async def run_release(
     send_heartbeat: Callable[[float], None] | None,
     *,
     requires_new_window: bool,
+    first_log_size: tuple[int, int] | None,
 ) -> ReleaseReply:
-    """Take a request through the steps of a release. After step 2, they also run with no client waiting."""
+    """Take a request through the steps of a release. After step 2, they also run with no client waiting.
+
+    `first_log_size` is a generation and a size that the log had before any request with this attempt ID.
+    """
     # 1. The releaser has clipped and summed its rows. The totals exist in memory only.
     log.require_leadership()
     loop = asyncio.get_running_loop()
@@ -73,7 +77,7 @@ async def run_release(
     # 2. A known key keeps its stored bytes. For each other key, the charge, the entry and the noised payload
     #    commit as one record. A crash before the commit loses only noise that nobody has seen.
     if not await _wait_for_ended_logs(log, request, request.totals, request.wait_seconds):
-        return _build_reply(log, request, log.store.generation, {}, {}, UNREAD_SHARD_REASON)
+        return _build_reply(log, request, log.store.generation, {}, {}, UNREAD_SHARD_REASON, None)
     if positions := _find_releases(log, request, request.totals):
         await log.confirm_leadership()  # Another leader may have logged the revocation of this client.
     refusals: dict[str, str] = {}
@@ -117,7 +121,7 @@ async def run_release(
     if _find_releases(log, request, positions) != positions:
         raise UnavailableError("a recovery has discarded the release's unwitnessed entry; send it again")
     delay_reason = log.delay_reason or sequencer.delay_reason or deliverer.delay_reason
-    return _build_reply(log, request, generation, positions, refusals, delay_reason)
+    return _build_reply(log, request, generation, positions, refusals, delay_reason, first_log_size)
 
 
 @contextlib.asynccontextmanager
@@ -197,6 +201,7 @@ def _build_reply(
     positions: dict[str, _Position],
     refusals: dict[str, str],
     delay_reason: str | None,
+    first_log_size: tuple[int, int] | None,
 ) -> ReleaseReply:
     store = log.store
     checkpoint, receipt = store.heads[generation].checkpoint, store.heads[generation].receipt
@@ -216,10 +221,11 @@ def _build_reply(
             leaf, attempt_id = store.read_leaf(generation, index)
             entry = _RELEASE_DECODER.decode(leaf.entry)
             status = find_release_status(store, generation, index, entry, time_seconds)
+            is_unknown = not attempt_id and first_log_size and first_log_size <= (generation, index)
             outcome = ReleaseOutcome(
                 query=query,
                 status=status,
-                is_duplicate=attempt_id != request.attempt_id,
+                is_duplicate=None if is_unknown else attempt_id != request.attempt_id,
                 index=index,
                 entry=leaf.entry,
                 payload=leaf.payload,
@@ -234,7 +240,7 @@ def _build_reply(
     plan_digests = {
         _RELEASE_DECODER.decode(each.entry).plan_sha256: None
         for each in outcomes
-        if each.entry and each.is_duplicate
+        if each.entry and each.is_duplicate is not False
     }
     roster_notes = store.state.roster_notes[: checkpoint.epoch + 1] if checkpoint else ()
     if receipt and checkpoint and generation < store.generation:

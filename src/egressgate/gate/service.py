@@ -14,10 +14,12 @@ from egressgate.api.gate_files import UPLOAD_TOTALS
 from egressgate.api.log import CHANGE_ROSTER, Acknowledgement, Empty
 from egressgate.api.node_status import CHECK_STOP, CONFIRM_COPY, READ_BUILD_INFO, BuildInfo
 from egressgate.api.policy_version import (
+    LOG_SIZE_HEADER,
     NEW_WINDOW_HEADER,
     POLICY_VERSION_HEADER,
     RELEASE_PATHS,
     UNCHECKED_HEADER,
+    parse_log_size,
     parse_policy_version,
 )
 from egressgate.api.proposals import LIST_OUTBOUND_AUTHORITIES, PROBE_PROPOSAL
@@ -232,8 +234,11 @@ class GateService:
         response = await self._router.handle_request(request)
         version = build_reply_version(self.log, parse_policy_version(request.headers))
         headers = {**response.headers, **version.build_headers()}
-        if not self.log.is_checked and request.path in RELEASE_PATHS:
-            headers[UNCHECKED_HEADER] = "1"
+        if request.path in RELEASE_PATHS:
+            if self.log.is_checked:
+                headers[LOG_SIZE_HEADER] = f"{self.log.store.generation},{self.log.store.head.size}"
+            else:
+                headers[UNCHECKED_HEADER] = "1"
         return msgspec.structs.replace(response, headers=headers)
 
     async def prepare_shutdown(self) -> None:
@@ -310,6 +315,7 @@ class GateService:
             version,
             request.send_heartbeat,
             requires_new_window=NEW_WINDOW_HEADER in request.headers,
+            first_log_size=parse_log_size(request.headers),
         )
         check_returned_files(reply, request)
         return convert_erased_outcomes(reply, request)

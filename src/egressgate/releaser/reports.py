@@ -20,9 +20,9 @@ class Release(msgspec.Struct, frozen=True, kw_only=True):
 
     query: str
     status: ReleaseStatus
-    duplicate: bool = (
-        False  # The key already had a release: this is the original, and the input was not used.
-    )
+    # True if the key already had a release: this is the original, and the input was not used.
+    # None if that is unknown, because it was logged during the call and the gate was then refilled.
+    duplicate: bool | None = False
     index: int | None = None
     payload_sha256: str | None = None
     rho: int | None = None  # In units of 1e-12.
