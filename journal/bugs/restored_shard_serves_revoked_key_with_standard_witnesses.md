@@ -8,6 +8,16 @@
 
 **Fix.** It always asks them. Where they cannot meet every quorum, one owner-signed roster that drops the key is enough to refuse it.
 
-**Test.** `unit/aggregator/test_standard_witness_revocations.py`.
+A replica that has recorded a possible loss, which is a restore or a majority's reboot, also refuses such a site's auditor keys until one witness lists them, a later checkpoint arrives, or the operator runs `vendor confirm-rosters`.
+A restart of the processes is no loss, so it ends no audit.
 
-**Cost.** For such a site, one round to its other witnesses for each key and minute. If those are silent, or all witnesses are standard, the key is still served until the gate's next delivery. A refusal would end that site's audits after each restart of the shard.
+**Test.** `unit/aggregator/test_standard_witness_revocations.py`. Its restore was a restart of the processes, which no restore resembles, and is now a reboot.
+
+**Cost.** For such a site, one round to its other witnesses for each key and minute. If none of them answers after a loss, its audits are incomplete until its next entry.
+
+**Still open.** Two refusals would cost more than they protect, and their tests are expected to fail.
+
+- A replica's key is served. With a refusal, `gate recover` of a site with only standard witnesses timed out after its shard's restore (`test_regained_entries_are_not_charged_again`).
+- A closed or removed site's keys are served. It gets no later checkpoint, so after one power failure it would need the operator after every restart.
+
+Standard witnesses could show that the mirror is short, but `outbound.ca_file` does not let a shard reach them.

@@ -46,7 +46,6 @@ from tests.integration.test_proposals import (
 )
 from tests.integration.test_vendor_authority import install_files
 from tests.support.cluster import SITE
-from tests.support.known_issues import mark_known_issue, require_promise
 from tests.support.machines import MachineCluster, allocate_addresses, provision_machines
 
 
@@ -192,7 +191,6 @@ def test_merge_is_no_repeat_of_a_revoked_operators_reverted_version(cluster: Mac
     assert "another label" in result["error"]["message"]
 
 
-@mark_known_issue("a shard keeps the first chain of each origin, and no record removes it")
 def test_former_vendor_keys_claim_of_an_origin_blocks_no_move(cluster: MachineCluster) -> None:
     add_shard(cluster)
     config, chain = load_config(cluster.operator_config, OperatorConfig), read_chain(cluster)
@@ -213,5 +211,6 @@ def test_former_vendor_keys_claim_of_an_origin_blocks_no_move(cluster: MachineCl
     )
     install_files(cluster)
     cluster.run_as("operator", "vendor", "rotate-key", "--resume")
-    arguments = ("operator", "vendor", "propose", "--site", SITE, "--shard", "shard-1")
-    require_promise("error" not in (result := cluster.run_as(*arguments, expected_exit_code=None)), result)
+    sha256 = propose_services(cluster, "--site", SITE, "--shard", "shard-1")[SITE]
+    assert cluster.run_as("owner", "roster", "accept-proposal", sha256)["changes"]
+    assert cluster.run_as("auditor", "audit")["verdict"] == "proven"

@@ -23,7 +23,9 @@ from egressgate.transport.group_client import ShardClient
 from egressgate.transport.timing import MAX_PAUSE_SECONDS, MIN_PAUSE_SECONDS
 
 # With "lost", the witnesses have answered, but too few of them know the log.
-_Status = Literal["current", "revoked", "lost", "unknown"]
+# With "partial", those that hold the log are too few to decide, and none of them shows a revocation.
+_Status = Literal["current", "revoked", "lost", "partial", "unknown"]
+_UNDECIDED_STATUSES = ("partial", "unknown")
 _TIMEOUT_SECONDS = 1.0  # A request can wait for this and for a confirmation of links.
 
 
@@ -42,12 +44,13 @@ class MissedRevocations:
         advice: str,
         *,
         fails_closed: bool,
+        needs_answer: bool = False,
         recovery_chain: RosterChain | None = None,
     ) -> None:
         """Raise if the witnesses of `chain`, which admits `signer`, hold a later roster that does not.
 
         With `fails_closed`, also raise while they are silent, if the vendor runs enough of them to decide.
-        `advice` then names the way out.
+        If it runs fewer, `needs_answer` raises until one of them lists `signer`. `advice` names the way out.
         `recovery_chain` is that of a replica's request, which may have overridden them. A recovery also reads
         once they answer that they have lost the log, because no later answer could show a revocation.
         """
@@ -58,17 +61,23 @@ class MissedRevocations:
         status, expiry_time = self._statuses.get(key, ("unknown", -math.inf))
         if loop.time() >= expiry_time and witnesses:
             status = await self._fetch_status(chain, signer)
-            if status == "unknown" and fails_closed and _has_other_witnesses(recovery_chain, chain, signer):
+            if (
+                status in _UNDECIDED_STATUSES
+                and fails_closed
+                and _has_other_witnesses(recovery_chain, chain, signer)
+            ):
                 status = await self._fetch_status(recovery_chain, signer)
             if status == "lost" and fails_closed and await self._is_closed(chain):
                 status = "current"
-            lifetime_seconds = MIN_PAUSE_SECONDS if fails_closed or status == "revoked" else MAX_PAUSE_SECONDS
+            is_urgent = fails_closed or status == "revoked" or (needs_answer and status != "partial")
+            lifetime_seconds = MIN_PAUSE_SECONDS if is_urgent else MAX_PAUSE_SECONDS
             self._statuses[key] = status, math.inf if status == "current" else loop.time() + lifetime_seconds
         if status == "revoked":
             raise AuthorizationError(
                 f"{signer.name} is not a current key of {chain.enrolment.site}, as its witnesses show"
             )
-        if fails_closed and (status == "unknown" or (status == "lost" and recovery_chain is None)):
+        is_unanswered = status == "unknown" or (status == "lost" and recovery_chain is None)
+        if (is_unanswered and (fails_closed or needs_answer)) or (status == "partial" and fails_closed):
             raise UnavailableError(
                 f"this replica may have missed a revocation of {chain.enrolment.site}, whose witnesses have "
                 f"not answered it since its start; {advice}"
@@ -106,7 +115,9 @@ class MissedRevocations:
             if "revoked" in answers.replies.values():
                 # If too many witnesses are standard, no further answer could confirm the owner-signed roster.
                 return "unknown" if _can_decide(chain, witnesses) else "revoked"
-            return "lost" if _can_decide(chain, list(answers.replies)) else "unknown"
+            if _can_decide(chain, list(answers.replies)):
+                return "lost"
+            return "partial" if "current" in answers.replies.values() else "unknown"
 
         answers = await run_call(
             self._history,
@@ -121,7 +132,9 @@ class MissedRevocations:
         )
         status, newest = decide_status(answers), max(later_chains, key=lambda each: len(each.notes))
         next_witnesses = _list_queried_witnesses(newest)
-        is_followed = status == "current" or (status == "unknown" and not _can_decide(chain, witnesses))
+        is_followed = status == "current" or (
+            status in _UNDECIDED_STATUSES and not _can_decide(chain, witnesses)
+        )
         if is_followed and next_witnesses and next_witnesses != witnesses:
             next_status = await self._fetch_status(newest, signer)
             if next_status == "revoked" or _can_decide(newest, next_witnesses):

@@ -1,6 +1,6 @@
 """Brings this replica and one peer to the same state of one key: each sends the records that the other lacks.
 
-A replica stores only records that extend its own prefix, so an exchange never loses anything.
+A replica stores only records that extend its own prefix, so an exchange never loses anything of a site.
 """
 
 import asyncio
@@ -11,11 +11,15 @@ import msgspec
 from msgspec.structs import replace
 
 from egressgate.errors import EgressGateError, UnavailableError, VerificationError
+from egressgate.ledger.chain import verify_chain
 from egressgate.ledger.log_state import LogState
+from egressgate.ledger.roster import Enrolment
+from egressgate.shard.claimed_origins import is_claim_replaceable
 from egressgate.shard.peer_messages import Answer, Offer
 from egressgate.shard.peers import Peer
 from egressgate.shard.record_log import RecordLog
 from egressgate.shard.records import (
+    DropRosters,
     MirrorLeaves,
     Record,
     StoreConflict,
@@ -59,8 +63,10 @@ class Exchanger:
         log: RecordLog,
         is_verified: Callable[[str], bool],
         check_space: Callable[[Snapshot, int], None],
+        is_enrolled: Callable[[Enrolment], bool],
     ) -> None:
         self._check_space = check_space
+        self._is_enrolled = is_enrolled
         self._store = store
         self._log = log
         self._is_verified = is_verified
@@ -74,6 +80,8 @@ class Exchanger:
     ) -> bytes | None:
         """Append `record` and return its encoding, or return None if it would change nothing."""
         self._log.require_loaded()
+        if isinstance(record, StoreRosters) and self._replaces_claim(record):
+            self.store_record(DropRosters(record.key, self._store.get_snapshot(record.key).heads[-1].root))
         if not self._store.is_new_record(record):
             return None
         if replay is None and isinstance(record, MirrorLeaves):
@@ -150,6 +158,13 @@ class Exchanger:
         with contextlib.suppress(EgressGateError):  # The next exchange finds that the record is absent.
             self.store_record(record, replay=await self._store.replay_in_steps(record))
         self._costly_origins.remove(record.origin)
+
+    def _replaces_claim(self, record: StoreRosters) -> bool:
+        return (
+            record.start == 0
+            and is_claim_replaceable(self._store, record.key, self._is_enrolled)
+            and self._is_enrolled(verify_chain(record.roster_notes).enrolment)
+        )
 
     def _store_peer_record(self, record: Record, encoded: bytes) -> None:
         if isinstance(record, MirrorLeaves) and self._store.is_new_record(record):

@@ -3,13 +3,14 @@
 from egressgate.api.log import Empty
 from egressgate.api.rosters import ADD_FIRST_LINK, CONFIRM_ROSTERS, MAX_SUFFIX_LINK_COUNT, ChainRequest
 from egressgate.api.vendor import OPERATOR_ROLES
-from egressgate.errors import AuthorizationError, UnavailableError
+from egressgate.errors import AuthorizationError, RefusedError, UnavailableError
 from egressgate.ledger.abandoned_branches import find_fork_epoch, list_revoked_readers
 from egressgate.ledger.chain import RosterChain, RosterNotes, verify_chain
+from egressgate.shard.claimed_origins import is_claim_replaceable
 from egressgate.shard.peer_messages import ROSTERS_FEATURE
 from egressgate.shard.records import StoreRosters
 from egressgate.shard.replica import ShardReplica
-from egressgate.shard.snapshot import Snapshot
+from egressgate.shard.snapshot import ERASURE_KEY_PREFIX, Snapshot
 from egressgate.tlog.keys import VerifierKey
 from egressgate.transport.interfaces import Request
 from egressgate.transport.router import Router
@@ -64,13 +65,21 @@ class ConfirmedChains:
 
 def _verify_enrolled_chain(replica: ShardReplica, notes: RosterNotes) -> RosterChain:
     chain = verify_chain(notes)
-    if not replica.environment.get_revocations().is_enrolled(chain.enrolment, replica.settings.vendor_key):
+    if not replica.is_enrolled(chain.enrolment):
         raise AuthorizationError(f"the vendor of this service did not enrol {chain.enrolment.site}")
     return chain
 
 
 async def _store_links(replica: ShardReplica, chain: RosterChain) -> None:
     stored = (await replica.confirm_state(key := chain.enrolment.origin)).chain
+    if stored is not None and not replica.is_enrolled(stored.enrolment):
+        await replica.confirm_state(ERASURE_KEY_PREFIX + key)
+        if not is_claim_replaceable(replica.store, key, replica.is_enrolled):
+            raise RefusedError(
+                f"{replica.settings.shard} holds entries or erasures that a former vendor key has enrolled "
+                f"under the origin of {chain.enrolment.site}; use another shard"
+            )
+        stored = None
     if stored is None or len(chain.select_longer(stored).notes) > len(stored.notes):
         replica.require_feature(ROSTERS_FEATURE)
         for start in range(len(stored.notes) if stored else 0, len(chain.notes), MAX_SUFFIX_LINK_COUNT):

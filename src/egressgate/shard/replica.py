@@ -11,6 +11,7 @@ import msgspec
 
 from egressgate.api.node_status import ConfirmedCopy, StopVerdict
 from egressgate.errors import EgressGateError, FormatError, UnavailableError
+from egressgate.ledger.roster import Enrolment
 from egressgate.node.environment import Environment
 from egressgate.node.peer_files import PeerChunksRequest, PeerFiles
 from egressgate.node.waiting import ChangeSignal
@@ -112,6 +113,7 @@ class ShardReplica:
             self.log,
             lambda key: self.verification.is_verified(key),
             lambda snapshot, size_bytes: self.quota.check_copy(snapshot, size_bytes),
+            self.is_enrolled,
         )
         self._quorum = Quorum(
             self._group, self.store, self.log, self._exchanger, lambda: self.verification.incarnation
@@ -164,6 +166,9 @@ class ShardReplica:
 
     def get_time_seconds(self) -> int:
         return max(0, int(self.environment.get_time_seconds()))
+
+    def is_enrolled(self, enrolment: Enrolment) -> bool:
+        return self.environment.get_revocations().is_enrolled(enrolment, self.settings.vendor_key)
 
     def require_service(self, key: str) -> None:
         self.log.require_loaded()

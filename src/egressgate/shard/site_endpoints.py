@@ -37,7 +37,7 @@ from egressgate.ledger.commands import Receipt
 from egressgate.ledger.entries import ReleaseEntry
 from egressgate.ledger.formats import LOG_FORMAT, LogFeature
 from egressgate.ledger.log_state import Leaf, LogState
-from egressgate.ledger.roster import CLOCK_TOLERANCE_SECONDS
+from egressgate.ledger.roster import CLOCK_TOLERANCE_SECONDS, Roster
 from egressgate.ledger.site_ledger import SiteLedger
 from egressgate.ledger.statement import select_signature
 from egressgate.ledger.vendor_trust import list_vendor_keys
@@ -56,7 +56,7 @@ from egressgate.shard.records import (
     StoreProposalRevision,
     StoreRosters,
 )
-from egressgate.shard.removed_sites import decline_payloads, enforce_removal
+from egressgate.shard.removed_sites import decline_payloads, enforce_removal, find_site_removal
 from egressgate.shard.replica import ShardReplica
 from egressgate.shard.retention import RetentionClock
 from egressgate.shard.segments import LoggedFile
@@ -472,11 +472,14 @@ class SiteEndpoints:
             # A gate reads the rosters with an empty page, and must not overlook a branch that it cannot read.
             size = mirror.ledger.size if mirror else 0
             is_probe = is_replica and isinstance(request, shard.MirrorReadRequest) and request.start >= size
+            fails_closed = not is_probe and self._may_lack_revocation(snapshot, signer)
             await self._missed_revocations.check_reader(
                 authority,
                 signer,
                 get_confirmation_advice(chain),
-                fails_closed=not is_probe and self._may_lack_revocation(snapshot, signer),
+                fails_closed=fails_closed,
+                # A gate's refill must not depend on the operator while its own witnesses run.
+                needs_answer=fails_closed and not is_replica and self._predates_loss(snapshot),
                 recovery_chain=chain if is_replica else None,
             )
             await self._retention.advance_sites([snapshot.key])
@@ -491,18 +494,28 @@ class SiteEndpoints:
         """
         if self.links.confirmed_chains.is_unrevoked(snapshot.key, signer):
             return False
-        start_time, segments = self._start_time_seconds, self._store.segments
-        mirror = snapshot.mirrors[-1]
-        roster = mirror.ledger.chain.roster
-        witnessed_time = roster.find_reached_time(roster.read_cosignatures(parse_note(mirror.checkpoint)))
-        if witnessed_time > start_time + CLOCK_TOLERANCE_SECONDS:
+        if _is_witnessed_after(snapshot, start_time := self._start_time_seconds):
             return False
-        if snapshot.key in self._loaded_keys:
-            return True
         # An emptied replica may have copied the mirror from a restored one.
+        return snapshot.key in self._loaded_keys or self._read_first_time(snapshot) < start_time
+
+    def _predates_loss(self, snapshot: Snapshot) -> bool:
+        """Return whether a restore or a majority's reboot may have shortened the mirror of an open site.
+
+        A closed or removed site gets no later checkpoint, which would end a refusal.
+        """
+        loss_time, ledger = self._replica.loss_record.time_seconds, snapshot.mirrors[-1].ledger
         return (
-            segments.read_segment(next(segments.iterate_segments(snapshot.mirrors[0], 0))).time < start_time
+            loss_time is not None
+            and isinstance(ledger, SiteLedger)
+            and not (ledger.is_closed or find_site_removal(self._replica, snapshot.key))
+            and not _is_witnessed_after(snapshot, loss_time)
+            and self._read_first_time(snapshot) <= loss_time
         )
+
+    def _read_first_time(self, snapshot: Snapshot) -> int:
+        segments = self._store.segments
+        return segments.read_segment(next(segments.iterate_segments(snapshot.mirrors[0], 0))).time
 
     def _find_chain(self, key: str) -> RosterChain | None:
         self._replica.require_service(key)
@@ -584,6 +597,13 @@ class SiteEndpoints:
             if start is not None and start < head.size and newest_ledger.supports_feature(LogFeature.ERASURE):
                 receipt = replace(receipt, declined_start=start)
         return receipt.sign_note(self._replica.settings.key)
+
+
+def _is_witnessed_after(snapshot: Snapshot, time_seconds: int) -> bool:
+    mirror = snapshot.mirrors[-1]
+    roster: Roster = mirror.ledger.chain.roster
+    witnessed_time = roster.find_reached_time(roster.read_cosignatures(parse_note(mirror.checkpoint)))
+    return witnessed_time > time_seconds + CLOCK_TOLERANCE_SECONDS
 
 
 def _count_links(snapshot: Snapshot) -> int:

@@ -6,14 +6,22 @@ import functools
 import pytest
 from msgspec.structs import replace
 
+from egressgate.admin.roster_confirmation import store_chain
 from egressgate.api import shard
 from egressgate.errors import AuthorizationError, UnavailableError
 from egressgate.ledger.commands import Close
+from egressgate.ledger.log_state import Leaf
+from egressgate.ledger.roster import CLOCK_TOLERANCE_SECONDS
 from tests.simulation.runtime.host import Host
 from tests.support.known_issues import BrokenPromiseError, mark_known_issue
 from tests.support.site_log import SiteLogBuilder, derive_key
-from tests.unit.aggregator.test_stolen_keys import append_override, replace_witnesses, start_own_witnesses
-from tests.unit.aggregator.vendor import SimulatedVendor, create_witness, run_scenario
+from tests.unit.aggregator.test_stolen_keys import (
+    append_override,
+    replace_keys,
+    replace_witnesses,
+    start_own_witnesses,
+)
+from tests.unit.aggregator.vendor import SimulatedVendor, append_update, create_witness, run_scenario
 
 
 @pytest.mark.parametrize("knows_witnesses", [False, True])
@@ -37,15 +45,26 @@ def test_one_witness_among_standard_ones_shows_a_revocation(knows_witnesses: boo
     run_scenario(read_mirror)
 
 
-async def require_refusal_after_restore(vendor: SimulatedVendor, site: SiteLogBuilder) -> None:
-    """Restart the shard without a rotation of the auditor key, as after a restore."""
-    await vendor.deliver_log(site)
-    notes, revoked_key = site.ledger.roster_notes, site.auditor_key
-    site.append_roster(auditor_keys=(derive_key("next/auditor").verifier.encode(),))
+async def reboot_shard(vendor: SimulatedVendor) -> None:
     await asyncio.sleep(5)
     for host in vendor.shards[0]:
-        host.kill_process()
+        host.cut_power()
     await vendor.start_hosts(vendor.shards[0])
+
+
+def use_standard_witnesses(site: SiteLogBuilder, standard_count: int) -> None:
+    witnesses = enumerate(replace_witnesses(site, "egressgate/witness")["witnesses"])
+    append_override(site, witnesses=tuple(replace(w, is_standard=i < standard_count) for i, w in witnesses))
+
+
+async def require_refusal_after_restore(
+    vendor: SimulatedVendor, site: SiteLogBuilder, *, is_replica: bool = False
+) -> None:
+    """Reboot the shard without a rotation of the site's keys, as after a restore of disk snapshots."""
+    await vendor.deliver_log(site)
+    notes, revoked_key = site.ledger.roster_notes, site.replica_keys[0] if is_replica else site.auditor_key
+    site.append_roster(**replace_keys(site))
+    await reboot_shard(vendor)
     request = shard.MirrorReadRequest(roster_notes=notes, generation=0, start=0)
     try:
         page = await vendor.call_shard(site, shard.READ_MIRROR, request, revoked_key)
@@ -54,16 +73,51 @@ async def require_refusal_after_restore(vendor: SimulatedVendor, site: SiteLogBu
     raise BrokenPromiseError(f"the revoked key read {len(page.leaves)} leaves")
 
 
-@mark_known_issue("journal/bugs/restored_shard_serves_revoked_key_with_standard_witnesses.md")
 @pytest.mark.parametrize("standard_count", [3, 4])
 def test_silent_or_standard_witnesses_admit_no_revoked_key(standard_count: int) -> None:
     async def read_mirror(vendor: SimulatedVendor) -> None:
-        site = vendor.sites[0].activate_format()
-        witnesses = enumerate(replace_witnesses(site, "egressgate/witness")["witnesses"])
-        append_override(
-            site, witnesses=tuple(replace(w, is_standard=i < standard_count) for i, w in witnesses)
-        )
+        use_standard_witnesses(site := vendor.sites[0].activate_format(), standard_count)
         await require_refusal_after_restore(vendor, site)
+
+    run_scenario(read_mirror)
+
+
+@mark_known_issue("journal/bugs/restored_shard_serves_revoked_key_with_standard_witnesses.md")
+def test_standard_witnesses_admit_no_revoked_replica_key() -> None:
+    async def read_mirror(vendor: SimulatedVendor) -> None:
+        use_standard_witnesses(site := vendor.sites[0].activate_format(), 4)
+        await require_refusal_after_restore(vendor, site, is_replica=True)
+
+    run_scenario(read_mirror)
+
+
+@pytest.mark.parametrize("remedy", ["witness", "delivery", "operator"])
+def test_site_with_standard_witnesses_reads_after_a_restart_and_after_a_confirmed_reboot(remedy: str) -> None:
+    async def read_mirror(vendor: SimulatedVendor) -> None:
+        async def read_leaves() -> list[Leaf]:
+            request = shard.MirrorReadRequest(roster_notes=site.ledger.roster_notes, generation=0, start=0)
+            return (await vendor.call_shard(site, shard.READ_MIRROR, request, site.auditor_key)).leaves
+
+        use_standard_witnesses(site := vendor.sites[0].activate_format(), 3)
+        await vendor.deliver_log(site)
+        await asyncio.sleep(5)
+        await vendor.start_hosts(vendor.shards[0])
+        assert await read_leaves()
+
+        await reboot_shard(vendor)
+        with pytest.raises(UnavailableError, match=r"may have missed a revocation.*vendor confirm-rosters"):
+            await read_leaves()
+        if remedy == "witness":
+            await start_own_witnesses(vendor, site)
+        elif remedy == "operator":
+            await store_chain(vendor.session, site.ledger.chain)
+        else:
+            await asyncio.sleep(CLOCK_TOLERANCE_SECONDS)
+            site.time_seconds = int(vendor.world.get_time_seconds())
+            append_update(site)
+            await vendor.deliver_log(site)
+            await vendor.start_hosts(vendor.shards[0])
+        assert await read_leaves()
 
     run_scenario(read_mirror)
 
