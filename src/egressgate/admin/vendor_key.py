@@ -102,7 +102,7 @@ def _check_successor(config: OperatorConfig, token_key: TokenKey | None) -> None
 
 async def _fetch_enrolments(config: OperatorConfig, session: Session) -> tuple[frozenset[str], list[str]]:
     """Return the digests of the vendor's own enrolments, and the sites that a shard holds under another."""
-    await require_newest_credentials(config, session)
+    await require_newest_credentials(config, session, replaces_key=True)
     chain = await session.model_log_client.fetch_chain()
     digests = frozenset(map(compute_enrolment_digest, [chain.enrolment, *session.load_enrolments().values()]))
     inventories = await asyncio.gather(
