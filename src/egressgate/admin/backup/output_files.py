@@ -59,7 +59,11 @@ def describe_omission(
         } | required_digests
     for name, digest in required_digests.items():
         if earlier.digests.get(name) == digest != digests.get(name):
-            return f"it lacks the payload file {name}, which {path} has"
+            omission = f"it lacks the payload file {name}, which {path} has"
+            is_needed = name in contents.needed_names or name in contents.undelivered_sites
+            if is_needed or name not in contents.unerased_digests:
+                return omission
+            return f"{omission}; no node copies a lost or declined file again, so first rename {path}"
     return None
 
 
