@@ -12,9 +12,9 @@ One flag for both was tried first, and still sent detected copies. Holding back 
 
 **A repetition in other files.** Under `"count"`, no fix is possible: the day has the bytes of one on which each task ran twice. Under `"never"`, each file of a repetition starts with a row of the original,
 so a further pass over every column looks for the first row of each file, and a second occurrence holds the day back. Hashing every row was rejected, because its memory grows with the day.
-The pass compares files of one format and partition, in `release` too if the site has that setting. It reads Arrow files with the releaser's own reader, which bounds each batch.
-It omits Parquet row groups over a quarter of the memory limit, and Arrow rows that the reader refuses or that have a union or a run-end encoding: holding those back would let an unread cell decide.
-It omits the writer's parts too, which have [their own rule](unnamed_write_retry_counts_twice.md). Rows in two formats cannot be compared, because a format changes their cells' text and types. The Arrow pass was not timed.
+The pass compares files of one format and partition, in `release` too if the site has that setting. It reads Arrow files with the releaser's own reader.
+It omits Parquet row groups and Arrow batches over a quarter of the memory limit, and Arrow rows that the reader refuses or that have a union or a run-end encoding: holding those back would let an unread cell decide.
+It omits the writer's parts too, which have [their own rule](unnamed_write_retry_counts_twice.md). Rows in two formats cannot be compared, because a format changes their cells' text and types.
 With 200,000 rows of 64 values on one thread of a busy machine, three alternating runs took these CPU seconds:
 
 | Format | Without the pass | With it |

@@ -16,6 +16,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 from msgspec.structs import replace
+from pyarrow import feather
 from pyarrow.parquet import encryption
 
 from egressgate.errors import InputError
@@ -752,12 +753,13 @@ UNCOMPARED_COLUMNS = {
 
 
 @pytest.mark.parametrize("name", COMPARED_COLUMNS | UNCOMPARED_COLUMNS)
-def test_unread_arrow_column_tells_rows_apart(day: Path, name: str) -> None:
-    table = pa.table({"unit": ["u"] * 3, "other": (COMPARED_COLUMNS | UNCOMPARED_COLUMNS)[name]})
+@pytest.mark.parametrize("units", ["uuu", "uvu"])
+def test_unread_arrow_column_tells_rows_apart(day: Path, name: str, units: str) -> None:
+    table = pa.table({"unit": list(units), "other": (COMPARED_COLUMNS | UNCOMPARED_COLUMNS)[name]})
     write_table(day / "first.arrow", table)
     seal_outcomes(day)
     assert read_scheduled_day(COUNT_PLAN, day, has_distinct_rows=True) == ([3], [])
-    write_table(day / "retry.arrow", table[1:])
+    write_table(day / "retry.arrow", table[2:])
     seal_outcomes(day)
     assert is_held_back(COUNT_PLAN, day, has_distinct_rows=True) == (name in COMPARED_COLUMNS)
 
@@ -801,3 +803,22 @@ def test_further_member_of_one_struct_skips_only_its_row(day: Path) -> None:
     cells = pa.array([FLAT_TENSORS, FLAT_TENSORS | {"c": [1.0]}])
     OutcomeWriter(day.parent, WINDOW).write_table(pa.table({"unit": [1, 2], "x": cells}), table_name="g")
     assert read_scheduled_day(TENSOR_PLAN, day)[0] == [1] * 83
+
+
+@pytest.mark.parametrize("text_type", [pa.string(), pa.string_view(), pa.dictionary(pa.int32(), pa.string())])
+def test_search_for_repetitions_converts_arrow_columns_not_cells(day: Path, text_type: pa.DataType) -> None:
+    notes = pa.array(map(str, range(2000))).cast(text_type)
+    write_table(day / "a.arrow", {"unit": ["u", "v"] * 1000, "note": notes})
+    seal_outcomes(day)
+    with mock.patch.object(repeated_rows, "_list_cells", wraps=repeated_rows._list_cells) as list_cells:
+        assert not is_held_back(COUNT_PLAN, day, has_distinct_rows=True)
+    assert list_cells.call_count < 50
+
+
+def test_search_for_repetitions_decodes_no_arrow_batch_beyond_its_memory(day: Path) -> None:
+    table = pa.table({"unit": range(1000), **{f"x{index}": range(1000) for index in range(200)}})
+    feather.write_feather(table, day / "a.arrow")
+    seal_outcomes(day)
+    with mock.patch.object(repeated_rows, "_digest_rows") as digest_rows:
+        assert read_scheduled_day(COUNT_PLAN, day, has_distinct_rows=True) == ([1000], [])
+    digest_rows.assert_not_called()

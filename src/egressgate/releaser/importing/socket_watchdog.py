@@ -12,7 +12,8 @@ from contextlib import contextmanager, suppress
 from pathlib import Path
 
 _CHECK_INTERVAL_SECONDS = 1
-_TCP_INFO = struct.Struct("=52xII")  # tcpi_last_data_recv and tcpi_last_ack_recv, in milliseconds.
+_TCP_INFO = struct.Struct("=B51xII")  # tcpi_state, tcpi_last_data_recv and tcpi_last_ack_recv.
+_ESTABLISHED_STATE = 1  # Before that state, the times of reception have no meaning.
 
 
 def _list_sockets() -> dict[str, int]:
@@ -59,4 +60,6 @@ def _is_expired(connection: socket.socket) -> bool:
     )
     timeout_seconds = idle_seconds + max(interval_seconds * probe_count, user_timeout_milliseconds / 1000)
     info = connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO.size)
-    return bool(min(_TCP_INFO.unpack(info)) / 1000 > timeout_seconds + interval_seconds)
+    state, *ages_milliseconds = _TCP_INFO.unpack(info)
+    silence_seconds = min(ages_milliseconds) / 1000
+    return bool(state == _ESTABLISHED_STATE and silence_seconds > timeout_seconds + interval_seconds)

@@ -1,6 +1,7 @@
 """Arrow IPC, in the file format (Feather version 2) or the stream format."""
 
 from bisect import bisect_right
+from collections import Counter
 from collections.abc import Iterable, Iterator, Mapping
 from dataclasses import dataclass
 from functools import partial
@@ -143,13 +144,22 @@ def _locate_file_cells(file: OutcomeFile, layout: Layout) -> Iterator[_LocatedBa
         )
 
 
-def read_batches(content: FileRange, file: OutcomeFile, layout: Layout) -> Iterator[pa.RecordBatch | Anomaly]:
-    """Yield validated batches whose column names are normalized, and an anomaly for each oversized row."""
-    return (item for item, _ in _read_located_batches(content, file, layout, is_locating=False))
+def read_batches(
+    content: FileRange, file: OutcomeFile, layout: Layout, max_size_bytes: int | None = None
+) -> Iterator[pa.RecordBatch | Anomaly]:
+    """Yield validated batches whose column names are normalized, and an anomaly for each oversized row.
+
+    A stored batch that needs more than `max_size_bytes` is omitted. Reading ends if the dictionaries do.
+    """
+    return (item for item, _ in _read_located_batches(content, file, layout, False, max_size_bytes))
 
 
 def _read_located_batches(
-    content: FileRange, file: OutcomeFile, layout: Layout, is_locating: bool
+    content: FileRange,
+    file: OutcomeFile,
+    layout: Layout,
+    is_locating: bool,
+    max_size_bytes: int | None = None,
 ) -> Iterator[_LocatedBatch]:
     """With `is_locating`, wide cells stay in the file where that is possible, and their column is null."""
     schema, field_tables, is_big_endian, messages = read_messages(content)
@@ -162,10 +172,13 @@ def _read_located_batches(
     has_shared_values = any(field.has_views or any(field.list_dictionary_fields()) for field in used_fields)
     wide_lengths = {column.name: column.max_length for column in layout.value_columns if column.is_wide}
     first_row, limit_bytes = 0, MAX_ARROW_ROW_SIZE_BYTES + 8 * sum(wide_lengths.values())
-    for message, dictionaries in _attach_dictionaries(messages, used_fields, layout):
+    for message, dictionaries in _attach_dictionaries(messages, used_fields, layout, max_size_bytes):
         row_count, columns = open_columns(
             message.header, message.body, fields, partial(_get_dictionary, dictionaries), layout
         )
+        if max_size_bytes is not None and sum(map(ColumnReader.estimate_memory, columns)) > max_size_bytes:
+            first_row += row_count
+            continue
         if row_count and not first_row:  # A part without rows needs no columns.
             find_column_indexes([*names, *index_columns], file, layout)
         readers: dict[str, ColumnReader | LocatedColumn] = {
@@ -227,7 +240,7 @@ def _find_slice_end(
 
 
 def _attach_dictionaries(
-    messages: Iterator[IpcMessage], fields: Iterable[Field], layout: Layout
+    messages: Iterator[IpcMessage], fields: Iterable[Field], layout: Layout, max_size_bytes: int | None
 ) -> Iterator[tuple[IpcMessage, _Dictionaries]]:
     """Yield each record batch with the dictionaries that `fields` have in it.
 
@@ -237,7 +250,7 @@ def _attach_dictionaries(
     value_fields = _index_value_fields(fields)
     dictionaries: dict[int, list[pa.Array]] = {}
     waiting: list[tuple[IpcMessage, _Dictionaries]] = []
-    waiting_size_bytes = 0
+    waiting_size_bytes, sizes_bytes = 0, Counter[int]()
     for message in messages:
         if not message.is_dictionary:
             waiting.append((message, dictionaries.copy()))
@@ -252,8 +265,15 @@ def _attach_dictionaries(
             _, [column] = open_columns(
                 header, message.body, [field], partial(_get_dictionary, dictionaries), layout
             )
+            is_delta = message.header.read_integer(_DICTIONARY_IS_DELTA, "B")
+            if max_size_bytes is not None:
+                sizes_bytes[dictionary_id] = column.count_bytes() + sizes_bytes[dictionary_id] * bool(
+                    is_delta
+                )
+                if sizes_bytes.total() > max_size_bytes:
+                    return
             values = validate_structure(column.read_all_rows())
-            if message.header.read_integer(_DICTIONARY_IS_DELTA, "B"):
+            if is_delta:
                 _get_chunks(dictionaries, dictionary_id).append(values)
                 waiting_size_bytes += values.nbytes
             else:

@@ -38,6 +38,7 @@ _OFFSET_TYPES = {data_type.id: offset_type for data_type, offset_type in TEXT_OF
 }
 _VIEW_OFFSET_TYPES = {pa.ListViewType: pa.int32(), pa.LargeListViewType: pa.int64()}
 _SKIP_SIZE_BYTES = 2**20
+_DECOMPRESSOR_SIZE_BYTES = 3 * 2**19  # As measured, even for a small buffer.
 VALUE_SIZE_BYTES = 8  # Any number may become a float64.
 _COUNT_MESSAGE = "a record batch does not have the arrays that the schema states"
 
@@ -271,6 +272,13 @@ class ColumnReader:
         return sum(buffer.size_bytes for buffer in self._buffers) + sum(
             map(ColumnReader.count_bytes, self.children)
         )
+
+    def estimate_memory(self) -> int:
+        """Like `count_bytes`, with a decompressor for each compressed buffer."""
+        return sum(
+            buffer.size_bytes + _DECOMPRESSOR_SIZE_BYTES * bool(buffer.codec and buffer.size_bytes)
+            for buffer in self._buffers
+        ) + sum(map(ColumnReader.estimate_memory, self.children))
 
     def _read_storage(self, start: int, end: int) -> pa.Array:
         data_type = self.field.storage_type

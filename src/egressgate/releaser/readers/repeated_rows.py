@@ -59,7 +59,7 @@ def _search_group(files: Sequence[OutcomeFile], layout: Layout, cancellation: th
         with attribute_errors(file), closing(_read_tables(file, layout)) as tables:
             for table in tables:
                 check_cancellation(cancellation)
-                yield from _digest_rows(table, layout.unit_column, key_hashes, file.format == "arrow")
+                yield from _digest_rows(table, layout.unit_column, key_hashes)
 
     paths_by_first_row: dict[_RowDigest, str] = {}
     for file in files:
@@ -96,8 +96,11 @@ def _read_arrow_batches(file: OutcomeFile, layout: Layout) -> Iterator[pa.Record
         if len(set(names)) < len(names) or not all(map(_is_comparable_type, schema.types)):
             return
         names += tuple(map(normalize_label, find_range_indexes((schema.metadata or {}).get(METADATA_KEY))))
+        max_size_bytes = layout.options.memory_limit_mib * 2**20 // _ROW_GROUP_MEMORY_DIVISOR
         try:
-            for item in arrow.read_batches(content, file, replace(layout, column_names=names)):
+            for item in arrow.read_batches(
+                content, file, replace(layout, column_names=names), max_size_bytes
+            ):
                 if isinstance(item, pa.RecordBatch):
                     yield item
         except FileChangedError:
@@ -153,7 +156,7 @@ def _read_parquet_batches(file: OutcomeFile, memory_limit_bytes: int) -> Iterato
 
 
 def _digest_rows(
-    table: pa.Table | pa.RecordBatch, unit_column: str, key_hashes: set[int] | None, may_have_views: bool
+    table: pa.Table | pa.RecordBatch, unit_column: str, key_hashes: set[int] | None
 ) -> Iterator[_RowDigest]:
     """The key, which is the unit or else the first column, selects the rows that are converted."""
     names = list(map(normalize_label, table.column_names))
@@ -168,12 +171,22 @@ def _digest_rows(
     header = repr(names).encode()
     for start in range(0, len(indexes), _CONVERTED_ROW_COUNT):
         selected = indexes[start : start + _CONVERTED_ROW_COUNT]
-        if may_have_views:  # `take` rejects them.
-            rows = pa.Table.from_batches([table.slice(index, 1) for index in selected])
-        else:
-            rows = table.take(selected)
-        for index, cells in zip(selected, zip(*map(_list_cells, rows.columns), strict=True), strict=True):
+        columns = [_list_cells(_take_cells(column, selected)) for column in table.columns]
+        for index, cells in zip(selected, zip(*columns, strict=True), strict=True):
             yield _RowDigest(hashes[index], hashlib.sha256(header + repr(cells).encode()).digest())
+
+
+def _take_cells(column: pa.Array | pa.ChunkedArray, indexes: list[int]) -> pa.Array | pa.ChunkedArray:
+    """`indexes` ascend. `take` rejects views of text, which only an Arrow file's arrays have."""
+    if indexes[-1] - indexes[0] < len(indexes):
+        return column.slice(indexes[0], len(indexes))
+    if (
+        isinstance(column, pa.Array)
+        and "_view" in str(column.type)
+        and not pa.types.is_dictionary(column.type)
+    ):
+        return pa.concat_arrays([column.slice(index, 1) for index in indexes])
+    return column.take(pa.array(indexes, pa.int64()))
 
 
 def _list_cells(column: pa.Array | pa.ChunkedArray) -> list[object]:
@@ -183,9 +196,9 @@ def _list_cells(column: pa.Array | pa.ChunkedArray) -> list[object]:
     if isinstance(column, pa.ExtensionArray):
         return _list_cells(column.storage)
     if isinstance(column, pa.DictionaryArray):
-        indexes = column.indices.to_pylist()
-        values = {each: _list_cells(column.dictionary.slice(each, 1))[0] for each in {*indexes} - {None}}
-        return list(map(values.get, indexes))
+        used_indexes = sorted({*(indexes := column.indices.to_pylist())} - {None})
+        values = _list_cells(_take_cells(column.dictionary, used_indexes)) if used_indexes else []
+        return list(map(dict(zip(used_indexes, values, strict=True)).get, indexes))
     if isinstance(column, pa.StructArray):
         return list(zip(*map(_list_cells, [column.is_valid(), *column.flatten()]), strict=True))
     if pa.types.is_nested(column.type):
