@@ -10,4 +10,8 @@
 
 **Test.** `unit/audit/test_release_states.py`: `test_upgraded_auditor_finds_no_gap_in_the_deliveries_that_it_has_read`. It failed without the fix.
 
-**Cost.** If the site also moved before the upgrade, the warning remains, because the ranges of 0.5.0 name no shard.
+**Cost.** None.
+
+**Still open.** If the site also moved before the upgrade, the warning remains until the owner acknowledges it. The ranges of 0.5.0 are merged and name no shard, and the move's delivery covers every entry.
+They are therefore equal whether or not that auditor had read the first delivery, and to count them would hide a real gap again.
+`test_upgraded_auditor_finds_no_gap_in_read_deliveries_to_a_former_shard` is the expected failure, and `test_upgraded_auditor_finds_a_gap_that_a_move_had_hidden` has the real gap.

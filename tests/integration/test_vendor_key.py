@@ -95,6 +95,28 @@ def test_former_key_admits_only_the_sites_of_the_registry(tmp_path):
         assert cluster.run_as("operator", "vendor", "rebuild-registry")["restored_sites"] == ["late", SITE]
 
 
+def test_removal_ends_the_deferral_of_a_dropped_site_that_a_merge_has_used(tmp_path):
+    with provision_machines(tmp_path, [DEFAULT_PLAN]) as cluster:
+        cluster.start_nodes([node.name for node in cluster.nodes])
+        start_site(cluster, "forged", cluster.operator_config)
+        cluster.run_release(1, site="forged")
+        cluster.run_as("operator", "model", "merge", "--label", "first")
+        (tmp_path / "vendor/registry/forged.enrolment").unlink()
+        removal = ("operator", "vendor", "remove-site", "forged", "--yes")
+        # A shard still lists the site.
+        assert "rebuild-registry" in str(cluster.run_as(*removal, "--erase", expected_exit_code=2))
+
+        cluster.run_as(*ROTATION, "--drop-unregistered", "--timeout", 8, expected_exit_code=75)
+        install_files(cluster)
+        cluster.run_as(*ROTATION, "--resume")
+        merge = ("operator", "model", "merge", "--label", "second")
+        assert "vendor remove-site forged --erase" in str(cluster.run_as(*merge, expected_exit_code=75))
+        assert "pass --erase" in str(cluster.run_as(*removal, expected_exit_code=2))
+        assert cluster.run_as(*removal, "--erase")["shards"] == ["shard-0"]
+        assert cluster.run_as(*merge)["deferred_sites"] == {}
+        assert cluster.run_as("operator", "vendor", "rebuild-registry")["unrecovered_sites"] == []
+
+
 def test_new_key_can_be_in_a_token(create_cluster, tmp_path, monkeypatch):
     key_file = SoftToken(tmp_path / "token", monkeypatch).create_linked_key("vendor", "vendor-2030")
     cluster, directory = create_cluster(), tmp_path / "late"

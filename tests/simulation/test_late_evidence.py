@@ -29,6 +29,14 @@ def test_shard_states_a_late_erasure_beside_a_successor_that_opened_no_period() 
     assert run_steps(10001118, parse_steps(steps)).counts["successors"] >= 1
 
 
+def test_former_shard_gets_an_erasure_that_only_the_ended_log_has() -> None:
+    steps = (
+        "release 2; propose shard-1; down shard-0; erase 2 1; backup a; restore empty gate; up shard-0; "
+        "recover; accept; restore a gate"
+    )
+    assert run_steps(12000149, parse_steps(steps)).counts["successors"] >= 1
+
+
 def test_model_recovery_during_the_correction_of_a_slow_clock_stops_no_replica() -> None:
     steps = (
         "backup a; release 2; rotate-auditor; restore a shard-0 model-log; down shard-0 0; "

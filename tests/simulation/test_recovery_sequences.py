@@ -64,6 +64,15 @@ SEQUENCES = {
         419,
         "propose shard-1; backup b8; down witnesses 123; accept; restore b8 gate",
     ),
+    "vendor-confirms-a-move-that-follows-a-rotation-of-all-keys": (
+        12009718,
+        "propose shard-1; rotate-replicas 012; accept; restore empty gate witnesses shard-1 shard-0",
+    ),
+    "vendor-confirms-a-roster-that-the-shard-and-the-witnesses-lost": (
+        12009547,
+        "propose shard-1; accept; down witnesses; rotate-auditor; destroy-witnesses; revoke-releaser; "
+        "restore empty gate shard-1",
+    ),
 }
 
 

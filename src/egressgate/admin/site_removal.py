@@ -11,6 +11,7 @@ import msgspec
 from egressgate.admin.roster_changes import RosterEditor
 from egressgate.admin.site_services import confirm_unlisted_shards, fetch_site_services
 from egressgate.aggregator.config import OperatorConfig
+from egressgate.aggregator.inventory import locate_sites
 from egressgate.aggregator.mirror_heads import fetch_site_logs
 from egressgate.aggregator.model_log_client import History
 from egressgate.aggregator.registry import REBUILD_ADVICE
@@ -125,7 +126,7 @@ async def _prepare_removal(
     """Return the site's origin, its removal, and whether the model log has that already."""
     origin = next((each.origin for each in session.load_enrolments().values() if each.site == site), None)
     if origin is None:
-        raise NotFoundError(f"the registry has no site {site!r}; if it is enrolled, {REBUILD_ADVICE}")
+        origin = await _find_dropped_origin(session, site, erases_payloads)
     try:
         await session.model_log_client.call_leader(CHECK_REMOVAL_SUPPORT, Empty())
     except NotFoundError as error:
@@ -138,6 +139,22 @@ async def _prepare_removal(
     removal = SiteRemoval(version_count, erases_payloads).merge_removal(logged)
     _require_free_epoch(chain, origin, removal)
     return origin, removal, removal == logged
+
+
+async def _find_dropped_origin(session: Session, site: str, erases_payloads: bool) -> str:
+    """Return the origin of a `site` that only the last version lists, as after `--drop-unregistered`."""
+    client = session.model_log_client
+    versions = (await client.fetch_history()).versions
+    usages = (await client.fetch_usage(versions[-1])).sites if versions else ()
+    origins = [usage.origin for usage in usages if usage.site == site]
+    description = f"the registry has no site {site!r}; if it is enrolled, {REBUILD_ADVICE}"
+    if not origins or site in (locations := await locate_sites(session)).unregistered_sites:
+        raise NotFoundError(description)
+    if not erases_payloads:  # The declined start needs the enrolment, as does any use of the payloads.
+        raise NotFoundError(f"{description}. If `vendor rotate-key` has dropped it, pass --erase")
+    if errors := locations.shard_errors:  # That shard may have a later enrolment with this name.
+        raise errors[min(errors)]
+    return origins[-1]
 
 
 def _require_free_epoch(chain: RosterChain, origin: str, removal: SiteRemoval) -> None:
@@ -271,7 +288,8 @@ async def _enforce_removal(
 
     async def confirm_logged_shards() -> list[str]:
         services = await fetch_site_services(config_file, session.timeout_seconds, session)
-        return await confirm_unlisted_shards(session, services, [origin], [origin], confirm_shard)
+        origins = services.enrolments.keys() & {origin}  # No service lists a dropped site.
+        return await confirm_unlisted_shards(session, services, origins, origins, confirm_shard)
 
     calls = [confirm_shard(mirror, session.timeout_seconds) for mirror in config.shards]
     if failures := [

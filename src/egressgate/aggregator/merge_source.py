@@ -59,11 +59,14 @@ async def read_new_releases(
         if read.releases or read.enrolment.site not in removed_sites
     }
     enrolled_sites = {enrolment.site for enrolment in attempt.enrolments.values()}
+    removed_cursors = select_removed_sites(session.model_log_client.history_chain, attempt.cursors)
     for cursor in attempt.cursors:
         if (read := reads.get(cursor.slot)) is None:
-            if cursor.site not in enrolled_sites:  # Otherwise it has enrolled again, with another slot.
+            # An enrolled one has enrolled again, with another slot.
+            if cursor.site not in enrolled_sites and cursor.site not in removed_cursors:
                 attempt.deferrals[cursor.site] = UnavailableError(
-                    f"the registry has no enrolment; {REBUILD_ADVICE}"
+                    f"the registry has no enrolment; {REBUILD_ADVICE}, or, if `vendor rotate-key` has "
+                    f"dropped the site, `egressgate vendor remove-site {cursor.site} --erase`"
                 )
         elif read.error is not None:
             attempt.deferrals[cursor.site] = read.error

@@ -16,6 +16,7 @@ from egressgate.aggregator.inventory import (
 )
 from egressgate.aggregator.proposal_archive import ProposalArchive
 from egressgate.aggregator.registry import get_enrolment_path, get_rejected_path, read_verified_files
+from egressgate.aggregator.removed_sites import select_removed_sites
 from egressgate.aggregator.session import Session
 from egressgate.aggregator.used_shards import record_used_shards
 from egressgate.api import vendor
@@ -33,7 +34,7 @@ class RegistryRepair(msgspec.Struct, frozen=True, kw_only=True):
     restored_sites: list[str] = []
     moved_sites: list[str] = []  # Their files now name the shard and the URLs that their owners accepted.
     rejected_sites: list[str] = []  # Another site has their slot, so they must enrol again.
-    # A version lists them, and neither the registry nor a mirror has their enrolment.
+    # A version lists them, and neither the registry nor a mirror has their enrolment. None is removed.
     unrecovered_sites: list[str] = []
     shards_without_proposal: list[str] = []  # They are unused, and did not reply.
     unreachable_shards: list[str] = []  # They are unused, and get no new site by default.
@@ -100,11 +101,12 @@ async def rebuild_registry(
     assigned = vendor.AssignedSlots(next_slot=max(slots, default=-1) + 1)
     await session.model_log_client.call_leader(vendor.RECORD_SLOTS, assigned)
     await record_used_shards(session, sorted(notes.values()))
+    removed_sites = select_removed_sites(session.model_log_client.history_chain, usages)
     return RegistryRepair(
         restored_sites=sorted(enrolment.site for enrolment in restored),
         moved_sites=sorted(enrolment.site for enrolment in moved),
         rejected_sites=sorted({enrolment.site for enrolment in candidates} - selected.keys()),
-        unrecovered_sites=sorted({usage.site for usage in usages} - selected.keys()),
+        unrecovered_sites=sorted({usage.site for usage in usages} - selected.keys() - removed_sites),
         shards_without_proposal=unreachable_shards if proposal is not None else [],
         unreachable_shards=unreachable_shards,
         next_slot=assigned.next_slot,

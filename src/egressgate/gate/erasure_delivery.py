@@ -2,19 +2,24 @@
 
 import asyncio
 import functools
+import itertools
 import logging
+from collections.abc import Iterator
 
 from egressgate.api.erasure import ErasureProof
 from egressgate.errors import EgressGateError, NotLeaderError
 from egressgate.gate.periods import GateLog
 from egressgate.gate.roster_delivery import MAX_FORMER_RETRY_SECONDS
 from egressgate.gate.withdrawals import find_command_index
+from egressgate.ledger.abandoned_branches import map_final_heads
 from egressgate.ledger.commands import Erase, SetRetention
-from egressgate.ledger.entries import CommandEntry
+from egressgate.ledger.entries import CommandEntry, format_command_key
+from egressgate.ledger.erasure import ErasedWindows, ErasurePolicy
 from egressgate.ledger.period import SECONDS_PER_DAY
 from egressgate.ledger.roster import Mirror
 from egressgate.ledger.site_ledger import SiteLedger
 from egressgate.signedlog.mirror_link import list_move_epochs
+from egressgate.signedlog.records import StoreCheckpoint
 from egressgate.transport.timing import MIN_PAUSE_SECONDS
 
 # A replica without it would not relay a proof, or would serve its record to an auditor that rejects it.
@@ -28,11 +33,15 @@ async def deliver_erasures_forever(log: GateLog) -> None:
 
     def has_work() -> bool:
         ledger = log.store.state
-        return bool(ledger.erasure_policy and ledger.time and list_move_epochs(ledger.chain.rosters))
+        may_have_erasure = ledger.erasure_policy or log.store.generation
+        return bool(may_have_erasure and ledger.time and list_move_epochs(ledger.chain.rosters))
 
-    def has_changed(ledger: SiteLedger) -> bool:
-        state = log.store.state
-        return (state.erasure_policy, state.roster_notes) != (ledger.erasure_policy, ledger.roster_notes)
+    def get_inputs() -> tuple[object, ...]:
+        ended_sizes = [head.witnessed_size for head in log.store.heads[:-1]]
+        return log.store.state.erasure_policy, log.store.state.roster_notes, ended_sizes
+
+    def has_changed(inputs: tuple[object, ...]) -> bool:
+        return get_inputs() != inputs
 
     await log.wait_as_leader(lambda: log.features.is_enabled(ERASURE_PROOF_FEATURE))
     while await log.wait_as_leader(has_work):
@@ -43,7 +52,7 @@ async def deliver_erasures_forever(log: GateLog) -> None:
                 for epoch in list_move_epochs(ledger.chain.rosters)
                 if (mirror := ledger.chain.rosters[epoch - 1].mirror)
             ]
-            await log.wait_as_leader(functools.partial(has_changed, ledger))
+            await log.wait_as_leader(functools.partial(has_changed, get_inputs()))
             for task in tasks:
                 task.cancel()
 
@@ -65,21 +74,55 @@ async def _update_mirror_forever(log: GateLog, ledger: SiteLedger, mirror: Mirro
 
 
 def _list_proofs(log: GateLog, ledger: SiteLedger) -> list[ErasureProof]:
-    """Prove each command of the witnessed `ledger`. A successor log has repeated its predecessors' ones."""
+    """Prove each command of the witnessed `ledger`, and each earlier erasure that it has not repeated."""
     generation, checkpoint, proofs = ledger.chain.roster.generation, log.store.head.checkpoint, []
     if checkpoint is None or generation != log.store.generation:
         return []
-
-    def read_entry(index: int) -> bytes:
-        return log.store.read_leaf(generation, index)[0].entry
-
-    read_subtree = log.store.get_subtree_reader(generation)
     for sequence in range(ledger.next_sequence):
-        entry = ledger.decode_entry(read_entry(index := find_command_index(log, sequence)))
+        entry = ledger.decode_entry(_read_entry(log, generation, index := find_command_index(log, sequence)))
         if isinstance(entry, CommandEntry) and isinstance(entry.parse_command().action, Erase | SetRetention):
-            proofs.append(
-                ErasureProof.from_log(
-                    ledger.roster_notes, generation, index, checkpoint.note, read_entry, read_subtree
-                )
-            )
+            proofs.append(_build_proof(log, ledger, checkpoint, index))
+    for ended_generation, final_head in map_final_heads(ledger.chain).items():
+        checkpoint = log.store.get_head(ended_generation).checkpoint
+        if checkpoint is not None and checkpoint.size <= final_head.size:
+            indexes = _iterate_late_erasures(log, ledger, checkpoint)
+            proofs += [_build_proof(log, ledger, checkpoint, index) for index in indexes]
     return proofs
+
+
+def _iterate_late_erasures(log: GateLog, ledger: SiteLedger, checkpoint: StoreCheckpoint) -> Iterator[int]:
+    """Yield the index of each `erase` in an ended log's `checkpoint` that returned after a successor's start.
+
+    A proof applies to every generation, so `ledger` must have closed its windows.
+    """
+    if ledger.closed_through is None:
+        return
+    closed, repeated = (
+        Erase(last_window=ledger.closed_through),
+        ErasedWindows(ranges=ledger.erasure_policy.ranges),
+    )
+    for sequence in itertools.count():
+        index = log.store.find_index(checkpoint.generation, format_command_key(sequence))
+        if index is None or index >= checkpoint.size:
+            return
+        entry = ledger.decode_entry(_read_entry(log, checkpoint.generation, index))
+        if isinstance(entry, CommandEntry) and isinstance(action := entry.parse_command().action, Erase):
+            ranges = ErasurePolicy().apply_command(action, entry.time).ranges
+            # A command without a time is a repetition, which every later successor repeats too.
+            if entry.time and any(
+                closed.covers_range(each) and not repeated.covers_range(each) for each in ranges
+            ):
+                yield index
+
+
+def _build_proof(log: GateLog, ledger: SiteLedger, checkpoint: StoreCheckpoint, index: int) -> ErasureProof:
+    generation = checkpoint.generation
+    read_entry = functools.partial(_read_entry, log, generation)
+    read_subtree = log.store.get_subtree_reader(generation)
+    return ErasureProof.from_log(
+        ledger.roster_notes, generation, index, checkpoint.note, read_entry, read_subtree
+    )
+
+
+def _read_entry(log: GateLog, generation: int, index: int) -> bytes:
+    return log.store.read_leaf(generation, index)[0].entry

@@ -24,6 +24,8 @@ _MAX_RUNS_PER_PERIOD = 4  # One more than any budget admits.
 _UNCONFIRMED_AUDITOR_PATTERN = re.compile(
     "lost merged releases.*(its predecessor lack it|may have missed a revocation)"
 )
+# The same, because the witnesses are gone and the shard has lost the roster's entry.
+_SILENT_WITNESSES_PATTERN = re.compile("lost merged releases.*no delivered entry has it")
 
 
 def heal_and_check(simulation: Simulation) -> None:
@@ -90,7 +92,9 @@ def _run_with_confirmation(simulation: Simulation, run_command: Callable[[], Com
     has_lost_keys = "delete-retired-keys" in simulation.options and counts["restores of gate"]
     is_shard_restored = counts["restores of shard-0"] or counts["restores of shard-1"]
     is_denied = counts["restores of witnesses"] and "its predecessor lack it" in str(result)
-    may_confirm = has_lost_keys or (is_denied and _has_changed_witnesses(simulation))
+    may_confirm = has_lost_keys or (
+        is_denied and (_has_changed_witnesses(simulation) or _has_moved_with_new_keys(simulation))
+    )
     if may_confirm and is_shard_restored and "vendor confirm-rosters" in str(result):
         _confirm_rosters(simulation)
         if not simulation.cluster.groups["witnesses-0"]:
@@ -102,6 +106,13 @@ def _run_with_confirmation(simulation: Simulation, run_command: Callable[[], Com
 def _has_changed_witnesses(simulation: Simulation) -> bool:
     rosters = read_chain_file(simulation.cluster.site_directory / "owner/archive/rosters.json").rosters
     return any(each.witnesses != rosters[-1].witnesses for each in rosters)
+
+
+def _has_moved_with_new_keys(simulation: Simulation) -> bool:
+    """Return whether a roster that names another shard has none of the first roster's replica keys."""
+    first, *later = read_chain_file(simulation.cluster.site_directory / "owner/archive/rosters.json").rosters
+    moved = next((each for each in later if each.mirror != first.mirror), None)
+    return moved is not None and set(first.list_replica_keys()).isdisjoint(moved.list_replica_keys())
 
 
 def _confirm_rosters(simulation: Simulation) -> None:
@@ -188,7 +199,11 @@ def _recover_with_owner_access(simulation: Simulation, option: str = "") -> Comm
         # One replica's restore record counts for its group, if a majority reboots before it is cleared.
         _repeat_command("model-recover", lambda: actions.recover_model_log(simulation))
         result = actions.recover_gate(simulation, option)
-    if counts["restores of witnesses"] and _UNCONFIRMED_AUDITOR_PATTERN.search(str(result)):
+    if (counts["restores of witnesses"] and _UNCONFIRMED_AUDITOR_PATTERN.search(str(result))) or (
+        not simulation.cluster.groups["witnesses-0"]
+        and (counts["restores of shard-0"] or counts["restores of shard-1"])
+        and _SILENT_WITNESSES_PATTERN.search(str(result))
+    ):
         _confirm_rosters(simulation)
         result = actions.recover_gate(simulation, option)
     if simulation.counts["restores of owner"] and "only a recovered gate can renew" in str(result):

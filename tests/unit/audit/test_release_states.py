@@ -561,13 +561,36 @@ def test_acknowledged_gap_does_not_warn_after_a_move(site: FakeSite) -> None:
     assert "journal-gap" in list_checks(report.acknowledged)
 
 
+def delete_records_since_0_5_0(site: FakeSite) -> None:
+    with closing(sqlite3.connect(site.config.state_directory / "audit.sqlite3")) as connection, connection:
+        connection.execute("DELETE FROM records WHERE kind IN ('observations', 'journal-sends')")
+
+
 def test_upgraded_auditor_finds_no_gap_in_the_deliveries_that_it_has_read(site: FakeSite) -> None:
     run_audit(site)
     lose_journals(site)
     acknowledge_gaps(site, site.log.owner_key)
-    with closing(sqlite3.connect(site.config.state_directory / "audit.sqlite3")) as connection, connection:
-        connection.execute("DELETE FROM records WHERE kind IN ('observations', 'journal-sends')")
+    delete_records_since_0_5_0(site)
     assert run_audit(site).warnings == []
+
+
+@mark_known_issue("the ranges that an auditor of 0.5.0 has stored name no shard")
+def test_upgraded_auditor_finds_no_gap_in_read_deliveries_to_a_former_shard(site: FakeSite) -> None:
+    run_audit(site)
+    lose_journals(site)
+    acknowledge_gaps(site, site.log.owner_key)
+    journal_delivery_to_next_shard(site)
+    assert "journal-gap" not in list_checks(run_audit(site).warnings)
+    delete_records_since_0_5_0(site)
+    require_promise("journal-gap" not in list_checks(warnings := run_audit(site).warnings), warnings)
+
+
+def test_upgraded_auditor_finds_a_gap_that_a_move_had_hidden(site: FakeSite) -> None:
+    lose_journals(site)
+    journal_delivery_to_next_shard(site)
+    run_audit(site)
+    delete_records_since_0_5_0(site)
+    assert "journal-gap" in list_checks(run_audit(site).warnings)
 
 
 @pytest.mark.parametrize("action", [Erase(), SetRetention(days=1)])
