@@ -25,6 +25,7 @@ from egressgate.shard.store import ShardStore, count_plan_charge
 from egressgate.transport.interfaces import Worker
 
 Selections = dict[int, ErasedPayloads]  # By generation.
+_ALL_PAYLOADS = ErasedPayloads(declined_start=0)
 
 logger = logging.getLogger(__name__)
 
@@ -145,14 +146,24 @@ class PayloadRemover:
         return False
 
     async def _compact_log(self, selections: dict[str, ErasedPayloads]) -> None:
-        """Strip every record of the origins in `selections`, also those that no segment names."""
+        """Strip every record of the origins in `selections`, also those that no segment names.
+
+        A dropped log that no other branch has replaced has no selection, and loses every payload.
+        """
         store, kept_bytes = self._store, Counter[str]()
+        dropped_origins = store.list_dropped_origins()
         last_index, state_version = self._log.derived.applied_index, self._get_state_version()
         initial_bytes = {origin: store.get_stored_bytes(origin) for origin in selections}
 
         def strip_record(index: int, data: bytes) -> bytes:
             record = decode_record(data)
-            if type(record) is not MirrorLeaves or record.origin not in selections:
+            if type(record) is not MirrorLeaves:
+                return data
+            if record.origin in dropped_origins and index <= last_index:  # Later ones are another branch.
+                return encode_record(
+                    replace(record, leaves=_ALL_PAYLOADS.strip_leaves(record.start, record.leaves))
+                )
+            if record.origin not in selections:
                 return data
             leaves = selections[record.origin].strip_leaves(record.start, record.leaves)
             if leaves != record.leaves:

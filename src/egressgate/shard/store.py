@@ -349,6 +349,14 @@ class ShardStore:
         mirror = self._mirrors.get(origin)
         return None if mirror is None or mirror.is_dropped else mirror
 
+    def list_dropped_origins(self) -> set[str]:
+        """Return those of the sites' dropped logs that no other branch has replaced."""
+        return {
+            origin
+            for origin, mirror in self._mirrors.items()
+            if mirror.is_dropped and type(mirror.ledger) is SiteLedger
+        }
+
     def get_stored_bytes(self, origin: str) -> int:
         return self._mirrors[origin].stored_bytes
 

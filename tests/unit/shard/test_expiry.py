@@ -10,15 +10,18 @@ from msgspec.structs import replace
 from egressgate.aggregator.versions import merge_releases
 from egressgate.api import shard
 from egressgate.api.erasure import READ_ERASURE
+from egressgate.api.rosters import ADD_ROSTER, ChainRequest
 from egressgate.errors import UnavailableError
 from egressgate.ledger.commands import Erase
 from egressgate.ledger.erasure import ErasureStatement
+from egressgate.ledger.period import convert_to_date
 from egressgate.ledger.statement import parse_statement
 from egressgate.shard.replica import ShardSettings
 from tests.simulation.runtime.disk import EMPTY_BACKUP
 from tests.simulation.shard.erasure_schedule import has_bytes
 from tests.unit.aggregator.test_deferred_sites import configure_shards, move_site
 from tests.unit.aggregator.vendor import simulate_vendor
+from tests.unit.shard.test_endpoints import fork_log
 from tests.unit.shard.test_payload_files import (
     append_wide_night,
     deliver_wide_night,
@@ -154,3 +157,37 @@ def test_shard_whose_sites_are_all_deferred_expires_their_merged_payloads(has_ve
         assert await count_holders(vendor, [payload]) == [0]
 
     run_scenario()
+
+
+@simulate_vendor(site_count=1)
+async def test_erasure_removes_the_payloads_of_a_dropped_successor_log(vendor):
+    site, hosts = vendor.sites[0], vendor.shards[0]
+    await vendor.deliver_log(site.activate_format())
+    await asyncio.sleep(6)
+    fork, backups = fork_log(site), [host.drive.take_backup() for host in hosts]
+    fork.start_successor()
+    fork.activate_format().enable_releases()
+    fork.time_seconds += 100 * 86_400  # The first period is forfeited.
+    fork.open_period()
+    fork.append_leaf(fork.build_release("tasks", convert_to_date(fork.time_seconds), [1234567891]))
+    vendor.world.time_offset_seconds += 100 * 86_400
+    await vendor.deliver_log(fork)
+    assert await count_holders(vendor, payloads := [fork.leaves[-1].payload]) == [3]
+    dropped_backup = hosts[0].drive.take_backup()
+
+    for host, backup in zip(hosts, backups, strict=True):
+        host.restore_backup(backup)
+    await vendor.start_hosts(hosts)
+    notes = (*site.ledger.roster_notes, site.sign_roster())
+    await vendor.replace_witness_chains(notes)
+    await vendor.call_shard(site, ADD_ROSTER, ChainRequest(roster_notes=notes))
+    await asyncio.sleep(6)
+    hosts[0].restore_backup(dropped_backup)
+    hosts[0].start_process()
+    await asyncio.sleep(30)
+    assert hosts[0].program.replica.store.dropped_branch_count == 1
+
+    site.time_seconds = fork.time_seconds
+    site.append_command(Erase())
+    await vendor.deliver_log(site)
+    assert await count_holders(vendor, payloads) == [0]
