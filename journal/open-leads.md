@@ -82,7 +82,7 @@ Beyond [what the manual lists as never run](../docs/deployment.md#what-was-valid
 - The history checker does not accept payloads that the vendor expired.
 - Each erasure rewrites the whole of `mirrors.log`. At 693 MiB on a quiet machine, one small night of six was 27% slower, against a limit of 20%; a year of 340 sites is 2.3 GiB.
 - A [refill](shard-refill.md) of small payloads takes four times a plain copy, against a target of three. Only its own tests and its benchmark have logs that are long enough for a transfer. A merge probably waits 5 s for a stopped shard that has no site.
-- No test erases the inline payloads of a dropped branch. Erasure beside a shard replica of 0.4.0 was run once, and has no test.
+- Erasure beside a shard replica of 0.4.0 was run once, and has no test.
 
 ## The adapter night
 
@@ -123,7 +123,6 @@ Beyond [what the manual lists as never run](../docs/deployment.md#what-was-valid
 | Standard witnesses | One on an abandoned branch never rejoins, and audits would not warn. A successor waits with only "HTTP 403" until they register its origin |
 | Commands | `site close` without its key does not say that it stopped releases. An offline `node move --disk-destroyed` omits `replica-serials.json` from its steps |
 | Merges | `model verify` cannot prove that an update's deferral excused its age |
-| Shards | An erasure may miss the inline payloads of a dropped successor log that only one replica held, if no other branch has that generation |
 | Stores | A large file on a network mount relies on the page cache to give its hasher and its reader the same bytes. |
 | Imports | An import's origin omits a catalog's address and Azure's account from the environment. On a local disk, an unsealed import that pauses between its check and its rename may replace another source's file. A reload behind a foreign table is not detected |
 | Rosters | Audits miss a link that only the model log's witnesses hold |
