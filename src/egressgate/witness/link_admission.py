@@ -37,6 +37,7 @@ class _Challenge:
     expiry_time: float
     chain: RosterChain | None = None
     is_contested: bool = False  # Two chains followed, and at most one of them is the gate's.
+    lacks_peers: bool = False  # Too few have answered, and a silent one may have published the checkpoint.
 
 
 class LinkAdmission:
@@ -85,7 +86,11 @@ class LinkAdmission:
         signers = list_gate_signers(note, [stored.roster])
         if epoch != chain.roster.epoch or not signers or not _has_replica_signatures(note, chain.roster):
             return
-        replies = await self._logs.fetch_other_copies(checkpoint.origin, stored)
+        try:
+            replies = await self._logs.fetch_other_copies(checkpoint.origin, stored)
+        except UnavailableError:  # The gate must get its refusal, after which it sends the links again.
+            challenge.lacks_peers = True
+            return
         other_replies = [reply for reply in replies.values() if chain.notes[-1] not in reply.roster_notes]
         if challenge.is_contested or any(_is_published(note, stored.roster, each) for each in other_replies):
             return
@@ -105,6 +110,11 @@ class LinkAdmission:
         if challenge.is_contested:
             raise AuthorizationError(
                 f"{subject}: two unsigned requests differ; upgrade the gate, which then signs its own"
+            )
+        if challenge.lacks_peers:
+            raise AuthorizationError(
+                f"{subject}: too few of the witness's peers answer; if they are lost, upgrade the gate, "
+                "which then signs its request"
             )
 
     async def _count_held_links(self, chain: RosterChain) -> int:

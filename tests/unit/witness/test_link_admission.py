@@ -13,6 +13,7 @@ from egressgate.ledger.roster import Replica, Supersession, TreeHead
 from egressgate.owner.recovery import build_next_roster
 from egressgate.tlog.keys import KeyType
 from egressgate.tlog.note import cosign_text, parse_note
+from egressgate.transport.interfaces import Response
 from egressgate.transport.rpc import call_endpoint
 from tests.support.known_issues import mark_known_issue, require_promise
 from tests.support.site_log import START_TIME_SECONDS, VENDOR_KEY, derive_key
@@ -281,4 +282,48 @@ async def test_owner_key_delays_no_roster_change_of_a_gate_of_0_5_0(fleet: Fleet
         with contextlib.suppress(AuthorizationError):
             await post_unsigned(fleet, 0, sign_next_link(log, auditor_name))
     response = await fleet.submit_checkpoint(0, submission, epoch=1)
+    require_promise(response.status == 200, response)
+
+
+async def answer_challenge_without_peers(fleet: Fleet, log: SubmittingLog, peer_size: int) -> Response:
+    """Submit size 6 and an unsigned link to witness 0, after two peers with `peer_size` have stopped."""
+    await fleet.cosign_tree(log, range(4), 0, 5)
+    await fleet.cosign_tree(log, [2, 3], 5, peer_size)
+    for index in (2, 3):
+        await fleet.stop_witness(index)
+    fleet.fixed_replies[SHARD_URL] = replace(EMPTY_REPLY, roster_notes=log.roster_notes)
+    submission = log.build_submission(5, 6)
+    assert (await fleet.submit_checkpoint(0, submission, epoch=1)).status == 403
+    await post_unsigned(fleet, 0, sign_next_link(log, "auditor"))
+    return await fleet.submit_checkpoint(0, submission, epoch=1)
+
+
+@with_fleet
+async def test_checkpoint_of_silent_peers_endorses_no_link(fleet: Fleet, log: SubmittingLog) -> None:
+    assert (await answer_challenge_without_peers(fleet, log, 6)).status == 403
+    with pytest.raises(AuthorizationError, match="upgrade the gate"):
+        await post_unsigned(fleet, 0, sign_next_link(log, "auditor"))
+    assert await read_notes(fleet, 0, log) == log.roster_notes
+
+
+@pytest.mark.parametrize("remedy", ["upgrade", "peer"])
+def test_challenge_without_peers_blocks_no_later_endorsement(remedy: str) -> None:
+    @with_fleet
+    async def endorse_link(fleet: Fleet, log: SubmittingLog) -> None:
+        await answer_challenge_without_peers(fleet, log, 5)
+        if remedy == "upgrade":
+            await fleet.add_roster(0, sign_next_link(log, "auditor"))
+        else:
+            await fleet.start_witness(2)
+        assert (await fleet.submit_checkpoint(0, log.build_submission(5, 6), epoch=1)).status == 200
+
+    endorse_link()
+
+
+@mark_known_issue("journal/bugs/old_gate_cannot_override_lost_witnesses.md")
+@with_fleet
+async def test_gate_of_0_5_0_changes_its_roster_without_half_of_the_witnesses(
+    fleet: Fleet, log: SubmittingLog
+) -> None:
+    response = await answer_challenge_without_peers(fleet, log, 5)
     require_promise(response.status == 200, response)
