@@ -33,6 +33,6 @@ text file, let one unit's file remove other units' rows. Skipping every struct w
 
 `OutcomeWriter(tables=...)` separates them: the marker records a schema that exists before any row, and only its comparison with the plan holds a day back.
 Without it, `release` refuses both days, and `releaser serve` alerts. Holding back every unknown table was rejected: an agent's upgrade would stop each site that has not approved the new plan,
-and a table that only one unit fills would reveal that unit. [A query with `tensors` now requires that such a table is declared](bugs/undeclared_row_decides_day.md).
+and a table that only one unit fills would reveal that unit.
 
 A second independent reviewer (a model) agrees with both cases. The test that replaces those of matrix cells is as strict, and also shows that one bad row removes no other.

@@ -10,4 +10,4 @@
 
 **Test.** `test_session_options_are_part_of_the_source`, which fails without the fix.
 
-**Cost.** Imports that differ in any session option, even a timeout, count as different sources.
+**Cost.** Imports that differ in [most other session options](import_retry_with_timeout_option_is_refused.md) count as different sources.

@@ -10,4 +10,5 @@
 
 **Test.** `test_files_that_were_left_out_stay_out_when_a_day_is_sealed_again`. It used to expect that the first such seal excludes the part by itself, which was this bug.
 
-**Cost.** If a refused part remains in a store, sealing again needs a list of the files, or that part's deletion.
+**Cost.** If a refused part remains in a store, sealing again needs a list of the files, or that part's deletion. An independent tester (a model) met that in the repair after an unfinished replacement,
+in 1 of 25 rounds of random faults. It stays, because a copy between buckets after `mark_complete` looks the same.

@@ -7,9 +7,9 @@
 **Cause.** Without the file, the declared name looks like a misspelling of the query's.
 
 **Fix.** Sending both days would send a misspelled table as noise, so the scheduler holds both back until a declaration names the query's table. That is the marker's `tables`, or else that of each writer of an unread table.
-Neither the query's files nor another writer's declaration counts, because each exists only with a row. The same rule replaces that for a query with `tensors` beside an undeclared, unread table, which had the same fault.
+Neither the query's files nor another writer's declaration counts, because each exists only with a row.
 `release` still refuses such a day only if the query's table is absent.
 
 **Test.** `test_only_row_of_an_undeclared_table_does_not_decide_whether_the_day_leaves` and `test_writer_of_an_unread_table_must_name_the_table_of_another_writer`. In `test_declarations_of_all_writers_apply`, the writer of the unread table now names both.
 
-**Cost.** A site with two producers and an unread table adds a name to `tables`. Until then, each day on which that table is written is held back, as with any other wrong declaration.
+**Cost.** A site with two producers and an unread table adds a name to `tables`. Until then, each day on which that table is written is held back, so [a row can still decide](unread_table_row_holds_day.md).

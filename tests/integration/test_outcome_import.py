@@ -1122,6 +1122,8 @@ def test_slow_query_outlasts_the_keepalive_timeout(postgres, import_day):
 def test_session_options_are_part_of_the_source(postgres, import_day, monkeypatch, is_variable):
     postgres.append_rows(build_rows([1]))
     import_day(postgres.create_source(), should_seal=False)
+    monkeypatch.setenv("PGOPTIONS", "-c statement_timeout=2h --application_name=run-2")
+    import_day(postgres.create_source(), should_seal=False)
     if is_variable:
         monkeypatch.setenv("PGOPTIONS", "-csearch_path=other,public")
     else:

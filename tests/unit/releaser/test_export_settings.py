@@ -3,12 +3,13 @@
 import json
 from pathlib import Path
 from typing import Any
+from unittest import mock
 
 import pyarrow as pa
 import pytest
 
 from egressgate.errors import InputError
-from egressgate.releaser import seal_outcomes
+from egressgate.releaser import client, seal_outcomes
 from egressgate.releaser.config import ScheduleConfig
 from egressgate.releaser.options import ReadOptions
 from tests.support.site_log import START_DATE
@@ -107,12 +108,23 @@ def test_only_the_site_decides_whether_a_fixed_size_holds_back_a_day(
 
 def test_release_refuses_a_repetition_if_the_site_rules_out_equal_rows(tmp_path: Path) -> None:
     async def scenario(site: ClientSite) -> None:
-        client = site.create_client(schedule=ScheduleConfig(directory=tmp_path, equal_rows="never"))
+        releaser = site.create_client(schedule=ScheduleConfig(directory=tmp_path, equal_rows="never"))
         with pytest.raises(InputError, match="first row occurs again"):
-            await client.release(tmp_path, START_DATE)
-        await client.release(pa.table({"contract_id": ["a", "b"], "update": [VECTOR] * 2}), START_DATE)
+            await releaser.release(tmp_path, START_DATE)
+        await releaser.release(pa.table({"contract_id": ["a", "b"], "update": [VECTOR] * 2}), START_DATE)
 
     write_table(tmp_path / "first.parquet", {"contract_id": ["a", "b"], "update": [VECTOR] * 2})
     write_table(tmp_path / "retry.parquet", {"contract_id": ["b"], "update": [VECTOR]})
     seal_outcomes(tmp_path)
     run_scenario(scenario)
+
+
+def test_scheduler_sends_the_base_version_of_an_inner_marker(tmp_path: Path) -> None:
+    day_writer = publish_day(tmp_path, 1, text=None, is_complete=False)
+    host_writer = publish_day(tmp_path / "host", 1, is_complete=False)
+    host_writer.mark_complete(base_version=3)
+    host_writer.directory.rename(day_writer.directory / "host")
+    day_writer.mark_complete()
+    with mock.patch.object(client, "_build_request", wraps=client._build_request) as build_request:
+        check_released_ages(tmp_path, [1])
+    assert build_request.call_args.args[3] == 3

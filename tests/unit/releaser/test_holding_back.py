@@ -602,7 +602,7 @@ def test_size_that_an_exporter_inferred_from_the_only_unit_holds_no_day_back(day
 
 
 @pytest.mark.parametrize("has_row", [False, True])
-@pytest.mark.parametrize("tables", [None, {"other": {}}, {"other": {}, "g": {}}])
+@pytest.mark.parametrize("tables", [{"other": {}}, {"other": {}, "g": {}}])
 def test_writer_of_an_unread_table_must_name_the_table_of_another_writer(
     day: Path, complete_day: CompleteDay, tables: Any, has_row: bool
 ) -> None:
@@ -610,7 +610,7 @@ def test_writer_of_an_unread_table_must_name_the_table_of_another_writer(
     if has_row:
         write_gradients(day, "g", "x", [TENSORS], tables={"g": {"x": SHAPES}})
     complete_day(day)
-    assert is_held_back(TENSOR_PLAN, day) == ("g" not in (tables or ()))
+    assert is_held_back(TENSOR_PLAN, day) == ("g" not in tables)
     (day / "_SUCCESS").unlink()
     OutcomeWriter(day.parent, WINDOW, tables={"g": {"x": SHAPES}}).mark_complete()
     assert read_scheduled_day(TENSOR_PLAN, day)[0] == [has_row] * 83
@@ -822,3 +822,26 @@ def test_search_for_repetitions_decodes_no_arrow_batch_beyond_its_memory(day: Pa
     with mock.patch.object(repeated_rows, "_digest_rows") as digest_rows:
         assert read_scheduled_day(COUNT_PLAN, day, has_distinct_rows=True) == ([1000], [])
     digest_rows.assert_not_called()
+
+
+def test_undeclared_unread_table_holds_back_no_day_with_gradients(day: Path) -> None:
+    write_gradients(day, "other", "x", [1])
+    write_gradients(day, "g", "x", [TENSORS], tables={"g": {"x": SHAPES}})
+    assert read_scheduled_day(TENSOR_PLAN, day)[0] == [1] * 83
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/unread_table_row_holds_day.md")
+@pytest.mark.parametrize("tables", [None, {"other": {}}])
+def test_only_row_of_an_unread_table_does_not_decide_whether_the_day_leaves(day: Path, tables: Any) -> None:
+    OutcomeWriter(day.parent, WINDOW).write_rows([{"unit": "u"}])
+    was_held_back = is_held_back(TENSOR_PLAN, day)
+    write_gradients(day, "other", "x", [1], tables=tables)
+    assert is_held_back(TENSOR_PLAN, day) == was_held_back
+
+
+@pytest.mark.parametrize("convert", [bytes, memoryview])
+def test_writer_refuses_a_part_whose_declared_tensors_are_buffers(day: Path, convert: Any) -> None:
+    writer = OutcomeWriter(day.parent, WINDOW, tables={"g": {"x": SHAPES}})
+    cell = {name: convert(tensor) for name, tensor in TENSORS.items()}
+    with pytest.raises(InputError, match="in every row, column 'x'"):
+        writer.write_rows([{"unit": "u", "x": cell}], table_name="g")

@@ -32,6 +32,8 @@ _POSTGRES_URI_PATTERN = re.compile(
     r"postgres(?:ql)?://(?:(?P<user>[^:@/]*)[^@/]*@)?"
     r"(?P<host>[^/?]*?)(?::(?P<port>\d*))?(?:/(?P<dbname>[^?]*))?(?:\?|$)"
 )
+# A setting in PostgreSQL's `options` that selects no rows.
+_IGNORED_SETTING_PATTERN = re.compile(r"(?<!\S)(-c\s*|--)(\w+_timeout|application_name|work_mem)=\S*\s*")
 _ENDPOINT_VARIABLES = "AWS_ENDPOINT_URL_S3", "AWS_ENDPOINT_URL"
 
 
@@ -61,6 +63,11 @@ def _hash_address(address: str) -> str:
     options = sorted(item for item in parse_qsl(query) if item[0] in _ADDRESS_OPTION_NAMES)
     variables = _list_address_variables(scheme, address, {name for name, _ in options})
     options += [(name, os.environ[name]) for name in variables if os.getenv(name)]
+    options = [
+        (name, text)
+        for name, value in options
+        if (text := _IGNORED_SETTING_PATTERN.sub("", value).strip()) or name not in ("options", "PGOPTIONS")
+    ]
     return hashlib.sha256(repr((user * (scheme != "s3"), options)).encode()).hexdigest()
 
 

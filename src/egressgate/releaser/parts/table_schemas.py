@@ -147,6 +147,8 @@ def _find_cell_error(cell: Any, shapes: Mapping[str, tuple[int, ...]] | None) ->
 
 def _has_other_shape(tensor: Any, expected_shape: tuple[int, ...], is_flat: bool = False) -> bool:
     """A flat Arrow list has a length as its shape. An empty array is a null."""
+    if isinstance(tensor, bytes | bytearray | memoryview):  # It is stored as text.
+        return len(bytes(tensor)) > 0
     if (shape := _measure_shape(tensor)) is None:
         return False
     size = math.prod(shape)

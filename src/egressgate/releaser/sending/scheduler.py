@@ -71,6 +71,7 @@ class _PreparedDay:
     window: datetime.date
     encoded_plan: bytes
     marker: Marker
+    base_version: int | None  # A marker in a subdirectory can state it.
     file_versions: DayVersions  # Without the files that a manifest leaves out.
     reading: ManualAttempt
     register_entries: list[FileEntry]
@@ -463,6 +464,7 @@ class Scheduler:
         listing_seconds = asyncio.get_running_loop().time() - start_seconds
         register_entries = await asyncio.to_thread(list_register_entries, self._read_options.unit_register)
         due_plan = encode_due_plan(encoded_plan, window) or encoded_plan
+        base_version = files.choose_base_version(marker.base_version)
         queries = decode_plan(due_plan).queries
         refuse_exported_files(files, queries, self._read_options, self._config)
         if self._config.ambiguous_rows is None:
@@ -485,6 +487,7 @@ class Scheduler:
             window,
             encoded_plan,
             marker,
+            base_version,
             versions,
             reading,
             register_entries,
@@ -520,7 +523,7 @@ class Scheduler:
             day.encoded_plan,
             day.totals.payloads,
             day.window,
-            base_version=day.marker.base_version,
+            base_version=day.base_version,
             wait_for="logged",
             attempt_id=day.reading.attempt_id,
             downloads_values=False,

@@ -44,7 +44,7 @@ def check_table_schemas(
         if query.table is not None:
             _check_table_name(files, plan, query, is_unattended)
         if not _compare_declarations(files, plan, query) and query.tensors and is_unattended:
-            _check_undeclared_table(files, query)
+            _check_undeclared_table(files, plan, query)
 
 
 def check_vector_types(
@@ -133,15 +133,6 @@ def _check_table_name(files: FileListing, plan: Plan, query: Query, is_unattende
                 f"only {sorted(tables - {MAIN_TABLE_KEY})}; if the name is right, add it to `tables`, remove "
                 f"_SUCCESS and call mark_complete, and otherwise {_REMEDY}"
             )
-    if query.tensors and is_unattended and not files.producer_tables:
-        names = [name for name in list_unknown_tables(files, plan) if not is_declared_table(files, name)]
-        if names:
-            raise InputError(
-                f"the day has tables that no query reads, {names}, and nothing declares them; if the table "
-                f"{query.table!r} of query {query.name!r} is named correctly, add both to OutcomeWriter's "
-                "`tables`, or to egressgate_tables in the marker, and check and send this day with "
-                "`egressgate release`"
-            )
 
 
 def _is_declared_column(files: FileListing, query: Query) -> bool:
@@ -170,9 +161,12 @@ def _compare_declarations(files: FileListing, plan: Plan, query: Query) -> bool:
     return False
 
 
-def _check_undeclared_table(files: FileListing, query: Query) -> None:
+def _check_undeclared_table(files: FileListing, plan: Plan, query: Query) -> None:
     """The schema of each Parquet or Arrow file serves as the declaration."""
     table_files = [file for file in files if file.table == query.table]
+    may_be_misspelled = query.table and not table_files and not is_declared_table(files, query.table)
+    if may_be_misspelled and (tables := list_unknown_tables(files, plan)):
+        raise _build_declaration_error(f"the day has only tables that no query reads, {tables}", query)
     is_local = all(file.is_local for file in table_files)
     map_requests(partial(_check_file_schema, query), table_files, is_local)
 

@@ -1,0 +1,13 @@
+# A part whose declared tensors were all buffers was confirmed
+
+**Found by.** An independent tester (a model).
+
+**How it showed.** Each tensor was `bytes` or a `memoryview`. The write returned, and the day was sent as noise, with an alert.
+
+**Cause.** The check of shapes accepted a buffer, which the writer then stores as text.
+
+**Fix.** A buffer has no declared shape, so a part with only such cells is refused.
+
+**Test.** `test_writer_refuses_a_part_whose_declared_tensors_are_buffers`, which fails without the fix.
+
+**Cost.** None.

@@ -1,0 +1,13 @@
+# The scheduler ignored the base version of an inner marker
+
+**Found by.** An independent tester (a model).
+
+**How it showed.** A host's completed directory was moved into a day, which `mark_complete` then completed. `release` logged its base version, and `releaser serve` none.
+
+**Cause.** The scheduler read only the day's own marker.
+
+**Fix.** It chooses the version as `release` does.
+
+**Test.** `test_scheduler_sends_the_base_version_of_an_inner_marker`, which fails without the fix.
+
+**Cost.** A day whose inner markers disagree is held back unless its own marker has one of their versions.
