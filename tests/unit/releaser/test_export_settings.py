@@ -111,7 +111,7 @@ def test_release_refuses_a_repetition_if_the_site_rules_out_equal_rows(tmp_path:
         releaser = site.create_client(schedule=ScheduleConfig(directory=tmp_path, equal_rows="never"))
         with pytest.raises(InputError, match="first row occurs again"):
             await releaser.release(tmp_path, START_DATE)
-        await releaser.release(pa.table({"contract_id": ["a", "b"], "update": [VECTOR] * 2}), START_DATE)
+        await releaser.release(pa.table({"contract_id": ["a", "a"], "update": [VECTOR] * 2}), START_DATE)
 
     write_table(tmp_path / "first.parquet", {"contract_id": ["a", "b"], "update": [VECTOR] * 2})
     write_table(tmp_path / "retry.parquet", {"contract_id": ["b"], "update": [VECTOR]})

@@ -26,7 +26,9 @@ from egressgate.releaser import OutcomeWriter, seal_outcomes
 from egressgate.releaser.options import ReadOptions
 from egressgate.releaser.readers import repeated_rows
 from egressgate.releaser.sources.day_directories import DayDirectories
+from egressgate.releaser.sources.files import find_outcome_files
 from egressgate.releaser.totals import compute_file_totals
+from tests.support.object_store import StoreRequest, serve_object_store
 from tests.unit.releaser.outcomes import build_plan, write_table
 
 WINDOW = datetime.date(2027, 2, 10)
@@ -734,6 +736,7 @@ INVALID_TEXTS = pa.array([b"a", b"\xff", b"\xfe"]).view(pa.string())
 COMPARED_COLUMNS = {
     "view": pa.array(["a", "b" * 20, None], pa.string_view()),
     "binary-view": pa.array([b"a", b"b" * 20, b"\xff"], pa.binary_view()),
+    "json-view": pa.json_(pa.string_view()).wrap_array(pa.array(["1", "2", "3"], pa.string_view())),
     "invalid-text": INVALID_TEXTS,
     "dictionary": pa.DictionaryArray.from_arrays([None, 2, 1], INVALID_TEXTS),
     "categorical": pl.Series(["a", "b", "c"], dtype=pl.Categorical).to_arrow(),
@@ -845,3 +848,14 @@ def test_writer_refuses_a_part_whose_declared_tensors_are_buffers(day: Path, con
     cell = {name: convert(tensor) for name, tensor in TENSORS.items()}
     with pytest.raises(InputError, match="in every row, column 'x'"):
         writer.write_rows([{"unit": "u", "x": cell}], table_name="g")
+
+
+def test_search_for_repetitions_makes_no_request_for_each_arrow_batch(tmp_path: Path) -> None:
+    (tmp_path / "bucket").mkdir()
+    table = pa.table({"unit": range(200_000)})
+    feather.write_feather(table, tmp_path / "bucket/a.arrow", compression="uncompressed", chunksize=500)
+    requests, options = list[StoreRequest](), ReadOptions(has_distinct_rows=True)
+    with serve_object_store(tmp_path, requests.append) as template:
+        files = find_outcome_files(template.format("bucket/a.arrow"))
+        compute_file_totals(encode_plan(COUNT_PLAN), files, options=options)
+    assert len(requests) < 400

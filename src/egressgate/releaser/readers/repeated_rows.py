@@ -47,7 +47,7 @@ def refuse_repeated_rows(
 ) -> None:
     groups = defaultdict(list)
     for file in files:
-        if file.format in ("csv", "jsonl", "parquet", "arrow"):
+        if file.format in ("csv", "jsonl", "parquet", "arrow") and not file.is_in_memory:
             groups[file.format, frozenset(file.partition_values.items())].append(file)
     for group in groups.values():
         _search_group(group, layout, cancellation)
@@ -91,12 +91,15 @@ def _read_tables(file: OutcomeFile, layout: Layout) -> Generator[pa.Table | pa.R
 def _read_arrow_batches(file: OutcomeFile, layout: Layout) -> Iterator[pa.RecordBatch]:
     """Rows with an unread column that the reader refuses, as for its size, are not known to be equal."""
     with file.open_random_access() as source:
-        schema, *_ = read_messages(content := FileRange(source, 0, file.size_bytes))
+        content = FileRange(source, 0, file.size_bytes)
+        max_size_bytes = layout.options.memory_limit_mib * 2**20 // _ROW_GROUP_MEMORY_DIVISOR
+        if not file.is_local and file.size_bytes <= max_size_bytes // 4:  # Each batch would take requests.
+            content = content.load_content()
+        schema, *_ = read_messages(content)
         names = tuple(map(normalize_label, schema.names))
         if len(set(names)) < len(names) or not all(map(_is_comparable_type, schema.types)):
             return
         names += tuple(map(normalize_label, find_range_indexes((schema.metadata or {}).get(METADATA_KEY))))
-        max_size_bytes = layout.options.memory_limit_mib * 2**20 // _ROW_GROUP_MEMORY_DIVISOR
         try:
             for item in arrow.read_batches(
                 content, file, replace(layout, column_names=names), max_size_bytes
@@ -180,13 +183,10 @@ def _take_cells(column: pa.Array | pa.ChunkedArray, indexes: list[int]) -> pa.Ar
     """`indexes` ascend. `take` rejects views of text, which only an Arrow file's arrays have."""
     if indexes[-1] - indexes[0] < len(indexes):
         return column.slice(indexes[0], len(indexes))
-    if (
-        isinstance(column, pa.Array)
-        and "_view" in str(column.type)
-        and not pa.types.is_dictionary(column.type)
-    ):
+    try:
+        return column.take(pa.array(indexes, pa.int64()))
+    except pa.ArrowNotImplementedError:
         return pa.concat_arrays([column.slice(index, 1) for index in indexes])
-    return column.take(pa.array(indexes, pa.int64()))
 
 
 def _list_cells(column: pa.Array | pa.ChunkedArray) -> list[object]:

@@ -182,6 +182,10 @@ class _BufferStore:
 
 
 class _MemoryFile(OutcomeFile):
+    @property
+    def is_in_memory(self) -> bool:
+        return True
+
     @contextmanager
     def open_raw(self) -> Iterator[pa.NativeFile]:
         yield pa.BufferReader(cast(_BufferStore, self.store).content)

@@ -47,6 +47,11 @@ class OutcomeFile:
         return self.store.is_local
 
     @property
+    def is_in_memory(self) -> bool:
+        """Whether it is a caller's table, which may have only some columns of its outcomes."""
+        return False
+
+    @property
     def entry(self) -> FileEntry:
         return FileEntry(self.path, self.size_bytes, self.version)
 

@@ -1,0 +1,13 @@
+# The search for repetitions made requests for each batch
+
+**Found by.** An independent tester (a model).
+
+**How it showed.** With `equal_rows = "never"`, an Arrow file of 300 batches in a store with 20 ms of latency took 27 s instead of 1 s.
+
+**Cause.** That pass has no prefetching.
+
+**Fix.** An Arrow file of up to a sixteenth of the memory limit is downloaded whole.
+
+**Test.** `test_search_for_repetitions_makes_no_request_for_each_arrow_batch`.
+
+**Cost.** Larger Arrow files, and Parquet files, still take requests for each batch or row group, as the manual says.
