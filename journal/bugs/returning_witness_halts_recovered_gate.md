@@ -8,9 +8,8 @@ In the second seed, it had only just restarted.
 **Cause.** A witness's larger tree is [stale](../abandoned-branches.md) if a quorum cosigned the log's checkpoint later. The gate keeps only a checkpoint's first cosignatures, which preceded the restore.
 So the rule applied only once the log had grown.
 
-**Fix.** If a witness has not answered, a recovery stores the note of a later round as `recovered-note/1`, and the rule uses its timestamps. Each recovery first removes that note, so it counts every witness that answers.
+**Attempt.** A recovery stored the note of a later round, and the rule used its timestamps. That [let a window be noised twice](absent_witness_allows_second_noising.md), so it was undone.
 
-**Test.** `simulation/test_absent_witness.py`, whose first two tests failed without the fix.
+**Open.** The gate cannot tell a checkpoint that reached one witness from a final one whose other holders were restored. A halt is the safe choice, and another `gate recover` ends it, as it would have with that witness present.
 
-**Cost.** Such a recovery takes one more second, which is the resolution of a timestamp. If the shard and the other witnesses were restored too, the returning witness's checkpoint may have been final.
-It then halts nothing, as was already so after the log's next entry. Only another `gate recover` counts it.
+**Test.** `simulation/test_absent_witness.py`, whose first two tests are expected failures.

@@ -340,3 +340,16 @@ def test_roster_revokes_the_destroyed_copy_of_a_replica(
             wait_until(lambda: "member 0 has serial 0" in peer_log.read_text())
             cluster.run_release()
             assert cluster.run_as("operator", "model", "merge", "--label", "first")["release_count"] == 2
+
+
+def test_move_with_an_offline_key_advises_no_repeat(cluster: MachineCluster, tmp_path: Path) -> None:
+    cluster.start_nodes([node.name for node in cluster.nodes])
+    (key_file,) = cluster.operator_config.parent.glob("owner/keys/*.key")
+    shutil.move(key_file, tmp_path / "offline.key")
+    cluster.kill_nodes(name := cluster.list_members("model-log")[2])
+    (address,) = allocate_addresses(15)
+    arguments = ("node", "move", name, address.format_socket(0), "--disk-destroyed")
+    warning = run_cli(*arguments, "--config", cluster.operator_config).stderr
+    assert "policy sign" in warning and "then run `egressgate node update-roster`" in warning
+    refusal = run_cli(*arguments, "--config", cluster.operator_config, expected_exit_code=3).stderr
+    assert "`egressgate node update-roster`" in refusal

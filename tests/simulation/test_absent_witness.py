@@ -5,8 +5,10 @@ from tests.simulation.admin.fixed_sequences import run_check_after
 from tests.simulation.admin.shrinking import find_failure
 from tests.simulation.admin.simulation import Simulation
 from tests.simulation.admin.steps import parse_steps
+from tests.support.known_issues import mark_known_issue, require_promise
 
 
+@mark_known_issue("a new leader halts for any witness's roster that its log lacks")
 @run_check_after(
     "backup a; down witnesses 123; rotate-auditor; restore a gate; up witnesses; down witnesses 0; recover; "
     "cancel; up; wait 5; restart gate; wait 5"
@@ -16,16 +18,19 @@ def test_returning_witness_halts_no_recovered_gate(simulation: Simulation) -> No
     assert actions.recover_gate(simulation).exit_code == 0
     actions.cancel_roster_change(simulation)
     assert actions.rotate_auditor_key(simulation).exit_code == 0
-    assert result.exit_code == 0, result
+    require_promise(result.exit_code == 0, result)
 
 
+@mark_known_issue("a repeated recovery succeeds, and a witness's lost checkpoint then halts the gate")
 def test_returning_checkpoint_halts_no_recovered_gate() -> None:
     steps = (
         "backup b0; down witnesses 123; plan tasks; restore b0 gate; up witnesses; down witnesses 0; "
         "down shard-0; plan tasks; restore b0 gate shard-0; audit; partition@65 gate witnesses; "
         "recover; wait 2"
     )
-    assert find_failure(20100019, parse_steps(steps)) is None
+    failure = find_failure(20100019, parse_steps(steps))
+    assert failure is None or "witness-0-0:1 holds a checkpoint" in str(failure), failure
+    require_promise(failure is None, failure)
 
 
 @run_check_after(
@@ -36,3 +41,16 @@ def test_later_recovery_counts_the_returned_witness(simulation: Simulation) -> N
     actions.start_hosts(simulation)
     actions.wait_seconds(simulation, "5")
     assert actions.recover_gate(simulation).output["successor"]
+
+
+@run_check_after("release 3; wait 2; backup a; down witnesses 2; release 2; wait 2; down witnesses 3")
+def test_returning_witness_with_a_delivered_release_prevents_a_second_one(simulation: Simulation) -> None:
+    for host in simulation.cluster.list_hosts("witnesses", "01"):
+        actions.restore_host(simulation, host, simulation.backups["a"])
+    actions.start_hosts(simulation, "witnesses", "012")
+    actions.restore_backup(simulation, "a", "shard-0", "gate")
+    assert actions.recover_gate(simulation).output["successor"] is None
+    actions.start_hosts(simulation)
+    actions.wait_seconds(simulation, "5")
+    actions.restart_hosts(simulation, "gate")
+    assert "the log is halted" in str(actions.release_window(simulation, "2"))

@@ -197,8 +197,9 @@ def _refuse_repeated_move(organisation: Organisation, node: NodeLayout, tls: Tls
     if serials and serials[node.member_id] >= max(_read_serial(tls), 1):
         raise RefusedError(
             f"{node.name} was already moved with --disk-destroyed, and has the address "
-            f"{node.address.format_socket(0)}; copy its directory there, and node.toml to each peer. To "
-            "revoke its present copy too, move it to another host or port"
+            f"{node.address.format_socket(0)}; copy its directory there, and node.toml to each peer, and "
+            "run `egressgate node update-roster` if that move named it. To revoke its present copy too, move "
+            "it to another host or port"
         )
 
 

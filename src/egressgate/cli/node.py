@@ -104,7 +104,9 @@ def move_node(
                     changed_files=[*result.changed_files, editor.organisation.serials_file],
                 )
             except EgressGateError as error:  # The group may need the moved replica for its quorum.
-                print_progress(f"warning: the log has not confirmed the revocation of the old copy: {error}")
+                # The move is finished, and refuses a repeat.
+                detail = str(error).replace("run this command again", "run `egressgate node update-roster`")
+                print_progress(f"warning: the log has not confirmed the revocation of the old copy: {detail}")
         print_result(result, describe_steps(result), is_json)
 
     moves.move_node(

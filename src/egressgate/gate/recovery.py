@@ -1,7 +1,6 @@
 """Brings back a log that halted because most of its replicas lost acknowledged entries."""
 
-import asyncio
-from collections.abc import Mapping, Sequence
+from collections.abc import Mapping
 
 from egressgate.api.gate import ChainRecoveryReply, ChainRecoveryRequest, RecoveryReply, WithheldRelease
 from egressgate.api.recovery import TreeQuery, TreeVerdict
@@ -38,19 +37,17 @@ from egressgate.signedlog.rollback_check import (
     EVIDENCE_SOURCE,
     KEY_DIRECTORY_SOURCE,
     RECOVERED_NOTE_SETTING,
-    Report,
     Rollback,
     find_claimed_size,
     find_forked_mirror,
 )
 from egressgate.signedlog.shard_branches import UnprovenBranchError
 from egressgate.tlog.checkpoint import Checkpoint, parse_checkpoint
-from egressgate.tlog.keys import VerifierKey, parse_verifier_key
+from egressgate.tlog.keys import VerifierKey
 from egressgate.tlog.merkle import EMPTY_ROOT
 from egressgate.tlog.note import parse_note
 from egressgate.transport.timing import MIN_OVERDUE_SECONDS
 
-_TIMESTAMP_RESOLUTION_SECONDS = 1.0
 _LOST_WITNESS_ADVICE = (
     "retry when a witness quorum answers, or pass --skip-lost-witnesses if it is lost permanently"
 )
@@ -95,7 +92,7 @@ async def _refill_and_check(
         with refuse_invalid_entry():
             checkpoint = parse_checkpoint(parse_note(request.acknowledged_checkpoint).text)
         _add_evidence(log, archived, checkpoint)
-    if RECOVERED_NOTE_SETTING in log.store.settings:  # A recovery counts the report of every witness.
+    if RECOVERED_NOTE_SETTING in log.store.settings:  # This recovery may not succeed.
         await log.commit_setting(RECOVERED_NOTE_SETTING, None)
     _, failure = await refiller.survey_witnesses(archived)
     if failure is None and not request.skips_lost_witnesses:
@@ -168,7 +165,7 @@ async def _refill_and_check(
     )
     if rollback is None:
         await log_branch_spend(log, refiller.conflicting_branches, asks_witnesses=True)
-        await _commit_recovered_note(log, reports)
+        await log.commit_setting(RECOVERED_NOTE_SETTING, b"")
     recovery = RecoveryReply(
         refilled_count=refill.refilled_count,
         last_witnessed=_select_last_witnessed(log, chain, rollback) if rollback else None,
@@ -183,18 +180,6 @@ async def _refill_and_check(
     return ChainRecoveryReply(
         recovery=recovery, times_seconds=[int(log.environment.get_time_seconds()), *witness_times]
     )
-
-
-async def _commit_recovered_note(log: GateLog, reports: Sequence[Report]) -> None:
-    """The note lets `is_abandoned` date the lost checkpoint of a witness that is absent from `reports`."""
-    witnesses, note = log.store.state.chain.roster.witnesses, b""
-    witness_keys = {parse_verifier_key(each.key) for each in witnesses if not each.is_standard}
-    if witness_keys.difference(report.witness_key for report in reports):
-        await asyncio.sleep(_TIMESTAMP_RESOLUTION_SECONDS)
-        if (last_round := await log.request_round()) is None:
-            raise UnavailableError(log.delay_reason or "the witnesses did not answer")
-        note = last_round.note
-    await log.commit_setting(RECOVERED_NOTE_SETTING, note)
 
 
 def _add_evidence(log: GateLog, archived: RosterChain, checkpoint: Checkpoint) -> None:

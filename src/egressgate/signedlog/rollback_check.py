@@ -37,7 +37,7 @@ ARCHIVE_SOURCE = "the owner's archive"
 # Its report has a checkpoint that the owner has read in the archive, the auditor's state or a witness.
 EVIDENCE_SOURCE = "the owner's archive, the auditor's state or a rebooted witness"
 KEY_DIRECTORY_SOURCE = "key_directory"  # Its report has a chain whose last handover nobody can sign.
-# A refill has left the log complete. If a witness did not answer, the value is the note of a later round.
+# A refill has left the log complete. Only its presence counts.
 RECOVERED_NOTE_SETTING = "recovered-note/1"
 
 
@@ -259,10 +259,7 @@ def drop_stale_reports(store: LogStore[Any], reports: list[Report]) -> list[Repo
             return is_replaced and report.source == ARCHIVE_SOURCE and report.checkpoint is None
         if witnessed is None or (report.checkpoint is not None and report.generation != store.generation):
             return is_replaced
-        note = parse_note(witnessed.note)  # The store keeps only the first cosignatures of a checkpoint.
-        recovered_note = parse_note(store.settings.get(RECOVERED_NOTE_SETTING) or witnessed.note)
-        if recovered_note.text == note.text:
-            note = recovered_note
+        note = parse_note(witnessed.note)
         return is_abandoned(chain, note, store.has_prefix, report.witness_key, report.chain, report.note)
 
     return [report for report in reports if not is_stale(report)]

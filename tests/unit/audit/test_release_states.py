@@ -535,6 +535,14 @@ def test_move_takes_no_delivery_time_back(site: FakeSite, delay_seconds: int) ->
     assert find_last_release(site).delivered_at == expected_time
 
 
+def test_declined_file_takes_no_delivery_time_from_the_previous_one(file_site: FileSite) -> None:
+    receipt = parse_statement(file_site.log.sign_receipt(), Receipt).body
+    add_receipt(file_site, replace(receipt, declined_start=0).sign_note(SHARD_KEY))
+    delivered, declined = run_audit(file_site).releases[1::2]
+    assert declined.delivery == "unconfirmed"
+    assert delivered.delivery == "delivered" and delivered.delivered_at is not None
+
+
 def journal_delivery_to_next_shard(site: FakeSite) -> None:
     move_to_empty_shard(site)
     site.mirror, former_mirror = {}, site.mirror

@@ -146,7 +146,7 @@ class ArrivalRules:
             return False
         waivers = self._waivers.list_waivers(index, entry)
         if entry.file:
-            if receipt.declined_start is not None and receipt.declined_start <= index:
+            if _is_declined(index, receipt):
                 waivers = [*waivers, _Waiver(math.inf)]
             return all(self._precedes_waiver(index, entry, receipt, each) for each in waivers)
         # The gate omits a payload as soon as it has committed the erasure, which the copy may still lack.
@@ -236,7 +236,9 @@ class ArrivalRules:
             if isinstance(entry, ReleaseEntry) and entry.file:
                 if any(send.chunk_ranges for send in sends):
                     return False
-                if not self._waivers.list_waivers(later_index, entry):
+                receipts = self._receipts.list_earliest(self._generation, later_index)
+                is_declined = bool(receipts) and _is_declined(later_index, receipts[0])
+                if not (is_declined or self._waivers.list_waivers(later_index, entry)):
                     return True
         return self._is_ended  # A restore ended the generation.
 
@@ -357,6 +359,10 @@ def _covers_file(chunk_ranges: list[Range], entry: ReleaseEntry) -> bool:
     return entry.payload_file is not None and merge_ranges(chunk_ranges) == [
         (0, 0, entry.payload_file.chunk_count)
     ]
+
+
+def _is_declined(index: int, receipt: VerifiedReceipt) -> bool:
+    return receipt.declined_start is not None and receipt.declined_start <= index
 
 
 def _may_answer(receipt: VerifiedReceipt, send: PayloadSend) -> bool:
