@@ -593,6 +593,19 @@ def test_upgraded_auditor_finds_no_gap_in_read_deliveries_to_a_former_shard(site
     require_promise("journal-gap" not in list_checks(warnings := run_audit(site).warnings), warnings)
 
 
+@mark_known_issue("the ranges that an auditor of 0.5.0 has stored do not tell a refill from a delivery")
+def test_upgraded_auditor_finds_no_gap_in_read_deliveries_that_a_refill_repeats(site: FakeSite) -> None:
+    run_audit(site)
+    lose_journals(site)
+    acknowledge_gaps(site, site.log.owner_key)
+    site.log_night()
+    site.mirror = {}
+    site.deliver_log()
+    assert "journal-gap" not in list_checks(run_audit(site).warnings)
+    delete_records_since_0_5_0(site)
+    require_promise("journal-gap" not in list_checks(warnings := run_audit(site).warnings), warnings)
+
+
 def test_upgraded_auditor_finds_a_gap_that_a_move_had_hidden(site: FakeSite) -> None:
     lose_journals(site)
     journal_delivery_to_next_shard(site)
