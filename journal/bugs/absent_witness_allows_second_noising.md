@@ -11,4 +11,4 @@ The gate did not halt, and delivered the window again with other noise. The audi
 
 **Test.** `simulation/test_absent_witness.py::test_returning_witness_with_a_delivered_release_prevents_a_second_one`. It failed without the fix.
 
-**Cost.** A returning witness with an abandoned checkpoint halts the gate again. Once the log has grown, such a checkpoint is still stale, so the README's known issue about a restore of all three groups covers a later return.
+**Cost.** A returning witness with an abandoned checkpoint halts the gate again. Once the log has grown, such a checkpoint is still stale, and a release before that witness returns is not protected. The README lists that.
