@@ -6,7 +6,7 @@
 
 **Cause.** A merge takes an owner's command as proof that the log has every withdrawal. Only the restored archive had checked that.
 
-**Fix.** A gate that waits for its recovery logs no command but a pause, as it admits no release. The gate enforces this, so it also holds for an owner's program of 0.5.0.
+**Fix.** A gate that waits for its recovery logs no command but a pause or [a format's activation](restored_old_gate_cannot_activate_format.md), as it admits no release. The gate enforces this, so it also holds for an owner's program of 0.5.0.
 
 **Test.** `test_command_ends_no_deferral_if_only_the_auditor_has_the_withdrawal` in `tests/simulation/test_restored_groups.py` failed without the fix.
 `test_owner_stops_a_gate_that_waits_for_its_recovery` had expected a resume to succeed during the wait. It now requires the refusal, and that the resume works after the recovery.

@@ -223,6 +223,19 @@ def test_entry_of_an_unrecovered_gate_ends_no_deferral(step: str) -> None:
 
 
 @run_check_after(
+    "deploy node-backup; deploy format-1; release 0; backup a; withdraw 2 0; audit; "
+    f"restore a {SITE_GROUPS} model-log owner; recover-model; wait 5"
+)
+def test_unrecovered_gate_activates_a_format_and_ends_no_deferral(simulation: Simulation) -> None:
+    result = simulation.run_as("owner", "policy", "activate-format")
+    assert result.exit_code == 0, result
+    actions.wait_seconds(simulation, "5")
+    result = actions.merge_releases(simulation)
+    assert result.exit_code == 75 and "may have lost a withdrawal" in str(result), result
+    assert actions.recover_gate(simulation).exit_code == 0
+
+
+@run_check_after(
     f"deploy node-backup; release 0; backup a; withdraw 2 0; audit; restore a {SITE_GROUPS} model-log owner; "
     "recover-model; wait 5; withdraw 9 9; wait 5"
 )

@@ -70,7 +70,7 @@ async def submit_command(
     if is_new := sequence >= log.store.state.next_sequence:
         if isinstance(command.action, Pause):
             await hold_pause(log, command_note)
-        else:
+        elif not isinstance(command.action, ActivateFormat):  # A recovery can need the newer format.
             require_settled_restore(log)
         if isinstance(command.action, Withdraw) and exceeds_date(command.action, log.store.state.time):
             await log.request_round()  # An extrapolated time can lag behind midnight.

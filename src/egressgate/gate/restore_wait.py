@@ -2,7 +2,7 @@
 
 The witnesses and the shards may have been restored too, and only the owner's archive has an unwitnessed stop.
 It sends no release's payload either, because the restore may have lost that payload's erasure.
-It logs no command but a pause, because a merge takes any other as proof that no withdrawal is lost.
+It logs only a pause or a format's activation: a merge takes any other command as proof of every withdrawal.
 """
 
 from egressgate.api.recovery import RESTORED_REASON

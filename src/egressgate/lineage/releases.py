@@ -12,7 +12,7 @@ import msgspec
 
 from egressgate.errors import VerificationError
 from egressgate.ledger.canonical import Count
-from egressgate.ledger.commands import Pause
+from egressgate.ledger.commands import ActivateFormat, Pause
 from egressgate.ledger.entries import CommandEntry, ModelVersion, PayloadLostEntry
 from egressgate.ledger.log_state import Leaf
 from egressgate.ledger.payload_file import ChunkList
@@ -155,11 +155,12 @@ class RangeVerifier:
         losses = {
             (entry.generation, entry.index) for _, _, entry in entries if type(entry) is PayloadLostEntry
         }
-        # A gate can hold a signed pause, and log it after a restore.
+        # A restored gate logs these two commands before its recovery.
         command_times = [
             entry.time
             for _, _, entry in entries
-            if isinstance(entry, CommandEntry) and not isinstance(entry.parse_command().action, Pause)
+            if isinstance(entry, CommandEntry)
+            and not isinstance(entry.parse_command().action, Pause | ActivateFormat)
         ]
         return SiteReleases(
             self.frontiers,
