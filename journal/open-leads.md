@@ -117,7 +117,6 @@ Beyond [what the manual lists as never run](../docs/deployment.md#what-was-valid
 
 | Part | Lead |
 | --- | --- |
-| Reports | A shard's refill may hide a lost journal from a new auditor |
 | Rosters | [What the confirmation of links leaves open](witnessed-links.md) |
 | Rosters | A group that is restored to before a replacement may accept the replaced certificate on its peer port, until the new replica connects or the log is recovered |
 | Standard witnesses | One on an abandoned branch never rejoins, and audits would not warn. A successor waits with only "HTTP 403" until they register its origin |

@@ -48,3 +48,25 @@ Another reviewer (a model) judged the later changes.
 | `f495fdc4`, `803a7855` | Looser, and right: a witness's roster of the model log proves an entry, as a checkpoint does. `model recover` may fail only if the log and its mirror both lost one. The operator confirms only a witness move that restored witnesses deny |
 | `e3accf6a` | Right: either side's clocks may be wrong. The test requires exit code 75, and then the same charge, for both sides |
 | `f066d923` | Right: the `rosters` simulator treats one conflict, a timeout of the witness query, as unavailability. Any other conflict still fails |
+
+## The last review before 0.6.0
+
+A further reviewer (a model) judged the changes after `91098dca`.
+
+| Commit | Verdict |
+| --- | --- |
+| `cc0820ad` | Stricter, and right: `log-forked` excuses only a checkpoint that was sent before the gate's last restore, and cosigned after the recovery began |
+| `1cf5b79e` | It removed a known issue that remains for a move from before the key's rotation. The row and an expected failure are restored |
+| `a5403a63` | It raised a script's timeout from 15 s to 60 s. That is undone: the whole test takes 7 s under load |
+| `1f2855d0` | Unsafe for witnesses: a window was noised twice where the former code halted. `f83257d5` undid that part. The shard replica's test is as strict, and its remainder has a row |
+| `68b60fdc` | Only advice. The refusal is right, because the archive has the last copy, and the README's row of its cause now names it |
+| `354d39ed` | Right: the former form, a restart that loses nothing, still fails, but is no restore. The test now also restores the directories without a reboot, and passes |
+| `53be294b` | Right: the test requires the refusal, and a resume after the recovery. The rule [blocked a recovery](bugs/restored_old_gate_cannot_activate_format.md), which is fixed |
+| `5fb1e77c`, `06b21ae0` | Right: the former cases used a record that no release writes, or required one that a relay of 0.5.0 cannot write. The refills of 0.5.0 keep expected failures, and an audit checks the relay |
+| `b059db61` | Right: false would be wrong for a concurrent client's release. Only a releaser of 0.5.0, which cannot read null, still gets true |
+| `215cc91b`, `68e400a7` | Right: a refusal replaces a guess, and each test still counts the rows after the remedy |
+| `7cea4a76`, `a7562510` | Right: each former assertion required the bug, or a writer that did not declare every named table, as 0.5.0's manual demands. The new declarations have upgrade steps |
+| `a0551946` | Stricter: the page of endpoints must name one more |
+| Healing for seeds 12009547 and 12009718 | Looser, and right: the operator confirms only after a shard's restore, in two named states, and after the error that prescribes it |
+
+The tests of `shared_shard_url_confirms_erasure`, `site_close_omits_quota`, `ede03743`, `f26ed43f` and `d61f2584` each failed with its fix reverted.

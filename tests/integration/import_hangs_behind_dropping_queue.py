@@ -10,7 +10,7 @@ import subprocess
 import sys
 import tempfile
 
-SERVER_HOST, TIMEOUT_SECONDS = "127.0.0.1", 60
+SERVER_HOST, TIMEOUT_SECONDS = "127.0.0.1", 15
 KEEPALIVES = "keepalives_idle=1&keepalives_interval=1&keepalives_count=2&tcp_user_timeout=3000"
 
 

@@ -25,6 +25,7 @@ from tests.integration.test_proposals import (
     start_vendor_nodes,
 )
 from tests.support.cluster import SITE, TODAY, run_cli, wait_until
+from tests.support.known_issues import mark_known_issue, require_promise
 from tests.support.machines import MachineCluster, allocate_addresses
 
 
@@ -98,6 +99,18 @@ def test_restored_registry_keeps_a_move_that_a_former_key_signed(
     shutil.rmtree(tmp_path / "vendor/registry/proposals")
     assert propose_services(cluster) == pending_sites
     assert cluster.run_as("owner", "roster", "accept-proposal", pending_sites[SITE])["changes"]
+
+
+@mark_known_issue("without the registry's copy, a former key's proposal cannot be told from a thief's")
+def test_restored_registry_keeps_a_move_that_preceded_a_key_rotation(
+    cluster: MachineCluster,  # noqa: F811
+    tmp_path: Path,
+) -> None:
+    add_shard(cluster)
+    assert list(propose_services(cluster, "--site", SITE, "--shard", "shard-1")) == [SITE]
+    rotate_vendor_key(cluster)
+    shutil.rmtree(tmp_path / "vendor/registry/proposals")
+    require_promise(SITE in propose_services(cluster), "the move is cancelled")
 
 
 def add_unknown_witness(cluster: MachineCluster) -> None:  # noqa: F811

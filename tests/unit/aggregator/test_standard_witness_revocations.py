@@ -57,14 +57,26 @@ def use_standard_witnesses(site: SiteLogBuilder, standard_count: int) -> None:
     append_override(site, witnesses=tuple(replace(w, is_standard=i < standard_count) for i, w in witnesses))
 
 
+async def restore_shard(vendor: SimulatedVendor, site: SiteLogBuilder) -> None:
+    """Replace each data directory with a copy that lacks the last delivery, without a reboot."""
+    await asyncio.sleep(5)
+    backups = [host.drive.take_backup() for host in vendor.shards[0]]
+    append_update(site)
+    await vendor.deliver_log(site)
+    await asyncio.sleep(5)
+    for host, backup in zip(vendor.shards[0], backups, strict=True):
+        host.restore_backup(backup)
+    await vendor.start_hosts(vendor.shards[0])
+
+
 async def require_refusal_after_restore(
-    vendor: SimulatedVendor, site: SiteLogBuilder, *, is_replica: bool = False
+    vendor: SimulatedVendor, site: SiteLogBuilder, *, is_replica: bool = False, is_rebooted: bool = True
 ) -> None:
-    """Reboot the shard without a rotation of the site's keys, as after a restore of disk snapshots."""
+    """Reboot or restore the shard, which then lacks a rotation of the site's keys."""
     await vendor.deliver_log(site)
     notes, revoked_key = site.ledger.roster_notes, site.replica_keys[0] if is_replica else site.auditor_key
+    await (reboot_shard(vendor) if is_rebooted else restore_shard(vendor, site))
     site.append_roster(**replace_keys(site))
-    await reboot_shard(vendor)
     request = shard.MirrorReadRequest(roster_notes=notes, generation=0, start=0)
     try:
         page = await vendor.call_shard(site, shard.READ_MIRROR, request, revoked_key)
@@ -73,11 +85,12 @@ async def require_refusal_after_restore(
     raise BrokenPromiseError(f"the revoked key read {len(page.leaves)} leaves")
 
 
+@pytest.mark.parametrize("is_rebooted", [False, True])
 @pytest.mark.parametrize("standard_count", [3, 4])
-def test_silent_or_standard_witnesses_admit_no_revoked_key(standard_count: int) -> None:
+def test_silent_or_standard_witnesses_admit_no_revoked_key(standard_count: int, is_rebooted: bool) -> None:
     async def read_mirror(vendor: SimulatedVendor) -> None:
         use_standard_witnesses(site := vendor.sites[0].activate_format(), standard_count)
-        await require_refusal_after_restore(vendor, site)
+        await require_refusal_after_restore(vendor, site, is_rebooted=is_rebooted)
 
     run_scenario(read_mirror)
 
