@@ -73,6 +73,16 @@ SEQUENCES = {
         "propose shard-1; accept; down witnesses; rotate-auditor; destroy-witnesses; revoke-releaser; "
         "restore empty gate shard-1",
     ),
+    "vendor-confirms-a-roster-that-a-restored-gate-has-not-delivered": (
+        13013279,
+        "deploy node-backup; propose shard-1; accept; destroy-witnesses; release 6; rotate-auditor; "
+        "backup b; restore b gate",
+    ),
+    "skipping-witnesses-ignores-a-tree-that-their-quorum-replaced": (
+        13009598,
+        "backup a; down witnesses 123; withdraw 2 2 all; restore a gate; down witnesses 0; up witnesses 123; "
+        "recover; withdraw 5 0 all; up; restore a gate; recover skip-lost-witnesses",
+    ),
 }
 
 

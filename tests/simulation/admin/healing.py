@@ -24,7 +24,7 @@ _MAX_RUNS_PER_PERIOD = 4  # One more than any budget admits.
 _UNCONFIRMED_AUDITOR_PATTERN = re.compile(
     "lost merged releases.*(its predecessor lack it|may have missed a revocation)"
 )
-# The same, because the witnesses are gone and the shard has lost the roster's entry.
+# The same, because the witnesses are gone and the shard lacks the roster's entry.
 _SILENT_WITNESSES_PATTERN = re.compile("lost merged releases.*no delivered entry has it")
 
 
@@ -199,9 +199,11 @@ def _recover_with_owner_access(simulation: Simulation, option: str = "") -> Comm
         # One replica's restore record counts for its group, if a majority reboots before it is cleared.
         _repeat_command("model-recover", lambda: actions.recover_model_log(simulation))
         result = actions.recover_gate(simulation, option)
+    # A gate that `node backup` has restored delivers no entry after a release until it is recovered.
+    is_delivery_blocked = "node-backup" in simulation.options and counts["restores of gate"]
     if (counts["restores of witnesses"] and _UNCONFIRMED_AUDITOR_PATTERN.search(str(result))) or (
         not simulation.cluster.groups["witnesses-0"]
-        and (counts["restores of shard-0"] or counts["restores of shard-1"])
+        and (counts["restores of shard-0"] or counts["restores of shard-1"] or is_delivery_blocked)
         and _SILENT_WITNESSES_PATTERN.search(str(result))
     ):
         _confirm_rosters(simulation)
