@@ -78,6 +78,11 @@ SEQUENCES = {
         "deploy node-backup; propose shard-1; accept; destroy-witnesses; release 6; rotate-auditor; "
         "backup b; restore b gate",
     ),
+    "keys-of-the-superseded-branch-endorse-the-successor": (
+        13014663,
+        "backup a; skip-days 1; rotate-log; backup b1; restore a gate owner shard-0 witnesses; "
+        "rotate-replicas 012; restore b1 gate",
+    ),
     "skipping-witnesses-ignores-a-tree-that-their-quorum-replaced": (
         13009598,
         "backup a; down witnesses 123; withdraw 2 2 all; restore a gate; down witnesses 0; up witnesses 123; "

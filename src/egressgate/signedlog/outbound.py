@@ -357,6 +357,8 @@ class Outbound:
         # The witness usually holds the last roster but one.
         rosters = (*reversed(chain.rosters[:-1]), chain.roster)
         vkeys = dict.fromkeys(roster.replicas[self._member_id].key for roster in rosters)
+        if any(roster.supersessions for roster in chain.rosters):  # Or one of the superseded branch.
+            vkeys |= dict.fromkeys(held_keys)
         keys = [held_keys[vkey] for vkey in vkeys if vkey in held_keys]
 
         async def send_page(page: ChainRequest) -> None:
