@@ -1,6 +1,6 @@
 # The simulator's healing omitted `vendor confirm-rosters` for a restored gate
 
-**Found by** the `admin` simulator, seed 13013279, as `healed-recover-fails`.
+**Found by** the `admin` simulator, seeds 13011887 and 13013279, as `healed-recover-fails`.
 
 **How it showed.** The witnesses were destroyed, a release and a rotation of the auditor's key stayed unwitnessed, and the gate was restored from `node backup`. After the override, `gate recover` exited with 75 and named `vendor confirm-rosters`.
 
