@@ -75,15 +75,17 @@ class PlanHistory:
     def find_refusals(
         self, plan_bytes: bytes, window: datetime.date, names: list[str], today: datetime.date
     ) -> dict[str, str]:
-        """Return the reason for each daily query among `names` whose rows of `window` were weekly."""
+        """Return the reason for each of `names` whose rows of `window` were weekly, or in a closed week."""
         week, plan, refusals = list_week_days(window), decode_plan(plan_bytes), {}
         if window == week[-1] and week[0] <= (self._log.store.state.closed_through or window) < window:
             reason = (
                 f"{CADENCE_REASON_PREFIX}entries that a recovery lost may have made the rows of window "
                 f"{window} part of the week {week[0]} to {window}, so they cannot be released as one day"
             )
+            # The ledger refuses a weekly query too, but a scheduler skips only what this method predicts.
+            weekly_reason = f"{CADENCE_REASON_PREFIX}a recovery closed the week {week[0]} to {window}"
             queries = filter(None, map(plan.queries_by_name.get, names))
-            return {query.name: reason for query in queries if query.cadence == "day"}
+            return {query.name: reason if query.cadence == "day" else weekly_reason for query in queries}
         for other_bytes in set(self._iterate_week_plans(window, today)) - {plan_bytes}:
             weekly_rows = _WeeklyRows(decode_plan(other_bytes))
             for query in filter(None, map(plan.queries_by_name.get, names)):

@@ -107,13 +107,17 @@ def test_sunday_is_refused_if_its_monday_began_under_a_weekly_plan() -> None:
     run_scenario(check_days, plan_toml=WEEKLY_PLAN_TOML, log_format=3)
 
 
-@pytest.mark.parametrize("was_weekly", [False, True])
-def test_successor_refuses_the_sunday_of_a_predecessor_week(was_weekly: bool) -> None:
+@pytest.mark.parametrize(
+    ("first_plan_toml", "plan_toml"),
+    [(PLAN_TOML, PLAN_TOML), (WEEKLY_PLAN_TOML, PLAN_TOML), (TABLE_PLAN_TOML, TABLE_PLAN_TOML)],
+    ids=["daily", "formerly-weekly", "daily-and-weekly"],
+)
+def test_successor_refuses_the_sunday_of_a_predecessor_week(first_plan_toml: bytes, plan_toml: bytes) -> None:
     async def check_days(site: ClientSite) -> None:
         # The forfeited period is the first quarter, which ends on a Wednesday.
         end_age_days = (START_DATE - convert_to_date((await site.fetch_ledger()).period.end)).days
         await advance_days(site, -end_age_days - 1)
-        await approve_plan(site, PLAN_TOML)
+        await approve_plan(site, plan_toml)
         backups = [host.drive.take_backup() for host in site.gates]
         site.keys.ledger = await site.fetch_ledger()  # The successor starts with its plan.
         site.schedule = site.keys.ledger.get_schedule()
@@ -129,8 +133,11 @@ def test_successor_refuses_the_sunday_of_a_predecessor_week(was_weekly: bool) ->
         ages_days = [end_age_days - count for count in (2, 3, 10)]  # A Saturday and two Sundays.
         admissions = [await submit_query(site, age_days, "tasks") for age_days in ages_days]
         assert admissions == [True, False, True]
+        # The scheduler skips a day only if the gate predicts the refusal of every query.
+        for name in parse_plan_toml(plan_toml).queries_by_name:
+            assert not await submit_query(site, end_age_days - 3, name)
 
-    run_scenario(check_days, plan_toml=WEEKLY_PLAN_TOML if was_weekly else PLAN_TOML, log_format=3)
+    run_scenario(check_days, plan_toml=first_plan_toml, log_format=3)
 
 
 def test_successor_refuses_the_sunday_of_a_weekly_plan_in_lost_entries() -> None:
