@@ -153,3 +153,12 @@ The whole round, from 0.5.0 to `09bf17ec`, was timed again in the same way. Each
 | Its p99 | 0.425, 0.351, 0.352 | 0.399, 0.328, 0.423 |
 
 Only `unit_pattern` is outside the range of 0.5.0, by about 20%. The further pass of `equal_rows = "never"` was not timed here.
+
+The round was timed once more at `ad5f9738`, with the first two commands of this section. Each cell has three alternating runs, and all ranges overlap.
+
+| Figure, s | 0.5.0 | `ad5f9738` |
+| --- | --- | --- |
+| Reading a wide day | 1.19, 1.08, 1.11 | 1.08, 1.11, 1.06 |
+| Its CPU time | 2.63, 2.30, 2.33 | 2.27, 2.35, 2.27 |
+| The small night's median night, p50 | 0.244, 0.247, 0.196 | 0.231, 0.233, 0.218 |
+| Its p99 | 0.489, 0.406, 0.325 | 0.414, 0.380, 0.371 |
