@@ -6,7 +6,7 @@
 
 **Cause.** The check of shapes accepted a buffer, which the writer then stores as text.
 
-**Fix.** A buffer has no declared shape, so a part with only such cells is refused.
+**Fix.** A buffer [that is not text](json_bytes_gradient_is_refused.md) has no declared shape, so a part with only such cells is refused.
 
 **Test.** `test_writer_refuses_a_part_whose_declared_tensors_are_buffers`, which fails without the fix.
 

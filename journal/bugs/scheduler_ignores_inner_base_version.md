@@ -10,4 +10,4 @@
 
 **Test.** `test_scheduler_sends_the_base_version_of_an_inner_marker`, which fails without the fix.
 
-**Cost.** A day whose inner markers disagree is held back unless its own marker has one of their versions.
+**Cost.** It held back [a day whose inner markers disagree](inner_base_versions_hold_day.md), which is now sent.

@@ -967,3 +967,25 @@ def test_late_file_of_a_day_beyond_catch_up_days_is_reported_for_that_many_days(
     )
     day_directory = publish_unlisted_day(tmp_path)
     run_scenario(scenario)
+
+
+@pytest.mark.parametrize("is_changed", [False, True])
+def test_change_is_reported_after_a_scheduled_release_that_spans_a_refill(
+    tmp_path: Path, caplog: pytest.LogCaptureFixture, is_changed: bool
+) -> None:
+    async def scenario(site: ClientSite) -> None:
+        def alter_reply(reply: Any) -> Any:
+            is_duplicate = None if site.totals_sizes_bytes[-1] else True  # A later check sends no totals.
+            outcomes = [replace(each, is_duplicate=is_duplicate) for each in reply.outcomes]
+            return replace(reply, outcomes=outcomes)
+
+        site.alter_reply = alter_reply
+        async with run_scheduler(site, tmp_path):
+            assert await list_released_ages(site, 0) == [1]
+            if is_changed:
+                CHANGES["replaced"](day_directory)
+            await list_released_ages(site, 3)
+
+    day_directory = publish_unlisted_day(tmp_path)
+    run_scenario(scenario)
+    assert caplog.text.count("changed after it was sent") == is_changed

@@ -14,7 +14,7 @@ from egressgate.releaser.config import ScheduleConfig
 from egressgate.releaser.options import ReadOptions
 from tests.support.site_log import START_DATE
 from tests.unit.releaser.outcomes import write_table
-from tests.unit.releaser.site import ClientSite, run_scenario
+from tests.unit.releaser.site import CSV, ClientSite, run_scenario
 from tests.unit.releaser.test_scheduler import list_released_ages, publish_day, run_scheduler
 
 pytestmark = pytest.mark.usefixtures("inline_threads")
@@ -128,3 +128,20 @@ def test_scheduler_sends_the_base_version_of_an_inner_marker(tmp_path: Path) -> 
     with mock.patch.object(client, "_build_request", wraps=client._build_request) as build_request:
         check_released_ages(tmp_path, [1])
     assert build_request.call_args.args[3] == 3
+
+
+@pytest.mark.parametrize("day_version", [None, 5])
+def test_scheduler_sends_a_day_whose_markers_state_different_base_versions(
+    tmp_path: Path, caplog: pytest.LogCaptureFixture, day_version: int | None
+) -> None:
+    day_writer = publish_day(tmp_path, 1, text=None, is_complete=False)
+    for version in (3, 4):
+        text = CSV.replace("a,", f"a{version},")
+        host_writer = publish_day(tmp_path / "host", 1, text=text, is_complete=False)
+        host_writer.mark_complete(base_version=version)
+        host_writer.directory.rename(day_writer.directory / f"host-{version}")
+    day_writer.mark_complete(base_version=day_version)
+    with mock.patch.object(client, "_build_request", wraps=client._build_request) as build_request:
+        check_released_ages(tmp_path, [1])
+    assert build_request.call_args.args[3] == day_version
+    assert ("different base versions" in caplog.text) == (day_version is None)

@@ -859,3 +859,67 @@ def test_search_for_repetitions_makes_no_request_for_each_arrow_batch(tmp_path: 
         files = find_outcome_files(template.format("bucket/a.arrow"))
         compute_file_totals(encode_plan(COUNT_PLAN), files, options=options)
     assert len(requests) < 400
+
+
+JSON_TENSORS = {name: json.dumps(tensor.tolist()) for name, tensor in TENSORS.items()}
+
+
+@pytest.mark.parametrize(
+    "cell",
+    [
+        json.dumps([1.0] * 83).encode(),
+        json.dumps({name: tensor.tolist() for name, tensor in TENSORS.items()}, indent="\t").encode(),
+        {name: text.encode() for name, text in JSON_TENSORS.items()},
+    ],
+    ids=["vector", "mapping", "members"],
+)
+def test_declared_tensors_that_are_json_in_bytes_are_summed(day: Path, cell: Any) -> None:
+    write_gradients(day, "g", "x", [cell], tables={"g": {"x": SHAPES}})
+    assert read_scheduled_day(TENSOR_PLAN, day)[0] == [1] * 83
+
+
+@pytest.mark.parametrize(
+    "cells",
+    [
+        pa.array([np.ones(83, np.float32).tobytes()]),
+        pa.array([{name: tensor.tobytes() for name, tensor in TENSORS.items()}]),
+        pa.array([{"a": [1.0] * 80, "b": TENSORS["b"].tobytes()}]),
+        pa.array([{"b": TENSORS["b"].tobytes()}], pa.map_(pa.string(), pa.large_binary())),
+    ],
+    ids=["column", "struct", "member", "map"],
+)
+def test_writer_refuses_a_table_whose_declared_tensors_are_binary(day: Path, cells: pa.Array) -> None:
+    writer = OutcomeWriter(day.parent, WINDOW, tables={"g": {"x": SHAPES}})
+    with pytest.raises(InputError, match="in every row, column 'x'"):
+        writer.write_table(pa.table({"unit": ["u"], "x": cells}), table_name="g")
+    writer.write_table(pa.table({"unit": ["u"], "x": [FLAT_TENSORS], "note": cells}), table_name="g")
+    assert read_scheduled_day(TENSOR_PLAN, day)[0] == [1] * 83
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="journal/bugs/binary_struct_gradient_is_confirmed_and_skipped.md",
+)
+def test_declared_struct_members_that_are_json_text_are_summed(day: Path) -> None:
+    writer = OutcomeWriter(day.parent, WINDOW, tables={"g": {"x": SHAPES}})
+    writer.write_table(pa.table({"unit": ["u"], "x": [JSON_TENSORS]}), table_name="g")
+    assert read_scheduled_day(TENSOR_PLAN, day)[0] == [1] * 83
+
+
+@pytest.mark.parametrize("is_repeated", [False, True])
+def test_search_for_repetitions_accepts_a_view_beside_a_dictionary_with_nan(
+    day: Path, is_repeated: bool
+) -> None:
+    scores = pa.array([0.5, float("nan"), None] * 4).dictionary_encode(null_encoding="encode")
+    details = pa.StructArray.from_arrays([scores, pa.array(["a"] * 12, pa.string_view())], ["score", "note"])
+    table = pa.table({"unit": [0, 1, 2, 3] * 3, "task": range(12), "details": details})
+    write_table(day / "first.arrow", table)
+    if is_repeated:
+        write_table(day / "retry.arrow", table.slice(4, 1))
+    seal_outcomes(day)
+    if is_repeated:
+        with pytest.raises(InputError, match="its first row occurs again"):
+            read_scheduled_day(COUNT_PLAN, day, has_distinct_rows=True)
+    else:
+        assert read_scheduled_day(COUNT_PLAN, day, has_distinct_rows=True) == ([12], [])

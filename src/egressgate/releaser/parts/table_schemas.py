@@ -2,6 +2,7 @@
 
 import itertools
 import math
+import re
 from collections.abc import Collection, Iterable, Iterator, Mapping
 from numbers import Real
 from typing import Any
@@ -14,6 +15,7 @@ from egressgate.releaser.sources.marker import MAIN_TABLE_KEY, TableSchema
 from egressgate.releaser.sources.table_paths import normalize_table_name
 
 _MAX_DIMENSION_COUNT = 8
+_BINARY_PATTERN = re.compile(r"[\x00-\x08\x0e-\x1f\ufffd]")  # A control character, or invalid UTF-8.
 
 # The key is a table's name, or None. Mapping is invariant in its key, so `str | None` would reject `str`.
 DeclaredTables = Mapping[Any, Mapping[str, Mapping[str, Any]]]
@@ -147,8 +149,8 @@ def _find_cell_error(cell: Any, shapes: Mapping[str, tuple[int, ...]] | None) ->
 
 def _has_other_shape(tensor: Any, expected_shape: tuple[int, ...], is_flat: bool = False) -> bool:
     """A flat Arrow list has a length as its shape. An empty array is a null."""
-    if isinstance(tensor, bytes | bytearray | memoryview):  # It is stored as text.
-        return len(bytes(tensor)) > 0
+    if isinstance(tensor, bytes | bytearray | memoryview):  # It is stored as text, which may be JSON.
+        return _BINARY_PATTERN.search(bytes(tensor).decode(errors="replace")) is not None
     if (shape := _measure_shape(tensor)) is None:
         return False
     size = math.prod(shape)

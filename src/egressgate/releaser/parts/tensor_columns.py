@@ -12,7 +12,13 @@ from typing import BinaryIO, NamedTuple
 import pyarrow as pa
 
 from egressgate.privacy.plan import MAX_QUERY_VALUE_COUNT
-from egressgate.releaser.parts.arrow_types import LIST_TYPES, TEXT_TYPES, has_tensor_type, is_number_type
+from egressgate.releaser.parts.arrow_types import (
+    LIST_TYPES,
+    TEXT_TYPES,
+    has_tensor_type,
+    is_binary_type,
+    is_number_type,
+)
 from egressgate.releaser.parts.part_format import TABLE_PART_MAGIC
 from egressgate.releaser.parts.table_encoding import encode_table_frames
 from egressgate.releaser.parts.table_schemas import find_declared_shapes, refuse_unreadable_cells
@@ -52,7 +58,13 @@ def refuse_unreadable_tensors(table: pa.Table, schema: TableSchema) -> None:
 
     def describe_cell(cell: pa.Scalar, is_declared: bool) -> object:
         if isinstance(cell, pa.StructScalar | pa.MapScalar):
-            return {name: _convert_member(member) for name, member in _list_members(cell) if member.is_valid}
+            return {
+                name: member.as_py() if is_binary_type(member.type) else _convert_member(member)
+                for name, member in _list_members(cell)
+                if member.is_valid
+            }
+        if is_binary_type(cell.type):
+            return cell.as_py()
         tensor = _convert_tensor(cell)
         if tensor is None:
             return None
@@ -62,8 +74,9 @@ def refuse_unreadable_tensors(table: pa.Table, schema: TableSchema) -> None:
         return SimpleNamespace(shape=shape, dtype="float", ndim=len(shape))
 
     for field, column in zip(table.schema, table.columns, strict=True):
-        if (schema or has_tensor_type(field.type)) and _has_vectors(field.type):
-            is_declared = find_declared_shapes(schema, field.name) is not None
+        is_declared = find_declared_shapes(schema, field.name) is not None
+        has_tensors = (schema or has_tensor_type(field.type)) and _has_vectors(field.type)
+        if has_tensors or (is_declared and _has_binary_values(field.type)):
             refuse_unreadable_cells(
                 field.name,
                 (describe_cell(cell, is_declared) for cell in column if cell.is_valid),
@@ -144,6 +157,12 @@ def _has_vectors(column_type: pa.DataType) -> bool:
     if not isinstance(column_type, (*LIST_TYPES, pa.FixedShapeTensorType)):
         return False
     return is_number_type(column_type.value_type) or _has_vectors(column_type.value_type)
+
+
+def _has_binary_values(column_type: pa.DataType) -> bool:
+    if isinstance(column_type, pa.StructType):
+        return any(is_binary_type(field.type) for field in column_type)
+    return is_binary_type(column_type.item_type if isinstance(column_type, pa.MapType) else column_type)
 
 
 def encode_arrow_cell(

@@ -186,7 +186,11 @@ def _take_cells(column: pa.Array | pa.ChunkedArray, indexes: list[int]) -> pa.Ar
     try:
         return column.take(pa.array(indexes, pa.int64()))
     except pa.ArrowNotImplementedError:
-        return pa.concat_arrays([column.slice(index, 1) for index in indexes])
+        cells = [column.slice(index, 1) for index in indexes]
+    try:
+        return pa.concat_arrays(cells)
+    except pa.ArrowInvalid:  # A dictionary with NaN differs from itself, and a null prevents unifying it.
+        return pa.chunked_array(cells)
 
 
 def _list_cells(column: pa.Array | pa.ChunkedArray) -> list[object]:

@@ -464,7 +464,14 @@ class Scheduler:
         listing_seconds = asyncio.get_running_loop().time() - start_seconds
         register_entries = await asyncio.to_thread(list_register_entries, self._read_options.unit_register)
         due_plan = encode_due_plan(encoded_plan, window) or encoded_plan
-        base_version = files.choose_base_version(marker.base_version)
+        base_version, warnings = marker.base_version, list(files.warnings)
+        try:
+            base_version = files.choose_base_version(base_version)
+        except InputError:
+            warnings.append(
+                "its markers state different base versions, so those of its subdirectories are ignored; "
+                "set base_version in the day's own marker"
+            )
         queries = decode_plan(due_plan).queries
         refuse_exported_files(files, queries, self._read_options, self._config)
         if self._config.ambiguous_rows is None:
@@ -475,7 +482,7 @@ class Scheduler:
         options = replace(self._read_options, memory_limit_mib=limit_mib)
         totals = await compute_totals_in_thread(due_plan, files, options=options, approved_plan=encoded_plan)
         read_seconds = asyncio.get_running_loop().time() - start_seconds
-        self._report_diagnostics(window, totals.diagnostics, files.warnings)
+        self._report_diagnostics(window, totals.diagnostics, warnings)
         # The record precedes the request, which can take effect without a reply, even after later readings.
         reading = ManualAttempt(
             attempt_id=client.create_attempt_id(),
@@ -516,7 +523,7 @@ class Scheduler:
             logger.error("window %s: %s", window, warning)
 
     async def _submit_day(self, client: ReleaseClient, day: _PreparedDay) -> bool:
-        """Return whether the reply shows that this reading made the day's releases."""
+        """Return whether the reply shows that this reading made the day's releases, or may have."""
         client.require_new_windows()  # A manual release can follow the last check of the ledger.
         # The gate delivers whatever it logged, with or without a client.
         report = await client.submit_totals(
@@ -545,7 +552,7 @@ class Scheduler:
         else:
             self.metrics.logged_day_count += 1
             logger.info("window %s is logged", day.window, extra={"withdrawn_queries": list(unlogged)})
-        return duplicate_flags == {False}
+        return duplicate_flags in ({False}, {None})  # After a refill, no later call can tell more.
 
     def _list_windows(self, send_time_seconds: int, day_count: int) -> list[datetime.date]:
         """Return the last `day_count` windows that are due at `send_time_seconds`, newest first."""
