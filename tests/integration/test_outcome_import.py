@@ -14,6 +14,7 @@ import sys
 import threading
 import uuid
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from decimal import Decimal
 from pathlib import Path
 from unittest import mock
@@ -41,6 +42,7 @@ from egressgate.releaser.importing import iceberg as iceberg_source
 from egressgate.releaser.importing.day_import import import_outcomes
 from egressgate.releaser.parts.store_day import StoreDay
 from tests.support.cluster import TODAY, run_cli, wait_until
+from tests.support.known_issues import mark_known_issue, require_promise
 from tests.support.lakehouse import (
     commit_data_file,
     commit_delete_file,
@@ -1130,3 +1132,16 @@ def test_session_options_are_part_of_the_source(postgres, import_day, monkeypatc
         postgres.uri += f"{'&' if '?' in postgres.uri else '?'}options=-csearch_path%3Dother,public"
     with pytest.raises(ConflictError):
         import_day(postgres.create_source())
+
+
+@mark_known_issue("the origin has a catalog's name, and not its address")
+def test_catalog_address_is_part_of_the_source(tmp_path, import_day, day_directory, monkeypatch):
+    for unit in (1, 2):
+        (directory := tmp_path / f"catalog-{unit}").mkdir()
+        (table := IcebergFixture(directory)).append_rows(build_rows([unit]))
+        catalog = load_catalog("lake", uri=table.catalog_uri)
+        monkeypatch.setattr(iceberg_source, "load_catalog", mock.Mock(return_value=catalog))
+        with suppress(ConflictError):
+            import_day(extras.create_iceberg_source("legal.tasks", "lake"), should_seal=False)
+    units = read_units(day_directory)
+    require_promise(units == [1], f"the second catalog's table replaced the imported rows with {units}")

@@ -1,5 +1,7 @@
 """A recovery charges a regained branch once, and only for the periods that have begun."""
 
+from unittest import mock
+
 import pytest
 
 from tests.simulation.admin import actions
@@ -63,3 +65,15 @@ def test_emptied_gate_charges_no_forfeited_branch_again(simulation: Simulation) 
     assert actions.recover_gate(simulation).output["successor"] is None
     charged_rho = compute_recovery_charge(simulation)[0]
     require_promise(charged_rho == 0, f"rho {charged_rho} was charged again")
+
+
+@mark_known_issue("a successor of 0.4.0 lists no charges, so nothing shows which branch it has forfeited")
+@run_check_after(
+    "lifetime-cap 800; backup a; release 0; backup b; restore a gate witnesses shard-0; release 3; "
+    "release 4; restore a gate shard-0"
+)
+def test_regained_branch_is_charged_after_a_successor_without_charges(simulation: Simulation) -> None:
+    with mock.patch("egressgate.gate.successor.list_successor_charges", return_value=[]):  # As in 0.4.0.
+        assert actions.recover_gate(simulation).output["successor"] is not None
+    charged_rho, rho_cap = compute_recovery_charge(simulation)
+    require_promise(charged_rho == rho_cap, f"rho {charged_rho} was charged for a branch with a release")

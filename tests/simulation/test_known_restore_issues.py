@@ -1,5 +1,12 @@
 """Open bugs that follow a restore. Each test asserts the promised behaviour, and is expected to fail."""
 
+import random
+
+from egressgate.api.shard import READ_MIRROR, MirrorReadRequest
+from egressgate.owner.client import Owner
+from egressgate.transport.config import load_signing_key
+from egressgate.transport.rpc import Call
+from egressgate.transport.signed import Credentials
 from tests.simulation.admin import actions
 from tests.simulation.admin.fixed_sequences import run_check_after
 from tests.simulation.admin.simulation import Simulation
@@ -47,3 +54,48 @@ def test_restore_of_disk_snapshots_keeps_an_unwitnessed_stop(simulation: Simulat
     assert simulation.oracle.list_facts("stop")[0].is_confirmed
     actions.release_window(simulation, "0")
     require_promise(not list_sent_digests(simulation, "tasks"), "a payload was sent after `policy pause`")
+
+
+@mark_known_issue("a shard leaves a superseded branch only with a delivery, which no former shard gets")
+@run_check_after(
+    "release 0; backup a; rotate-log; backup b; restore a gate owner witnesses shard-0; propose shard-1; "
+    "accept; restore b shard-0; recover; resume; wait 5"
+)
+def test_former_shard_on_a_superseded_branch_refuses_a_revoked_key(simulation: Simulation) -> None:
+    site_directory, http = simulation.cluster.site_directory, simulation.world.create_client("reader")
+    key = load_signing_key(site_directory / "auditor/auditor.key")
+    notes = Owner(site_directory / "owner.toml").archive.read_chain().notes[:1]
+
+    def read_former_mirror() -> int:
+        credentials = Credentials(key, "shard-0", key.verifier, random.Random(0))
+        call = Call(READ_MIRROR, MirrorReadRequest(roster_notes=notes, generation=0, start=0), credentials)
+        url = simulation.cluster.list_hosts("shard-0")[0].url
+        return simulation.runner.run_coroutine(http.send_request(url, call.request, 5)).status
+
+    assert read_former_mirror() == 200
+    assert actions.rotate_auditor_key(simulation).exit_code == 0
+    actions.wait_seconds(simulation, "120")
+    require_promise(read_former_mirror() != 200, "shard-0 served its entries to the revoked key")
+
+
+@mark_known_issue("only a merge compares the model log's withdrawals with the site's log")
+@run_check_after(
+    "release 2; backup a; withdraw 2 0; restore a gate owner witnesses shard-0; empty-auditor; recover"
+)
+def test_recovered_gate_keeps_a_withdrawal_that_only_the_model_log_holds(simulation: Simulation) -> None:
+    if (exit_code := actions.release_window(simulation, "0").exit_code) == 0:
+        assert "has lost a withdrawal" in str(actions.merge_releases(simulation))
+    require_promise(exit_code == 3, f"the release of a withdrawn window exited with {exit_code}")
+
+
+@mark_known_issue("a peer port gets its minimum serials only from the replica's own log")
+@run_check_after("backup a; replace 0; restore a gate; wait 60")
+def test_restored_gate_keeps_the_minimum_serial_of_a_replaced_peer(simulation: Simulation) -> None:
+    def get_minimum_serial() -> int:
+        (host,) = simulation.cluster.list_hosts("gate", "1")
+        return simulation.world.network.peer_endpoints[host.name].minimum_serials.get(0, 0)
+
+    restored_serial = get_minimum_serial()
+    assert actions.recover_gate(simulation).exit_code == 0
+    assert get_minimum_serial() > 0
+    require_promise(restored_serial == get_minimum_serial(), f"the minimum serial was {restored_serial}")

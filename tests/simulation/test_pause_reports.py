@@ -34,3 +34,13 @@ def test_pause_reports_its_stop_although_the_archive_is_full(simulation: Simulat
 def test_pause_of_a_restored_gate_succeeds_without_the_vendor(simulation: Simulation) -> None:
     result = simulation.run_as("owner", "policy", "pause")
     assert (result.exit_code, result.output["is_signed"]) == (0, False), result
+
+
+@run_check_after("release 1")
+def test_closure_reports_its_stop_although_the_key_is_offline(simulation: Simulation) -> None:
+    (key_file,) = (simulation.cluster.site_directory / "owner/keys").iterdir()
+    key_file.unlink()
+    result = actions.close_site(simulation)
+    assert (result.exit_code, result.output["error"]["code"]) == (2, "signature-needed")
+    assert result.output["error"]["message"].startswith("releases are stopped"), result
+    assert actions.release_window(simulation, "0").exit_code == 3

@@ -138,6 +138,7 @@ class FakeSite:
         self.before_request: Callable[[str, str], None] = lambda url, path: None
         self.model = model or ModelLogBuilder()
         self.model_checkpoint = self.witnessed_model_checkpoint = self.model.signer.sign_checkpoint()
+        self.unlogged_model_links: tuple[str, ...] = ()  # Only the witnesses hold them.
         self.trust = Trust(self.log.ledger.chain.anchor, self.model.signer.ledger.chain.anchor)
         self.config = self._write_config(directory)
         self._cursors: dict[int, int] = {}
@@ -314,7 +315,7 @@ class FakeSite:
     def _create_witness_router(self, index: int) -> Router:
         async def report_log(message, _):
             if message.origin == self.trust.model_log.origin:
-                notes = self.model.signer.ledger.roster_notes
+                notes = (*self.model.signer.ledger.roster_notes, *self.unlogged_model_links)
                 return witness.LogReport(roster_notes=notes, checkpoint=self.witnessed_model_checkpoint)
             view = self.witnesses[index]
             is_held = view.checkpoint.startswith(message.origin.encode() + b"\n")

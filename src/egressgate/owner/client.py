@@ -235,9 +235,15 @@ class Owner(LogClient):
             await confirm_logged_action(session, ledger, Close())
             return None
 
+        stop = None
         with contextlib.suppress(RefusedError):  # The site is closed already.
-            self._stop_releases()
-        return self.run_operation(_retry_after_conflict(submit_close), aborts_on_halt=True)
+            stop = self._stop_releases()
+        try:
+            return self.run_operation(_retry_after_conflict(submit_close), aborts_on_halt=True)
+        except InputError as error:
+            if stop is not None:
+                error.args = (f"releases are stopped, but the closure is not confirmed: {error}",)
+            raise
 
     def recover_gate(
         self,

@@ -15,10 +15,17 @@ from egressgate.tlog.witness_protocol import parse_add_checkpoint
 from egressgate.transport.interfaces import Request, Response
 from tests.simulation.runtime.host import Host
 from tests.simulation.system.standard_witness import StandardWitness
+from tests.support.known_issues import mark_known_issue, require_promise
 from tests.support.site_log import derive_key
 from tests.unit.gate.site import SimulatedSite, list_statuses, simulate_site
 from tests.unit.gate.test_mirror_check import take_backups
-from tests.unit.gate.test_owner_recovery import change_roster, open_session, restore_hosts
+from tests.unit.gate.test_owner_recovery import (
+    change_roster,
+    kill_hosts,
+    open_session,
+    restore_hosts,
+    start_hosts,
+)
 
 NEW_LOG_KEY = derive_key("new-log-key")
 
@@ -128,5 +135,36 @@ def test_recovery_learns_the_size_without_a_checkpoint_of_its_own(tmp_path, lost
         assert (await recover_log(session)).successor is not None
         roster = (await site.fetch_ledger()).chain.roster
         assert (roster.generation, roster.last_witnessed.size) == (generation + 1, size)
+
+    run_scenario()
+
+
+@mark_known_issue("C2SP has no request that moves a witness to another branch")
+def test_standard_witness_rejoins_after_an_abandoned_branch(tmp_path) -> None:
+    @simulate_site(log_format=3)
+    async def run_scenario(site: SimulatedSite) -> None:
+        key, heads = derive_key("standard", KeyType.COSIGNATURE), {}
+        create_witness = functools.partial(RegisteringWitness, key, [site.keys.log_key.verifier], heads)
+        (host := Host(site.world, key.verifier.name, create_witness)).start_process()
+        witness = Witness(key.verifier.encode(), host.url, "other", is_standard=True)
+        witnesses = (*site.keys.ledger.chain.roster.witnesses[:3], witness)
+        await change_roster(site, open_session(site, tmp_path), witnesses=witnesses)
+        await asyncio.sleep(10)
+        backups = take_backups(site.gates)
+        kill_hosts(site.witnesses[:3])
+        assert list_statuses(await site.release_window(5)) == ["pending"] * 2
+        host.kill_process()
+        restore_hosts(site.gates, backups)
+        start_hosts(site.witnesses[:3])
+        await asyncio.sleep(10)
+        for age_days in (4, 3):
+            assert list_statuses(await site.release_window(age_days)) == ["delivered"] * 2
+            start_hosts([] if host.is_running else [host])
+            await asyncio.sleep(60)
+        site.witnesses[0].kill_process()
+        statuses = list_statuses(await site.release_window(2))
+        require_promise(
+            statuses == ["delivered"] * 2, f"three witnesses run, and the releases are {statuses}"
+        )
 
     run_scenario()
