@@ -1,6 +1,6 @@
 # Open leads
 
-These are suspected bugs that nobody has reproduced, untested areas, and speed work. The README lists reproduced bugs. [Others showed no new bug](refuted-leads.md).
+These are suspected bugs that nobody has reproduced, untested areas, and speed work. A lead that states a behaviour has no script or test either. The README lists reproduced bugs. [Others showed no new bug](refuted-leads.md).
 
 | Part | Lead |
 | --- | --- |
@@ -49,12 +49,10 @@ Beyond [what the manual lists as never run](../docs/deployment.md#what-was-valid
 ## What remains of inputs, reports and recovery
 
 - The refusal to recover a format-2 successor with uncharged branches has no test.
-- A branch that witnesses regain after a successor is not charged if 0.4.0 started that successor.
 - `Owner.recover_gate` refuses a recovery that needs a new key; only the command writes one. Empty generations ran only in the simulator.
 - `gate recover` does not list an offline key among the owner's, and a gate of 0.4.0 should reject that list, which is sent if `key_directory` has a further key.
-- Supersessions are untried with standard witnesses, payload files and a rolling upgrade. A former shard keeps a superseded branch, so it gets no later revocation.
+- Supersessions are untried with standard witnesses, payload files and a rolling upgrade.
 - The [roster's proof](roster-proof.md) adds a round trip to `release` and `submit_totals`, so they are slower than in 0.4.0. A run inside a witness outage commits nothing, and an upgraded releaser needs an upgraded gate. The vendor's operator has no such proof of the model log's replicas.
-- Only [the load with files](payload-files-check.md) was checked independently after these redesigns. It has one site, and no move, successor or erasure.
 - At `f8111ef9`, the small night of 40 sites had a p99 of 0.224 s (0.219 to 0.248), against 0.204 s (0.197 to 0.216) with 0.4.0. [The roster proof causes that](site-cost.md#the-small-night-is-still-slower-than-in-040).
 - The spend of abandoned branches and the single-pass hashing of objects have had no independent tester. The parameters of `test_stop.py` omit log format 1.
 - The faster refill and merge, the spread of pulls, proofs from a usage page, disk shares, and lost moves have had no independent tester on real processes.
@@ -62,7 +60,7 @@ Beyond [what the manual lists as never run](../docs/deployment.md#what-was-valid
 - A successor log does not check the shard's version, and `policy activate-format` skips a replica that is down. Releases then stay `logged` until every shard replica is upgraded, and an audit probably waits its whole timeout for a statement of erasure.
 - Discarding a stale tail replays its generation on the event loop.
 - Replies still carry the whole roster chain: after 1,100 revocations, an audit took 14 s.
-- Only the vendor's merge reports a withdrawal that a restored log has lost. The loss of service proposals is not detected if the model log and the first shard lose them together.
+- The loss of service proposals is not detected if the model log and the first shard lose them together.
 - In about one `admin` seed in four, a log may have forked, and [its oracle checks less](admin-simulation.md).
 - A release over a slow link from the releaser to the gate [sends 4.3 copies](release-check-0.6.0.md) of 128 KiB of totals.
 - During faults, the simulators judge a merge's deferral only if its reason is a missing file.
@@ -72,7 +70,7 @@ Beyond [what the manual lists as never run](../docs/deployment.md#what-was-valid
 
 ## The vendor's credentials, erasure and offboarding
 
-- `vendor add-shard`, `add-witness-group`, `replace-witness` and a plain `renew-certificates` work offline, so they cannot detect a backup from before a new authority. That case was not run.
+- Nobody has run `vendor add-shard`, `add-witness-group`, `replace-witness` or a plain `renew-certificates`, which work offline, from a backup that precedes a new authority.
 - `node backup` replays the whole log, at about 35 MiB/s for small payloads. SIGKILL leaves its `.egressgate-*.tmp`.
 - Not tested: a new authority after the newest one's key is lost, a successor log after a new authority, and the cost to a large merge of the shard's extra majority read.
 - The first shard's key cannot be replaced. Nobody has followed the rows of "A key leaked" for the vendor's nodes as whole procedures.
@@ -91,7 +89,6 @@ Beyond [what the manual lists as never run](../docs/deployment.md#what-was-valid
 - The baseline, several shards, other seeds, widths and formats, closed connections, a host without BBR, and the command never ran with 340 sites. A command's own CPU time and memory are not measured.
 - With 340 sites the uplinks carried 1.05 to 1.07 times the payloads' bytes, including packet headers, entries and audits. The payloads' own share was not separated.
 - A site makes nine or more TLS handshakes with itself each night, of about 5 CPU ms each. A saturated releaser still hedges a release before its commit.
-- A struct of tensors in a Parquet or Arrow file is refused, although `write_table` accepts one.
 - The [native sampler](native-sampler.md#independent-check) has run only on x86-64. A leader still takes [about four times](site-cost.md) its sampling, hashing and TLS, and the command's imports take 0.4 CPU seconds.
 - With 3,400 sites, [a shard replica](shard-cost.md) takes 39 MB/s for each core against a target of 250, and 619 MiB against 300; a small release beside the burst has a p99 of 1.1 s against 0.25. Whether one throttled site can fill the admission's 16 MiB is untried.
 
@@ -104,10 +101,6 @@ Beyond [what the manual lists as never run](../docs/deployment.md#what-was-valid
 
 ## What the release check left open
 
-- [Its seeds](release-check-0.5.0.md) are fewer than 10,000 for most simulators, some failures are open or undiagnosed, and no run of 20,000 `admin` seeds was free of failures.
-- Four float sums differed between two files with the same rows in another order. Neither the cause nor the size was confirmed.
-- `release` prints "Ignored" for a manifest that it used, as for each file from which it sums no row.
-- Not run: an upgrade under load from the manual alone. After an upgraded gate's recovery, an auditor of 0.4.0 is refused the send journal.
 - No independent tester or review: `--accept-branch` (simulator only), and the finished payload writes.
 - `outcomes import`: the container image was not built with the new lock, and pyiceberg has no wheel for Python 3.15. It calls two private functions of pyiceberg. Untested: ORC files, partition transforms, catalogs other than SQL, and the memory of wide vectors. Table URLs ignore federated Google credentials.
 - `benchmarks/alternatives/early-upload-and-spacing.patch` took `releaser serve` on the worst link from 4.2 to 5.0 s to 3.4 to 3.9 s, with 12 to 14 sites on a loaded machine. It is not applied: totals must be ready 1 s earlier, and it had no independent tester.
@@ -118,13 +111,11 @@ Beyond [what the manual lists as never run](../docs/deployment.md#what-was-valid
 | Part | Lead |
 | --- | --- |
 | Rosters | [What the confirmation of links leaves open](witnessed-links.md) |
-| Rosters | A group that is restored to before a replacement may accept the replaced certificate on its peer port, until the new replica connects or the log is recovered |
-| Standard witnesses | One on an abandoned branch never rejoins, and audits would not warn. A successor waits with only "HTTP 403" until they register its origin |
-| Commands | `site close` without its key does not say that it stopped releases. An offline `node move --disk-destroyed` omits `replica-serials.json` from its steps |
+| Standard witnesses | Audits may not warn of [one on an abandoned branch](bugs/standard_witness_stays_on_abandoned_branch.md) |
+| Commands | An offline `node move --disk-destroyed` omits `replica-serials.json` from its steps |
 | Merges | `model verify` cannot prove that an update's deferral excused its age |
 | Stores | A large file on a network mount relies on the page cache to give its hasher and its reader the same bytes. |
-| Imports | An import's origin omits a catalog's address and Azure's account from the environment. On a local disk, an unsealed import that pauses between its check and its rename may replace another source's file. A reload behind a foreign table is not detected |
-| Rosters | Audits miss a link that only the model log's witnesses hold |
+| Imports | Two Azure accounts that only the environment names may count as one source, like [two catalogs](bugs/import_origin_omits_catalog_address.md). On a local disk, an unsealed import that pauses between its check and its rename may replace another source's file. A reload behind a foreign table is not detected |
 | Backups | A roster change that exits with 75 and is never resumed leaves no `roster-entries.json` |
 | Upgrades | No check changes a log's format or covers the shards' new routes, `algorithm = 4`, a pending move, the byte cap or the producers' declarations |
 | Audits | Beyond a round trip of about 450 ms, one audit may warn `journal-unavailable` |
@@ -134,3 +125,18 @@ Beyond [what the manual lists as never run](../docs/deployment.md#what-was-valid
 | Restores | After an abandoned move to a retired shard, every `gate recover` may need `--skip-former-shard` |
 | Space | The model log counts files that its followers already hold. Logs without a slot bypass the quota |
 | Releaser | A catch-up's reduced memory limit may hold a valid day back for one attempt, and an old day that cannot be sent may delay newer ones. A `char(n)` window column may lose PostgreSQL's partition pruning |
+
+## Unreproduced leads of independent testers (models)
+
+| Part | Lead |
+| --- | --- |
+| Restores | A gate that was restored to a cancelled, unwitnessed move while its witnesses were lost started a needless successor, which the two surviving witnesses could not follow. Seen once |
+| Audits | A new auditor showed a delivered and erased file as `unconfirmed`, without a warning about a journal. Seen once |
+| Audits | `_follows_owner_rotation` compares a replica's clock with the agreed time |
+| Keys | Leadership may alternate if the holder of the oldest key lacks the log key |
+| Keys | The vendor's directory may be outdated if the owner's key rotates before the nodes have a new authority |
+| Merges | A removed site on a retired shard may make each merge wait 20 s |
+| Removals | Untried: a dropped site on a shard that `operator.toml` lacks |
+| Sealing | A delayed `._SUCCESS.pending` may seal a reopened day again |
+| Witnesses | Untried: a peer's fast clock during a witness's `--retired` move |
+| Releaser | One of 20 runs of a release across a refill ended with a JSON decode error |

@@ -29,3 +29,7 @@ Each was a suspected loss or wrong answer. "Read" means that the code or the man
 | One site's wide tensor defers other sites | The merge names the cause and its remedy, and loses nothing. After `model publish --drop-tensor`, it used the deferred releases | Simulated vendor, with a reduced limit |
 | A change of witnesses waits for a file that the quota refuses | It needs no receipt, and succeeds. Only `site close` waits, and [names the quota](bugs/site_close_omits_quota.md) | Real processes, in that bug's test |
 | A refused merge leaves staged files on the shard | They stay only until the next version, because a refill may need them before. The manual states this | Read, and [a run with an unnamed file](model-files.md) |
+| Float sums differ with the order of the rows | The manual says that a unit's rows are added in float64, in row order. The clip bound holds in any order | An independent tester (a model) shuffled 200 days. All 400 totals equalled a row-order reference, and differed by at most 3e-8 clip norms. The first two files are gone |
+| `release` prints "Ignored" for a manifest that it used | The manual lists markers and checksums as ignored, because they have no rows. They are still checked | Read, and `unit/releaser/test_store_servers.py` |
+| A struct of tensors in a Parquet or Arrow file is refused | The manual requires one flat list of other producers. The error names that and `write_table` | `compute_totals` on a file of each format |
+| A successor waits with only "HTTP 403" for a standard witness | The message now names the origin and key that its operator must register | Read: `describe_status` |
