@@ -23,8 +23,8 @@
 | Rosters that precede their entries | 1 | `rosters/1` and `drop-rosters/1` records in `mirrors.log`, and the model log's settings `site-rosters/1`, `overruled-roster/1` and `revoked-readers/1` |
 | The vendor's revocations | 1 | `revocations.json` beside each node's `ca_file`, and a shard's `rosters/1` records with the key `vendor chain` |
 | The vendor's later keys and authorities | 1 | Items of a roster's `auditor_keys` |
-| Stored service proposals | 1 | The model log's settings `service-proposals/1` and `service-proposal-serials/1` |
-| The operator's copies of its proposals | 1 | `plan.json` and `services-N.json` in `registry/proposals/` |
+| Stored service proposals | 1 | The model log's settings `service-proposals/1` and `service-proposal-serials/1`. Second signatures are in a second zlib stream of the page |
+| The operator's copies of its proposals | 1 | `plan.json` and `services-N.json` in `registry/proposals/`. Second signatures are in `second_signatures` |
 | Derived state | 1 | `derived.sqlite`. Any other version is rebuilt from the log. A shard's rows refer to their plan as `plan/1` |
 | Send journal | 1 | `send-journal` |
 | Witness state | 1, 2 | `witness.jsonl` |

@@ -11,7 +11,7 @@ The registry lists a replaced proposal under each signature alone, so that a rep
 
 **Test.** `test_restored_registry_keeps_a_move_that_a_former_key_signed` in `integration/test_stale_proposals.py`, and `test_changed_signatures_of_a_replaced_proposal_restore_no_move` in `integration/test_leak_responses.py`.
 
-**Cost.** One more signature for each such site. A model log or an operator's command line of 0.5.0 cannot read such a proposal.
+**Cost.** One more signature for each such site. An operator's command line of 0.5.0 cannot read such a proposal from an upgraded model log.
 
 **Still open.** A move that was proposed before the rotation, and that the registry lacks, is still cancelled: a thief's proposal has the same bytes.
 `test_restored_registry_keeps_a_move_that_preceded_a_key_rotation` is expected to fail.

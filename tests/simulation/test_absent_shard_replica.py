@@ -59,3 +59,32 @@ def test_returning_shard_replica_ends_no_pause(requires_no_halt: bool) -> None:
         require_promise(not (requires_no_halt and policy["halt_reason"]), policy)
 
     check_pause()
+
+
+@run_check_after(
+    "recover; backup a; lifetime-cap 20; wait 2; down shard-0 12; lifetime-cap 10; wait 2; down shard-0; "
+    "restore a gate witnesses owner; up shard-0 12; wait 5"
+)
+def test_leader_copies_returned_entries_after_a_second_recovery(simulation: Simulation) -> None:
+    assert read_policy(simulation)["halt_reason"]
+    assert actions.recover_gate(simulation).exit_code == 0
+    actions.start_hosts(simulation)
+    actions.wait_seconds(simulation, "900")
+    assert read_policy(simulation)["halt_reason"] is None
+
+
+@mark_known_issue("the successor's final checkpoint is signed before the replica returns")
+@run_check_after(
+    "backup a; lifetime-cap 10; backup b; lifetime-cap 9; wait 2; backup c; "
+    "restore a gate witnesses shard-0; restore b owner; wait 5"
+)
+def test_entry_beyond_a_final_checkpoint_is_no_violation(simulation: Simulation) -> None:
+    assert actions.recover_gate(simulation).output["successor"]
+    assert actions.audit_site(simulation).exit_code == 0
+    actions.restore_host(simulation, simulation.cluster.list_hosts("shard-0")[0], simulation.backups["c"])
+    actions.start_hosts(simulation)
+    actions.wait_seconds(simulation, "900")
+    result = actions.audit_site(simulation)
+    checks = {each["check"] for each in result.output["violations"]}
+    assert checks <= {"last-witnessed"}, result
+    require_promise(not checks, result.output["violations"])

@@ -3,13 +3,14 @@
 from typing import TypeVar
 
 import msgspec
+from msgspec.structs import replace
 
 from egressgate.aggregator.config import OperatorConfig
 from egressgate.api.targeted_proposals import TargetedProposals
 from egressgate.api.vendor import ProposalRequest
 from egressgate.errors import InputError, UpgradeNeededError
 from egressgate.ledger.canonical import compute_digest
-from egressgate.ledger.service_proposal import ServiceProposal, parse_service_proposal
+from egressgate.ledger.service_proposal import ServiceProposal, parse_service_proposal, split_signatures
 from egressgate.storage.files import write_file
 from egressgate.tlog.note import Note, parse_note
 
@@ -51,6 +52,7 @@ class _TargetedFile(_ArchiveFile, frozen=True):
 
 class _PageFile(_ArchiveFile, frozen=True):
     proposals: dict[int, ArchivedServiceProposal] = {}  # By slot.
+    second_signatures: dict[int, str] = {}  # Outside the notes, so that 0.5.0 can parse those.
 
 
 Contents = TypeVar("Contents", _PlanProposalFile, _TargetedFile, _PageFile)
@@ -75,10 +77,16 @@ class ProposalArchive:
         self._write_file(_TARGETED_FILE_NAME, _TargetedFile(targeted))
 
     def read_page(self, index: int) -> dict[int, ArchivedServiceProposal]:
-        return self._read_file(_PAGE_FILE_NAME.format(index), _PageFile).proposals
+        page = self._read_file(_PAGE_FILE_NAME.format(index), _PageFile)
+        return {
+            slot: replace(record, note=record.note + page.second_signatures.get(slot, ""))
+            for slot, record in page.proposals.items()
+        }
 
     def write_page(self, index: int, proposals: dict[int, ArchivedServiceProposal]) -> None:
-        self._write_file(_PAGE_FILE_NAME.format(index), _PageFile(proposals))
+        notes, lines = split_signatures({slot: record.note for slot, record in proposals.items()})
+        records = {slot: replace(record, note=notes[slot]) for slot, record in proposals.items()}
+        self._write_file(_PAGE_FILE_NAME.format(index), _PageFile(records, lines))
 
     def list_page_indexes(self) -> list[int]:
         paths = self._directory.glob(_PAGE_FILE_NAME.format("*")) if self._directory else ()

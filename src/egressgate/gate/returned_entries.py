@@ -12,7 +12,14 @@ logger = logging.getLogger(__name__)
 
 
 async def copy_returned_entries_forever(log: GateLog) -> None:
-    """A leader task. It ends if only the owner can end the halt."""
+    """A leader task. It is idle during a halt that only the owner can end."""
+    while True:
+        await _copy_until_recovery_is_needed(log)
+        await log.wait_as_leader(lambda: RECOVERED_NOTE_SETTING not in log.store.settings)
+
+
+async def _copy_until_recovery_is_needed(log: GateLog) -> None:
+    """The next recovery deletes `RECOVERED_NOTE_SETTING` first, and stores it again if it succeeds."""
     while True:
         await log.wait_as_leader(lambda: log.halt_reason is not None and _can_extend_log(log))
         try:

@@ -1,7 +1,7 @@
 """The vendor's proposal of another shard, other witnesses or other URLs, and its effect on a roster."""
 
 import re
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from typing import Annotated
 
 import msgspec
@@ -42,6 +42,17 @@ def select_site_note(stored_note: str) -> str:
     """Keep the first signature. If its key is a former one, the vendor's newest key has added a second."""
     note = parse_note(stored_note.encode())
     return Note(note.text, note.signatures[:1]).encode().decode()
+
+
+def split_signatures(stored_notes: Mapping[int, str]) -> tuple[dict[int, str], dict[int, str]]:
+    """Return by slot the site's note, which 0.5.0 can parse, and any signature lines that follow it."""
+    site_notes = {slot: select_site_note(note) for slot, note in stored_notes.items()}
+    further_lines = {
+        slot: b"".join(line.encode() for line in lines).decode()
+        for slot, note in stored_notes.items()
+        if (lines := parse_note(note.encode()).signatures[1:])
+    }
+    return site_notes, further_lines
 
 
 def parse_service_proposal(stored_note: str) -> ServiceProposal:

@@ -9,7 +9,7 @@ from egressgate.api.log import Empty
 from egressgate.api.proposals import PAGE_SLOT_COUNT, ProposalPage, ProposalPageRequest, ProposalSerials
 from egressgate.api.vendor import OPERATOR_ROLES
 from egressgate.errors import InputError, SignatureError
-from egressgate.ledger.service_proposal import parse_service_proposal, select_site_note
+from egressgate.ledger.service_proposal import parse_service_proposal, select_site_note, split_signatures
 from egressgate.ledger.vendor_trust import list_vendor_keys
 from egressgate.lineage.model_ledger import ModelLedger
 from egressgate.modellog.mirror import ModelMirror
@@ -24,6 +24,21 @@ from egressgate.transport.router import Router
 # The value is compressed, because the proposals of one page repeat the same keys and URLs.
 _PAGE_SETTING = "service-proposals/1/{}"
 _SERIALS_SETTING = "service-proposal-serials/1/{}"
+
+
+def encode_page(notes: dict[int, str]) -> bytes:
+    """Second signatures are in a second zlib stream, which 0.5.0 ignores after a rollback."""
+    return b"".join(zlib.compress(msgspec.msgpack.encode(part)) for part in split_signatures(notes) if part)
+
+
+def decode_page(value: bytes) -> dict[int, str]:
+    notes: dict[int, str] = {}
+    while value:
+        stream = zlib.decompressobj()
+        for slot, text in msgspec.msgpack.decode(stream.decompress(value), type=dict[int, str]).items():
+            notes[slot] = notes.get(slot, "") + text
+        value = stream.unused_data
+    return notes
 
 
 class ProposalEndpoints:
@@ -65,7 +80,7 @@ class ProposalEndpoints:
                 raise InputError(
                     f"the proposal for {enrolment.site} is not for slot {slot} of page {page.index}"
                 )
-        value = zlib.compress(msgspec.msgpack.encode(notes | page.proposals))
+        value = encode_page(notes | page.proposals)
         await self.revisions.commit_page(_PAGE_SETTING.format(page.index), value)
         return Empty()
 
@@ -89,4 +104,4 @@ class ProposalEndpoints:
         if not accepts_loss:
             await self.revisions.require_complete_proposals()
         value = self._log.store.settings.get(_PAGE_SETTING.format(page_index))
-        return msgspec.msgpack.decode(zlib.decompress(value), type=dict[int, str]) if value else {}
+        return decode_page(value or b"")

@@ -27,6 +27,8 @@ from egressgate.transport.call_history import CallHistory, Candidate
 from egressgate.transport.calls import Attempt, run_call
 from egressgate.transport.timing import CALL_TIMEOUT_SECONDS, DATE_STRAGGLER_SECONDS
 
+_MISSING_KEY_REASON = "key_directory of member {} lacks its replica key"
+
 
 class CosignRequest(msgspec.Struct, frozen=True, array_like=True, tag="cosign/1"):
     """It names no root: a follower signs only what it computed itself."""
@@ -89,6 +91,8 @@ class ReplicaSigner:
             nonlocal note
             reply = await self._node.call_member(attempt.target, request, attempt.timeout_seconds)
             if not is_complete():
+                if not reply:
+                    raise UnavailableError(_MISSING_KEY_REASON.format(attempt.target))
                 signatures = select_signatures(parse_signature_lines(reply), keys)
                 timestamps.update(verify_signatures(Note(text, signatures), keys))
                 note = note.add_signatures(signatures)
@@ -116,7 +120,10 @@ class ReplicaSigner:
             )
             self._last_signer_ids = list(answers.replies)
             if not has_majority():
-                raise UnavailableError(f"no replica majority cosigned: {answers.describe_errors()}")
+                reasons = [answers.describe_errors()]
+                if not self._cosign_text(state, text):
+                    reasons.append(_MISSING_KEY_REASON.format(self._member_id))
+                raise UnavailableError(f"no replica majority cosigned: {'; '.join(reasons)}")
         return note
 
     async def handle_cosign_request(self, leader_id: int, request: CosignRequest) -> bytes:

@@ -22,6 +22,7 @@ from egressgate.api.node_status import (
 from egressgate.api.proposals import LIST_OUTBOUND_AUTHORITIES, OutboundAuthorities
 from egressgate.errors import AuthorizationError, FormatError, InputError, NotFoundError, VerificationError
 from egressgate.ledger.chain import RosterChain
+from egressgate.ledger.revocation import check_client_serial
 from egressgate.node.environment import Environment
 from egressgate.node.waiting import run_with_background_tasks
 from egressgate.tlog.checkpoint import Checkpoint, parse_checkpoint
@@ -215,7 +216,14 @@ class WitnessService:
             raise NotFoundError("the witness has not cosigned this log")
         return Response(200, record.cosigned.encode(), _TEXT_HEADERS)
 
-    async def _get_build_info(self, _message: Empty, _: Request) -> BuildInfo:
+    def _check_owner_serial(self, request: Request) -> None:
+        """Only the file applies: a certificate names no log, and this witness may hold other sites' logs."""
+        if (peer := request.peer) is not None and peer.role == "owner":
+            file_serial = self._environment.get_revocations().minimum_operator_serial
+            check_client_serial((), peer.role, peer.serial, file_serial)
+
+    async def _get_build_info(self, _message: Empty, request: Request) -> BuildInfo:
+        self._check_owner_serial(request)
         return BuildInfo(version=__version__)
 
     async def _list_vendor_keys(self, _message: Empty, _: Request) -> VendorKeys:
@@ -224,7 +232,8 @@ class WitnessService:
     async def _check_stop(self, _message: Empty, _: Request) -> StopVerdict:
         return await self._stop_check.check_stop([site.chain.roster for site in self._logs.sites.values()])
 
-    async def _list_authorities(self, _message: Empty, _: Request) -> OutboundAuthorities:
+    async def _list_authorities(self, _message: Empty, request: Request) -> OutboundAuthorities:
+        self._check_owner_serial(request)
         return OutboundAuthorities(certificates=self._environment.list_outbound_authorities())
 
     async def _add_roster(self, message: messages.AddRoster, request: Request) -> Empty:
