@@ -67,6 +67,9 @@ A further reviewer (a model) judged the changes after `91098dca`.
 | `215cc91b`, `68e400a7` | Right: a refusal replaces a guess, and each test still counts the rows after the remedy |
 | `7cea4a76`, `a7562510` | Right: each former assertion required the bug, or a writer that did not declare every named table, as 0.5.0's manual demands. The new declarations have upgrade steps |
 | `a0551946` | Stricter: the page of endpoints must name one more |
-| Healing for seeds 12009547 and 12009718 | Looser, and right: the operator confirms only after a shard's restore, in two named states, and after the error that prescribes it |
+| `4bb6935c` | Looser, and right: the operator confirms only after a shard's restore, in two named states, and after the error that prescribes it |
+| Healing for seeds 13011887 and 13013279 | Looser, and right: it also confirms after a gate's restore from `node backup`, but only if the witnesses are destroyed and the error prescribes it |
+| `dbe68a10` | Stricter: every query's Sunday must be refused |
 
 The tests of `shared_shard_url_confirms_erasure`, `site_close_omits_quota`, `ede03743`, `f26ed43f` and `d61f2584` each failed with its fix reverted.
+All ten checks of `tests.upgrade` passed against 0.5.0, at commits between `aafc91bb` and `b17ddb9b`.
