@@ -896,6 +896,15 @@ def test_writer_refuses_a_table_whose_declared_tensors_are_binary(day: Path, cel
     assert read_scheduled_day(TENSOR_PLAN, day)[0] == [1] * 83
 
 
+@pytest.mark.parametrize("is_dictionary", [False, True])
+def test_writer_refuses_a_binary_column_of_json_tensors(day: Path, is_dictionary: bool) -> None:
+    writer = OutcomeWriter(day.parent, WINDOW, tables={"g": {"x": SHAPES}})
+    cells = pa.array([json.dumps(JSON_TENSORS).encode()])
+    table = pa.table({"unit": ["u"], "x": cells.dictionary_encode() if is_dictionary else cells})
+    with pytest.raises(InputError, match=r"column 'x' .* cast it to string"):
+        writer.write_table(table, table_name="g")
+
+
 @pytest.mark.xfail(
     strict=True,
     raises=AssertionError,

@@ -57,10 +57,13 @@ def sync_files(directory: Path, relative_paths: Iterable[str]) -> None:
 
 def _map_staged_file(path: Path) -> PartData:
     try:
-        file = path.open("rb")
-    except FileNotFoundError:  # It is revoked.
-        file = path.with_name(path.name.removeprefix(_STAGED_PREFIX)).open("rb")
-    with file:
+        return _map_file(path)
+    except OSError:  # It is revoked. If another mount does that after `open`, `mmap` fails with EINVAL.
+        return _map_file(path.with_name(path.name.removeprefix(_STAGED_PREFIX)))
+
+
+def _map_file(path: Path) -> PartData:
+    with path.open("rb") as file:
         return file.read(1) and memoryview(mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ))
 
 

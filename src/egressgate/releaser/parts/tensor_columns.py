@@ -11,6 +11,7 @@ from typing import BinaryIO, NamedTuple
 
 import pyarrow as pa
 
+from egressgate.errors import InputError
 from egressgate.privacy.plan import MAX_QUERY_VALUE_COUNT
 from egressgate.releaser.parts.arrow_types import (
     LIST_TYPES,
@@ -82,6 +83,12 @@ def refuse_unreadable_tensors(table: pa.Table, schema: TableSchema) -> None:
                 (describe_cell(cell, is_declared) for cell in column if cell.is_valid),
                 schema,
                 table.column_names,
+            )
+        value_type = field.type.value_type if isinstance(field.type, pa.DictionaryType) else field.type
+        if is_declared and is_binary_type(value_type) and column.null_count < len(column):
+            raise InputError(
+                f"column {field.name!r} has the type {field.type}, which cannot be summed; "
+                "if it holds JSON, cast it to string"
             )
 
 
