@@ -6,6 +6,8 @@
 
 **Cause.** A peer port gets its minimum serials from the replica's own log, and from `peer_serials`, which only `node move --disk-destroyed` sets.
 
-**Open.** No fix was tried, because it was reproduced just before the release. The replicas would have to apply the rosters that the witnesses or the shard report.
+**Open.** A prototype applied the serials of each chain that `MissedRosters` learns. The test still failed: a replica asks only while it serves a client. After `policy show` and a release, one of the three replicas had the serial.
+
+Polling from every replica was rejected on paper. A minimum serial never falls while a process runs, so an unlogged link at one witness could disconnect a healthy member. A replica whose directory is restored too has the replaced certificate, and a majority may need it for the owner's stop. The peer port is also open before any witness answers, and waiting would make the gate's quorum depend on the vendor.
 
 **Test.** `simulation/test_known_restore_issues.py`: `test_restored_gate_keeps_the_minimum_serial_of_a_replaced_peer`, a strict expected failure.
