@@ -6,6 +6,8 @@
 
 **Cause.** Such a successor lists no charges, so `log_branch_spend` cannot tell which branch its forfeit covered, and asks no witness.
 
-**Open.** No fix was tried, because it was reproduced just before the release. Charging every branch could count the forfeited one twice, and no charge can be corrected.
+**Open.** A prototype asked the witnesses about every ended generation, and the test passed. But with witnesses restored to the middle of the forfeited branch, it charged a whole period again, where the present code correctly charges nothing. No charge can be corrected, so that could exhaust a lifetime cap. In log format 2, such a charge also makes `gate recover` refuse under a lifetime cap.
+
+Charging only a branch that contradicts the successor's final head was rejected on paper. 0.4.0 added the spend of a conflicting branch that its recovery saw, and recorded no head for it.
 
 **Test.** `simulation/test_branch_charges.py`: `test_regained_branch_is_charged_after_a_successor_without_charges`, a strict expected failure.
