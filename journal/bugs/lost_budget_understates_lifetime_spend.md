@@ -1,6 +1,6 @@
 # A recovery counts lost releases at a lower budget than they had
 
-**Found by** the `admin-recovery` simulator, in seeds 12001870 and 12002412 of 3,000. It is open.
+**Found by** the `admin-recovery` simulator, in seeds 12001870 and 12002412 of 3,000, and later in 14002370. It is open.
 
 **How it shows.** The owner raises the budget, and the site spends more than the former one. The gate, the shard and the owner's archive are restored to before that command, and no audit has read it. The successor counts the period in full at the former budget, so a lifetime cap admits too much.
 

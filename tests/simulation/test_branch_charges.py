@@ -7,6 +7,7 @@ import pytest
 from tests.simulation.admin import actions
 from tests.simulation.admin.fixed_sequences import run_check_after
 from tests.simulation.admin.simulation import Simulation
+from tests.simulation.admin.spend_check import check_lifetime_spend, compute_sent_rho
 from tests.support.known_issues import mark_known_issue, require_promise
 
 SUCCESSOR_STEPS = "restore a gate shard-0; recover; recover"
@@ -54,6 +55,15 @@ def test_middle_of_the_forfeited_branch_is_not_charged_again(restart_steps: str)
         assert compute_recovery_charge(simulation)[0] == 0
 
     check_charge()
+
+
+@run_check_after(
+    "backup a; release 4; audit; restore a gate witnesses shard-0; release 4; backup b; release 1; "
+    "release 0; restore b witnesses"
+)
+def test_audited_branch_is_charged_if_only_the_gate_contradicts_it(simulation: Simulation) -> None:
+    assert actions.recover_gate(simulation).exit_code == 0
+    check_lifetime_spend(simulation, compute_sent_rho(simulation))
 
 
 @mark_known_issue("only the gate's disks had the earlier trees of the forfeited branch")

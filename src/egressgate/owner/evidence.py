@@ -181,7 +181,12 @@ async def list_lost_copies(
         heads = [each.head for each in charges if each.generation == copy.generation]
         # The forfeit covers one continuation of the log: that which leads to the final head.
         final_head = final_heads[copy.generation]
-        is_continuation = not verdict.is_contradicted and all(
+        # A gate that has a longer final head, but not `head`, proves a fork even if no witness does.
+        is_contradicted = verdict.is_contradicted or (
+            final_head.size > head.size
+            and (await compare_tree(session, copy.generation, final_head)).is_prefix
+        )
+        is_continuation = not is_contradicted and all(
             copy.has_prefix(each)
             or each.root == UNKNOWN_ROOT
             or (each.size > head.size and (each == final_head or is_listed_head(each)))
