@@ -1,20 +1,17 @@
 """Open bugs that follow a restore. Each test asserts the promised behaviour, and is expected to fail."""
 
-import random
 
 import pytest
 
-from egressgate.api.shard import READ_MIRROR, MirrorReadRequest
 from egressgate.owner.client import Owner
-from egressgate.transport.config import load_signing_key
-from egressgate.transport.rpc import Call
-from egressgate.transport.signed import Credentials
+from egressgate.transport.config import load_signing_keys
 from tests.simulation.admin import actions
 from tests.simulation.admin.fixed_sequences import run_check_after
 from tests.simulation.admin.simulation import Simulation
 from tests.simulation.admin.spend_check import check_lifetime_spend, compute_sent_rho
 from tests.simulation.outcome import ViolationError
 from tests.simulation.test_restored_groups import SITE_GROUPS, list_sent_digests
+from tests.simulation.test_superseded_shard import SUPERSEDED_SHARD_STEPS, read_former_mirror
 from tests.support.known_issues import BrokenPromiseError, mark_known_issue, require_promise
 
 
@@ -93,26 +90,16 @@ def test_restore_of_disk_snapshots_keeps_an_unwitnessed_stop(simulation: Simulat
     require_promise(not list_sent_digests(simulation, "tasks"), "a payload was sent after `policy pause`")
 
 
-@mark_known_issue("a shard leaves a superseded branch only with a delivery, which no former shard gets")
-@run_check_after(
-    "release 0; backup a; rotate-log; backup b; restore a gate owner witnesses shard-0; propose shard-1; "
-    "accept; restore b shard-0; recover; resume; wait 5"
-)
-def test_former_shard_on_a_superseded_branch_refuses_a_revoked_key(simulation: Simulation) -> None:
-    site_directory, http = simulation.cluster.site_directory, simulation.world.create_client("reader")
-    key = load_signing_key(site_directory / "auditor/auditor.key")
-    notes = Owner(site_directory / "owner.toml").archive.read_chain().notes[:1]
-
-    def read_former_mirror() -> int:
-        credentials = Credentials(key, "shard-0", key.verifier, random.Random(0))
-        call = Call(READ_MIRROR, MirrorReadRequest(roster_notes=notes, generation=0, start=0), credentials)
-        url = simulation.cluster.list_hosts("shard-0")[0].url
-        return simulation.runner.run_coroutine(http.send_request(url, call.request, 5)).status
-
-    assert read_former_mirror() == 200
-    assert actions.rotate_auditor_key(simulation).exit_code == 0
+@mark_known_issue("a shard on a superseded branch asks the witnesses again only about auditors' keys")
+@run_check_after(SUPERSEDED_SHARD_STEPS)
+def test_former_shard_on_a_superseded_branch_refuses_a_revoked_replica_key(simulation: Simulation) -> None:
+    roster = Owner(simulation.cluster.site_directory / "owner.toml").archive.read_chain().roster
+    keys = load_signing_keys(simulation.cluster.site_directory / "gate-0/keys")
+    (key,) = (each for each in keys if each.verifier in roster.list_replica_keys())
+    assert read_former_mirror(simulation, key) == 200
+    assert actions.run_replacement(simulation, "0").exit_code == 0
     actions.wait_seconds(simulation, "120")
-    require_promise(read_former_mirror() != 200, "shard-0 served its entries to the revoked key")
+    require_promise(read_former_mirror(simulation, key) != 200, "shard-0 served the revoked key")
 
 
 @mark_known_issue("only a merge compares the model log's withdrawals with the site's log")

@@ -1,6 +1,7 @@
 """Lets a shard or the model log notice that a restore of all its replicas has undone a key's revocation.
 
 Nothing on their disks shows that, so each process asks the site's witnesses before a key's first read.
+A shard on a superseded roster branch stores no later revocation, so a shard repeats that for auditors' keys.
 """
 
 import asyncio
@@ -46,6 +47,7 @@ class MissedRevocations:
         fails_closed: bool,
         needs_answer: bool = False,
         recovery_chain: RosterChain | None = None,
+        repeats_check: bool = False,
     ) -> None:
         """Raise if the witnesses of `chain`, which admits `signer`, hold a later roster that does not.
 
@@ -53,14 +55,22 @@ class MissedRevocations:
         If it runs fewer, `needs_answer` raises until one of them lists `signer`. `advice` names the way out.
         `recovery_chain` is that of a replica's request, which may have overridden them. A recovery also reads
         once they answer that they have lost the log, because no later answer could show a revocation.
+        With `repeats_check`, a current `signer` is checked again after `MAX_PAUSE_SECONDS`, and a chain that
+        supersedes `chain` can revoke it too. Only a reported revocation then refuses it.
         """
         witnesses = _list_queried_witnesses(chain)
         vendor_witnesses = [each for each in witnesses if is_vendor_witness(each, chain.enrolment)]
         fails_closed = fails_closed and _can_decide(chain, vendor_witnesses)
         loop, key = asyncio.get_running_loop(), (chain.enrolment.origin, signer)
         status, expiry_time = self._statuses.get(key, ("unknown", -math.inf))
-        if loop.time() >= expiry_time and witnesses:
-            status = await self._fetch_status(chain, signer)
+        current_seconds = MAX_PAUSE_SECONDS if repeats_check else math.inf
+        if loop.time() >= expiry_time and witnesses and status == "current":
+            self._statuses[key] = status, loop.time() + current_seconds  # Concurrent reads do not wait.
+            if await self._fetch_status(chain, signer, follows_supersession=repeats_check) == "revoked":
+                status = "revoked"
+                self._statuses[key] = status, loop.time() + MIN_PAUSE_SECONDS
+        elif loop.time() >= expiry_time and witnesses:
+            status = await self._fetch_status(chain, signer, follows_supersession=repeats_check)
             if (
                 status in _UNDECIDED_STATUSES
                 and fails_closed
@@ -71,7 +81,10 @@ class MissedRevocations:
                 status = "current"
             is_urgent = fails_closed or status == "revoked" or (needs_answer and status != "partial")
             lifetime_seconds = MIN_PAUSE_SECONDS if is_urgent else MAX_PAUSE_SECONDS
-            self._statuses[key] = status, math.inf if status == "current" else loop.time() + lifetime_seconds
+            self._statuses[key] = (
+                status,
+                loop.time() + (current_seconds if status == "current" else lifetime_seconds),
+            )
         if status == "revoked":
             raise AuthorizationError(
                 f"{signer.name} is not a current key of {chain.enrolment.site}, as its witnesses show"
@@ -92,7 +105,9 @@ class MissedRevocations:
                 return (await shard.call(READ_CLOSURE, query, _TIMEOUT_SECONDS)).is_closed
         return False
 
-    async def _fetch_status(self, chain: RosterChain, signer: VerifierKey) -> _Status:
+    async def _fetch_status(
+        self, chain: RosterChain, signer: VerifierKey, *, follows_supersession: bool = False
+    ) -> _Status:
         """Replaced witnesses miss later revocations, so it also asks those that their chain names."""
         witnesses, later_chains = _list_queried_witnesses(chain), [chain]
 
@@ -101,7 +116,9 @@ class MissedRevocations:
             notes = await self._confirmer.fetch_witness_notes(attempt, witness.url, witness.key, chain)
             if not notes:
                 return "lost"
-            if notes[: len(chain.notes)] != chain.notes:
+            if notes[: len(chain.notes)] != chain.notes and not (
+                follows_supersession and verify_chain(notes).supersedes_branch(chain)
+            ):
                 return "current"
             if not (later_chain := verify_chain(notes)).roster.lists_reader(signer):
                 return "revoked"

@@ -481,6 +481,7 @@ class SiteEndpoints:
                 # A gate's refill must not depend on the operator while its own witnesses run.
                 needs_answer=fails_closed and not is_replica and self._predates_loss(snapshot),
                 recovery_chain=chain if is_replica else None,
+                repeats_check=not is_replica,  # A recovery may need a replica key of the superseded branch.
             )
             await self._retention.advance_sites([snapshot.key])
         later_notes = chain.notes[len(request_chain.notes) :] if request.roster_base else ()
