@@ -6,6 +6,8 @@
 
 **Cause.** An auditor can ask its gate for the committed rosters, but the model log shows only witnessed ones. So such a link looks like one that is still being witnessed.
 
-**Open.** No fix was tried, because it was reproduced just before the release. The model log would have to report its committed rosters. A witness accepts the link only with [a second credential](../second-credential.md) of the vendor.
+**Fix.** If the witnesses report more rosters than the verified copy has, the auditor then asks the leader for `committed_roster_count`, and warns `roster-unlogged` if that is lower too. A log commits a roster before it sends it, so one in progress causes no warning. The verdict stays, because a site cannot repair the vendor's log. A witness accepts such a link only with [a second credential](../second-credential.md) of the vendor.
 
-**Test.** `unit/audit/test_abandoned_branches.py`: `test_link_that_witnesses_hold_and_the_model_log_lacks_is_reported`, a strict expected failure.
+**Cost.** One optional header and field, and one request while such a link exists. The count is unsigned. A halted model log and one of 0.5.0 omit it, and cause no such warning.
+
+**Test.** `unit/audit/test_abandoned_branches.py`: `test_link_that_witnesses_hold_and_the_model_log_lacks_is_reported`, and `unit/aggregator/test_model_roster_count.py`.

@@ -139,6 +139,8 @@ class FakeSite:
         self.model = model or ModelLogBuilder()
         self.model_checkpoint = self.witnessed_model_checkpoint = self.model.signer.sign_checkpoint()
         self.unlogged_model_links: tuple[str, ...] = ()  # Only the witnesses hold them.
+        self.pending_model_roster_count = 0  # Committed, and not in the model log's checkpoint.
+        self.has_model_roster_count = True  # False for a model log of 0.5.0.
         self.trust = Trust(self.log.ledger.chain.anchor, self.model.signer.ledger.chain.anchor)
         self.config = self._write_config(directory)
         self._cursors: dict[int, int] = {}
@@ -361,9 +363,14 @@ class FakeSite:
         return router
 
     def _create_model_router(self) -> Router:
-        async def read_head(*_):
+        async def read_head(_, request):
             notes = self.model.signer.ledger.roster_notes
-            return model_log.ModelHead(checkpoint=self.model_checkpoint, roster_notes=notes)
+            has_count = self.has_model_roster_count and model_log.ROSTER_COUNT_HEADER in request.headers
+            return model_log.ModelHead(
+                checkpoint=self.model_checkpoint,
+                roster_notes=notes,
+                committed_roster_count=len(notes) + self.pending_model_roster_count if has_count else 0,
+            )
 
         async def read_lineage(message, _):
             if message.epoch + 1 < self.merged_epoch_count:

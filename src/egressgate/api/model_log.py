@@ -15,6 +15,7 @@ from egressgate.lineage.site_lineage import LineageItem
 from egressgate.transport.rpc import Endpoint
 
 PENDING_VERSION_HEADER = "egressgate-pending-version"  # The client accepts `ModelHead.may_omit_version`.
+ROSTER_COUNT_HEADER = "egressgate-roster-count"  # The client accepts `ModelHead.committed_roster_count`.
 
 
 class ModelHeadRequest(Message, frozen=True, kw_only=True):
@@ -31,6 +32,9 @@ class ModelHead(Message, frozen=True, kw_only=True, omit_defaults=True):
     # A version after `checkpoint` is committed, or may be on the mirror alone. Set only in a linearizable
     # reply to a request with `PENDING_VERSION_HEADER`.
     may_omit_version: bool = False
+    # It includes rosters that are not witnessed yet. Set only in a linearizable reply to a request with
+    # `ROSTER_COUNT_HEADER`, and not by a halted log.
+    committed_roster_count: Count = 0
 
 
 class LineageRequest(ChainRequest, frozen=True, kw_only=True):
@@ -64,6 +68,9 @@ class Model(Message, frozen=True, kw_only=True):
 # Unsigned, because the caller verifies the contents.
 READ_MODEL_HEAD = Endpoint(
     "/v1/model-head", ModelHeadRequest, ModelHead, headers=((PENDING_VERSION_HEADER, "1"),)
+)
+READ_ROSTER_COUNT = Endpoint(
+    READ_MODEL_HEAD.path, ModelHeadRequest, ModelHead, headers=((ROSTER_COUNT_HEADER, "1"),)
 )
 # Any verified replica. One that lacks the entry answers UnavailableError, so the client tries another.
 READ_LINEAGE = Endpoint("/v1/lineage", LineageRequest, LineagePage, MAX_ROSTER_CHAIN_BYTES)

@@ -269,12 +269,18 @@ class ModelLogService:
             await self.log.confirm_leadership()
         checkpoint = self._get_checkpoint()
         link_count = 0 if checkpoint.size == request.known_size else checkpoint.epoch + 1
+        has_roster_count = (
+            request.is_linearizable
+            and model_log.ROSTER_COUNT_HEADER in http_request.headers
+            and not self.log.halt_reason
+        )
         return model_log.ModelHead(
             checkpoint=self.log.fresh_cosignatures.get_note(checkpoint.note),
             roster_notes=self.log.store.state.roster_notes[:link_count],
             may_omit_version=request.is_linearizable
             and model_log.PENDING_VERSION_HEADER in http_request.headers
             and self._may_omit_version(checkpoint),
+            committed_roster_count=len(self.log.store.state.roster_notes) if has_roster_count else 0,
         )
 
     def _may_omit_version(self, checkpoint: StoreCheckpoint) -> bool:

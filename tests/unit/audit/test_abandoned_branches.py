@@ -10,7 +10,6 @@ from egressgate.audit.bundle_verifier import verify_file
 from egressgate.audit.checks.fork_evidence import build_evidence
 from egressgate.tlog.merkle import MemoryTree, hash_leaf
 from tests.support.audit_site import TIMEOUT_SECONDS, WITNESS_URLS, FakeSite, LogView, list_checks
-from tests.support.known_issues import mark_known_issue, require_promise
 from tests.support.site_log import derive_key
 
 
@@ -119,9 +118,15 @@ def test_link_that_witnesses_hold_and_the_gate_lacks_is_reported(site: FakeSite,
     assert (report.verdict, list_checks(report.warnings)) == ("incomplete", ["roster-unlogged"])
 
 
-@mark_known_issue("an auditor cannot read the rosters that the model log has committed and not yet witnessed")
-def test_link_that_witnesses_hold_and_the_model_log_lacks_is_reported(site: FakeSite) -> None:
+@pytest.mark.parametrize(
+    ("pending_count", "has_count", "expected_checks"),
+    [(0, True, ["roster-unlogged"]), (1, True, []), (0, False, [])],
+)
+def test_link_that_witnesses_hold_and_the_model_log_lacks_is_reported(
+    site: FakeSite, pending_count: int, has_count: bool, expected_checks: list[str]
+) -> None:
     link = site.model.signer.sign_roster(auditor_keys=(derive_key("unlogged").verifier.encode(),))
     site.unlogged_model_links = (link,)
+    site.pending_model_roster_count, site.has_model_roster_count = pending_count, has_count
     report = site.run_audit()
-    require_promise("roster-unlogged" in list_checks(report.warnings), (report.verdict, report.warnings))
+    assert (report.verdict, list_checks(report.warnings)) == ("proven", expected_checks)

@@ -123,6 +123,10 @@ _ADVICE = {
         "Run `egressgate gate recover`, and review `roster show`. Unless a restore lost that roster or you "
         "cancelled it, the owner's key is stolen: rotate it, and every key that the roster added.",
     ),
+    "roster-unlogged model-log": Advice(
+        "The vendor's key signed a roster that the model log lacks, and its witnesses hold that roster.",
+        "Tell the vendor. Unless a restore lost that roster or the vendor cancelled it, its key is stolen.",
+    ),
     "unread-entries": Advice("Log entries exist that no party would serve.", _UNREAD_ACTION),
     "stale-view": Advice("A log serves fewer entries than are known to exist.", _UNREAD_ACTION),
     "unfinished": Advice(

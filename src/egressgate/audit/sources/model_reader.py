@@ -42,6 +42,7 @@ class ModelReader(LogReader[ModelCopy, model_log.ModelHead]):
         self.may_omit_version = False  # Of the last linearizable head. A release's usage is then unknown.
         # The new cosignatures that came with a head: each one's timestamp, and the report that it amounts to.
         self._relayed_reports: dict[Witness, tuple[int, LogReport]] = {}
+        self._roster_finding: Finding | None = None
         self.client = GroupClient(peers.outbound_http, urls, history=peers.history)
 
     async def cross_check(
@@ -67,12 +68,36 @@ class ModelReader(LogReader[ModelCopy, model_log.ModelHead]):
         get_url = partial(get_model_witness_url, self.history.anchor, self._urls)
         reports = await read_witnesses(self._peers, self.follower, timeout_seconds, known_reports, get_url)
         await self.reconcile_witnesses(reports, timeout_seconds)
+        self._roster_finding = await self._find_unlogged_roster(timeout_seconds)
+
+    async def _find_unlogged_roster(self, timeout_seconds: float) -> Finding | None:
+        """Call it after the witnesses' reports: a log commits a roster before it sends it to them."""
+        chain, log = self.history.chain, self.history.newest_copy
+        if not self.has_quorum or chain is None or log is None:
+            return None
+        if (verified_count := len(log.state.roster_notes)) >= len(chain.notes):
+            return None
+        request = model_log.ModelHeadRequest(
+            origin=self.history.anchor.origin, known_size=log.size, is_linearizable=True
+        )
+        try:
+            head = await await_reply(self.client.call(model_log.READ_ROSTER_COUNT, request, timeout_seconds))
+        except UnavailableError:
+            return None
+        epoch = max(verified_count, head.committed_roster_count)
+        if not head.committed_roster_count or epoch >= len(chain.notes):
+            return None
+        return Finding(
+            "roster-unlogged", f"model-log: witnesses hold a roster {epoch} that it has not logged"
+        )
 
     def assess_view(self) -> Assessment:
         assessment = super().assess_view()
         if self.may_omit_version:
             detail = "the model log may have a further version, which awaits its mirror or its witnesses"
             assessment.lags.append(Finding("unfinished", detail))
+        if self._roster_finding is not None:
+            assessment.warnings.append(self._roster_finding)
         return assessment
 
     async def read_model(self, manifest: Manifest, timeout_seconds: float) -> bytes:
